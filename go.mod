@@ -1,0 +1,3 @@
+module github.com/sulvane/sunreach
+
+go 1.26

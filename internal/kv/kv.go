@@ -1,0 +1,101 @@
+// Package kv is the contract between the pure state machine and the store that
+// holds its checkpoints. Keys are relative to one shard.
+package kv
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// The first byte of a key selects its key space.
+const (
+	// SpaceHistory holds the ledger and the idempotency key index, which are
+	// read on demand and never loaded whole.
+	SpaceHistory byte = 'h'
+	// SpaceState holds the records that are loaded into memory at start.
+	SpaceState byte = 's'
+)
+
+// Reader reads one shard's records. It is safe for concurrent use.
+type Reader interface {
+	// Get returns a copy of the value of key, or nil if key is absent.
+	Get(key []byte) ([]byte, error)
+	// Scan calls visit for each key in [lower, upper) in ascending order until
+	// visit returns false. key and value are valid only during the call.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// Snapshot is a Reader whose contents never change.
+type Snapshot interface {
+	Reader
+	Close() error
+}
+
+// MutationKind is the type of a Mutation.
+type MutationKind uint8
+
+// The mutation kinds.
+const (
+	MutationSet MutationKind = iota
+	MutationDelete
+	// MutationDeleteRange deletes the keys in [Key, Value).
+	MutationDeleteRange
+)
+
+// Mutation is one change in a Batch.
+type Mutation struct {
+	Kind       MutationKind
+	Key, Value []byte
+}
+
+// chunkSizeBytes bounds the copying that one append to a Batch can cause.
+const chunkSizeBytes = 256 << 10
+
+// Batch is an ordered list of mutations that a store applies atomically. It
+// copies its arguments. The zero value is an empty batch.
+type Batch struct {
+	chunks    [][]byte
+	sizeBytes int
+}
+
+// Set stores value, which must not be empty, under key.
+func (b *Batch) Set(key, value []byte) { b.appendMutation(MutationSet, key, value) }
+
+// Delete removes key.
+func (b *Batch) Delete(key []byte) { b.appendMutation(MutationDelete, key, nil) }
+
+// DeleteRange removes the keys in [lower, upper).
+func (b *Batch) DeleteRange(lower, upper []byte) { b.appendMutation(MutationDeleteRange, lower, upper) }
+
+// SizeBytes returns the total length of the batch's keys and values.
+func (b *Batch) SizeBytes() int { return b.sizeBytes }
+
+func (b *Batch) appendMutation(kind MutationKind, key, value []byte) {
+	if len(b.chunks) == 0 {
+		b.chunks = append(b.chunks, nil)
+	} else if len(b.chunks[len(b.chunks)-1]) >= chunkSizeBytes {
+		b.chunks = append(b.chunks, make([]byte, 0, chunkSizeBytes+chunkSizeBytes/8))
+	}
+	chunk := append(b.chunks[len(b.chunks)-1], byte(kind))
+	chunk = binary.LittleEndian.AppendUint32(chunk, uint32(len(key)))
+	chunk = binary.LittleEndian.AppendUint32(chunk, uint32(len(value)))
+	b.chunks[len(b.chunks)-1] = append(append(chunk, key...), value...)
+	b.sizeBytes += len(key) + len(value)
+}
+
+// All iterates over the mutations in order. Their slices alias the batch.
+func (b *Batch) All() iter.Seq[Mutation] {
+	const headerSizeBytes = 9
+	return func(yield func(Mutation) bool) {
+		for _, chunk := range b.chunks {
+			for len(chunk) > 0 {
+				keyEnd := headerSizeBytes + int(binary.LittleEndian.Uint32(chunk[1:]))
+				valueEnd := keyEnd + int(binary.LittleEndian.Uint32(chunk[5:]))
+				if !yield(Mutation{MutationKind(chunk[0]), chunk[headerSizeBytes:keyEnd], chunk[keyEnd:valueEnd]}) {
+					return
+				}
+				chunk = chunk[valueEnd:]
+			}
+		}
+	}
+}

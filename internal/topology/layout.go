@@ -1,0 +1,76 @@
+package topology
+
+import (
+	"fmt"
+	"math/bits"
+	"strconv"
+	"strings"
+)
+
+// Region is the immutable description of one region.
+type Region struct {
+	Name       string `toml:"name" json:"name"`
+	ShardCount int    `toml:"shard_count" json:"shard_count"`
+}
+
+// Layout is the part of a world that is fixed at init, indexed by RegionID.
+// It is the only topology that the state machine depends on.
+type Layout []Region
+
+// GetPlayerShard returns the shard that owns player. The hash (the SplitMix64
+// finalizer, then a multiply-shift reduction) is part of the stored format.
+func (l Layout) GetPlayerShard(player PlayerID) ShardID {
+	hash := player.Account
+	hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
+	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
+	index, _ := bits.Mul64(hash^hash>>31, uint64(l[player.Region].ShardCount))
+	return NewShardID(player.Region, int(index))
+}
+
+// HasShard reports whether shard exists.
+func (l Layout) HasShard(shard ShardID) bool {
+	return int(shard.Region()) < len(l) && shard.Index() < l[shard.Region()].ShardCount
+}
+
+// ListShards returns every shard of the world in ascending order.
+func (l Layout) ListShards() []ShardID {
+	var shards []ShardID
+	for regionIndex, region := range l {
+		for index := range region.ShardCount {
+			shards = append(shards, NewShardID(RegionID(regionIndex), index))
+		}
+	}
+	return shards
+}
+
+// FindRegion returns the ID of the region with the given name.
+func (l Layout) FindRegion(name string) (RegionID, bool) {
+	for index := range l {
+		if l[index].Name == name {
+			return RegionID(index), true
+		}
+	}
+	return 0, false
+}
+
+// ParsePlayer parses the API form of a player ID, such as "europe:42".
+func (l Layout) ParsePlayer(text string) (PlayerID, error) {
+	regionName, accountText, hasSeparator := strings.Cut(text, ":")
+	if !hasSeparator {
+		return PlayerID{}, fmt.Errorf("%q is not of the form region:account", text)
+	}
+	region, found := l.FindRegion(regionName)
+	if !found {
+		return PlayerID{}, fmt.Errorf("%q names unknown region %q", text, regionName)
+	}
+	account, err := strconv.ParseUint(accountText, 10, 64)
+	if err != nil {
+		return PlayerID{}, fmt.Errorf("%q has account %q, which is not an unsigned 64-bit integer", text, accountText)
+	}
+	return PlayerID{Region: region, Account: account}, nil
+}
+
+// FormatPlayer returns the API form of player.
+func (l Layout) FormatPlayer(player PlayerID) string {
+	return l[player.Region].Name + ":" + strconv.FormatUint(player.Account, 10)
+}

@@ -1,0 +1,59 @@
+package topology
+
+import "slices"
+
+// World is one version of the topology. A published World is immutable: a
+// change produces a copy with a higher Version.
+type World struct {
+	// Epoch is a random value chosen at init and at each restore. Nodes of
+	// different epochs do not exchange messages.
+	Epoch   int64  `toml:"epoch" json:"epoch"`
+	Version uint64 `toml:"version" json:"version"`
+	Regions Layout `toml:"regions" json:"regions"`
+	Cells   []Cell `toml:"cells" json:"cells"`
+}
+
+// Cell is a set of nodes that each replicate all of the cell's shards.
+type Cell struct {
+	Name   string   `toml:"name" json:"name"`
+	Region RegionID `toml:"region" json:"region"`
+	// Shards is the desired placement. Each shard's leader moves the Raft
+	// membership towards it.
+	Shards []ShardID `toml:"shards" json:"shards"`
+	Nodes  []Node    `toml:"nodes" json:"nodes"`
+}
+
+// Node is one server process.
+type Node struct {
+	ID            NodeID `toml:"id" json:"id"`
+	Name          string `toml:"name" json:"name"`
+	FailureDomain string `toml:"failure_domain" json:"failure_domain"`
+	PeerAddress   string `toml:"peer_address" json:"peer_address"`
+	GRPCAddress   string `toml:"grpc_address" json:"grpc_address"`
+	HTTPAddress   string `toml:"http_address" json:"http_address"`
+}
+
+// FindNode returns the node with the given ID and its cell, or two nils. It
+// scans the world; callers on a request path cache the result.
+func (w *World) FindNode(id NodeID) (*Node, *Cell) {
+	for cellIndex := range w.Cells {
+		cell := &w.Cells[cellIndex]
+		for nodeIndex := range cell.Nodes {
+			if cell.Nodes[nodeIndex].ID == id {
+				return &cell.Nodes[nodeIndex], cell
+			}
+		}
+	}
+	return nil, nil
+}
+
+// FindShardCell returns the cell that shard is assigned to, or nil. It scans
+// the world; callers on a request path cache the result.
+func (w *World) FindShardCell(shard ShardID) *Cell {
+	for index := range w.Cells {
+		if slices.Contains(w.Cells[index].Shards, shard) {
+			return &w.Cells[index]
+		}
+	}
+	return nil
+}
