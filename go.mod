@@ -1,3 +1,5 @@
 module github.com/sulvane/sunreach
 
 go 1.26
+
+require github.com/pelletier/go-toml/v2 v2.4.3 // indirect

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const goldEntry = "[[assets]]\nid = 1\nname = \"gold\"\nkind = \"currency\"\n"
+
+func mustParse(t *testing.T, text string) *Catalog {
+	t.Helper()
+	catalog, err := Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return catalog
+}
+
+func requireErrorContains(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error = %v, expected it to contain %q", err, expected)
+	}
+}
+
+func TestParseAppliesDefaults(t *testing.T) {
+	catalog := mustParse(t, goldEntry+"[[assets]]\nid = 4000000000\nname = \"copper_ore\"\nkind = \"Stackable\"\n")
+	expected := Asset{4_000_000_000, "copper_ore", "Copper Ore", "stackable", KindStackable, false, DefaultBalanceLimit}
+	if asset := catalog.GetAsset(expected.ID); asset == nil || *asset != expected || catalog.FindAsset("copper_ore") != asset {
+		t.Errorf("asset = %+v, expected %+v by ID and by name", asset, expected)
+	}
+	for _, id := range []AssetID{0, 2, denseIDCount, math.MaxUint32} {
+		if asset := catalog.GetAsset(id); asset != nil {
+			t.Errorf("GetAsset(%d) = %+v, expected nil", id, asset)
+		}
+	}
+	if rules := catalog.GetRules(); rules.KeyRetention != 24*time.Hour || rules.SaleFee != 0 {
+		t.Errorf("rules = %+v, expected the defaults", rules)
+	}
+}
+
+func TestParseRejectsInvalidInput(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                                 `kind="currency"`,
+		"format_version = 2\n" + goldEntry: "format_version=2",
+		goldEntry + "colour = 1":           `line 5: unknown key "assets.colour"`,
+		goldEntry + "balance_limit = 0":    "balance_limit=0",
+		goldEntry + "soulbound = yes":      "line 5",
+		goldEntry + "category = \"a b\"":   `category="a b"`,
+		goldEntry + goldEntry:              `id=1 is already used by "gold"`,
+		goldEntry + "[[assets]]\nid = 2\nname = \"Gold\"\nkind = \"unique\"": "name is already used by id=1",
+		goldEntry + "[[assets]]\nid = -2\nname = \"ore\"\nkind = \"unique\"": "id=-2",
+		goldEntry + "[[assets]]\nid = 2\nname = \"ore\"":                     `kind=""`,
+		goldEntry + "[market]\nsale_fee_basis_points = 65537":                "sale_fee_basis_points=65537",
+		goldEntry + "[retention]\nledger = \"7d\"":                           `retention.ledger="7d"`,
+		goldEntry + "[retention]\nidempotency_keys = \"1h\"":                 "idempotency_keys=1h",
+	} {
+		_, err := Parse([]byte(text))
+		requireErrorContains(t, err, expected)
+	}
+}
+
+func TestEncodingIgnoresFileRepresentation(t *testing.T) {
+	expected := GetDefault().Append(nil)
+	assets := slices.Clone(GetDefault().ListAssets())
+	slices.Reverse(assets)
+	reversed, err := New(GetDefault().GetRules(), assets)
+	if err != nil {
+		t.Fatal(err)
+	}
+	decoded, err := Decode(expected)
+	if err != nil {
+		t.Fatal(err)
+	}
+	windows := mustParse(t, "\uFEFF"+strings.ReplaceAll(defaultFile, "\n", "\r\n"))
+	for name, catalog := range map[string]*Catalog{"reversed": reversed, "decoded": decoded, "windows": windows} {
+		if !bytes.Equal(catalog.Append(nil), expected) {
+			t.Errorf("%s catalog has a different encoding", name)
+		}
+	}
+}
+
+func TestCheckUpdate(t *testing.T) {
+	const oreEntry = "[[assets]]\nid = 2\nname = \"ore\"\nkind = \"stackable\"\n"
+	current := mustParse(t, goldEntry+oreEntry)
+	if err := mustParse(t, goldEntry+"balance_limit = 5\n").CheckUpdate(current); err != nil {
+		t.Errorf("adding an asset and raising a limit failed: %v", err)
+	}
+	for text, expected := range map[string]string{
+		goldEntry: "cannot remove",
+		goldEntry + strings.Replace(oreEntry, "ore", "tin", 1):          `must keep name="ore"`,
+		goldEntry + strings.Replace(oreEntry, "stackable", "unique", 1): `must keep kind="stackable"`,
+	} {
+		requireErrorContains(t, current.CheckUpdate(mustParse(t, text)), expected)
+	}
+}
+
+func TestBasisPointsDoNotOverflow(t *testing.T) {
+	if fee := MaxBasisPoints.ApplyTo(math.MaxInt64); fee != math.MaxInt64 {
+		t.Errorf("100%% of MaxInt64 = %d", fee)
+	}
+	if fee := BasisPoints(500).ApplyTo(39); fee != 1 {
+		t.Errorf("5%% of 39 = %d, expected 1", fee)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(GetDefault().Append(nil))
+	f.Add([]byte(goldEntry))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, parse := range []func([]byte) (*Catalog, error){Decode, Parse} {
+			catalog, err := parse(data)
+			if err != nil {
+				continue
+			}
+			encoded := catalog.Append(nil)
+			if decoded, err := Decode(encoded); err != nil || !bytes.Equal(decoded.Append(nil), encoded) {
+				t.Fatalf("round trip changed the catalog: err=%v", err)
+			}
+		}
+	})
+}

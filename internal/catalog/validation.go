@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The limits of a catalog.
+const (
+	MaxAssetCount        = 200_000
+	MaxInventoryCapacity = 10_000_000
+	// MinKeyRetention is the retention that the idempotency guarantee promises.
+	MinKeyRetention = 24 * time.Hour
+
+	maxDisplayNameSizeBytes = 128
+	maxDuration             = 100 * 365 * 24 * time.Hour
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+
+func checkRange[T ~int | ~int64 | ~uint16](field string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s=%v must be between %v and %v", field, value, minimum, maximum)
+	}
+	return nil
+}
+
+func checkName(field, value string) error {
+	if !namePattern.MatchString(value) {
+		return fmt.Errorf("%s=%q must be 1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit",
+			field, value)
+	}
+	return nil
+}
+
+func validateRules(rules Rules) error {
+	return errors.Join(
+		checkRange("market.listing_deposit_basis_points", rules.ListingDeposit, 0, MaxBasisPoints),
+		checkRange("market.sale_fee_basis_points", rules.SaleFee, 0, MaxBasisPoints),
+		checkRange("market.max_listing_duration", rules.MaxListingDuration, time.Second, maxDuration),
+		checkRange("inventory.capacity_slots", rules.InventoryCapacity, 1, MaxInventoryCapacity),
+		checkRange("retention.ledger", rules.LedgerRetention, time.Second, maxDuration),
+		checkRange("retention.ledger_bytes_per_shard", rules.LedgerSizeLimitBytes, 0, 1<<60),
+		checkRange("retention.idempotency_keys", rules.KeyRetention, MinKeyRetention, maxDuration),
+	)
+}
+
+func validateAssets(assets []Asset) error {
+	if len(assets) > MaxAssetCount {
+		return fmt.Errorf("assets has %d entries; the limit is %d", len(assets), MaxAssetCount)
+	}
+	namesByID := make(map[AssetID]string, len(assets))
+	// Names that differ only in letter case would be mistaken for each other.
+	idsByFoldedName := make(map[string]AssetID, len(assets))
+	hasCurrency := false
+	for index, asset := range assets {
+		if err := validateAsset(asset); err != nil {
+			return wrapAssetError(index, asset.Name, err)
+		}
+		if name, exists := namesByID[asset.ID]; exists {
+			return wrapAssetError(index, asset.Name, fmt.Errorf("id=%d is already used by %q", asset.ID, name))
+		}
+		foldedName := strings.ToLower(asset.Name)
+		if id, exists := idsByFoldedName[foldedName]; exists {
+			return wrapAssetError(index, asset.Name, fmt.Errorf("name is already used by id=%d (%q)", id, namesByID[id]))
+		}
+		namesByID[asset.ID], idsByFoldedName[foldedName] = asset.Name, asset.ID
+		hasCurrency = hasCurrency || asset.Kind == KindCurrency
+	}
+	if !hasCurrency {
+		return errors.New(`assets must include at least one entry with kind="currency"`)
+	}
+	return nil
+}
+
+func wrapAssetError(index int, name string, err error) error {
+	return fmt.Errorf("assets[%d] (name=%q): %w", index, name, err)
+}
+
+func validateAsset(asset Asset) error {
+	switch {
+	case asset.ID == 0:
+		return errors.New("id=0 must be positive")
+	case !asset.Kind.isValid():
+		return fmt.Errorf("kind=%d is not a known kind", asset.Kind)
+	case asset.BalanceLimit <= 0:
+		return fmt.Errorf("balance_limit=%d must be positive", asset.BalanceLimit)
+	}
+	if err := errors.Join(checkName("name", asset.Name), checkName("category", asset.Category)); err != nil {
+		return err
+	}
+	if asset.DisplayName == "" || len(asset.DisplayName) > maxDisplayNameSizeBytes ||
+		!utf8.ValidString(asset.DisplayName) || strings.ContainsFunc(asset.DisplayName, unicode.IsControl) {
+		return fmt.Errorf("display_name=%q must be 1 to %d bytes of UTF-8 without control characters",
+			asset.DisplayName, maxDisplayNameSizeBytes)
+	}
+	return nil
+}
