@@ -1,0 +1,28 @@
+# The tools are pinned in tools/*/go.mod, so only Go and make are needed.
+BUF := go tool -modfile=$(CURDIR)/tools/generate/go.mod buf
+GOLANGCI_LINT := go tool -modfile=tools/lint/go.mod golangci-lint
+PACKAGES ?= ./...
+GENERATED_FILES := find api -name '*.pb.go' -o -name '*.pb.gw.go' -o -name '*.swagger.json'
+
+.PHONY: build test lint lint-go lint-api generate
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/sunreach ./cmd/sunreach
+
+test:
+	go test -race $(PACKAGES)
+
+lint: lint-go lint-api
+
+lint-go:
+	go vet $(PACKAGES)
+	$(GOLANGCI_LINT) run --allow-parallel-runners $(PACKAGES)
+
+lint-api:
+	cd api && $(BUF) lint && $(BUF) format --diff --exit-code
+	@before=$$($(GENERATED_FILES) | sort | xargs cksum) && $(MAKE) --no-print-directory generate && \
+	  [ "$$before" = "$$($(GENERATED_FILES) | sort | xargs cksum)" ] || \
+	  { echo "generated code was out of date: commit the result of make generate"; exit 1; }
+
+generate:
+	cd api && $(BUF) format --write && $(BUF) generate

@@ -1,0 +1,18 @@
+version: v2
+plugins:
+  - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-go]
+    out: .
+    opt: paths=source_relative
+  - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-go-grpc]
+    out: .
+    opt: paths=source_relative
+  - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-go-vtproto]
+    out: .
+    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size]
+  - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-grpc-gateway]
+    out: .
+    opt: [paths=source_relative, grpc_api_configuration=http.yaml]
+  - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-openapiv2]
+    out: .
+    strategy: all
+    opt: [grpc_api_configuration=http.yaml, allow_merge=true, merge_file_name=openapi, json_names_for_fields=false]

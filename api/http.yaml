@@ -1,0 +1,16 @@
+# The HTTP/JSON routes of the gRPC methods.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - {selector: sunreach.v1.EconomyService.Write, post: /v1/write, body: "*"}
+    - {selector: sunreach.v1.EconomyService.GetPlayer, get: "/v1/players/{player}"}
+    - {selector: sunreach.v1.EconomyService.GetRequestStatus, get: "/v1/players/{player}/requests/{idempotency_key}"}
+    - {selector: sunreach.v1.EconomyService.ListPlayerListings, get: "/v1/players/{player}/listings"}
+    - {selector: sunreach.v1.EconomyService.ListPlayerBids, get: "/v1/players/{player}/bids"}
+    - {selector: sunreach.v1.EconomyService.GetListing, get: "/v1/listings/{listing_id}"}
+    - {selector: sunreach.v1.EconomyService.GetDrop, get: "/v1/drops/{drop_id}"}
+    - {selector: sunreach.v1.EconomyService.GetTrade, get: "/v1/trades/{trade_id}"}
+    - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
+    - {selector: sunreach.v1.AdminService.GetNodeStatus, get: /v1/admin/status}
+    - {selector: sunreach.v1.AdminService.GetWorld, get: /v1/admin/world}
