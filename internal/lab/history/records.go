@@ -1,0 +1,130 @@
+package history
+
+import (
+	"hash/crc32"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// Setup describes the world that a history was recorded on.
+type Setup struct {
+	Layout topology.Layout `json:"layout"`
+	// Catalog is the contents of the catalog file at the start of the run.
+	Catalog    []byte     `json:"catalog"`
+	Population Population `json:"population"`
+	// ReadSamplingInterval records the reads of one in this many players,
+	// listings, drops and trades, and one in this many other reads. Zero and
+	// one record all. Use a power of two.
+	ReadSamplingInterval uint32 `json:"read_sampling_interval"`
+	// ClockErrorMicroseconds bounds the difference between the clocks of the
+	// machines that recorded calls.
+	ClockErrorMicroseconds int64 `json:"clock_error_microseconds"`
+}
+
+// Fault is one injected fault.
+type Fault struct {
+	Kind   string        `json:"kind"`
+	Target string        `json:"target"`
+	Start  hlc.Timestamp `json:"start"`
+	End    hlc.Timestamp `json:"end"`
+}
+
+// Measurement is a timing that a guarantee limits, such as bystander_p99_ms for G9.
+type Measurement struct {
+	Guarantee string  `json:"guarantee"`
+	Name      string  `json:"name"`
+	Value     float64 `json:"value"`
+	Limit     float64 `json:"limit"`
+}
+
+// Dump ends the records of one export of the world's state.
+type Dump struct {
+	Phase Phase         `json:"phase"`
+	Cut   hlc.Timestamp `json:"cut"`
+	// Replicas has the state hash of every replica that was exported.
+	Replicas []ReplicaHash `json:"replicas"`
+	// AuditViolations are the findings of the audit of the same export.
+	AuditViolations []string `json:"audit_violations"`
+}
+
+// ReplicaHash is the hash of one replica's state at one applied index.
+type ReplicaHash struct {
+	Shard topology.ShardID `json:"shard"`
+	Node  topology.NodeID  `json:"node"`
+	Index uint64           `json:"index"`
+	Hash  string           `json:"hash"`
+}
+
+// event is one low-volume record. Exactly one field is set.
+type event struct {
+	Setup       *Setup       `json:"setup,omitempty"`
+	Fault       *Fault       `json:"fault,omitempty"`
+	Measurement *Measurement `json:"measurement,omitempty"`
+	Dump        *Dump        `json:"dump,omitempty"`
+}
+
+// Phase says when a dump was taken.
+type Phase uint8
+
+const (
+	// PhaseInitial precedes seeding. A world that starts empty needs no such dump.
+	PhaseInitial Phase = iota
+	// PhaseFinal follows the last result.
+	PhaseFinal
+)
+
+func (p Phase) getBlockKinds() (players, objects blockKind) {
+	if p == PhaseInitial {
+		return kindInitialPlayer, kindInitialObject
+	}
+	return kindFinalPlayer, kindFinalObject
+}
+
+// Call is the timing of one client call, on the client's clock.
+type Call struct {
+	Invoked, Completed hlc.Timestamp
+	// IsRepeat must be set on every call of a (player, idempotency key) except
+	// one. The checker keeps only repeated keys in memory.
+	IsRepeat bool
+}
+
+// Write is one recorded write call.
+type Write struct {
+	Call
+	Request *sunreachv1.WriteRequest
+	// Response has OUTCOME_UNKNOWN if none arrived.
+	Response *sunreachv1.WriteResponse
+}
+
+// Read is one recorded read call.
+type Read struct {
+	Call
+	Request  *sunreachv1.ReadRequest
+	Response *sunreachv1.ReadResponse
+}
+
+// Holding is a spendable or claimable stack, or a unique item.
+type Holding struct {
+	Stack
+	Serial      uint64
+	IsClaimable bool
+}
+
+// PlayerState is one player in a dump.
+type PlayerState struct {
+	Player   topology.PlayerID
+	Version  uint64
+	Holdings []Holding
+	// PendingCount is the number of requests that await an owner's decision.
+	PendingCount int
+}
+
+// HashPlayer returns the sampling hash of a player ID in its API form.
+func HashPlayer(player string) uint32 {
+	return HashObject(uint64(crc32.Checksum([]byte(player), checksumTable)))
+}
+
+// HashObject returns the sampling hash of a listing, drop or trade ID.
+func HashObject(id uint64) uint32 { return uint32((id ^ id>>32) * 0x9e3779b97f4a7c15 >> 32) }
