@@ -1,0 +1,159 @@
+package command
+
+// Outcome says what became of an attempt. The values equal the API's.
+type Outcome uint8
+
+// The outcomes.
+const (
+	OutcomeOK Outcome = iota + 1
+	// OutcomeRejected is final and committed under the key.
+	OutcomeRejected
+	// OutcomeRefused means that this attempt has no effect, now or later.
+	OutcomeRefused
+	OutcomePending
+	OutcomeUnknown
+	// OutcomeError means that the attempt was not executed and its key is not consumed.
+	OutcomeError
+)
+
+// Code is a stable result code. The values are part of the stored format, so
+// new codes go at the end. Zero is not a code.
+type Code uint8
+
+// The codes, each with the fields of Result that explain it.
+const (
+	CodeOK Code = iota + 1
+	CodePending
+	CodeUnknown
+	CodeOverloaded
+	CodeUnavailable
+	CodeRegionUnreachable // Region
+	CodeOutboxFull
+	CodeNeedsLookup // internal: the engine repeats the command with evidence
+	CodeRateLimited
+	CodeInvalidArgument
+	CodeUnauthenticated
+	CodePermissionDenied
+	CodeKeyConflict
+	CodeKeyExpired
+	CodeKeyInFuture
+	CodeKeyNotFound
+	CodeStaleLease   // Reference: the current epoch
+	CodeUnknownAsset // Asset
+	CodeInternal
+	CodePlayerNotFound
+	CodePlayerExists
+	CodePlayerFrozen
+	CodeVersionMismatch   // Version
+	CodeInsufficientFunds // Asset, Value: the available quantity
+	CodeInsufficientItems // Asset, Value: the available quantity, Reference: the serial
+	CodeBalanceLimit      // Asset, Value: the limit
+	CodeAmountOverflow
+	CodeSelfTransfer
+	CodeNotTradable // Asset
+	CodeFeatureDisabled
+	CodeListingNotFound
+	CodeListingClosed
+	CodeWrongListingKind
+	CodeOwnListing
+	CodeNotSeller
+	CodeListingHasBids
+	CodeCurrencyMismatch     // Asset: the listing's currency
+	CodePriceTooHigh         // Value: the unit price
+	CodeInsufficientQuantity // Value: the remaining quantity
+	CodeBidTooLow            // Value: a lower bound of the least acceptable bid
+	CodeDropNotFound
+	CodeDropNotOpen // Value: opens_at
+	CodeDropPaused
+	CodeDropClosed
+	CodeDropAlreadyOpen
+	CodeSoldOut
+	CodePlayerLimit // Value: the limit
+	CodeTradeNotFound
+	CodeTradeClosed
+	CodeNotTradeParty
+	CodeOfferChanged // Value: the current version
+	CodeInvalidCatalog
+	CodeInvalidDuration // Value: the maximum in milliseconds
+	// CodeCount exceeds every code.
+	CodeCount
+)
+
+type codeDescription struct {
+	name    string
+	outcome Outcome
+	message string
+}
+
+var codeDescriptions = [CodeCount]codeDescription{
+	0:                        {"unspecified", OutcomeUnknown, "the result has no known code"},
+	CodeOK:                   {"ok", OutcomeOK, "the write is committed"},
+	CodePending:              {"pending", OutcomePending, "the request is recorded and its owner's decision has not come back"},
+	CodeUnknown:              {"unknown", OutcomeUnknown, "the attempt may or may not take effect"},
+	CodeOverloaded:           {"overloaded", OutcomeRefused, "too many requests are queued for this key"},
+	CodeUnavailable:          {"unavailable", OutcomeRefused, "the shard has no leader"},
+	CodeRegionUnreachable:    {"region_unreachable", OutcomeRefused, "the region that must decide is unreachable"},
+	CodeOutboxFull:           {"outbox_full", OutcomeRefused, "too many transfers are queued for delivery"},
+	CodeNeedsLookup:          {"needs_lookup", OutcomeRefused, "the idempotency key needs a disk lookup"},
+	CodeRateLimited:          {"rate_limited", OutcomeRefused, "the token's request rate is exceeded"},
+	CodeInvalidArgument:      {"invalid_argument", OutcomeError, "a field is invalid"},
+	CodeUnauthenticated:      {"unauthenticated", OutcomeError, "the token is missing, expired or invalid"},
+	CodePermissionDenied:     {"permission_denied", OutcomeError, "the token does not permit the operation"},
+	CodeKeyConflict:          {"key_conflict", OutcomeError, "the idempotency key was used with other parameters"},
+	CodeKeyExpired:           {"key_expired", OutcomeError, "the idempotency key is older than the retention"},
+	CodeKeyInFuture:          {"key_in_future", OutcomeError, "the idempotency key's time is too far in the future"},
+	CodeKeyNotFound:          {"key_not_found", OutcomeError, "no request is recorded under the idempotency key"},
+	CodeStaleLease:           {"stale_lease", OutcomeError, "lease_epoch is not the player's current epoch"},
+	CodeUnknownAsset:         {"unknown_asset", OutcomeError, "the asset is not in the catalog, or is of the wrong kind"},
+	CodeInternal:             {"internal", OutcomeError, "the server failed to read its data"},
+	CodePlayerNotFound:       {"player_not_found", OutcomeRejected, "the player does not exist"},
+	CodePlayerExists:         {"player_exists", OutcomeRejected, "the player already exists"},
+	CodePlayerFrozen:         {"player_frozen", OutcomeRejected, "the player is frozen"},
+	CodeVersionMismatch:      {"version_mismatch", OutcomeRejected, "expected_version is not the player's version"},
+	CodeInsufficientFunds:    {"insufficient_funds", OutcomeRejected, "the player has too little of a currency"},
+	CodeInsufficientItems:    {"insufficient_items", OutcomeRejected, "the player does not have the items"},
+	CodeBalanceLimit:         {"balance_limit", OutcomeRejected, "the balance would exceed the asset's limit"},
+	CodeAmountOverflow:       {"amount_overflow", OutcomeRejected, "quantity times price exceeds 2^63-1"},
+	CodeSelfTransfer:         {"self_transfer", OutcomeRejected, "the counterparty is the acting player"},
+	CodeNotTradable:          {"not_tradable", OutcomeRejected, "the asset is soulbound"},
+	CodeFeatureDisabled:      {"feature_disabled", OutcomeRejected, "an operator has switched the operation off"},
+	CodeListingNotFound:      {"listing_not_found", OutcomeRejected, "the listing does not exist"},
+	CodeListingClosed:        {"listing_closed", OutcomeRejected, "the listing is sold, cancelled or expired"},
+	CodeWrongListingKind:     {"wrong_listing_kind", OutcomeRejected, "buy needs a fixed-price listing, and bid needs an auction"},
+	CodeOwnListing:           {"own_listing", OutcomeRejected, "a seller cannot buy or bid on their own listing"},
+	CodeNotSeller:            {"not_seller", OutcomeRejected, "only the seller can cancel the listing"},
+	CodeListingHasBids:       {"listing_has_bids", OutcomeRejected, "an auction with a bid cannot be cancelled by its seller"},
+	CodeCurrencyMismatch:     {"currency_mismatch", OutcomeRejected, "the listing is priced in another currency"},
+	CodePriceTooHigh:         {"price_too_high", OutcomeRejected, "the listing's unit price exceeds max_unit_price"},
+	CodeInsufficientQuantity: {"insufficient_quantity", OutcomeRejected, "the listing has fewer units than requested"},
+	CodeBidTooLow:            {"bid_too_low", OutcomeRejected, "the bid is below the least acceptable bid"},
+	CodeDropNotFound:         {"drop_not_found", OutcomeRejected, "the drop does not exist"},
+	CodeDropNotOpen:          {"drop_not_open", OutcomeRejected, "the drop has not opened yet"},
+	CodeDropPaused:           {"drop_paused", OutcomeRejected, "the drop is paused"},
+	CodeDropClosed:           {"drop_closed", OutcomeRejected, "the drop is closed or cancelled"},
+	CodeDropAlreadyOpen:      {"drop_already_open", OutcomeRejected, "a drop cannot be rescheduled after it has opened"},
+	CodeSoldOut:              {"sold_out", OutcomeRejected, "every copy is sold or claimed by a funded request"},
+	CodePlayerLimit:          {"player_limit", OutcomeRejected, "the player has reached the drop's per-player limit"},
+	CodeTradeNotFound:        {"trade_not_found", OutcomeRejected, "the trade does not exist"},
+	CodeTradeClosed:          {"trade_closed", OutcomeRejected, "the trade is committed, cancelled or expired"},
+	CodeNotTradeParty:        {"not_trade_party", OutcomeRejected, "the player is not a party to the trade"},
+	CodeOfferChanged:         {"offer_changed", OutcomeRejected, "offer_version is not the trade's current version"},
+	CodeInvalidCatalog:       {"invalid_catalog", OutcomeRejected, "the catalog removes or redefines an existing asset"},
+	CodeInvalidDuration:      {"invalid_duration", OutcomeRejected, "duration_ms is outside the catalog's limits"},
+}
+
+func (c Code) getDescription() *codeDescription {
+	if c >= CodeCount {
+		c = 0
+	}
+	return &codeDescriptions[c]
+}
+
+// String returns the code's name in the API.
+func (c Code) String() string { return c.getDescription().name }
+
+// Outcome returns the outcome of a write that has this code.
+func (c Code) Outcome() Outcome { return c.getDescription().outcome }
+
+// Message explains the code, without the values of a particular request.
+func (c Code) Message() string { return c.getDescription().message }

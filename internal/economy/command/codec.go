@@ -1,0 +1,257 @@
+package command
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// An encoded command is the key, the player, the lease epoch, the caller, and
+// then the fingerprinted part: the operation and its fields. The log entry or
+// frame that contains it carries the format version.
+
+var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Header is what routing and admission need to know about a command.
+type Header struct {
+	Key       KeyID
+	Player    topology.PlayerID
+	Operation Operation
+	// Target is the listing, drop or trade, or zero.
+	Target uint64
+	// FairnessKey is Target for buys and bids, and otherwise the player's account.
+	FairnessKey uint64
+}
+
+// HasTargetKey reports whether FairnessKey is a listing or drop.
+func (h Header) HasTargetKey() bool {
+	return h.Operation == OperationBuy || h.Operation == OperationBid || h.Operation == OperationBuyDrop
+}
+
+// Peek decodes only the header. Operation is zero if encoded is malformed.
+func Peek(encoded []byte) Header {
+	decoder := wire.NewDecoder(encoded)
+	header := Header{Key: ReadKeyID(&decoder), Player: ReadPlayer(&decoder)}
+	decoder.ReadUvarint()
+	decoder.ReadBytes()
+	header.Operation = Operation(decoder.ReadUint8())
+	if header.Operation >= operationCount {
+		return Header{}
+	}
+	if operations[header.Operation].fields&fieldTarget != 0 {
+		header.Target = decoder.ReadUvarint()
+	}
+	header.FairnessKey = header.Player.Account
+	if header.HasTargetKey() {
+		header.FairnessKey = header.Target
+	}
+	return header
+}
+
+// Append appends the command's encoding to buffer.
+func (c *Command) Append(buffer []byte) []byte {
+	buffer = AppendPlayer(AppendKeyID(buffer, c.Key), c.Player)
+	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, c.LeaseEpoch), c.Caller)
+	buffer = append(buffer, byte(c.Operation))
+	if c.hasField(fieldTarget) {
+		buffer = binary.AppendUvarint(buffer, c.Target)
+	}
+	if buffer = wire.AppendBool(buffer, c.HasExpectedVersion); c.HasExpectedVersion {
+		buffer = binary.AppendUvarint(buffer, c.ExpectedVersion)
+	}
+	if c.hasField(fieldCounterparty) {
+		buffer = AppendPlayer(buffer, c.Counterparty)
+	}
+	if c.hasField(fieldDebits) {
+		buffer = AppendAmounts(buffer, c.Debits)
+	}
+	if c.hasField(fieldCredits) {
+		buffer = AppendAmounts(buffer, c.Credits)
+	}
+	if c.hasField(fieldReason) {
+		buffer = wire.AppendBytes(buffer, c.Reason)
+	}
+	if c.hasField(fieldPrice) {
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(c.Currency)), c.Price)
+	}
+	if c.hasField(fieldQuantity) {
+		buffer = binary.AppendVarint(buffer, c.Quantity)
+	}
+	if c.hasField(fieldAuction) {
+		buffer = c.Auction.Append(buffer)
+	}
+	if c.hasField(fieldDuration) {
+		buffer = binary.AppendUvarint(buffer, c.DurationMilliseconds)
+	}
+	if c.hasField(fieldOfferVersion) {
+		buffer = binary.AppendUvarint(buffer, c.OfferVersion)
+	}
+	if c.hasField(fieldDrop) {
+		buffer = c.Drop.Append(buffer)
+	}
+	if c.hasField(fieldControl) {
+		buffer = wire.AppendBool(append(buffer, byte(c.DropAction), byte(c.Feature)), c.IsEnabled)
+	}
+	if c.hasField(fieldText) {
+		buffer = wire.AppendBytes(buffer, c.Text)
+	}
+	return buffer
+}
+
+// Decode overwrites the command with encoded. Byte slices alias encoded.
+func (c *Command) Decode(encoded []byte) error {
+	decoder := wire.NewDecoder(encoded)
+	c.Key, c.Player = ReadKeyID(&decoder), ReadPlayer(&decoder)
+	c.LeaseEpoch, c.Caller = decoder.ReadUvarint(), decoder.ReadBytes()
+	c.Fingerprint = crc32.Checksum(encoded[len(encoded)-decoder.Len():], fingerprintTable)
+	c.Operation = Operation(decoder.ReadUint8())
+	if c.Operation == 0 || c.Operation >= operationCount {
+		c.Operation = 0
+		return wire.ErrMalformed
+	}
+	c.Target, c.Debits, c.Credits, c.Reason, c.Text = 0, c.Debits[:0], c.Credits[:0], nil, nil
+	if c.hasField(fieldTarget) {
+		c.Target = decoder.ReadUvarint()
+	}
+	if c.HasExpectedVersion = decoder.ReadBool(); c.HasExpectedVersion {
+		c.ExpectedVersion = decoder.ReadUvarint()
+	}
+	if c.hasField(fieldCounterparty) {
+		c.Counterparty = ReadPlayer(&decoder)
+	}
+	if c.hasField(fieldDebits) {
+		c.Debits = ReadAmounts(&decoder, c.Debits)
+	}
+	if c.hasField(fieldCredits) {
+		c.Credits = ReadAmounts(&decoder, c.Credits)
+	}
+	if c.hasField(fieldReason) {
+		c.Reason = decoder.ReadBytes()
+	}
+	if c.hasField(fieldPrice) {
+		c.Currency, c.Price = catalog.AssetID(decoder.ReadUvarint()), decoder.ReadVarint()
+	}
+	if c.hasField(fieldQuantity) {
+		c.Quantity = decoder.ReadVarint()
+	}
+	if c.hasField(fieldAuction) {
+		c.Auction.Decode(&decoder)
+	}
+	if c.hasField(fieldDuration) {
+		c.DurationMilliseconds = decoder.ReadUvarint()
+	}
+	if c.hasField(fieldOfferVersion) {
+		c.OfferVersion = decoder.ReadUvarint()
+	}
+	if c.hasField(fieldDrop) {
+		c.Drop.Decode(&decoder)
+	}
+	if c.hasField(fieldControl) {
+		c.DropAction, c.Feature, c.IsEnabled = DropAction(decoder.ReadUint8()), Feature(decoder.ReadUint8()), decoder.ReadBool()
+	}
+	if c.hasField(fieldText) {
+		c.Text = decoder.ReadBytes()
+	}
+	if decoder.Len() != 0 {
+		decoder.Fail()
+	}
+	return decoder.Err()
+}
+
+// AppendKeyID appends key as 16 bytes.
+func AppendKeyID(buffer []byte, key KeyID) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, key.High), key.Low)
+}
+
+// ReadKeyID reads a value written by AppendKeyID.
+func ReadKeyID(decoder *wire.Decoder) KeyID {
+	return KeyID{High: decoder.ReadUint64(), Low: decoder.ReadUint64()}
+}
+
+// AppendPlayer appends player's region and account.
+func AppendPlayer(buffer []byte, player topology.PlayerID) []byte {
+	return binary.AppendUvarint(append(buffer, byte(player.Region)), player.Account)
+}
+
+// ReadPlayer reads a value written by AppendPlayer.
+func ReadPlayer(decoder *wire.Decoder) topology.PlayerID {
+	return topology.PlayerID{Region: topology.RegionID(decoder.ReadUint8()), Account: decoder.ReadUvarint()}
+}
+
+// AppendAmounts appends a count and the amounts. The low bit of each asset
+// field says whether a serial and attributes follow.
+func AppendAmounts(buffer []byte, amounts []Amount) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(amounts)))
+	for index := range amounts {
+		amount := &amounts[index]
+		if amount.Serial == 0 && len(amount.Attributes) == 0 {
+			buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(amount.Asset)<<1), amount.Quantity)
+			continue
+		}
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(amount.Asset)<<1|1), amount.Quantity)
+		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, amount.Serial), amount.Attributes)
+	}
+	return buffer
+}
+
+// ReadAmounts appends the values written by AppendAmounts to amounts.
+func ReadAmounts(decoder *wire.Decoder, amounts []Amount) []Amount {
+	for range decoder.ReadCount() {
+		assetField := decoder.ReadUvarint()
+		amount := Amount{Asset: catalog.AssetID(assetField >> 1), Quantity: decoder.ReadVarint()}
+		if assetField&1 != 0 {
+			amount.Serial, amount.Attributes = decoder.ReadUvarint(), decoder.ReadBytes()
+		}
+		amounts = append(amounts, amount)
+	}
+	return amounts
+}
+
+// Append appends the terms' encoding to buffer.
+func (a *AuctionTerms) Append(buffer []byte) []byte {
+	if buffer = binary.AppendVarint(buffer, a.StartingBid); a.StartingBid == 0 {
+		return buffer
+	}
+	buffer = binary.AppendVarint(binary.AppendVarint(buffer, a.MinIncrement), a.BuyoutPrice)
+	buffer = binary.AppendUvarint(binary.AppendVarint(buffer, a.ReservePrice), a.ExtensionMilliseconds)
+	return binary.AppendUvarint(buffer, a.MaxExtensionMilliseconds)
+}
+
+// Decode reads a value written by Append.
+func (a *AuctionTerms) Decode(decoder *wire.Decoder) {
+	if *a = (AuctionTerms{StartingBid: decoder.ReadVarint()}); a.StartingBid != 0 {
+		a.MinIncrement, a.BuyoutPrice, a.ReservePrice = decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
+		a.ExtensionMilliseconds, a.MaxExtensionMilliseconds = decoder.ReadUvarint(), decoder.ReadUvarint()
+	}
+}
+
+func (d *DropTerms) listCounts() [4]*uint32 {
+	return [...]*uint32{&d.StockCount, &d.AuctionCount, &d.PlayerLimit, &d.BucketsPerRegion}
+}
+
+// Append appends the terms' encoding to buffer.
+func (d *DropTerms) Append(buffer []byte) []byte {
+	buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(d.Item)), int64(d.OpensAt))
+	for _, count := range d.listCounts() {
+		buffer = binary.AppendUvarint(buffer, uint64(*count))
+	}
+	for _, weight := range d.RegionWeights {
+		buffer = binary.AppendUvarint(buffer, uint64(weight))
+	}
+	return buffer
+}
+
+// Decode reads a value written by Append.
+func (d *DropTerms) Decode(decoder *wire.Decoder) {
+	d.Item, d.OpensAt = catalog.AssetID(decoder.ReadUvarint()), hlc.Timestamp(decoder.ReadVarint())
+	for _, count := range d.listCounts() {
+		*count = uint32(decoder.ReadUvarint())
+	}
+	for index := range d.RegionWeights {
+		d.RegionWeights[index] = uint32(decoder.ReadUvarint())
+	}
+}

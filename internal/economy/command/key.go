@@ -1,0 +1,67 @@
+package command
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// MaxKeySizeBytes bounds an idempotency key.
+const MaxKeySizeBytes = 128
+
+const (
+	opaqueKeyFlag = 1 << 63
+	// keyTimeShift is the position in KeyID.High of a UUIDv7's 48-bit time.
+	keyTimeShift = 15
+)
+
+// KeyID identifies a (player, idempotency key) pair. For a UUIDv7 it is a zero
+// bit, the key's 48-bit Unix time in milliseconds and 79 bits of SHA-256, so
+// such IDs sort by time. For any other key it is a one bit and 127 bits of SHA-256.
+type KeyID struct{ High, Low uint64 }
+
+// NewKeyID returns the ID of a player's key. The letter case of a UUIDv7 is ignored.
+func NewKeyID(player topology.PlayerID, key string) KeyID {
+	var buffer [10 + MaxKeySizeBytes]byte
+	input := binary.LittleEndian.AppendUint64(append(buffer[:0], byte(player.Region)), player.Account)
+	uuid, isTimed := parseUUIDv7(key)
+	if isTimed {
+		input = append(append(input, 0), uuid[:]...)
+	} else {
+		input = append(append(input, 1), key...)
+	}
+	digest := sha256.Sum256(input)
+	id := KeyID{High: binary.BigEndian.Uint64(digest[:]), Low: binary.BigEndian.Uint64(digest[8:])}
+	if isTimed {
+		id.High = binary.BigEndian.Uint64(uuid[:])>>16<<keyTimeShift | id.High&(1<<keyTimeShift-1)
+	} else {
+		id.High |= opaqueKeyFlag
+	}
+	return id
+}
+
+func parseUUIDv7(key string) (uuid [16]byte, isValid bool) {
+	if len(key) != 36 || key[8] != '-' || key[13] != '-' || key[18] != '-' || key[23] != '-' {
+		return uuid, false
+	}
+	var digits [32]byte
+	copy(digits[0:], key[:8])
+	copy(digits[8:], key[9:13])
+	copy(digits[12:], key[14:18])
+	copy(digits[16:], key[19:23])
+	copy(digits[20:], key[24:])
+	_, err := hex.Decode(uuid[:], digits[:])
+	return uuid, err == nil && uuid[6]>>4 == 7 && uuid[8]>>6 == 2
+}
+
+// IsTimed reports whether the key is a UUIDv7.
+func (k KeyID) IsTimed() bool { return k.High&opaqueKeyFlag == 0 }
+
+// GetTimestamp returns the time of a UUIDv7 key.
+func (k KeyID) GetTimestamp() hlc.Timestamp { return hlc.Timestamp(k.High>>keyTimeShift) * 1000 }
+
+// Hash returns uniformly distributed bits.
+func (k KeyID) Hash() uint64 { return k.Low }

@@ -1,0 +1,61 @@
+package command
+
+import "github.com/sulvane/sunreach/internal/topology"
+
+// IsValid reports whether the command satisfies the limits that depend on
+// neither state nor catalog. The API explains violations to the client; this
+// check keeps a command that bypassed it from corrupting a shard.
+func (c *Command) IsValid(layout topology.Layout) bool {
+	switch {
+	case int(c.Player.Region) >= len(layout),
+		len(c.Reason) > MaxReasonSizeBytes,
+		!areAmountsValid(c.Debits), !areAmountsValid(c.Credits),
+		c.hasField(fieldCounterparty) && int(c.Counterparty.Region) >= len(layout),
+		c.hasField(fieldDuration) && c.DurationMilliseconds > MaxDurationMilliseconds,
+		c.hasField(fieldAuction) && !c.Auction.isValid(),
+		c.hasField(fieldDrop) && (c.Drop.OpensAt < 0 || c.Drop.OpensAt > MaxOpensAt):
+		return false
+	}
+	isAuction := c.Auction.StartingBid > 0
+	switch c.Operation {
+	case OperationTransfer:
+		return len(c.Debits) > 0
+	case OperationCreateListing:
+		return len(c.Debits) == 1 && c.DurationMilliseconds > 0 && c.Price >= 0 && (c.Price > 0) != isAuction
+	case OperationBuy:
+		return c.Price > 0 && c.Quantity > 0
+	case OperationBid:
+		return c.Price > 0
+	case OperationOpenTrade:
+		return c.DurationMilliseconds > 0
+	case OperationCreateDrop:
+		return c.Drop.isValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
+			(c.Drop.AuctionCount == 0 || isAuction && c.DurationMilliseconds > 0)
+	case OperationControlDrop:
+		return c.DropAction >= DropActionPause && c.DropAction <= DropActionCancel
+	case OperationSetSwitch:
+		return c.Feature >= FeatureTrading && c.Feature <= FeatureMintReason
+	}
+	return true
+}
+
+func areAmountsValid(amounts []Amount) bool {
+	for index := range amounts {
+		amount := &amounts[index]
+		if amount.Quantity <= 0 || amount.Serial != 0 && amount.Quantity != 1 || len(amount.Attributes) > MaxAttributesSizeBytes {
+			return false
+		}
+	}
+	return len(amounts) <= MaxAmountCount
+}
+
+func (a *AuctionTerms) isValid() bool {
+	return a.StartingBid == 0 || a.StartingBid > 0 && a.MinIncrement > 0 && a.ReservePrice >= 0 &&
+		(a.BuyoutPrice == 0 || a.BuyoutPrice >= max(a.StartingBid, a.ReservePrice)) &&
+		max(a.ExtensionMilliseconds, a.MaxExtensionMilliseconds) <= MaxDurationMilliseconds
+}
+
+func (d *DropTerms) isValid() bool {
+	return d.StockCount <= MaxDropStockCount && d.AuctionCount <= MaxDropAuctionCount && d.StockCount+d.AuctionCount > 0 &&
+		d.PlayerLimit > 0 && d.BucketsPerRegion > 0 && d.BucketsPerRegion <= MaxBucketsPerRegion
+}
