@@ -9,8 +9,11 @@ type World struct {
 	// different epochs do not exchange messages.
 	Epoch   int64  `toml:"epoch" json:"epoch"`
 	Version uint64 `toml:"version" json:"version"`
-	Regions Layout `toml:"regions" json:"regions"`
-	Cells   []Cell `toml:"cells" json:"cells"`
+	// LastNodeID is the highest ID ever allocated. IDs are not reused, because
+	// certificates and replica IDs contain them.
+	LastNodeID NodeID `toml:"last_node_id" json:"last_node_id"`
+	Regions    Layout `toml:"regions" json:"regions"`
+	Cells      []Cell `toml:"cells" json:"cells"`
 }
 
 // Cell is a set of nodes that each replicate all of the cell's shards.
@@ -56,4 +59,55 @@ func (w *World) FindShardCell(shard ShardID) *Cell {
 		}
 	}
 	return nil
+}
+
+// FindCellByName returns the cell with the given name, or nil.
+func (w *World) FindCellByName(name string) *Cell {
+	for index := range w.Cells {
+		if w.Cells[index].Name == name {
+			return &w.Cells[index]
+		}
+	}
+	return nil
+}
+
+// FindNodeByName returns the node with the given name and its cell, or two nils.
+func (w *World) FindNodeByName(name string) (*Node, *Cell) {
+	for _, node := range w.ListNodes() {
+		if node.Name == name {
+			return w.FindNode(node.ID)
+		}
+	}
+	return nil, nil
+}
+
+// ListNodes returns every node, in the order of the cells.
+func (w *World) ListNodes() []Node {
+	var nodes []Node
+	for index := range w.Cells {
+		nodes = append(nodes, w.Cells[index].Nodes...)
+	}
+	return nodes
+}
+
+// ListRegionNodes returns the nodes of one region, in the order of the cells.
+func (w *World) ListRegionNodes(region RegionID) []Node {
+	var nodes []Node
+	for index := range w.Cells {
+		if w.Cells[index].Region == region {
+			nodes = append(nodes, w.Cells[index].Nodes...)
+		}
+	}
+	return nodes
+}
+
+// Clone returns a deep copy that the caller may change.
+func (w *World) Clone() *World {
+	clone := *w
+	clone.Regions, clone.Cells = slices.Clone(w.Regions), slices.Clone(w.Cells)
+	for index := range clone.Cells {
+		cell := &clone.Cells[index]
+		cell.Shards, cell.Nodes = slices.Clone(cell.Shards), slices.Clone(cell.Nodes)
+	}
+	return &clone
 }

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/sulvane/sunreach/internal/tomlfile"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/transport"
+)
+
+// ConfigFormatVersion is the format_version of node.toml.
+const ConfigFormatVersion = 1
+
+// Config is the content of node.toml. Paths in the file are relative to its
+// directory, so that a node's directory can be copied to another machine.
+type Config struct {
+	FormatVersion int             `toml:"format_version"`
+	NodeID        topology.NodeID `toml:"node_id"`
+	// DataDirectory holds the Raft log and the checkpoints. A node that loses
+	// it rebuilds it from its cell.
+	DataDirectory string `toml:"data_directory"`
+	// WorldFile is the topology. The node rewrites it when it learns a higher version.
+	WorldFile string       `toml:"world_file"`
+	LogLevel  slog.Level   `toml:"log_level"`
+	Listen    ListenConfig `toml:"listen"`
+	// PeerProxy, if it has an address, carries connections to other nodes.
+	PeerProxy transport.Proxy `toml:"peer_proxy,omitempty"`
+}
+
+// ListenConfig has the addresses to bind. An empty peer, gRPC or HTTP address
+// means the one that the topology advertises.
+type ListenConfig struct {
+	PeerAddress string `toml:"peer_address,omitempty"`
+	GRPCAddress string `toml:"grpc_address,omitempty"`
+	HTTPAddress string `toml:"http_address,omitempty"`
+	// MonitoringAddress serves metrics, health checks and pprof without
+	// authentication. Empty disables it.
+	MonitoringAddress string `toml:"monitoring_address,omitempty"`
+}
+
+// NewConfig returns the default configuration of the node with the given ID.
+func NewConfig(id topology.NodeID) Config {
+	return Config{FormatVersion: ConfigFormatVersion, NodeID: id, DataDirectory: "data", WorldFile: "world.toml"}
+}
+
+// LoadConfig reads and validates the file at path, and resolves its relative paths.
+func LoadConfig(path string) (Config, error) {
+	config := NewConfig(0)
+	if err := tomlfile.LoadVersioned(path, ConfigFormatVersion, &config); err != nil {
+		return Config{}, err
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range []*string{&config.DataDirectory, &config.WorldFile} {
+		if !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return config, nil
+}
+
+func (c *Config) validate() error {
+	if c.NodeID == 0 {
+		return errors.New("node_id is missing or zero")
+	}
+	if c.DataDirectory == "" || c.WorldFile == "" {
+		return fmt.Errorf("data_directory=%q and world_file=%q must not be empty", c.DataDirectory, c.WorldFile)
+	}
+	for _, entry := range []struct{ field, address string }{
+		{"listen.peer_address", c.Listen.PeerAddress},
+		{"listen.grpc_address", c.Listen.GRPCAddress},
+		{"listen.http_address", c.Listen.HTTPAddress},
+		{"listen.monitoring_address", c.Listen.MonitoringAddress},
+		{"peer_proxy.address", c.PeerProxy.Address},
+	} {
+		if entry.address == "" {
+			continue
+		}
+		if err := topology.ValidateAddress(entry.field, entry.address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LoadWorld reads the topology file and checks that it contains this node.
+func (c *Config) LoadWorld() (*topology.World, error) {
+	world, err := topology.LoadWorld(c.WorldFile)
+	if err != nil {
+		return nil, err
+	}
+	if self, _ := world.FindNode(c.NodeID); self == nil {
+		return nil, fmt.Errorf("node_id=%d is not in version %d of %s", c.NodeID, world.Version, c.WorldFile)
+	}
+	return world, nil
+}
+
+// ResolveListenAddresses returns Listen with the advertised addresses filled
+// in. The world must contain this node.
+func (c *Config) ResolveListenAddresses(world *topology.World) ListenConfig {
+	self, _ := world.FindNode(c.NodeID)
+	return ListenConfig{
+		PeerAddress:       cmp.Or(c.Listen.PeerAddress, self.PeerAddress),
+		GRPCAddress:       cmp.Or(c.Listen.GRPCAddress, self.GRPCAddress),
+		HTTPAddress:       cmp.Or(c.Listen.HTTPAddress, self.HTTPAddress),
+		MonitoringAddress: c.Listen.MonitoringAddress,
+	}
+}

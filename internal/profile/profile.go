@@ -1,0 +1,106 @@
+// Package profile reads and writes client.toml, which holds what a tool needs
+// to reach a running world. The file is self-contained, so it can be copied to
+// another machine.
+package profile
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/sulvane/sunreach/internal/tomlfile"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	formatVersion        = 1
+	maxResponseSizeBytes = 64 << 20
+)
+
+// Profile is the content of client.toml.
+type Profile struct {
+	// Addresses are gRPC addresses of nodes. One reachable node is enough to
+	// learn the current topology.
+	Addresses []string `toml:"addresses,multiline"`
+	// Token is the bearer token of each request.
+	Token string `toml:"token,omitempty"`
+	// AuthorityCertificate is the PEM certificate that signed the nodes' certificates.
+	AuthorityCertificate string `toml:"authority_certificate,multiline,omitempty"`
+}
+
+type profileFile struct {
+	FormatVersion int `toml:"format_version"`
+	Profile
+}
+
+// Load reads and validates the file at path.
+func Load(path string) (*Profile, error) {
+	var file profileFile
+	if err := tomlfile.LoadVersioned(path, formatVersion, &file); err != nil {
+		return nil, err
+	}
+	if err := file.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &file.Profile, nil
+}
+
+// Validate checks the addresses and the certificate.
+func (p *Profile) Validate() error {
+	if len(p.Addresses) == 0 {
+		return errors.New("addresses must not be empty")
+	}
+	for _, address := range p.Addresses {
+		if err := topology.ValidateAddress("addresses", address); err != nil {
+			return err
+		}
+	}
+	if p.AuthorityCertificate != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(p.AuthorityCertificate)) {
+		return errors.New("authority_certificate does not contain a PEM certificate")
+	}
+	return nil
+}
+
+// Save writes the profile to path, readable only by its owner.
+func (p *Profile) Save(path string) error {
+	return tomlfile.Save(path, profileFile{FormatVersion: formatVersion, Profile: *p}, 0o600)
+}
+
+// GetTLSConfig returns the client's TLS configuration, or nil for plaintext.
+func (p *Profile) GetTLSConfig() *tls.Config {
+	if p.AuthorityCertificate == "" {
+		return nil
+	}
+	authorities := x509.NewCertPool()
+	authorities.AppendCertsFromPEM([]byte(p.AuthorityCertificate))
+	return &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS13}
+}
+
+// Dial returns a lazily connected gRPC channel to the node at address.
+func (p *Profile) Dial(address string) (*grpc.ClientConn, error) {
+	transportCredentials := insecure.NewCredentials()
+	if config := p.GetTLSConfig(); config != nil {
+		transportCredentials = credentials.NewTLS(config)
+	}
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithPerRPCCredentials(bearerToken(p.Token)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSizeBytes)))
+}
+
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	if t == "" {
+		return map[string]string{}, nil
+	}
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return false }

@@ -1,0 +1,71 @@
+// Package tomlfile reads and writes the TOML files that users edit. Decoding
+// rejects unknown keys, and its errors name the line and the key.
+package tomlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Decode parses data into target. Keys that data omits keep their values.
+func Decode(data []byte, target any) error {
+	text := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
+	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(target)
+	if unknownKeys, found := errors.AsType[*toml.StrictMissingError](err); found {
+		line, _ := unknownKeys.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknownKeys.Errors[0].Key(), "."))
+	}
+	if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
+		line, column := decodeError.Position()
+		return fmt.Errorf("line %d, column %d: %w\n%s", line, column, err, decodeError.String())
+	}
+	return err
+}
+
+// Load decodes the file at path into target.
+func Load(path string, target any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := Decode(data, target); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// LoadVersioned is Load for a file with a format_version key. It checks that
+// key first, so that a newer file is reported as such, not by its unknown keys.
+func LoadVersioned(path string, supportedVersion int, target any) error {
+	var keys map[string]any
+	if err := Load(path, &keys); err != nil {
+		return err
+	}
+	version, found := keys["format_version"]
+	if !found {
+		return fmt.Errorf("%s: format_version is missing; expected %d", path, supportedVersion)
+	}
+	if version != int64(supportedVersion) {
+		return fmt.Errorf("%s: format_version=%#v is not supported; this binary reads version %d",
+			path, version, supportedVersion)
+	}
+	return Load(path, target)
+}
+
+// Save replaces the file at path atomically with the encoding of value.
+func Save(path string, value any, permissions fs.FileMode) error {
+	data, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return renameio.WriteFile(path, data, permissions)
+}

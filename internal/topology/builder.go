@@ -1,0 +1,105 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+)
+
+const (
+	// DefaultReplicaCount is the number of nodes in a cell.
+	DefaultReplicaCount = 3
+	// DefaultShardsPerCell gives each node of a default cell two shards to lead.
+	DefaultShardsPerCell = 6
+	// DefaultPort is the first port of a node on a machine of its own.
+	DefaultPort = 7400
+	// PortsPerNode is the length of a node's port range: peer, gRPC, HTTP and monitoring.
+	PortsPerNode = 4
+)
+
+// DefaultRegionNames returns the five regions of Sunreach Online.
+func DefaultRegionNames() []string {
+	return []string{"americas-east", "americas-west", "europe", "southeast-asia", "oceania"}
+}
+
+// Machine is the location of one node.
+type Machine struct {
+	Host string `toml:"host"`
+	// Port is the first of PortsPerNode consecutive ports. The default is DefaultPort.
+	Port int `toml:"port"`
+	// FailureDomain defaults to host:port.
+	FailureDomain string `toml:"failure_domain"`
+}
+
+// RegionSpecification describes a region to build. Zero counts take the defaults.
+type RegionSpecification struct {
+	Name string `toml:"name"`
+	// ReplicaCount is the number of nodes per cell, 3 or 5.
+	ReplicaCount int `toml:"replica_count"`
+	// ShardCount defaults to DefaultShardsPerCell for each cell.
+	ShardCount int `toml:"shard_count"`
+	// Machines form cells in order, ReplicaCount at a time.
+	Machines []Machine `toml:"machines"`
+}
+
+// NewEpoch returns a random, positive world epoch.
+func NewEpoch() int64 { return rand.Int64N(math.MaxInt64) + 1 }
+
+// BuildWorld returns version 1 of a new world, with shards spread evenly over
+// each region's cells. Cells are named "europe-1" and nodes "europe-1-a".
+func BuildWorld(regions []RegionSpecification) (*World, error) {
+	world := &World{Epoch: NewEpoch(), Version: 1}
+	for _, region := range regions {
+		replicaCount := cmp.Or(region.ReplicaCount, DefaultReplicaCount)
+		if replicaCount != 3 && replicaCount != 5 {
+			return nil, fmt.Errorf("region %q: replica_count=%d must be 3 or 5", region.Name, replicaCount)
+		}
+		if len(region.Machines) == 0 || len(region.Machines)%replicaCount != 0 {
+			return nil, fmt.Errorf("region %q: machine count %d must be a positive multiple of replica_count=%d",
+				region.Name, len(region.Machines), replicaCount)
+		}
+		cellCount := len(region.Machines) / replicaCount
+		regionID := RegionID(len(world.Regions))
+		shardCount := cmp.Or(region.ShardCount, cellCount*DefaultShardsPerCell)
+		world.Regions = append(world.Regions, Region{Name: region.Name, ShardCount: shardCount})
+		if err := world.Regions.Validate(); err != nil {
+			return nil, err
+		}
+		firstCell := len(world.Cells)
+		for machines := range slices.Chunk(region.Machines, replicaCount) {
+			world.appendCell(regionID, machines)
+		}
+		for index := range shardCount {
+			cell := &world.Cells[firstCell+index*cellCount/shardCount]
+			cell.Shards = append(cell.Shards, NewShardID(regionID, index))
+		}
+	}
+	return world, world.Validate()
+}
+
+// appendCell adds a cell without shards.
+func (w *World) appendCell(region RegionID, machines []Machine) {
+	cell := Cell{Region: region}
+	for number := 1; cell.Name == "" || w.FindCellByName(cell.Name) != nil; number++ {
+		cell.Name = fmt.Sprintf("%s-%d", w.Regions[region].Name, number)
+	}
+	for index, machine := range machines {
+		cell.Nodes = append(cell.Nodes, w.allocateNode(fmt.Sprintf("%s-%c", cell.Name, 'a'+index), machine))
+	}
+	w.Cells = append(w.Cells, cell)
+}
+
+func (w *World) allocateNode(name string, machine Machine) Node {
+	formatAddress := func(offset int) string {
+		return net.JoinHostPort(machine.Host, strconv.Itoa(cmp.Or(machine.Port, DefaultPort)+offset))
+	}
+	w.LastNodeID++
+	return Node{
+		ID: w.LastNodeID, Name: name, FailureDomain: cmp.Or(machine.FailureDomain, formatAddress(0)),
+		PeerAddress: formatAddress(0), GRPCAddress: formatAddress(1), HTTPAddress: formatAddress(2),
+	}
+}

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	protocolMagic = 0x43524e53 // "SNRC"
+	// protocolVersion covers the framing and the content of all frames.
+	protocolVersion = 1
+)
+
+// errIncompatiblePeer marks handshake failures that need an operator.
+var errIncompatiblePeer = errors.New("incompatible peer")
+
+// GetCertificateName returns the DNS name that a node's certificate must contain.
+func GetCertificateName(node topology.NodeID) string {
+	return fmt.Sprintf("node-%d.sunreach.internal", node)
+}
+
+// hello is the first message in each direction. The acceptor sends its own
+// even if it rejects the dialer's, so that both sides can log the mismatch.
+type hello struct {
+	Magic   uint32
+	Version uint16
+	Epoch   int64
+	From    topology.NodeID
+	To      topology.NodeID
+	Class   Class
+}
+
+func (t *Transport) writeHello(writer io.Writer, to topology.NodeID, class Class) error {
+	return binary.Write(writer, binary.LittleEndian, hello{
+		Magic: protocolMagic, Version: protocolVersion, Epoch: t.config.World.Epoch,
+		From: t.config.Node, To: to, Class: class,
+	})
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var message hello
+	err := binary.Read(reader, binary.LittleEndian, &message)
+	return message, err
+}
+
+func (t *Transport) validateHello(message hello) error {
+	switch {
+	case message.Magic != protocolMagic:
+		return fmt.Errorf("%w: magic=%#x is not the Sunreach peer protocol", errIncompatiblePeer, message.Magic)
+	case message.Version != protocolVersion:
+		return fmt.Errorf("%w: protocol version %d is not supported; this binary uses version %d",
+			errIncompatiblePeer, message.Version, protocolVersion)
+	case message.Epoch != t.config.World.Epoch:
+		return fmt.Errorf("%w: epoch=%d differs from this world's epoch %d",
+			errIncompatiblePeer, message.Epoch, t.config.World.Epoch)
+	case message.To != t.config.Node:
+		return fmt.Errorf("%w: destination node %d is not this node %d", errIncompatiblePeer, message.To, t.config.Node)
+	case message.Class > classStream:
+		return fmt.Errorf("%w: class=%d is unknown", errIncompatiblePeer, message.Class)
+	}
+	return nil
+}
+
+// readHelloReply completes the dialer's side of the handshake.
+func (t *Transport) readHelloReply(link *connection, remote *peer) error {
+	message, err := readHello(link)
+	if err != nil {
+		return err
+	}
+	if message.From != remote.id {
+		return fmt.Errorf("%w: address %s belongs to node %d, expected node %d",
+			errIncompatiblePeer, remote.address, message.From, remote.id)
+	}
+	if err := t.validateHello(message); err != nil {
+		return err
+	}
+	return link.SetDeadline(time.Time{})
+}
+
+// acceptHandshake authenticates an accepted connection.
+func (t *Transport) acceptHandshake(link *connection) (*peer, Class, error) {
+	if err := link.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, 0, err
+	}
+	if t.config.TLS != nil {
+		if err := link.startServerTLS(t.config.TLS); err != nil {
+			return nil, 0, err
+		}
+	}
+	message, err := readHello(link)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := t.validateHello(message); err != nil {
+		return nil, 0, errors.Join(err, t.writeHello(link, message.From, message.Class))
+	}
+	if err := link.verifyPeerName(GetCertificateName(message.From)); err != nil {
+		return nil, 0, fmt.Errorf("%w: %w", errIncompatiblePeer, err)
+	}
+	remote := t.findPeer(message.From)
+	if remote == nil {
+		return nil, 0, fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From)
+	}
+	if err := t.writeHello(link, message.From, message.Class); err != nil {
+		return nil, 0, err
+	}
+	return remote, message.Class, link.SetDeadline(time.Time{})
+}

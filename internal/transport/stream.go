@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// DialStream opens an authenticated byte stream that the node's StreamListener
+// accepts. A stream has no acknowledgements: its user detects a silent path,
+// for example with gRPC keepalives.
+func (t *Transport) DialStream(ctx context.Context, node topology.NodeID) (net.Conn, error) {
+	remote := t.findPeer(node)
+	if remote == nil {
+		return nil, fmt.Errorf("node %d is not in the topology", node)
+	}
+	link, err := t.dialPeer(ctx, remote, classStream)
+	if err != nil {
+		return nil, fmt.Errorf("dial node %d: %w", node, err)
+	}
+	defer context.AfterFunc(ctx, link.abort)()
+	if err := t.readHelloReply(link, remote); err != nil {
+		link.abort()
+		return nil, fmt.Errorf("handshake with node %d: %w", node, err)
+	}
+	return link, nil
+}
+
+// StreamListener returns the listener for streams from other nodes.
+func (t *Transport) StreamListener() net.Listener { return t.streams }
+
+type streamListener struct {
+	address   net.Addr
+	streams   chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func newStreamListener(address net.Addr) *streamListener {
+	return &streamListener{address: address, streams: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (l *streamListener) deliverStream(link *connection) {
+	select {
+	case l.streams <- link:
+	case <-l.closed:
+		link.abort()
+	}
+}
+
+func (l *streamListener) Accept() (net.Conn, error) {
+	select {
+	case stream := <-l.streams:
+		return stream, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *streamListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *streamListener) Addr() net.Addr { return l.address }

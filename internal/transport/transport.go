@@ -1,0 +1,206 @@
+// Package transport carries frames between nodes over TCP.
+//
+// Delivery is best effort: a frame may be dropped, and frames sent around a
+// redial may be reordered. Each (peer, class) pair has its own connection,
+// dialed on first use, on which frames flow one way and acknowledgements the
+// other. The acknowledgements exist only to detect a silent path, because
+// TCP's own retransmission backoff resumes up to a minute after a partition heals.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// Class selects a connection, so that one kind of traffic does not queue behind another.
+type Class uint8
+
+const (
+	// ClassRaft carries replication traffic.
+	ClassRaft Class = iota
+	// ClassLive carries forwarded requests and latency-sensitive outbox lanes.
+	ClassLive
+	// ClassBulk carries snapshots and backlog.
+	ClassBulk
+
+	frameClassCount = 3
+	// classStream marks a connection opened by DialStream.
+	classStream Class = frameClassCount
+)
+
+const (
+	// MaxFrameSizeBytes is the largest frame. Send drops a larger one.
+	MaxFrameSizeBytes = 64 << 20
+	// maxQueueSizeBytes bounds the unsent frames of one connection.
+	maxQueueSizeBytes = 64 << 20
+
+	acknowledgementInterval = 250 * time.Millisecond
+	acknowledgementTimeout  = 1500 * time.Millisecond
+	connectTimeout          = 1500 * time.Millisecond
+	handshakeTimeout        = 3 * time.Second
+	minRedialDelay          = 20 * time.Millisecond
+	maxRedialDelay          = time.Second
+)
+
+// Handler receives a Transport's events, concurrently from several goroutines.
+type Handler interface {
+	// OnFrame takes ownership of frame. It may block for backpressure, but it
+	// must return for Close to complete.
+	OnFrame(from topology.NodeID, class Class, frame []byte)
+	// OnConnectionReset reports that node refused or closed a connection. A
+	// timeout is not reported.
+	OnConnectionReset(node topology.NodeID)
+}
+
+// Config configures a Transport.
+type Config struct {
+	Node  topology.NodeID
+	World *topology.World
+	// Listener accepts connections from peers. The Transport closes it.
+	Listener net.Listener
+	Proxy    Proxy
+	// TLS has this node's certificate and the world's authority, in both
+	// RootCAs and ClientCAs. Nil means plaintext.
+	TLS     *tls.Config
+	Handler Handler
+	Logger  *slog.Logger
+}
+
+// Statistics are counters since the Transport started, and the current queue size.
+type Statistics struct {
+	SentBytes         uint64
+	ReceivedBytes     uint64
+	DroppedFrameCount uint64
+	QueuedBytes       int64
+}
+
+// Transport is one node's endpoint. It is safe for concurrent use.
+type Transport struct {
+	config     Config
+	context    context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	streams    *streamListener
+
+	// peers is replaced, never changed, so that Send takes no shared lock.
+	peers atomic.Pointer[map[topology.NodeID]*peer]
+	// mutex orders SetWorld, Close and the start of sender goroutines.
+	mutex sync.Mutex
+
+	sentBytes         atomic.Uint64
+	receivedBytes     atomic.Uint64
+	droppedFrameCount atomic.Uint64
+	queuedBytes       atomic.Int64
+}
+
+// peer is the state for one remote node at one address.
+type peer struct {
+	id       topology.NodeID
+	address  string
+	hasProxy bool
+	// context ends when the node leaves the world or the Transport closes.
+	context context.Context
+	cancel  context.CancelFunc
+	senders [frameClassCount]sender
+	// inbound has the current accepted connection of each class.
+	inbound [frameClassCount]atomic.Pointer[connection]
+}
+
+// New returns a Transport that is accepting connections.
+func New(config Config) *Transport {
+	t := &Transport{config: config, streams: newStreamListener(config.Listener.Addr())}
+	t.context, t.cancel = context.WithCancel(context.Background())
+	t.peers.Store(&map[topology.NodeID]*peer{})
+	t.SetWorld(config.World)
+	t.goroutines.Go(t.acceptConnections)
+	return t
+}
+
+// SetWorld replaces the set of peers. Connections with removed nodes are closed.
+func (t *Transport) SetWorld(world *topology.World) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previousPeers := *t.peers.Load()
+	peers := map[topology.NodeID]*peer{}
+	_, ownCell := world.FindNode(t.config.Node)
+	for _, cell := range world.Cells {
+		isRemoteRegion := ownCell == nil || cell.Region != ownCell.Region
+		for _, node := range cell.Nodes {
+			if previous := previousPeers[node.ID]; previous != nil && previous.address == node.PeerAddress {
+				peers[node.ID] = previous
+			} else {
+				peers[node.ID] = t.newPeer(node, isRemoteRegion)
+			}
+		}
+	}
+	t.peers.Store(&peers)
+	for id, previous := range previousPeers {
+		if peers[id] != previous {
+			previous.cancel()
+		}
+	}
+}
+
+func (t *Transport) newPeer(node topology.Node, isRemoteRegion bool) *peer {
+	proxy := t.config.Proxy
+	remote := &peer{
+		id: node.ID, address: node.PeerAddress,
+		hasProxy: proxy.Address != "" && (isRemoteRegion || proxy.IncludeOwnRegion),
+	}
+	remote.context, remote.cancel = context.WithCancel(t.context)
+	for class := range remote.senders {
+		remote.senders[class].initialize(t, remote, Class(class))
+	}
+	return remote
+}
+
+func (t *Transport) findPeer(id topology.NodeID) *peer { return (*t.peers.Load())[id] }
+
+// Send queues frame, which the caller must not change afterwards. It never
+// blocks. It drops the frame if the node is unknown or the queue is full.
+func (t *Transport) Send(to topology.NodeID, class Class, frame []byte) {
+	remote := t.findPeer(to)
+	if len(frame) > MaxFrameSizeBytes {
+		t.config.Logger.Error("frame exceeds the size limit", "peer", to, "size_bytes", len(frame))
+	} else if remote != nil && remote.senders[class].enqueueFrame(frame) {
+		return
+	}
+	t.droppedFrameCount.Add(1)
+}
+
+// GetStatistics returns the current counters.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{
+		SentBytes: t.sentBytes.Load(), ReceivedBytes: t.receivedBytes.Load(),
+		DroppedFrameCount: t.droppedFrameCount.Load(), QueuedBytes: t.queuedBytes.Load(),
+	}
+}
+
+// startGoroutine runs function unless the Transport is closed.
+func (t *Transport) startGoroutine(function func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.context.Err() == nil {
+		t.goroutines.Go(function)
+	}
+}
+
+// Close closes the listener and all frame connections, and waits for running
+// Handler calls. Queued frames are dropped. Streams belong to their users.
+func (t *Transport) Close() error {
+	// The listener closes first, so that a peer's redial is refused.
+	err := t.config.Listener.Close()
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	_ = t.streams.Close()
+	t.goroutines.Wait()
+	return err
+}
