@@ -1,0 +1,153 @@
+package flat
+
+import "hash/maphash"
+
+const (
+	segmentLength   = 512
+	segmentMask     = segmentLength - 1
+	maxSegmentCount = segmentLength * 3 / 4
+	// occupiedBit is set in every stored hash. It lies between the bits that
+	// select a slot and those that select a segment.
+	occupiedBit = segmentLength
+)
+
+// hashSeed is random, so that clients cannot choose colliding keys. No result
+// depends on it, because a Map cannot be iterated.
+var hashSeed = maphash.MakeSeed()
+
+// Map is a hash table. It uses extendible hashing: a directory of fixed-size
+// segments with linear probing, of which one insertion splits at most one. A
+// lookup costs one cache miss, against two or three in a built-in map.
+type Map[K comparable, V any] struct {
+	directory []segment[K, V]
+	// depth is the number of leading hash bits that index the directory.
+	depth  uint8
+	length int
+}
+
+type segment[K comparable, V any] struct {
+	slots  *[segmentLength]slot[K, V]
+	header *segmentHeader
+}
+
+type segmentHeader struct {
+	count int32
+	// depth is the number of leading hash bits that the segment's keys share.
+	depth uint8
+}
+
+type slot[K comparable, V any] struct {
+	// hash is zero in an empty slot.
+	hash  uint32
+	value V
+	key   K
+}
+
+func hashKey[K comparable](key K) uint32 {
+	return uint32(maphash.Comparable(hashSeed, key)) | occupiedBit
+}
+
+func newSegment[K comparable, V any](depth uint8) segment[K, V] {
+	return segment[K, V]{slots: new([segmentLength]slot[K, V]), header: &segmentHeader{depth: depth}}
+}
+
+// findSlot returns the index of the slot that holds key, or of the empty slot
+// where key belongs.
+func (s segment[K, V]) findSlot(hash uint32, key K) uint32 {
+	for index := hash & segmentMask; ; index = (index + 1) & segmentMask {
+		if candidate := &s.slots[index]; candidate.hash == 0 || candidate.hash == hash && candidate.key == key {
+			return index
+		}
+	}
+}
+
+func (m *Map[K, V]) getSegment(hash uint32) segment[K, V] {
+	return m.directory[hash>>(32-m.depth)]
+}
+
+// Len returns the number of keys.
+func (m *Map[K, V]) Len() int { return m.length }
+
+// Get returns the value of key, or the zero value and false.
+func (m *Map[K, V]) Get(key K) (V, bool) {
+	if m.length == 0 {
+		var zero V
+		return zero, false
+	}
+	hash := hashKey(key)
+	target := m.getSegment(hash)
+	found := &target.slots[target.findSlot(hash, key)]
+	return found.value, found.hash != 0
+}
+
+// Set stores value under key.
+func (m *Map[K, V]) Set(key K, value V) {
+	if m.directory == nil {
+		m.directory = []segment[K, V]{newSegment[K, V](0)}
+	}
+	hash := hashKey(key)
+	for m.getSegment(hash).header.count >= maxSegmentCount {
+		m.splitSegment(hash)
+	}
+	target := m.getSegment(hash)
+	found := &target.slots[target.findSlot(hash, key)]
+	if found.hash == 0 {
+		target.header.count++
+		m.length++
+	}
+	*found = slot[K, V]{hash: hash, value: value, key: key}
+}
+
+// Delete removes key and reports whether it was present.
+func (m *Map[K, V]) Delete(key K) bool {
+	if m.length == 0 {
+		return false
+	}
+	hash := hashKey(key)
+	target := m.getSegment(hash)
+	vacant := target.findSlot(hash, key)
+	if target.slots[vacant].hash == 0 {
+		return false
+	}
+	// Shift the rest of the probe sequence back, so that no tombstone is needed.
+	for index := (vacant + 1) & segmentMask; target.slots[index].hash != 0; index = (index + 1) & segmentMask {
+		if (index-target.slots[index].hash)&segmentMask >= (index-vacant)&segmentMask {
+			target.slots[vacant] = target.slots[index]
+			vacant = index
+		}
+	}
+	target.slots[vacant] = slot[K, V]{}
+	target.header.count--
+	m.length--
+	return true
+}
+
+// splitSegment moves half of the keys of the segment of hash to a new segment.
+func (m *Map[K, V]) splitSegment(hash uint32) {
+	lower := m.getSegment(hash)
+	if lower.header.depth == m.depth {
+		directory := make([]segment[K, V], 2*len(m.directory))
+		for index := range directory {
+			directory[index] = m.directory[index/2]
+		}
+		m.directory = directory
+		m.depth++
+	}
+	depth := lower.header.depth + 1
+	upper := newSegment[K, V](depth)
+	span := uint32(1) << (m.depth - depth)
+	upperStart := (hash>>(32-depth) | 1) * span
+	for index := range span {
+		m.directory[upperStart+index] = upper
+	}
+	previous := *lower.slots
+	clear(lower.slots[:])
+	*lower.header = segmentHeader{depth: depth}
+	for index := range previous {
+		if moved := &previous[index]; moved.hash != 0 {
+			target := m.getSegment(moved.hash)
+			target.slots[target.findSlot(moved.hash, moved.key)] = *moved
+			target.header.count++
+		}
+	}
+}

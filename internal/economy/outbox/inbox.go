@@ -1,0 +1,100 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// Inbox holds the high-water mark of each channel that ends at a shard.
+type Inbox struct {
+	channels map[channelID]*inboundChannel
+	dirty    []channelID
+}
+
+type inboundChannel struct {
+	highWaterMark uint64
+	isDirty       bool
+}
+
+// InboundChannel describes the receiving end of a channel.
+type InboundChannel struct {
+	Source        topology.ShardID
+	Lane          Lane
+	HighWaterMark uint64
+}
+
+// NewInbox returns an empty inbox.
+func NewInbox() *Inbox { return &Inbox{channels: map[channelID]*inboundChannel{}} }
+
+// LoadInbox reads an inbox from its checkpoints. An empty reader gives an empty inbox.
+func LoadInbox(reader kv.Reader) (*Inbox, error) {
+	loaded := NewInbox()
+	err := scanChannelRecords(reader, recordHighWaterMark, func(id channelID, decoder *wire.Decoder) {
+		loaded.channels[id] = &inboundChannel{highWaterMark: decoder.ReadUvarint()}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load inbox: %w", err)
+	}
+	return loaded, nil
+}
+
+// GetHighWaterMark returns the sequence number of a channel's last accepted message.
+func (i *Inbox) GetHighWaterMark(source topology.ShardID, lane Lane) uint64 {
+	if target := i.channels[newChannelID(source, lane)]; target != nil {
+		return target.highWaterMark
+	}
+	return 0
+}
+
+// Accept calls apply for each message of batch above the channel's high-water
+// mark, in order, and advances the mark. It ignores a batch that would leave a
+// gap; the sender retransmits from the mark.
+func (i *Inbox) Accept(batch Batch, apply func(message []byte)) {
+	highWaterMark := i.GetHighWaterMark(batch.Source, batch.Lane)
+	batch = skipBefore(batch, highWaterMark+1)
+	if batch.FirstSequence != highWaterMark+1 || batch.Count == 0 {
+		return
+	}
+	id := newChannelID(batch.Source, batch.Lane)
+	target := i.channels[id]
+	if target == nil {
+		target = &inboundChannel{}
+		i.channels[id] = target
+	}
+	target.highWaterMark = batch.GetLastSequence()
+	if !target.isDirty {
+		target.isDirty = true
+		i.dirty = append(i.dirty, id)
+	}
+	for message := range batch.Messages() {
+		apply(message)
+	}
+}
+
+// Channels iterates over the channels, ordered by source and lane.
+func (i *Inbox) Channels() iter.Seq[InboundChannel] {
+	return func(yield func(InboundChannel) bool) {
+		for _, id := range slices.Sorted(maps.Keys(i.channels)) {
+			if !yield(InboundChannel{id.getPeer(), id.getLane(), i.channels[id].highWaterMark}) {
+				return
+			}
+		}
+	}
+}
+
+// WriteCheckpoint writes the marks that changed since the previous call to batch.
+func (i *Inbox) WriteCheckpoint(batch *kv.Batch) {
+	for _, id := range i.dirty {
+		source := i.channels[id]
+		source.isDirty = false
+		batch.Set(makeChannelKey(recordHighWaterMark, id), binary.AppendUvarint(nil, source.highWaterMark))
+	}
+	i.dirty = i.dirty[:0]
+}
