@@ -1,0 +1,109 @@
+package scenario
+
+import "slices"
+
+// FaultKind is what a fault does for its duration.
+type FaultKind string
+
+// Faults of one node.
+const (
+	// FaultKill sends SIGKILL, and restarts the node at the end.
+	FaultKill FaultKind = "kill"
+	// FaultTerminate sends SIGTERM, and restarts the node at the end.
+	FaultTerminate FaultKind = "terminate"
+	// FaultPause sends SIGSTOP, and SIGCONT at the end.
+	FaultPause FaultKind = "pause"
+	// FaultWipe is FaultKill with a restart on an empty disk.
+	FaultWipe FaultKind = "wipe"
+	// FaultRollback is FaultKill with a restart on an old copy of the disk.
+	FaultRollback FaultKind = "rollback"
+	// FaultCorrupt is FaultKill with a restart after a bit of the log is flipped.
+	FaultCorrupt FaultKind = "corrupt"
+	// FaultTruncate is FaultKill with a restart after the log's tail is torn.
+	FaultTruncate FaultKind = "truncate"
+	// FaultIsolateNode drops all traffic between the node and the other nodes.
+	FaultIsolateNode FaultKind = "isolate_node"
+	// FaultCutPeer drops the traffic between the node and one other node of its cell.
+	FaultCutPeer FaultKind = "cut_peer"
+	// FaultMuteNode drops what the node sends to other nodes, but not what it receives.
+	FaultMuteNode FaultKind = "mute_node"
+)
+
+// Faults of several nodes.
+const (
+	// FaultKillCell is FaultKill for every node of the target node's cell.
+	FaultKillCell FaultKind = "kill_cell"
+	// FaultKillWorld is FaultKill for every node.
+	FaultKillWorld FaultKind = "kill_world"
+)
+
+// Faults of links between regions.
+const (
+	// FaultCut drops a link's traffic in both directions.
+	FaultCut FaultKind = "cut"
+	// FaultCutOneWay drops the traffic from the link's first region to its second.
+	FaultCutOneWay FaultKind = "cut_one_way"
+	// FaultFlap alternates between FaultCut and a healthy link every Period.
+	FaultFlap FaultKind = "flap"
+	// FaultDegrade applies the fault's Conditions to a link.
+	FaultDegrade FaultKind = "degrade"
+	// FaultIsolateRegion is FaultCut for every link of a region.
+	FaultIsolateRegion FaultKind = "isolate_region"
+)
+
+var (
+	nodeFaultKinds = []FaultKind{
+		FaultKill, FaultTerminate, FaultPause, FaultWipe, FaultRollback, FaultCorrupt, FaultTruncate,
+		FaultIsolateNode, FaultCutPeer, FaultMuteNode, FaultKillCell, FaultKillWorld,
+	}
+	linkFaultKinds = []FaultKind{FaultCut, FaultCutOneWay, FaultFlap, FaultDegrade, FaultIsolateRegion}
+)
+
+// IsNodeFault reports whether the kind targets nodes rather than links.
+func (k FaultKind) IsNodeFault() bool { return slices.Contains(nodeFaultKinds, k) }
+
+// The values of Fault.Node that select a node when the fault starts.
+const (
+	// NodeBusiest is the leading node that used the most CPU in the last second.
+	NodeBusiest = "busiest"
+	// NodeRandom is any node.
+	NodeRandom = "random"
+)
+
+// Fault is one entry of the timeline.
+type Fault struct {
+	Kind FaultKind `toml:"kind"`
+	At   Duration  `toml:"at"`
+	// Duration is the time until the fault is undone. Zero lasts until the load ends.
+	Duration Duration `toml:"duration"`
+	// Node is a node's name, NodeBusiest or NodeRandom. The last two choose
+	// among the cells without a fault, within Region if that is set.
+	Node string `toml:"node"`
+	// LeaderOf selects the node that leads the shard of a key: a player ID,
+	// "drops.INDEX" or "hot_keys.INDEX".
+	LeaderOf string   `toml:"leader_of"`
+	Region   string   `toml:"region"`
+	Link     []string `toml:"link,omitempty"`
+	Period   Duration `toml:"period"`
+	Conditions
+	// IsExternal declares a fault that another program injects and undoes.
+	IsExternal bool `toml:"external"`
+}
+
+// Chaos draws faults from the seed, from At until the load ends.
+type Chaos struct {
+	// Kinds are drawn in shuffled rounds, so that each occurs. Empty disables chaos.
+	Kinds []FaultKind `toml:"kinds,omitempty"`
+	At    Duration    `toml:"at"`
+	// MeanInterval is the mean time between the starts of two faults. Faults
+	// overlap, but a cell or link has only one until it has recovered.
+	MeanInterval Duration `toml:"mean_interval"`
+	MinDuration  Duration `toml:"min_duration"`
+	MaxDuration  Duration `toml:"max_duration"`
+}
+
+// HasNodeFaults reports whether the timeline or the chaos includes a node fault.
+func (s *Scenario) HasNodeFaults() bool {
+	return slices.ContainsFunc(s.Chaos.Kinds, FaultKind.IsNodeFault) ||
+		slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind.IsNodeFault() })
+}
