@@ -1,0 +1,190 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/grpccodec"
+	"github.com/sulvane/sunreach/internal/routing"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// maxCallCount bounds the outstanding calls of one Client.
+	maxCallCount = 1 << 20
+	// maxRequestSizeBytes leaves room for the rest of a batch.
+	maxRequestSizeBytes = grpccodec.MaxMessageSizeBytes - 2*batchSizeBytes
+	// defaultServerWait is the server's default for WriteRequest.wait_ms.
+	defaultServerWait = 2 * time.Second
+	// attemptTimeoutMargin is the default time that an attempt may take in
+	// addition to the server's wait.
+	attemptTimeoutMargin = time.Second
+
+	idempotencyKeyField protowire.Number = 2
+)
+
+// Call is one request over all of its attempts. The caller owns it, except
+// from Submit until Done is called, and may reuse it to avoid allocations.
+type Call struct {
+	// Write or Read is the request. Submit encodes it before returning and never
+	// modifies it. A write with wait_ms=0 completes as soon as it is pending.
+	Write *sunreachv1.WriteRequest
+	Read  *sunreachv1.ReadRequest
+	// Session, if set, supplies and collects the consistency token.
+	Session *Session
+	// Timeout and AttemptTimeout, if positive, override those of Options.
+	Timeout        time.Duration
+	AttemptTimeout time.Duration
+	// MaxAttemptCount, if positive, limits the attempts.
+	MaxAttemptCount int
+	// Node, if not zero, is the ID of the node, of any region, that receives the
+	// first attempt if it accepts connections.
+	Node uint32
+	// Done is called exactly once, on any goroutine, possibly before Submit
+	// returns. It must not block. It may call Submit.
+	Done func(*Call)
+
+	// Key is the idempotency key of a write: the request's, or a generated one.
+	Key string
+	// WriteResponse is the result of a write. Its outcome is OUTCOME_UNKNOWN or
+	// OUTCOME_PENDING if any attempt's was and none had a final result.
+	WriteResponse sunreachv1.WriteResponse
+	// ReadResponse is the result of a read. It is never nil, and is not reused.
+	ReadResponse *sunreachv1.ReadResponse
+	// AttemptCount is the number of times that the request was sent.
+	AttemptCount int
+	// FirstNode is the ID of the node that received the first attempt.
+	FirstNode uint32
+
+	encoded     []byte
+	isCancelled atomic.Bool
+	callState
+}
+
+// callState is the private state that Submit resets.
+type callState struct {
+	kind            grpccodec.Kind
+	shard           topology.ShardID
+	hasShard        bool
+	waitsForPending bool
+	// uncertainOutcome is OUTCOME_UNKNOWN or OUTCOME_PENDING once an attempt may
+	// have taken effect. A later refusal or error does not replace it.
+	uncertainOutcome sunreachv1.Outcome
+	// Times are on the client's monotonic clock.
+	deadline       time.Duration
+	attemptStart   time.Duration
+	attemptTimeout time.Duration
+	// avoidedNode could not answer the previous attempt.
+	avoidedNode *node
+}
+
+// Attempt describes one finished attempt of a call.
+type Attempt struct {
+	// Number starts at 1.
+	Number int
+	// Node is the ID of the node that the attempt was sent to.
+	Node    uint32
+	Outcome sunreachv1.Outcome
+	// Code is the error code, if any.
+	Code     string
+	Duration time.Duration
+}
+
+// Submit starts call. It never blocks.
+func (c *Client) Submit(call *Call) {
+	now, table := c.getTime(), c.routes.Load()
+	call.callState = callState{deadline: now + cmp.Or(call.Timeout, c.options.Timeout)}
+	call.AttemptCount, call.FirstNode, call.Key, call.ReadResponse = 0, 0, "", nil
+	var key routing.Key
+	var serverWait time.Duration
+	if call.Write != nil {
+		key, serverWait = routing.NewPlayerKey(call.Write.GetPlayer()), call.encodeWrite()
+	} else {
+		key = routing.GetReadKey(call.Read)
+		call.encodeRead()
+	}
+	call.shard, call.hasShard = key.FindShard(table.layout)
+	call.attemptTimeout = cmp.Or(call.AttemptTimeout, c.options.AttemptTimeout, serverWait+attemptTimeoutMargin)
+
+	switch callCount := c.callCount.Add(1); {
+	case callCount > maxCallCount:
+		call.setFailure(sunreachv1.Outcome_OUTCOME_REFUSED, codeOverloaded,
+			fmt.Sprintf("the client has reached its limit of %d outstanding calls", maxCallCount))
+	case len(call.encoded) > maxRequestSizeBytes:
+		call.setFailure(sunreachv1.Outcome_OUTCOME_ERROR, codeInvalidArgument,
+			fmt.Sprintf("request size %d exceeds the limit of %d bytes", len(call.encoded), maxRequestSizeBytes))
+	default:
+		c.startAttempt(call, now)
+		return
+	}
+	c.completeCall(call)
+}
+
+// encodeWrite encodes the write and returns how long the server may wait for it.
+func (call *Call) encodeWrite() time.Duration {
+	call.kind = grpccodec.KindWrite
+	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Write)
+	if call.Key = call.Write.GetIdempotencyKey(); call.Key == "" {
+		// A key stored in the request would deduplicate the caller's next use of it.
+		call.Key = NewKey()
+		call.encoded = protowire.AppendTag(call.encoded, idempotencyKeyField, protowire.BytesType)
+		call.encoded = protowire.AppendString(call.encoded, call.Key)
+	}
+	serverWait := defaultServerWait
+	if call.Write.WaitMs != nil {
+		serverWait = time.Duration(call.Write.GetWaitMs()) * time.Millisecond
+	}
+	call.waitsForPending = serverWait > 0
+	return serverWait
+}
+
+func (call *Call) encodeRead() {
+	call.kind = grpccodec.KindRead
+	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Read)
+}
+
+// decodeResponse stores the encoded response of an attempt.
+func (call *Call) decodeResponse(data []byte) {
+	var err error
+	var consistencyToken string
+	if call.kind == grpccodec.KindWrite {
+		call.WriteResponse = sunreachv1.WriteResponse{}
+		err = call.WriteResponse.UnmarshalVT(data)
+		consistencyToken = call.WriteResponse.GetConsistencyToken()
+	} else {
+		call.ReadResponse = &sunreachv1.ReadResponse{}
+		err = call.ReadResponse.UnmarshalVT(data)
+		consistencyToken = call.ReadResponse.GetConsistencyToken()
+	}
+	if err == nil && consistencyToken != "" && call.Session != nil {
+		err = call.Session.MergeToken(consistencyToken)
+	}
+	if err != nil {
+		call.setFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, codeUnknown, "decode response: "+err.Error())
+	}
+}
+
+// setFailure stores a response that did not come from a server.
+func (call *Call) setFailure(outcome sunreachv1.Outcome, code, message string) {
+	detail := &sunreachv1.Error{Code: code, Message: message}
+	if outcome == sunreachv1.Outcome_OUTCOME_REFUSED {
+		detail.RetryAfterMs = uint32(minRetryDelay.Milliseconds())
+	}
+	if call.kind == grpccodec.KindWrite {
+		call.WriteResponse = sunreachv1.WriteResponse{Outcome: outcome, Error: detail}
+	} else {
+		call.ReadResponse = &sunreachv1.ReadResponse{Error: detail}
+	}
+}
+
+func (call *Call) getOutcome() (sunreachv1.Outcome, *sunreachv1.Error) {
+	if call.kind == grpccodec.KindWrite {
+		return call.WriteResponse.GetOutcome(), call.WriteResponse.GetError()
+	}
+	return getReadOutcome(call.ReadResponse.GetError()), call.ReadResponse.GetError()
+}

@@ -1,0 +1,106 @@
+// Package client is the Go client of Sunreach.
+//
+// A Client batches requests over one stream per node of its region, sends each
+// straight to the leader of its shard, and retries with the same idempotency
+// key until it has a final result or the timeout expires. One Client serves a
+// whole process and is safe for concurrent use.
+//
+// A write that ends with OUTCOME_UNKNOWN or OUTCOME_PENDING may still take
+// effect, and so may one whose context was cancelled. Send it again with the
+// same key to learn its result.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// Client is a connection to one region of a world.
+type Client struct {
+	options Options
+	// startTime is the origin of the client's monotonic clock.
+	startTime time.Time
+	// lifetime is cancelled by Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	routes atomic.Pointer[routeTable]
+	// refreshSignal asks the refresh goroutine to fetch the routes again.
+	refreshSignal  chan struct{}
+	callCount      atomic.Int64
+	defaultSession *Session
+}
+
+// Connect fetches the routes from one of options.Addresses, and returns once a
+// node of the region accepts requests. ctx bounds only the connection attempt.
+func Connect(ctx context.Context, options Options) (*Client, error) {
+	if len(options.Addresses) == 0 {
+		return nil, errors.New("connect: Options.Addresses is empty")
+	}
+	options.applyDefaults()
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	routes, err := fetchRoutes(ctx, options.Addresses, options)
+	if err != nil {
+		return nil, fmt.Errorf("connect: %w", err)
+	}
+	client := &Client{options: options, startTime: time.Now(), refreshSignal: make(chan struct{}, 1)}
+	client.defaultSession = client.NewSession()
+	client.lifetime, client.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	if err = client.installRoutes(routes); err == nil {
+		err = client.waitForStream(ctx)
+	}
+	if err != nil {
+		client.Close()
+		return nil, fmt.Errorf("connect: %w", err)
+	}
+	client.goroutines.Go(client.refreshRoutes)
+	return client, nil
+}
+
+func (c *Client) waitForStream(ctx context.Context) error {
+	for table := c.routes.Load(); table.findStream(0, nil) == nil; {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no node of region %q accepts a stream: %w", table.getRegionName(), errors.Join(ctx.Err(), table.findFailure()))
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// Close ends the client. Outstanding calls complete as if they had timed out.
+// It must not be called from a callback.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// Write is Session.Write on a session that the whole client shares.
+func (c *Client) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
+	return c.defaultSession.Write(ctx, request)
+}
+
+// Read is Session.Read on a session that the whole client shares.
+func (c *Client) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	return c.defaultSession.Read(ctx, request)
+}
+
+func (c *Client) getTime() time.Duration { return time.Since(c.startTime) }
+
+// sleep waits for duration and reports whether ctx is still live.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

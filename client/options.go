@@ -1,0 +1,115 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/sulvane/sunreach/internal/grpccodec"
+)
+
+// Options configures a Client. Only Addresses is required.
+type Options struct {
+	// Addresses are the gRPC addresses ("host:port") of one or more nodes. The
+	// client learns the others from the first that answers.
+	Addresses []string
+	// Region is the name of the region whose nodes receive the requests. The
+	// default is the region of the node that answers first.
+	Region string
+	// Token is the bearer token.
+	Token string
+	// GetToken, if set, replaces Token. It is called for each new stream or RPC,
+	// and must return a fresh token once the previous one has expired.
+	GetToken func(context.Context) (string, error)
+	// TLS configures transport security. Without it, a token is sent only to
+	// loopback addresses.
+	TLS *tls.Config
+	// SendWindow is the minimum interval between two batches to one busy node.
+	// A longer window costs latency and saves CPU. The default is 1 ms.
+	SendWindow time.Duration
+	// Timeout bounds a call over all of its attempts. The default is 10 s.
+	Timeout time.Duration
+	// AttemptTimeout bounds one attempt. The default is 1 s plus the time that
+	// the server may wait for a pending result.
+	AttemptTimeout time.Duration
+	// SilenceTimeout is the time without any message from a node after which its
+	// outstanding requests move to another node. A node with outstanding requests
+	// sends a message at least every 100 ms. The default is 300 ms; raise it if
+	// the round trip to the region exceeds 150 ms.
+	SilenceTimeout time.Duration
+	// OnAttempt, if set, observes the end of every attempt, under the same rules
+	// as Call.Done.
+	OnAttempt func(*Call, Attempt)
+	// DialOptions are applied after the client's own.
+	DialOptions []grpc.DialOption
+}
+
+func (o *Options) applyDefaults() {
+	o.SendWindow = cmp.Or(o.SendWindow, time.Millisecond)
+	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
+	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, 300*time.Millisecond)
+}
+
+const (
+	// A static window also disables gRPC's bandwidth probes, which cost a
+	// wake-up on both sides for each batch.
+	flowControlWindowBytes = 8 << 20
+	socketBufferSizeBytes  = 128 << 10
+)
+
+// Dial returns a plain gRPC connection to one node, with the TLS, token and
+// dial options of options. Use it for the generated service clients.
+func Dial(address string, options Options) (*grpc.ClientConn, error) {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("address=%q: %w", address, err)
+	}
+	transportCredentials := insecure.NewCredentials()
+	if options.TLS != nil {
+		transportCredentials = credentials.NewTLS(options.TLS)
+	}
+	dialOptions := []grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithNoProxy(),
+		grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
+		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
+		grpc.WithReadBufferSize(socketBufferSizeBytes),
+		grpc.WithWriteBufferSize(socketBufferSizeBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	}
+	if options.Token != "" || options.GetToken != nil {
+		if options.TLS == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return nil, fmt.Errorf("address=%q is not a loopback address, so sending a token requires TLS", address)
+		}
+		dialOptions = append(dialOptions, grpc.WithPerRPCCredentials(bearerCredentials{options.Token, options.GetToken}))
+	}
+	return grpc.NewClient("passthrough:///"+address, append(dialOptions, options.DialOptions...)...)
+}
+
+type bearerCredentials struct {
+	token    string
+	getToken func(context.Context) (string, error)
+}
+
+func (b bearerCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	token := b.token
+	if b.getToken != nil {
+		var err error
+		if token, err = b.getToken(ctx); err != nil {
+			return nil, fmt.Errorf("get token: %w", err)
+		}
+	}
+	return map[string]string{"authorization": "Bearer " + token}, nil
+}
+
+// RequireTransportSecurity is false because Dial has checked the address.
+func (bearerCredentials) RequireTransportSecurity() bool { return false }

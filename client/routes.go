@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// minRefreshInterval limits how often the client fetches the routes.
+	minRefreshInterval = time.Second
+	// maxRefreshNodeCount is the number of known nodes that a refresh asks.
+	maxRefreshNodeCount = 3
+)
+
+// routeTable is one version of the topology. Only its leaders change.
+type routeTable struct {
+	version uint64
+	layout  topology.Layout
+	region  topology.RegionID
+	// localNodes are the nodes of region, and nodes are those of the world by ID.
+	localNodes []*node
+	nodes      map[uint32]*node
+	// leaders holds the latest hint for each shard of region, by shard index.
+	leaders []atomic.Pointer[node]
+	// offset makes different clients choose different nodes for remote shards.
+	offset int
+}
+
+// fetchRoutes asks all addresses at once and returns the first answer.
+func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sunreachv1.Routes, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make([]*sunreachv1.Routes, len(addresses))
+	failures := make([]error, len(addresses))
+	finishedIndexes := make(chan int, len(addresses))
+	for index, address := range addresses {
+		go func() {
+			defer func() { finishedIndexes <- index }()
+			connection, err := Dial(address, options)
+			if err == nil {
+				defer connection.Close()
+				answers[index], err = sunreachv1.NewEconomyServiceClient(connection).GetRoutes(ctx, &sunreachv1.GetRoutesRequest{})
+			}
+			if err != nil {
+				failures[index] = fmt.Errorf("get routes from %s: %w", address, err)
+			}
+		}()
+	}
+	for range addresses {
+		if index := <-finishedIndexes; failures[index] == nil {
+			return answers[index], nil
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c *Client) requestRefresh() {
+	select {
+	case c.refreshSignal <- struct{}{}:
+	default:
+	}
+}
+
+// refreshRoutes runs until the client closes. A failed refresh needs no retry
+// of its own: whatever requested it does so again.
+func (c *Client) refreshRoutes() {
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-c.refreshSignal:
+		}
+		table := c.routes.Load()
+		addresses := slices.Clone(c.options.Addresses)
+		for _, index := range rand.Perm(len(table.localNodes))[:min(len(table.localNodes), maxRefreshNodeCount)] {
+			addresses = append(addresses, table.localNodes[index].address)
+		}
+		slices.Sort(addresses)
+		ctx, cancel := context.WithTimeout(c.lifetime, connectTimeout)
+		routes, err := fetchRoutes(ctx, slices.Compact(addresses), c.options)
+		cancel()
+		if err == nil && routes.GetTopologyVersion() > table.version {
+			// On an error the current table stays, which is all that a client can do.
+			_ = c.installRoutes(routes)
+		}
+		sleep(c.lifetime, minRefreshInterval)
+	}
+}
+
+// installRoutes replaces the route table. It keeps the connections to the
+// nodes that remain. Calls to it do not overlap.
+func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
+	table := &routeTable{version: routes.GetTopologyVersion(), nodes: map[uint32]*node{}, offset: rand.IntN(1 << 16)}
+	regionName := c.options.Region
+	var previousNodes map[uint32]*node
+	if previous := c.routes.Load(); previous != nil {
+		regionName, previousNodes = previous.getRegionName(), previous.nodes
+	}
+	for regionID, region := range routes.GetRegions() {
+		table.layout = append(table.layout, topology.Region{Name: region.GetName(), ShardCount: int(region.GetShardCount())})
+		var regionNodes []*node
+		for _, route := range region.GetNodes() {
+			member := previousNodes[route.GetNodeId()]
+			if member == nil || member.address != route.GetGrpcAddress() {
+				member = newNode(c, route)
+			}
+			table.nodes[member.id], regionNodes = member, append(regionNodes, member)
+			if regionName == "" && member.id == routes.GetNodeId() {
+				regionName = region.GetName()
+			}
+		}
+		if region.GetName() == regionName {
+			table.region, table.localNodes = topology.RegionID(regionID), regionNodes
+		}
+	}
+	if len(table.localNodes) == 0 {
+		return fmt.Errorf("region=%q has no nodes in the world", regionName)
+	}
+	table.leaders = make([]atomic.Pointer[node], table.layout[table.region].ShardCount)
+	table.applyLeaderHints(routes.GetLeaders())
+	for _, member := range table.localNodes {
+		member.start()
+	}
+	c.routes.Store(table)
+	for id, member := range previousNodes {
+		if table.nodes[id] != member {
+			member.remove()
+		}
+	}
+	return nil
+}
+
+func (t *routeTable) getRegionName() string { return t.layout[t.region].Name }
+
+func (t *routeTable) applyLeaderHints(hints []*sunreachv1.ShardRoute) {
+	for _, hint := range hints {
+		if shard := topology.ShardID(hint.GetShard()); shard.Region() == t.region && t.layout.HasShard(shard) {
+			t.leaders[shard.Index()].Store(t.nodes[hint.GetNodeId()])
+		}
+	}
+}
+
+// selectStream returns the stream for the next attempt of call, or nil if the
+// call has to wait for one.
+func (t *routeTable) selectStream(call *Call) *stream {
+	if call.Node != 0 && call.AttemptCount == 0 {
+		if requested := t.nodes[call.Node]; requested != nil {
+			requested.start()
+			if target := requested.getStream(); target != nil || requested.isFirstConnectionPending() {
+				return target
+			}
+		}
+	}
+	if !call.hasShard {
+		return t.findStream(rand.IntN(len(t.localNodes)), call.avoidedNode)
+	}
+	if call.shard.Region() == t.region {
+		if leader := t.leaders[call.shard.Index()].Load(); leader != nil && leader != call.avoidedNode {
+			if target := leader.getStream(); target != nil {
+				return target
+			}
+		}
+	}
+	return t.findStream(t.offset+int(call.shard)+call.AttemptCount, call.avoidedNode)
+}
+
+// findStream returns the first usable stream from startIndex on, and that of
+// avoidedNode only if there is no other.
+func (t *routeTable) findStream(startIndex int, avoidedNode *node) *stream {
+	var fallback *stream
+	for count := range t.localNodes {
+		candidate := t.localNodes[(startIndex+count)%len(t.localNodes)]
+		if target := candidate.getStream(); target != nil {
+			if candidate != avoidedNode {
+				return target
+			}
+			fallback = target
+		}
+	}
+	return fallback
+}
+
+// findFailure returns why a node of the region has no stream, or nil.
+func (t *routeTable) findFailure() error {
+	for _, member := range t.localNodes {
+		if failure := member.failure.Load(); failure != nil {
+			return *failure
+		}
+	}
+	return nil
+}

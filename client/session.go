@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+)
+
+// Session is a scope of monotonic reads and read-your-writes, typically one
+// player. It carries the consistency token from responses to later searches.
+// It is safe for concurrent use.
+type Session struct {
+	client *Client
+	mutex  sync.Mutex
+	token  token.Token
+}
+
+// NewSession returns a session that has observed nothing.
+func (c *Client) NewSession() *Session { return &Session{client: c} }
+
+// GetToken returns the session's consistency token, to hand to another process.
+func (s *Session) GetToken() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.token.String()
+}
+
+// MergeToken makes later reads of the session at least as fresh as text.
+func (s *Session) MergeToken(text string) error {
+	parsed, err := token.Parse(text)
+	if err != nil {
+		return fmt.Errorf("consistency token: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.token.Merge(parsed)
+	return nil
+}
+
+// Write executes request and waits for its final result. It generates a key if
+// request has none, and does not modify request. The response is never nil.
+// The error is nil for OUTCOME_OK, and an *Error for every other outcome.
+func (s *Session) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
+	call := &Call{Write: request}
+	response := &call.WriteResponse
+	if !s.runCall(ctx, call) {
+		response = &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_UNKNOWN, Error: newCancellationError()}
+	}
+	if response.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK {
+		return response, nil
+	}
+	return response, newError(ctx, response.GetOutcome(), response.GetError(), call.Key)
+}
+
+// Read executes request. It returns either a response or an *Error.
+func (s *Session) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	call := &Call{Read: request}
+	if !s.runCall(ctx, call) {
+		return nil, newError(ctx, sunreachv1.Outcome_OUTCOME_UNKNOWN, newCancellationError(), "")
+	}
+	if detail := call.ReadResponse.GetError(); detail != nil {
+		return nil, newError(ctx, getReadOutcome(detail), detail, "")
+	}
+	return call.ReadResponse, nil
+}
+
+// runCall submits call and reports whether it completed before ctx was cancelled.
+func (s *Session) runCall(ctx context.Context, call *Call) bool {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return false
+	}
+	done := make(chan struct{})
+	call.Session, call.Done = s, func(*Call) { close(done) }
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		call.Timeout = max(time.Until(deadline), time.Nanosecond)
+	}
+	s.client.Submit(call)
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		// The call has the same deadline, and knows more than "unknown".
+		<-done
+		return true
+	}
+	call.isCancelled.Store(true)
+	return false
+}
