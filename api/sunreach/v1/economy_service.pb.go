@@ -90,7 +90,9 @@ func (x *BatchRequest) GetReads() []*ReadRequest {
 	return nil
 }
 
-// BatchResponse answers requests of any earlier BatchRequest, by ID.
+// BatchResponse answers requests of any earlier BatchRequest, by ID. The server
+// sends one without answers when the stream opens, and every 100 ms while it
+// owes answers, so that a client can tell a slow request from a silent node.
 type BatchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	WriteIds []uint64               `protobuf:"varint,1,rep,packed,name=write_ids,json=writeIds,proto3" json:"write_ids,omitempty"`
@@ -101,8 +103,11 @@ type BatchResponse struct {
 	Leaders []*ShardRoute `protobuf:"bytes,5,rep,name=leaders,proto3" json:"leaders,omitempty"`
 	// A client whose Routes are older calls GetRoutes.
 	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node is stopping, or the token has expired. The client sends no more
+	// requests on this stream, half-closes it and reads the remaining responses.
+	Draining      bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -175,6 +180,13 @@ func (x *BatchResponse) GetTopologyVersion() uint64 {
 		return x.TopologyVersion
 	}
 	return 0
+}
+
+func (x *BatchResponse) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 // GetRoutesRequest has no parameters.
@@ -477,14 +489,15 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.sunreach.v1.WriteRequestR\x06writes\x12\x19\n" +
 	"\bread_ids\x18\x03 \x03(\x04R\areadIds\x12.\n" +
-	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\"\x8a\x02\n" +
+	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\"\xa6\x02\n" +
 	"\rBatchResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x122\n" +
 	"\x06writes\x18\x02 \x03(\v2\x1a.sunreach.v1.WriteResponseR\x06writes\x12\x19\n" +
 	"\bread_ids\x18\x03 \x03(\x04R\areadIds\x12/\n" +
 	"\x05reads\x18\x04 \x03(\v2\x19.sunreach.v1.ReadResponseR\x05reads\x121\n" +
 	"\aleaders\x18\x05 \x03(\v2\x17.sunreach.v1.ShardRouteR\aleaders\x12)\n" +
-	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\"\x12\n" +
+	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1a\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"\x12\n" +
 	"\x10GetRoutesRequest\"\xb3\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x17\n" +
