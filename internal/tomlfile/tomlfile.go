@@ -31,34 +31,42 @@ func Decode(data []byte, target any) error {
 	return err
 }
 
-// Load decodes the file at path into target.
-func Load(path string, target any) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := Decode(data, target); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// LoadVersioned is Load for a file with a format_version key. It checks that
-// key first, so that a newer file is reported as such, not by its unknown keys.
-func LoadVersioned(path string, supportedVersion int, target any) error {
+// DecodeVersioned is Decode for a document with a format_version key. It checks
+// that key first, so that a newer file is reported as such, not by its unknown keys.
+func DecodeVersioned(data []byte, supportedVersion int, target any) error {
 	var keys map[string]any
-	if err := Load(path, &keys); err != nil {
+	if err := Decode(data, &keys); err != nil {
 		return err
 	}
 	version, found := keys["format_version"]
 	if !found {
-		return fmt.Errorf("%s: format_version is missing; expected %d", path, supportedVersion)
+		return fmt.Errorf("format_version is missing; expected %d", supportedVersion)
 	}
 	if version != int64(supportedVersion) {
-		return fmt.Errorf("%s: format_version=%#v is not supported; this binary reads version %d",
-			path, version, supportedVersion)
+		return fmt.Errorf("format_version=%#v is not supported; this binary reads version %d", version, supportedVersion)
 	}
-	return Load(path, target)
+	return Decode(data, target)
+}
+
+// Load applies Decode to the file at path.
+func Load(path string, target any) error {
+	return decodeFile(path, func(data []byte) error { return Decode(data, target) })
+}
+
+// LoadVersioned applies DecodeVersioned to the file at path.
+func LoadVersioned(path string, supportedVersion int, target any) error {
+	return decodeFile(path, func(data []byte) error { return DecodeVersioned(data, supportedVersion, target) })
+}
+
+func decodeFile(path string, decode func(data []byte) error) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := decode(data); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // Save replaces the file at path atomically with the encoding of value.

@@ -103,3 +103,10 @@ func (w *World) allocateNode(name string, machine Machine) Node {
 		PeerAddress: formatAddress(0), GRPCAddress: formatAddress(1), HTTPAddress: formatAddress(2),
 	}
 }
+
+// GetFirstPort returns the port of the node's peer address, which starts its port range.
+func (n *Node) GetFirstPort() int {
+	_, portText, _ := net.SplitHostPort(n.PeerAddress)
+	port, _ := strconv.Atoi(portText)
+	return port
+}

@@ -3,6 +3,8 @@ package topology
 import (
 	"fmt"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/sulvane/sunreach/internal/tomlfile"
 )
 
@@ -28,4 +30,21 @@ func LoadWorld(path string) (*World, error) {
 // SaveWorld replaces the topology file at path atomically.
 func SaveWorld(path string, world *World) error {
 	return tomlfile.Save(path, worldFile{FormatVersion: worldFormatVersion, World: *world}, 0o644)
+}
+
+// ParseWorld decodes and validates the content of a topology file.
+func ParseWorld(data []byte) (*World, error) {
+	var file worldFile
+	if err := tomlfile.DecodeVersioned(data, worldFormatVersion, &file); err != nil {
+		return nil, err
+	}
+	if err := file.Validate(); err != nil {
+		return nil, err
+	}
+	return &file.World, nil
+}
+
+// EncodeWorld returns the content of world's topology file.
+func EncodeWorld(world *World) ([]byte, error) {
+	return toml.Marshal(worldFile{FormatVersion: worldFormatVersion, World: *world})
 }

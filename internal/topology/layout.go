@@ -74,3 +74,19 @@ func (l Layout) ParsePlayer(text string) (PlayerID, error) {
 func (l Layout) FormatPlayer(player PlayerID) string {
 	return l[player.Region].Name + ":" + strconv.FormatUint(player.Account, 10)
 }
+
+// FormatShard returns the operator's form of shard, such as "europe/3".
+func (l Layout) FormatShard(shard ShardID) string {
+	return l[shard.Region()].Name + "/" + strconv.Itoa(shard.Index())
+}
+
+// ParseShard parses the result of FormatShard.
+func (l Layout) ParseShard(text string) (ShardID, error) {
+	regionName, indexText, _ := strings.Cut(text, "/")
+	region, found := l.FindRegion(regionName)
+	index, err := strconv.Atoi(indexText)
+	if !found || err != nil || index < 0 || index >= l[region].ShardCount {
+		return 0, fmt.Errorf("shard %q does not exist; expected region/index, such as %q", text, l.FormatShard(0))
+	}
+	return NewShardID(region, index), nil
+}

@@ -1,6 +1,9 @@
 package topology
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // World is one version of the topology. A published World is immutable: a
 // change produces a copy with a higher Version.
@@ -110,4 +113,13 @@ func (w *World) Clone() *World {
 		cell.Shards, cell.Nodes = slices.Clone(cell.Shards), slices.Clone(cell.Nodes)
 	}
 	return &clone
+}
+
+// ResolveNode is FindNodeByName for user input: its error lists valid names.
+func (w *World) ResolveNode(name string) (*Node, *Cell, error) {
+	if node, cell := w.FindNodeByName(name); node != nil {
+		return node, cell, nil
+	}
+	return nil, nil, fmt.Errorf("node %q does not exist; names look like %q, and `sunreach status` lists them",
+		name, w.Cells[0].Nodes[0].Name)
 }

@@ -1,0 +1,125 @@
+// Package admin has the operator's procedures on a running world: status,
+// topology changes and rolling restarts. It uses only the public API.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/profile"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	pollInterval   = 100 * time.Millisecond
+)
+
+// Client calls the AdminService of a world's nodes. It is safe for concurrent use.
+type Client struct {
+	profile     *profile.Profile
+	mutex       sync.Mutex
+	connections map[string]*grpc.ClientConn
+}
+
+// NewClient returns a Client that connects on first use.
+func NewClient(clientProfile *profile.Profile) *Client {
+	return &Client{profile: clientProfile, connections: map[string]*grpc.ClientConn{}}
+}
+
+// Close closes all connections.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.connections {
+		_ = connection.Close()
+	}
+	clear(c.connections)
+}
+
+// GetService returns the AdminService of the node with the given gRPC address.
+func (c *Client) GetService(address string) (sunreachv1.AdminServiceClient, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	connection := c.connections[address]
+	if connection == nil {
+		var err error
+		if connection, err = c.profile.Dial(address); err != nil {
+			return nil, err
+		}
+		c.connections[address] = connection
+	}
+	// Callers poll restarting nodes, and gRPC's backoff grows to two minutes.
+	if connection.GetState() == connectivity.TransientFailure {
+		connection.ResetConnectBackoff()
+	}
+	return sunreachv1.NewAdminServiceClient(connection), nil
+}
+
+// callNodes calls each address concurrently, with requestTimeout.
+func callNodes[Response any](ctx context.Context, c *Client, addresses []string,
+	call func(context.Context, sunreachv1.AdminServiceClient) (Response, error),
+) ([]Response, []error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	responses, errs := make([]Response, len(addresses)), make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			var service sunreachv1.AdminServiceClient
+			if service, errs[index] = c.GetService(address); errs[index] == nil {
+				responses[index], errs[index] = call(ctx, service)
+			}
+		})
+	}
+	calls.Wait()
+	return responses, errs
+}
+
+// GetWorld returns the highest version of the topology among the profile's nodes.
+func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
+	worlds, errs := callNodes(ctx, c, c.profile.Addresses,
+		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*topology.World, error) {
+			document, err := service.GetWorld(ctx, &sunreachv1.GetWorldRequest{})
+			if err != nil {
+				return nil, err
+			}
+			return topology.ParseWorld([]byte(document.WorldToml))
+		})
+	var newest *topology.World
+	for _, world := range worlds {
+		if world != nil && (newest == nil || world.Version > newest.Version) {
+			newest = world
+		}
+	}
+	if newest == nil {
+		return nil, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), c.profile.Addresses[0], errs[0])
+	}
+	return newest, nil
+}
+
+// PollUntil calls check until it returns nil or ctx ends. The error then includes check's last one.
+func PollUntil(ctx context.Context, check func() error) error {
+	var lastErr error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(context.Cause(ctx), lastErr)
+		case <-time.After(pollInterval):
+		}
+	}
+}

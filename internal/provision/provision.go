@@ -1,0 +1,142 @@
+// Package provision writes a world directory: one self-contained directory per
+// node, and a client profile.
+//
+//	world.toml            the topology as of the last command run on this directory
+//	client.toml           the operator's client profile
+//	nodes/NAME/node.toml  with the node's copy of the topology and its data directory
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sulvane/sunreach/internal/node"
+	"github.com/sulvane/sunreach/internal/profile"
+	"github.com/sulvane/sunreach/internal/tomlfile"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const maxConcurrentNodeCount = 8
+
+// Directory is the path of a world directory.
+type Directory string
+
+// GetWorldPath returns the path of the topology file.
+func (d Directory) GetWorldPath() string { return filepath.Join(string(d), "world.toml") }
+
+// GetProfilePath returns the path of the operator's client profile.
+func (d Directory) GetProfilePath() string { return filepath.Join(string(d), "client.toml") }
+
+// GetNodePath returns the directory of the node with the given name.
+func (d Directory) GetNodePath(name string) string { return filepath.Join(string(d), "nodes", name) }
+
+// GetConfigPath returns the path of a node's configuration file.
+func (d Directory) GetConfigPath(name string) string {
+	return filepath.Join(d.GetNodePath(name), "node.toml")
+}
+
+// Options adapt the nodes' directories.
+type Options struct {
+	// ConfigureNode, if not nil, changes a node's configuration before it is written.
+	ConfigureNode func(topology.Node, *node.Config)
+	// BootstrapNode writes a node's initial data directory. If it is nil, the
+	// node starts empty and copies its shards from their replicas.
+	BootstrapNode func(node.Config) error
+}
+
+// Initialize creates the directory, which must be absent or empty. On an error it is unchanged.
+func (d Directory) Initialize(world *topology.World, options Options) error {
+	if err := world.Validate(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(string(d))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("directory %q is not empty; a new world needs an empty directory", d)
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	if err := d.writeWorld(world, options); err != nil {
+		entries, _ = os.ReadDir(string(d))
+		for _, entry := range entries {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), entry.Name())))
+		}
+		return err
+	}
+	return nil
+}
+
+func (d Directory) writeWorld(world *topology.World, options Options) error {
+	if err := d.WriteNodes(world, world.ListNodes(), options); err != nil {
+		return err
+	}
+	return d.saveWorld(world, &profile.Profile{})
+}
+
+// UpdateWorld records a new version of the topology, and its addresses in the profile.
+func (d Directory) UpdateWorld(world *topology.World) error {
+	clientProfile, err := profile.Load(d.GetProfilePath())
+	if err != nil {
+		return err
+	}
+	return d.saveWorld(world, clientProfile)
+}
+
+// saveWorld writes the topology file last, so its presence marks a complete directory.
+func (d Directory) saveWorld(world *topology.World, clientProfile *profile.Profile) error {
+	clientProfile.Addresses = nil
+	for _, member := range world.ListNodes() {
+		clientProfile.Addresses = append(clientProfile.Addresses, member.GRPCAddress)
+	}
+	if err := clientProfile.Save(d.GetProfilePath()); err != nil {
+		return err
+	}
+	return topology.SaveWorld(d.GetWorldPath(), world)
+}
+
+// WriteNodes writes the directories of the given nodes of world.
+func (d Directory) WriteNodes(world *topology.World, nodes []topology.Node, options Options) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentNodeCount)
+	for _, member := range nodes {
+		group.Go(func() error {
+			if err := d.writeNode(world, member, options); err != nil {
+				return fmt.Errorf("node %s: %w", member.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d Directory) writeNode(world *topology.World, member topology.Node, options Options) error {
+	if err := os.MkdirAll(d.GetNodePath(member.Name), 0o700); err != nil {
+		return err
+	}
+	config := node.NewConfig(member.ID)
+	config.Listen.MonitoringAddress = net.JoinHostPort("127.0.0.1", strconv.Itoa(member.GetFirstPort()+topology.PortsPerNode-1))
+	if options.ConfigureNode != nil {
+		options.ConfigureNode(member, &config)
+	}
+	if err := tomlfile.Save(d.GetConfigPath(member.Name), config, 0o644); err != nil {
+		return err
+	}
+	config, err := node.LoadConfig(d.GetConfigPath(member.Name))
+	if err != nil {
+		return err
+	}
+	if err := topology.SaveWorld(config.WorldFile, world); err != nil || options.BootstrapNode == nil {
+		return err
+	}
+	return options.BootstrapNode(config)
+}
