@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/deque"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// maxLiveMessageCount bounds each live lane's messages in one entry.
+	maxLiveMessageCount = 4096
+	// The backlog gets what live work leaves of targetEntryCost, and at least
+	// minBacklogMessageCount messages of every entry.
+	targetEntryCost        = 1024
+	minBacklogMessageCount = 256
+)
+
+type inboundChannel struct {
+	channelKey
+	// queuedSequence is the last message that is applied, proposed or queued.
+	queuedSequence uint64
+	// reportedSequence is the high-water mark in the last acknowledgement.
+	reportedSequence uint64
+	// The latest segment's fields, and the node that it arrived from.
+	origin, previousHop topology.NodeID
+	generation          uint64
+	// needsReply asks for an acknowledgement even if the mark has not advanced.
+	needsReply, hasGap bool
+	isUnreported       bool
+}
+
+// Receiver queues incoming messages, in channel order, for one shard's log.
+type Receiver struct {
+	destination topology.ShardID
+	inbox       *outbox.Inbox
+	channels    map[channelKey]*inboundChannel
+	// The senders' windows bound the queues.
+	queues     [outbox.LaneCount]deque.Deque[outbox.Batch]
+	unreported []*inboundChannel
+}
+
+// NewReceiver returns a Receiver that continues from inbox's high-water marks.
+func NewReceiver(destination topology.ShardID, inbox *outbox.Inbox) *Receiver {
+	return &Receiver{destination: destination, inbox: inbox, channels: map[channelKey]*inboundChannel{}}
+}
+
+// Receive queues the messages of segment that continue their channel.
+func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
+	key := channelKey{segment.Source, segment.Lane}
+	channel := r.channels[key]
+	if channel == nil {
+		channel = &inboundChannel{channelKey: key, queuedSequence: r.inbox.GetHighWaterMark(key.remote, key.lane)}
+		r.channels[key] = channel
+	}
+	channel.origin, channel.previousHop, channel.generation = segment.Origin, previousHop, segment.Generation
+	addOnce(&r.unreported, channel, &channel.isUnreported)
+	channel.hasGap = segment.FirstSequence > channel.queuedSequence+1
+	if channel.hasGap || segment.GetLastSequence() <= channel.queuedSequence {
+		channel.needsReply = true
+		return
+	}
+	batch := segment.Batch
+	if duplicateCount := int(channel.queuedSequence + 1 - batch.FirstSequence); duplicateCount > 0 {
+		_, batch = batch.Split(duplicateCount)
+	}
+	channel.queuedSequence = batch.GetLastSequence()
+	r.queues[key.lane].PushBack(batch)
+}
+
+// HasMessages reports whether Dequeue would return anything.
+func (r *Receiver) HasMessages() bool {
+	for lane := range r.queues {
+		if r.queues[lane].Len() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Dequeue passes one entry's messages to add. commandCount is the number of
+// client commands in that entry. If the entry is not appended to the log, the
+// Receiver must be replaced.
+func (r *Receiver) Dequeue(commandCount int, add func(outbox.Batch)) {
+	liveCost := commandCount
+	liveCost += r.dequeueLane(outbox.LaneMarket, maxLiveMessageCount, add)
+	liveCost += r.dequeueLane(outbox.LaneTransfer, maxLiveMessageCount, add)
+	r.dequeueLane(outbox.LaneBacklog, max(minBacklogMessageCount, targetEntryCost-liveCost), add)
+}
+
+func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.Batch)) (count int) {
+	const maxSizeBytes = 512 << 10
+	queue := &r.queues[lane]
+	for sizeBytes := 0; queue.Len() > 0 && count < maxCount && sizeBytes < maxSizeBytes; {
+		var batch outbox.Batch
+		if front := queue.At(0); front.Count > maxCount-count {
+			batch, *front = front.Split(maxCount - count)
+		} else {
+			batch = queue.PopFront()
+		}
+		count += batch.Count
+		sizeBytes += len(batch.Data)
+		add(batch)
+	}
+	return count
+}
+
+// NeedsReport reports whether any channel may need an acknowledgement.
+func (r *Receiver) NeedsReport() bool { return len(r.unreported) > 0 }
+
+// Report sends an acknowledgement for each channel whose high-water mark has
+// advanced or that needs a reply. timestamp is the shard's current one.
+func (r *Receiver) Report(timestamp hlc.Timestamp, send func(nextHop topology.NodeID, acknowledgement Acknowledgement)) {
+	r.unreported = slices.DeleteFunc(r.unreported, func(channel *inboundChannel) bool {
+		mark := r.inbox.GetHighWaterMark(channel.remote, channel.lane)
+		if mark > channel.reportedSequence || channel.needsReply {
+			acknowledgement := Acknowledgement{
+				Source: channel.remote, Destination: r.destination, Lane: channel.lane,
+				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp,
+			}
+			if channel.hasGap {
+				acknowledgement.ResumeSequence = channel.queuedSequence + 1
+			}
+			channel.reportedSequence, channel.needsReply, channel.hasGap = mark, false, false
+			send(channel.previousHop, acknowledgement)
+		}
+		channel.isUnreported = mark < channel.queuedSequence
+		return !channel.isUnreported
+	})
+}
