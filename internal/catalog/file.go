@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	_ "embed"
 	"errors"
@@ -13,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
+	"github.com/sulvane/sunreach/internal/tomlfile"
 )
 
 const (
@@ -95,9 +94,8 @@ func Parse(data []byte) (*Catalog, error) {
 	file.Inventory.CapacitySlots = 100_000
 	file.Retention.Ledger = "168h"
 	file.Retention.IdempotencyKeys = "24h"
-	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
-	if err := decoder.DisallowUnknownFields().Decode(&file); err != nil {
-		return nil, describeSyntaxError(err)
+	if err := tomlfile.Decode(data, &file); err != nil {
+		return nil, err
 	}
 	if file.FormatVersion != fileFormatVersion {
 		return nil, fmt.Errorf("format_version=%d is not supported; this release reads %d", file.FormatVersion, fileFormatVersion)
@@ -113,18 +111,6 @@ func Parse(data []byte) (*Catalog, error) {
 		}
 	}
 	return New(rules, assets)
-}
-
-func describeSyntaxError(err error) error {
-	if unknownKeys, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknownKeys.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknownKeys.Errors[0].Key(), "."))
-	}
-	if syntaxError, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, column := syntaxError.Position()
-		return fmt.Errorf("line %d, column %d: %w", line, column, err)
-	}
-	return err
 }
 
 func (f *fileContents) convertRules() (Rules, error) {
