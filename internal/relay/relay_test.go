@@ -1,0 +1,197 @@
+package relay
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+const testSource, testDestination = topology.ShardID(1), topology.ShardID(2)
+
+// testLink joins one Sender and one Receiver through a seeded, faulty network.
+type testLink struct {
+	t                *testing.T
+	random           *rand.Rand
+	faultProbability float64
+	now              time.Duration
+	outbox           *outbox.Outbox
+	inbox            *outbox.Inbox
+	sender           *Sender
+	receiver         *Receiver
+	deliveries       map[time.Duration][]func()
+	appendedCounts   [outbox.LaneCount]uint64
+	appliedCounts    [outbox.LaneCount]uint64
+	sentMessageCount int
+}
+
+func newTestLink(t *testing.T, seed uint64) *testLink {
+	l := &testLink{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), outbox: outbox.New(testSource), inbox: outbox.NewInbox(),
+		deliveries: map[time.Duration][]func(){},
+	}
+	l.sender, l.receiver = NewSender(testSource, l.outbox, l), NewReceiver(testDestination, l.inbox)
+	return l
+}
+
+func (l *testLink) isFaulty() bool { return l.random.Float64() < l.faultProbability }
+
+func (l *testLink) schedule(deliver func()) {
+	for copyCount := 0; copyCount == 0 || copyCount < 3 && l.isFaulty(); copyCount++ {
+		deliverAt := l.now + 125*time.Millisecond
+		if l.isFaulty() {
+			deliverAt += time.Duration(l.random.IntN(100)) * 5 * time.Millisecond
+		}
+		if !l.isFaulty() {
+			l.deliveries[deliverAt] = append(l.deliveries[deliverAt], deliver)
+		}
+	}
+}
+
+func (l *testLink) SendSegment(segment Segment) {
+	l.sentMessageCount += segment.Count
+	decoder := wire.NewDecoder(segment.Append(nil))
+	var decoded Segment
+	if decoded.Decode(&decoder); decoder.Err() != nil {
+		l.t.Fatalf("segment %+v does not decode", segment)
+	}
+	l.schedule(func() { l.receiver.Receive(decoded, 1) })
+}
+
+func (l *testLink) ReportUnresponsive(topology.ShardID) {}
+
+func (l *testLink) appendMessages(lane outbox.Lane, count int) {
+	for range count {
+		l.appendedCounts[lane]++
+		l.outbox.Append(testDestination, lane, binary.LittleEndian.AppendUint64(make([]byte, 16), l.appendedCounts[lane]))
+	}
+}
+
+func (l *testLink) runCycle() {
+	l.now += 5 * time.Millisecond
+	for _, deliver := range l.deliveries[l.now] {
+		deliver()
+	}
+	delete(l.deliveries, l.now)
+	l.receiver.Dequeue(0, func(batch outbox.Batch) {
+		l.inbox.Accept(batch, func(message []byte) {
+			l.appliedCounts[batch.Lane]++
+			if number := binary.LittleEndian.Uint64(message[16:]); number != l.appliedCounts[batch.Lane] {
+				l.t.Fatalf("lane=%v applied message %d, expected %d", batch.Lane, number, l.appliedCounts[batch.Lane])
+			}
+		})
+	})
+	l.receiver.Report(0, func(_ topology.NodeID, acknowledgement Acknowledgement) {
+		decoder := wire.NewDecoder(acknowledgement.Append(nil))
+		var decoded Acknowledgement
+		decoded.Decode(&decoder)
+		l.schedule(func() { l.sender.Acknowledge(decoded, l.now) })
+	})
+	l.sender.DrainAcknowledgements(l.outbox.Acknowledge)
+	l.sender.Probe(l.now)
+	l.sender.Transmit(l.now, 0)
+}
+
+func (l *testLink) runUntilDelivered(timeout time.Duration) {
+	for deadline := l.now + timeout; l.outbox.Len() > 0; l.runCycle() {
+		if l.now > deadline {
+			l.t.Fatalf("applied=%v of %v after %v", l.appliedCounts, l.appendedCounts, timeout)
+		}
+	}
+	if l.appliedCounts != l.appendedCounts {
+		l.t.Fatalf("the outbox is empty with applied=%v of %v", l.appliedCounts, l.appendedCounts)
+	}
+}
+
+func TestMessagesApplyOnceInOrderDespiteFaultsAndLeaderChanges(t *testing.T) {
+	for seed := range uint64(40) {
+		link := newTestLink(t, seed)
+		link.faultProbability = 0.3 * link.random.Float64()
+		for range 800 {
+			link.appendMessages(outbox.Lane(link.random.IntN(int(outbox.LaneCount))), link.random.IntN(20))
+			switch link.random.IntN(200) {
+			case 0:
+				link.sender = NewSender(testSource, link.outbox, link)
+			case 1:
+				link.receiver = NewReceiver(testDestination, link.inbox)
+			case 2:
+				link.sender.Rewind(testDestination)
+			}
+			link.runCycle()
+		}
+		link.faultProbability = 0
+		link.runUntilDelivered(3 * time.Second)
+	}
+}
+
+func TestBacklogDelaysNoLiveMessageAndIsSentOnce(t *testing.T) {
+	const backlogCount = 200_000
+	link := newTestLink(t, 1)
+	link.appendMessages(outbox.LaneBacklog, backlogCount)
+	for link.now < 500*time.Millisecond {
+		link.runCycle()
+	}
+	link.appendMessages(outbox.LaneTransfer, 1)
+	for sentAt := link.now; link.now < sentAt+135*time.Millisecond; {
+		link.runCycle()
+	}
+	if link.appliedCounts[outbox.LaneTransfer] != 1 || link.appliedCounts[outbox.LaneBacklog] == backlogCount {
+		t.Fatalf("applied=%v, expected the live transfer before the end of the backlog", link.appliedCounts)
+	}
+	link.runUntilDelivered(5 * time.Second)
+	if link.sentMessageCount != backlogCount+1 {
+		t.Errorf("sent %d messages, expected %d", link.sentMessageCount, backlogCount+1)
+	}
+}
+
+func TestHealthFollowsCutsAndIgnoresDeadNodes(t *testing.T) {
+	world := &topology.World{Regions: make(topology.Layout, 2), Cells: []topology.Cell{
+		{Region: 0, Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}},
+		{Region: 1, Nodes: []topology.Node{{ID: 4}, {ID: 5}, {ID: 6}}},
+	}}
+	health := NewHealth(1, world, 0)
+	var now time.Duration
+	runPings := func(duration time.Duration, silentNodes ...topology.NodeID) (wasUnreachable bool) {
+		for end := now + duration; now < end; now += PingInterval {
+			health.Ping(now, func(node topology.NodeID) {
+				if _, cell := world.FindNode(node); !slices.Contains(silentNodes, node) {
+					health.ReceivePong(node, cell.Region, now, now)
+				}
+			})
+			wasUnreachable = wasUnreachable || health.GetUnreachableRegions(now) != 0
+		}
+		return wasUnreachable
+	}
+	for _, node := range []topology.NodeID{2, 4, 5, 6} {
+		if runPings(5*time.Second, node) {
+			t.Errorf("a region was unreachable while only node %d was silent", node)
+		}
+	}
+	if !runPings(1800*time.Millisecond, 4, 5, 6) {
+		t.Error("a cut was not detected in 1.8 s")
+	}
+	if runPings(time.Second) {
+		t.Error("the region stayed unreachable after the heal")
+	}
+}
+
+func FuzzSegmentDecode(f *testing.F) {
+	f.Add((&Segment{Batch: outbox.Batch{FirstSequence: 1, Count: 1, Data: []byte{1, 7}}}).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoder := wire.NewDecoder(data)
+		var segment Segment
+		if segment.Decode(&decoder); decoder.Err() != nil {
+			return
+		}
+		receiver := NewReceiver(segment.Destination, outbox.NewInbox())
+		receiver.Receive(segment, 1)
+		if expected := segment.FirstSequence == 1 && segment.Count > 0; receiver.HasMessages() != expected {
+			t.Errorf("HasMessages()=%v for %+v", !expected, segment)
+		}
+	})
+}
