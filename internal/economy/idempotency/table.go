@@ -1,0 +1,306 @@
+// Package idempotency records the result of each idempotency key, in bounded
+// memory.
+//
+// A key is in one of three places:
+//
+//   - A pending key is in memory until it completes, however old it is.
+//   - A UUIDv7 key belongs to the generation of its own timestamp. Generations
+//     at or above the memory watermark are in memory, which is authoritative
+//     for them. Older ones are immutable pages in the store.
+//   - An opaque key, or a UUIDv7 key below the watermark, has its own record in
+//     the store. It is also in memory during the epoch in which it was decided
+//     and the next one.
+//
+// For keys that memory is not authoritative for, the leader reads the store
+// before it proposes, and logs the outcome and the current epoch as evidence.
+// Check accepts evidence while every key decided since is still in memory.
+//
+// Watermarks and epochs advance only in log order. A replica keeps evicted keys
+// until its own checkpoint has stored them, but Check never consults those, so
+// replicas agree whenever they checkpoint.
+package idempotency
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+const (
+	// MaxClockLead is how far in the future a UUIDv7 key may be dated.
+	MaxClockLead = 5 * time.Minute
+	// DefaultRetention applies until SetRetention is called.
+	DefaultRetention = 24 * time.Hour
+
+	// A generation spans 256 ms, so that the index of the current one fits in
+	// the processor's cache. generationShift is its position in KeyID.High.
+	generationTimeBits = 8
+	generationShift    = 15 + generationTimeBits
+	// expiryStep is the number of generations (about 4 minutes) that expire
+	// together, which limits the range deletions in the store.
+	expiryStep = 1024
+)
+
+// limits bound the memory of a Table. They decide which commands need
+// evidence, so a change is a change of the log format.
+type limits struct {
+	generationAge      time.Duration
+	generationKeyCount int
+	epochAge           time.Duration
+	epochKeyCount      int
+}
+
+var defaultLimits = limits{
+	generationAge:      time.Minute,
+	generationKeyCount: 1 << 20,
+	epochAge:           10 * time.Second,
+	epochKeyCount:      1 << 16,
+}
+
+// Record is what is remembered about a key.
+type Record struct {
+	// Fingerprint is a hash of the request's payload.
+	Fingerprint uint32
+	Result      command.Result
+}
+
+func (r *Record) appendEncoding(buffer []byte) []byte {
+	return r.Result.Append(binary.LittleEndian.AppendUint32(buffer, r.Fingerprint))
+}
+
+func decodeRecord(value []byte) (Record, error) {
+	if len(value) < 4 {
+		return Record{}, wire.ErrMalformed
+	}
+	record := Record{Fingerprint: binary.LittleEndian.Uint32(value)}
+	decoder := wire.NewDecoder(value[4:])
+	record.Result.Decode(&decoder)
+	return record, decoder.Err()
+}
+
+// Status is the state of a key.
+type Status uint8
+
+const (
+	// StatusNew means that the key was never recorded.
+	StatusNew Status = iota
+	// StatusPending means that the key awaits another shard's decision.
+	StatusPending
+	// StatusFinal means that the key is decided.
+	StatusFinal
+	// StatusExpired means that the key is older than the retention.
+	StatusExpired
+	// StatusFuture means that the key is dated more than MaxClockLead ahead.
+	StatusFuture
+	// StatusNeedsLookup means that the evidence is missing or too old.
+	StatusNeedsLookup
+)
+
+// watermarks is the replicated state of a Table, apart from its keys.
+type watermarks struct {
+	now       hlc.Timestamp
+	retention time.Duration
+	// firstInMemory and firstRetained are generation numbers, and
+	// firstRetained <= firstInMemory.
+	firstInMemory, firstRetained uint64
+	epoch                        uint64
+	epochStart                   hlc.Timestamp
+	// hash covers every change to a key.
+	hash uint64
+}
+
+// Table holds one shard's keys. It is not safe for concurrent use.
+type Table struct {
+	watermarks
+	limits  limits
+	pending pendingSet
+	// generations has the non-empty generations from firstInMemory on, in order.
+	generations        []*keySet
+	generationKeyCount int
+	// lastUsed caches the most recent search of generations.
+	lastUsed                    *keySet
+	currentEpoch, previousEpoch *keySet
+
+	// unstored has the sets, evicted ones included, that have records in no
+	// checkpoint. storing has those of the running checkpoint.
+	unstored, storing []*keySet
+	writer            checkpointWriter
+}
+
+// New returns an empty table.
+func New() *Table {
+	return &Table{
+		watermarks:    watermarks{retention: DefaultRetention, epoch: 1},
+		limits:        defaultLimits,
+		currentEpoch:  newEpochSet(1),
+		previousEpoch: newEpochSet(0),
+	}
+}
+
+func getGeneration(key command.KeyID) uint64 { return key.High >> generationShift }
+
+func getGenerationAt(timestamp hlc.Timestamp) uint64 {
+	return uint64(max(timestamp, 0)/1000) >> generationTimeBits
+}
+
+// SetRetention sets the age up to which a UUIDv7 key keeps its result. Keys
+// that have expired stay expired.
+func (t *Table) SetRetention(retention time.Duration) { t.retention = retention }
+
+// Advance moves the watermarks to now. Call it once for each log entry, before
+// its commands.
+func (t *Table) Advance(now hlc.Timestamp) {
+	t.now = now
+	t.firstRetained = max(t.firstRetained, getGenerationAt(now.Add(-t.retention))/expiryStep*expiryStep)
+	t.firstInMemory = max(t.firstInMemory, t.firstRetained, getGenerationAt(now.Add(-t.limits.generationAge)))
+	for len(t.generations) > 0 {
+		oldest := t.generations[0]
+		if oldest.number >= t.firstInMemory && t.generationKeyCount <= t.limits.generationKeyCount {
+			break
+		}
+		t.firstInMemory = max(t.firstInMemory, oldest.number+1)
+		t.generationKeyCount -= oldest.keyCount
+		t.generations[0], t.lastUsed = nil, nil
+		t.generations = t.generations[1:]
+	}
+	isEpochOld := now >= t.epochStart.Add(t.limits.epochAge) && t.currentEpoch.keyCount+t.previousEpoch.keyCount > 0
+	if isEpochOld || t.currentEpoch.keyCount >= t.limits.epochKeyCount {
+		t.epoch++
+		t.epochStart = now
+		t.previousEpoch, t.currentEpoch = t.currentEpoch, newEpochSet(t.epoch)
+	}
+}
+
+// isInGeneration reports whether memory is authoritative for key.
+func (t *Table) isInGeneration(key command.KeyID) bool {
+	return key.IsTimed() && getGeneration(key) >= t.firstInMemory
+}
+
+// findGeneration returns a generation, or nil and the index where it belongs.
+func (t *Table) findGeneration(number uint64) (*keySet, int) {
+	if t.lastUsed != nil && t.lastUsed.number == number {
+		return t.lastUsed, 0
+	}
+	index, found := slices.BinarySearchFunc(t.generations, number, func(set *keySet, number uint64) int {
+		return cmp.Compare(set.number, number)
+	})
+	if !found {
+		return nil, index
+	}
+	t.lastUsed = t.generations[index]
+	return t.lastUsed, index
+}
+
+func (t *Table) getOrCreateGeneration(number uint64) *keySet {
+	generation, index := t.findGeneration(number)
+	if generation == nil {
+		generation = newGenerationSet(number)
+		t.generations = slices.Insert(t.generations, index, generation)
+	}
+	return generation
+}
+
+// Check returns the status of key and, if it is pending or final, its record.
+// evidence is the result of PrepareLookup's function, or nil. The answer
+// depends only on replicated state and on evidence.
+func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
+	if record := t.pending.findRecord(key); record != nil {
+		return *record, StatusPending
+	}
+	if t.isInGeneration(key) {
+		if key.GetTimestamp() > t.now.Add(MaxClockLead) {
+			return Record{}, StatusFuture
+		}
+		generation, _ := t.findGeneration(getGeneration(key))
+		if generation == nil {
+			return Record{}, StatusNew
+		}
+		return interpretValue(generation.findValue(key))
+	}
+	for _, epoch := range [...]*keySet{t.currentEpoch, t.previousEpoch} {
+		if value := epoch.findValue(key); value != nil {
+			return interpretValue(value)
+		}
+	}
+	if key.IsTimed() && getGeneration(key) < t.firstRetained {
+		return Record{}, StatusExpired
+	}
+	epoch, length := binary.Uvarint(evidence)
+	if length <= 0 || epoch != t.epoch && epoch != t.epoch-1 {
+		return Record{}, StatusNeedsLookup
+	}
+	return interpretValue(evidence[length:])
+}
+
+// interpretValue decodes a record. An empty value means that there is none.
+func interpretValue(value []byte) (Record, Status) {
+	if len(value) == 0 {
+		return Record{}, StatusNew
+	}
+	record, err := decodeRecord(value)
+	if err != nil {
+		return Record{}, StatusNeedsLookup
+	}
+	return record, StatusFinal
+}
+
+// InsertFinal records the result of a key for which Check returned StatusNew.
+func (t *Table) InsertFinal(key command.KeyID, record Record) {
+	target := t.currentEpoch
+	if t.isInGeneration(key) {
+		target = t.getOrCreateGeneration(getGeneration(key))
+		t.generationKeyCount++
+	}
+	if !target.isUnstored {
+		target.isUnstored = true
+		t.unstored = append(t.unstored, target)
+	}
+	target.insertRecord(key, &record)
+	t.updateHash(key, &record)
+}
+
+// InsertPending records a key for which Check returned StatusNew as pending.
+func (t *Table) InsertPending(key command.KeyID, record Record) {
+	t.pending.insertRecord(key, record)
+	t.updateHash(key, &record)
+}
+
+// Complete makes result the final result of a pending key. It returns false,
+// and changes nothing, if key is not pending.
+func (t *Table) Complete(key command.KeyID, result command.Result) bool {
+	record, wasPending := t.pending.removeRecord(key, t.writer.batch)
+	if wasPending {
+		record.Result = result
+		t.InsertFinal(key, record)
+	}
+	return wasPending
+}
+
+func mixHash(hash, value uint64) uint64 {
+	hash = (hash ^ value) * 0x9e3779b97f4a7c15
+	return hash ^ hash>>32
+}
+
+func (t *Table) updateHash(key command.KeyID, record *Record) {
+	result := &record.Result
+	t.hash = mixHash(t.hash, key.Low^uint64(record.Fingerprint)^uint64(result.Code)<<56)
+	t.hash = mixHash(t.hash, result.Version<<32^result.Reference^uint64(result.Value)<<16)
+}
+
+// GetHash returns a hash of the table's history, equal on replicas that applied
+// the same entries.
+func (t *Table) GetHash() uint64 {
+	hash := t.hash
+	for _, value := range [...]uint64{t.firstInMemory, t.firstRetained, t.epoch, uint64(t.GetPendingCount())} {
+		hash = mixHash(hash, value)
+	}
+	return hash
+}
+
+// GetPendingCount returns the number of pending keys.
+func (t *Table) GetPendingCount() int { return t.pending.handles.Len() }

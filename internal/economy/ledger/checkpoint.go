@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+var (
+	// headerKey maps to the header, the open segment's totals and the open page.
+	headerKey = []byte{kv.SpaceState, 'L'}
+	// prunedTotalsKey maps to the totals of the pruned entries.
+	prunedTotalsKey = []byte{kv.SpaceState, 'B'}
+	// segmentPrefix and a last sequence number map to a closed segment.
+	segmentPrefix = []byte{kv.SpaceState, 'G'}
+	// pagePrefix and a last sequence number map to a sealed page.
+	pagePrefix = []byte{kv.SpaceHistory, 'L'}
+	// itemPrefix, a serial and a sequence number map to an itemRecord's page.
+	itemPrefix = []byte{kv.SpaceHistory, 'U'}
+)
+
+const (
+	pagesPerCheckpointStep = 32
+	itemsPerCheckpointStep = 1024
+)
+
+func makeKey(prefix []byte, numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 18), prefix...)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// checkpointWriter is the progress of the running checkpoint, and what this
+// replica's store has.
+type checkpointWriter struct {
+	batch *kv.Batch
+	// The checkpoint covers the first pageCount pages and itemCount items.
+	pageCount, itemCount int
+	unwrittenPages       []page
+	unwrittenItems       []itemRecord
+
+	// The store has the pages from storedFirstSequence on, and the segments
+	// that end at or before storedSegmentEnd.
+	storedFirstSequence, storedSegmentEnd uint64
+}
+
+// BeginCheckpoint starts writing the changes since the previous checkpoint to batch.
+func (l *Ledger) BeginCheckpoint(batch *kv.Batch) {
+	writer := &l.writer
+	writer.batch = batch
+	batch.Set(headerKey, l.encodeHeader())
+	if writer.storedFirstSequence < l.firstSequence {
+		for _, prefix := range [...][]byte{pagePrefix, segmentPrefix} {
+			batch.DeleteRange(makeKey(prefix, writer.storedFirstSequence), makeKey(prefix, l.firstSequence))
+		}
+		batch.Set(prunedTotalsKey, appendTotals(nil, l.prunedTotals.assets))
+		writer.storedFirstSequence = l.firstSequence
+	}
+	for _, closed := range l.segments {
+		if closed.lastSequence > writer.storedSegmentEnd {
+			batch.Set(makeKey(segmentPrefix, closed.lastSequence), closed.encode())
+			writer.storedSegmentEnd = closed.lastSequence
+		}
+	}
+	writer.pageCount, writer.itemCount = len(l.pages), len(l.items)
+	writer.unwrittenPages, writer.unwrittenItems = l.pages[findPage(l.pages, l.firstSequence):], l.items
+}
+
+// ContinueCheckpoint does a bounded amount of work, and reports whether the
+// batch has the whole state as of BeginCheckpoint.
+func (l *Ledger) ContinueCheckpoint() (isComplete bool) {
+	writer := &l.writer
+	pageCount := min(len(writer.unwrittenPages), pagesPerCheckpointStep)
+	for _, sealed := range writer.unwrittenPages[:pageCount] {
+		writer.batch.Set(makeKey(pagePrefix, sealed.lastSequence), sealed.data)
+	}
+	itemCount := min(len(writer.unwrittenItems), itemsPerCheckpointStep)
+	for _, item := range writer.unwrittenItems[:itemCount] {
+		writer.batch.Set(makeKey(itemPrefix, item.serial, item.sequence), item.page)
+	}
+	writer.unwrittenPages, writer.unwrittenItems = writer.unwrittenPages[pageCount:], writer.unwrittenItems[itemCount:]
+	if len(writer.unwrittenPages)+len(writer.unwrittenItems) > 0 {
+		return false
+	}
+	writer.batch, writer.unwrittenPages, writer.unwrittenItems = nil, nil, nil
+	return true
+}
+
+// FinishCheckpoint releases the pages of the batch, now that the store has it.
+func (l *Ledger) FinishCheckpoint() {
+	l.pages = slices.Clone(l.pages[l.writer.pageCount:])
+	l.items = slices.Clone(l.items[l.writer.itemCount:])
+	l.writer.pageCount, l.writer.itemCount = 0, 0
+}
+
+func (s *segment) encode() []byte {
+	value := binary.AppendUvarint(binary.AppendUvarint(nil, s.lastSequence), uint64(s.lastTimestamp))
+	return appendTotals(binary.AppendUvarint(value, uint64(s.sizeBytes)), s.totals)
+}
+
+func (l *Ledger) loadSegment(_, value []byte) error {
+	decoder := wire.NewDecoder(value)
+	closed := segment{
+		lastSequence: decoder.ReadUvarint(), lastTimestamp: hlc.Timestamp(decoder.ReadUvarint()),
+		sizeBytes: int64(decoder.ReadUvarint()), totals: decodeTotals(&decoder),
+	}
+	l.segments = append(l.segments, closed)
+	l.writer.storedSegmentEnd = closed.lastSequence
+	return decoder.Err()
+}
+
+func (l *Ledger) encodeHeader() []byte {
+	var value []byte
+	for _, field := range [...]uint64{
+		uint64(l.now), uint64(l.retention), uint64(l.sizeLimitBytes), l.firstSequence, l.nextSequence,
+		uint64(l.sizeBytes), uint64(l.openSegmentBytes), uint64(l.openSegmentStart), uint64(l.lastTimestamp), uint64(l.checksum),
+	} {
+		value = binary.AppendUvarint(value, field)
+	}
+	return wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data)
+}
+
+func (l *Ledger) loadHeader(_, value []byte) error {
+	decoder := wire.NewDecoder(value)
+	read := decoder.ReadUvarint
+	l.header = header{
+		now: hlc.Timestamp(read()), retention: time.Duration(read()), sizeLimitBytes: int64(read()),
+		firstSequence: read(), nextSequence: read(), sizeBytes: int64(read()), openSegmentBytes: int64(read()),
+		openSegmentStart: hlc.Timestamp(read()), lastTimestamp: hlc.Timestamp(read()), checksum: uint32(read()),
+	}
+	l.writer.storedFirstSequence = l.firstSequence
+	l.openTotals.AddTotals(decodeTotals(&decoder))
+	openPage := decoder.ReadBytes()
+	if len(openPage) == 0 {
+		return decoder.Err()
+	}
+	// Encoding the entries again restores the page and the encoder's context.
+	return VisitPage(openPage, func(entry *Entry) {
+		if l.openPage.data == nil {
+			l.openPageSequence = entry.Sequence
+			l.openPage.startPage(entry.Sequence, pageCapacityBytes)
+		}
+		l.openPage.appendEntry(entry)
+	})
+}
+
+func (l *Ledger) loadPrunedTotals(_, value []byte) error {
+	decoder := wire.NewDecoder(value)
+	l.prunedTotals.AddTotals(decodeTotals(&decoder))
+	return decoder.Err()
+}
+
+// Load reads a ledger from its checkpoints. It reads only kv.SpaceState. An
+// empty reader gives an empty ledger.
+func Load(reader kv.Reader) (*Ledger, error) {
+	loaded := New()
+	for _, source := range [...]struct {
+		prefix []byte
+		load   func(suffix, value []byte) error
+	}{{headerKey, loaded.loadHeader}, {prunedTotalsKey, loaded.loadPrunedTotals}, {segmentPrefix, loaded.loadSegment}} {
+		if err := kv.ScanPrefix(reader, source.prefix, source.load); err != nil {
+			return nil, fmt.Errorf("load ledger: %w", err)
+		}
+	}
+	return loaded, nil
+}
+
+// IsPageKey reports whether key is the store key of a sealed page. Such keys
+// sort in sequence order; the entries that follow them are in VisitOpenPage.
+func IsPageKey(key []byte) bool { return bytes.HasPrefix(key, pagePrefix) }
+
+// VisitOpenPage calls visit for each entry that is in no sealed page.
+func (l *Ledger) VisitOpenPage(visit func(*Entry)) error {
+	if l.openPage.data == nil {
+		return nil
+	}
+	return VisitPage(l.openPage.data, visit)
+}

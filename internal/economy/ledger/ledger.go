@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/hlc"
+)
+
+const (
+	// DefaultRetention applies until SetRetention is called.
+	DefaultRetention = 7 * 24 * time.Hour
+
+	// pageSizeBytes is the size at which a page is sealed. With the entry that
+	// crosses it, a page almost always fits in pageCapacityBytes.
+	pageSizeBytes     = pageCapacityBytes - 128
+	pageCapacityBytes = 8 << 10
+
+	// The ledger is pruned by whole segments. A segment ends after this
+	// fraction of the retention or of the size limit, or after maxSegmentAge.
+	segmentsPerRetention = 32
+	maxSegmentAge        = 24 * time.Hour
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// page is an immutable page.
+type page struct {
+	firstSequence, lastSequence uint64
+	data                        []byte
+}
+
+// segment is a range of whole pages that is pruned as a unit.
+type segment struct {
+	lastSequence  uint64
+	lastTimestamp hlc.Timestamp
+	sizeBytes     int64
+	totals        []AssetTotals
+}
+
+// itemRecord is a copy of a unique item's entry, as a page of its own. These
+// records are never pruned, so provenance always reaches back to the mint.
+type itemRecord struct {
+	serial, sequence uint64
+	page             []byte
+}
+
+// header is the ledger's scalar state.
+type header struct {
+	now            hlc.Timestamp
+	retention      time.Duration
+	sizeLimitBytes int64
+	// The entries in [firstSequence, nextSequence) are retained.
+	firstSequence, nextSequence uint64
+	// sizeBytes is the size of the retained sealed pages, of which
+	// openSegmentBytes are in the open segment.
+	sizeBytes, openSegmentBytes int64
+	// openSegmentStart is the time of the open segment's first entry.
+	openSegmentStart, lastTimestamp hlc.Timestamp
+	// checksum covers every sealed page.
+	checksum uint32
+}
+
+// Ledger is one shard's ledger. It is not safe for concurrent use; a View is.
+type Ledger struct {
+	header
+	// openPage starts at openPageSequence. Its data is nil until it has an entry.
+	openPage         pageEncoder
+	openPageSequence uint64
+	// segments are the closed, retained segments, in order.
+	segments []segment
+	// openTotals sums the open segment, and prunedTotals the pruned ones.
+	openTotals, prunedTotals Totals
+	itemEncoder              pageEncoder
+
+	// pages and items are not yet readable in the store. Their elements are
+	// never overwritten, so views and checkpoints alias them.
+	pages  []page
+	items  []itemRecord
+	writer checkpointWriter
+}
+
+// New returns an empty ledger.
+func New() *Ledger {
+	return &Ledger{
+		header: header{retention: DefaultRetention, firstSequence: 1, nextSequence: 1},
+		writer: checkpointWriter{storedFirstSequence: 1},
+	}
+}
+
+// SetRetention makes Advance prune the entries that are older than retention,
+// and the oldest ones while the ledger exceeds sizeLimitBytes, if that is positive.
+func (l *Ledger) SetRetention(retention time.Duration, sizeLimitBytes int64) {
+	l.retention, l.sizeLimitBytes = retention, sizeLimitBytes
+}
+
+// Advance sets the timestamp of the following entries, and prunes. Call it
+// once for each log entry, before its commands.
+func (l *Ledger) Advance(now hlc.Timestamp) {
+	l.now = now
+	isOld := now >= l.openSegmentStart.Add(min(l.retention/segmentsPerRetention, maxSegmentAge))
+	isLarge := l.sizeLimitBytes > 0 && l.openSegmentBytes > l.sizeLimitBytes/segmentsPerRetention
+	if len(l.openTotals.assets) > 0 && (isOld || isLarge) {
+		l.closeSegment()
+	}
+	for len(l.segments) > 0 {
+		oldest := l.segments[0]
+		if oldest.lastTimestamp.Add(l.retention) >= now && (l.sizeLimitBytes == 0 || l.sizeBytes <= l.sizeLimitBytes) {
+			break
+		}
+		l.firstSequence = oldest.lastSequence + 1
+		l.sizeBytes -= oldest.sizeBytes
+		l.prunedTotals.AddTotals(oldest.totals)
+		l.segments = l.segments[1:]
+	}
+}
+
+func (l *Ledger) closeSegment() {
+	if l.openPage.data != nil {
+		l.sealPage()
+	}
+	l.segments = append(l.segments, segment{
+		lastSequence: l.nextSequence - 1, lastTimestamp: l.lastTimestamp,
+		sizeBytes: l.openSegmentBytes, totals: l.openTotals.assets,
+	})
+	l.openSegmentBytes, l.openTotals = 0, Totals{}
+}
+
+func (l *Ledger) getOpenPage() page {
+	return page{firstSequence: l.openPageSequence, lastSequence: l.nextSequence - 1, data: l.openPage.data}
+}
+
+func (l *Ledger) sealPage() {
+	sealed := l.getOpenPage()
+	l.pages = append(l.pages, sealed)
+	l.checksum = crc32.Update(l.checksum, checksumTable, sealed.data)
+	l.sizeBytes += int64(len(sealed.data))
+	l.openSegmentBytes += int64(len(sealed.data))
+	l.openPage.data = nil
+}
+
+// Append records entry and sets its Sequence, Previous and Timestamp. head is
+// the sequence number of the player's latest entry, or zero; Append updates it,
+// and the caller stores it with the player. head is nil for an entry that
+// belongs in no player's history.
+func (l *Ledger) Append(entry *Entry, head *uint64) {
+	entry.Sequence, entry.Timestamp, entry.Previous = l.nextSequence, l.now, 0
+	if head != nil {
+		entry.Previous, *head = *head, entry.Sequence
+	}
+	if len(l.openTotals.assets) == 0 {
+		l.openSegmentStart = l.now
+	}
+	l.openTotals.AddEntry(entry)
+	if l.openPage.data == nil {
+		l.openPageSequence = entry.Sequence
+		l.openPage.startPage(entry.Sequence, pageCapacityBytes)
+	}
+	l.openPage.appendEntry(entry)
+	l.nextSequence++
+	l.lastTimestamp = l.now
+	if len(l.openPage.data) >= pageSizeBytes {
+		l.sealPage()
+	}
+	if entry.Serial != 0 {
+		const itemCapacityBytes = 80
+		l.itemEncoder.startPage(entry.Sequence, itemCapacityBytes)
+		l.itemEncoder.appendEntry(entry)
+		l.items = append(l.items, itemRecord{serial: entry.Serial, sequence: entry.Sequence, page: l.itemEncoder.data})
+	}
+}
+
+// GetRange returns the first retained sequence number and the next one to be assigned.
+func (l *Ledger) GetRange() (firstSequence, nextSequence uint64) {
+	return l.firstSequence, l.nextSequence
+}
+
+// GetPrunedTotals returns the sums of all pruned entries. Adding the retained
+// entries gives the shard's totals.
+func (l *Ledger) GetPrunedTotals() []AssetTotals { return l.prunedTotals.ListAssets() }
+
+// GetHash returns a hash of every entry ever appended and of the retained
+// range, equal on replicas that applied the same log entries.
+func (l *Ledger) GetHash() uint64 {
+	return uint64(crc32.Update(l.checksum, checksumTable, l.openPage.data))<<32 ^ l.nextSequence ^ l.firstSequence<<16
+}

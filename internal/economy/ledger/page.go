@@ -1,0 +1,241 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// A page is a format version, the first sequence number, and entries. An entry
+// omits what it shares with the one before it, and refers to a reason or
+// service that the page already has by index. A page decodes on its own.
+const (
+	pageFormatVersion = 1
+	maxDictionarySize = 64
+	holdingShift      = 6
+	objectShardShift  = 48
+)
+
+// An entry's flags say which optional fields follow.
+const (
+	flagTimestamp = 1 << iota
+	flagPlayer
+	flagTexts
+	flagCounterparty
+	flagSerial
+	flagReference
+	flagCorrects
+)
+
+// pageContext is what an entry's encoding depends on.
+type pageContext struct {
+	// sequence is the last entry's, or one less than the page's first.
+	sequence         uint64
+	timestamp        hlc.Timestamp
+	account, version uint64
+	reason, service  []byte
+	// dictionary aliases the page.
+	dictionary [][]byte
+}
+
+func (c *pageContext) resetContext(firstSequence uint64) {
+	*c = pageContext{sequence: firstSequence - 1, dictionary: c.dictionary[:0]}
+}
+
+func (c *pageContext) rememberText(text []byte) {
+	if len(c.dictionary) < maxDictionarySize {
+		c.dictionary = append(c.dictionary, text)
+	}
+}
+
+// pageEncoder builds a page. It never overwrites bytes of data.
+type pageEncoder struct {
+	pageContext
+	data []byte
+}
+
+func (e *pageEncoder) startPage(firstSequence uint64, capacityBytes int) {
+	e.resetContext(firstSequence)
+	e.data = binary.AppendUvarint(append(make([]byte, 0, capacityBytes), pageFormatVersion), firstSequence)
+}
+
+// appendEntry encodes the entry with the page's next sequence number.
+func (e *pageEncoder) appendEntry(entry *Entry) {
+	var flags byte
+	data := append(e.data, byte(entry.Kind)|byte(entry.Holding)<<holdingShift, 0)
+	if entry.Timestamp != e.timestamp {
+		flags |= flagTimestamp
+		data = binary.AppendVarint(data, int64(entry.Timestamp-e.timestamp))
+		e.timestamp = entry.Timestamp
+	}
+	if entry.Previous != e.sequence || entry.Account != e.account || entry.Version != e.version {
+		flags |= flagPlayer
+		data = binary.AppendUvarint(binary.AppendUvarint(data, entry.Account), entry.Version)
+		data = binary.AppendUvarint(data, getDistance(entry.Sequence, entry.Previous))
+		e.account, e.version = entry.Account, entry.Version
+	}
+	if !bytes.Equal(entry.Reason, e.reason) || !bytes.Equal(entry.Service, e.service) {
+		flags |= flagTexts
+		data, e.reason = e.appendText(data, entry.Reason)
+		data, e.service = e.appendText(data, entry.Service)
+	}
+	if entry.HasCounterparty {
+		flags |= flagCounterparty
+		data = binary.AppendUvarint(append(data, byte(entry.Counterparty.Region)), entry.Counterparty.Account)
+	}
+	if entry.Serial != 0 {
+		flags |= flagSerial
+		data = appendObjectID(data, entry.Serial)
+	}
+	if entry.Reference != 0 {
+		flags |= flagReference
+		data = appendObjectID(data, entry.Reference)
+	}
+	if entry.Corrects != 0 {
+		flags |= flagCorrects
+		data = binary.AppendUvarint(data, entry.Corrects)
+	}
+	data[len(e.data)+1] = flags
+	data = binary.AppendVarint(binary.AppendUvarint(data, uint64(entry.Asset)), entry.Amount)
+	e.data = binary.AppendUvarint(data, uint64(entry.Balance))
+	e.sequence++
+}
+
+// getDistance converts a back-pointer to its distance from sequence, and back.
+// Zero, which means no entry, maps to itself.
+func getDistance(sequence, pointer uint64) uint64 {
+	if pointer == 0 {
+		return 0
+	}
+	return sequence - pointer
+}
+
+func appendObjectID(data []byte, id uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(data, id>>objectShardShift), id&(1<<objectShardShift-1))
+}
+
+// appendText encodes an empty text as 0, dictionary element i as 2i+1, and any
+// other text as twice its length and its bytes. It also returns the page's copy.
+func (e *pageEncoder) appendText(data, text []byte) (extended, stored []byte) {
+	if len(text) == 0 {
+		return append(data, 0), nil
+	}
+	for index, known := range e.dictionary {
+		if len(known) == len(text) && known[len(known)-1] == text[len(text)-1] && bytes.Equal(known, text) {
+			return append(data, byte(2*index+1)), known
+		}
+	}
+	data = append(binary.AppendUvarint(data, 2*uint64(len(text))), text...)
+	stored = data[len(data)-len(text):]
+	e.rememberText(stored)
+	return data, stored
+}
+
+// PageDecoder reads the entries of pages. It can be reused without allocating.
+type PageDecoder struct {
+	pageContext
+	decoder wire.Decoder
+	err     error
+}
+
+// Reset starts reading page.
+func (d *PageDecoder) Reset(page []byte) {
+	d.decoder, d.err = wire.NewDecoder(page), nil
+	if version := d.decoder.ReadUint8(); version != pageFormatVersion {
+		d.err = fmt.Errorf("ledger page has format version %d, expected %d", version, pageFormatVersion)
+		d.decoder.Fail()
+	}
+	d.resetContext(d.decoder.ReadUvarint())
+}
+
+// GetNextSequence returns the sequence number that follows the decoded entries.
+func (d *PageDecoder) GetNextSequence() uint64 { return d.sequence + 1 }
+
+// Err returns the reason why Next stopped before the end of the page, if it did.
+func (d *PageDecoder) Err() error {
+	if d.err != nil {
+		return d.err
+	}
+	return d.decoder.Err()
+}
+
+// Next decodes the next entry. It returns false at the end of the page or on an error.
+func (d *PageDecoder) Next(entry *Entry) bool {
+	decoder := &d.decoder
+	if decoder.Len() == 0 {
+		return false
+	}
+	header, flags := decoder.ReadUint8(), decoder.ReadUint8()
+	*entry = Entry{
+		Kind: Kind(header % (1 << holdingShift)), Holding: Holding(header >> holdingShift),
+		Sequence: d.sequence + 1, Previous: d.sequence,
+	}
+	d.sequence++
+	if flags&flagTimestamp != 0 {
+		d.timestamp += hlc.Timestamp(decoder.ReadVarint())
+	}
+	if flags&flagPlayer != 0 {
+		d.account, d.version = decoder.ReadUvarint(), decoder.ReadUvarint()
+		entry.Previous = getDistance(entry.Sequence, decoder.ReadUvarint())
+	}
+	if flags&flagTexts != 0 {
+		d.reason = d.readText()
+		d.service = d.readText()
+	}
+	if flags&flagCounterparty != 0 {
+		entry.HasCounterparty = true
+		entry.Counterparty.Region = topology.RegionID(decoder.ReadUint8())
+		entry.Counterparty.Account = decoder.ReadUvarint()
+	}
+	if flags&flagSerial != 0 {
+		entry.Serial = readObjectID(decoder)
+	}
+	if flags&flagReference != 0 {
+		entry.Reference = readObjectID(decoder)
+	}
+	if flags&flagCorrects != 0 {
+		entry.Corrects = decoder.ReadUvarint()
+	}
+	entry.Asset, entry.Amount, entry.Balance = uint32(decoder.ReadUvarint()), decoder.ReadVarint(), int64(decoder.ReadUvarint())
+	entry.Timestamp, entry.Account, entry.Version = d.timestamp, d.account, d.version
+	entry.Reason, entry.Service = d.reason, d.service
+	if entry.Kind == 0 || entry.Kind >= kindCount || entry.Holding >= holdingCount || entry.Previous >= entry.Sequence {
+		decoder.Fail()
+	}
+	return decoder.Err() == nil
+}
+
+func readObjectID(decoder *wire.Decoder) uint64 {
+	shard := decoder.ReadUvarint()
+	return shard<<objectShardShift | decoder.ReadUvarint()
+}
+
+func (d *PageDecoder) readText() []byte {
+	code := d.decoder.ReadUvarint()
+	switch {
+	case code == 0:
+		return nil
+	case code%2 == 0:
+		text := d.decoder.ReadFixed(int(code / 2))
+		d.rememberText(text)
+		return text
+	case code/2 < uint64(len(d.dictionary)):
+		return d.dictionary[code/2]
+	}
+	d.decoder.Fail()
+	return nil
+}
+
+// VisitPage calls visit for each entry of page. The entry is reused.
+func VisitPage(page []byte, visit func(*Entry)) error {
+	var decoder PageDecoder
+	var entry Entry
+	for decoder.Reset(page); decoder.Next(&entry); {
+		visit(&entry)
+	}
+	return decoder.Err()
+}

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// AssetTotals sums the entries of one asset, modulo 2^64.
+type AssetTotals struct {
+	Asset        uint32
+	Minted, Sunk uint64
+	// Available and Claimable are the net changes of those holdings over all players.
+	Available, Claimable uint64
+}
+
+// Totals sums entries by asset. The zero value is empty.
+type Totals struct {
+	indexes flat.Map[uint32, uint32]
+	assets  []AssetTotals
+	// lastIndex is the index of the most recently used asset.
+	lastIndex uint32
+}
+
+func (t *Totals) getOrCreateAsset(asset uint32) *AssetTotals {
+	if len(t.assets) == 0 || t.assets[t.lastIndex].Asset != asset {
+		var found bool
+		if t.lastIndex, found = t.indexes.Get(asset); !found {
+			t.lastIndex = uint32(len(t.assets))
+			t.indexes.Set(asset, t.lastIndex)
+			t.assets = append(t.assets, AssetTotals{Asset: asset})
+		}
+	}
+	return &t.assets[t.lastIndex]
+}
+
+// AddEntry adds one entry.
+func (t *Totals) AddEntry(entry *Entry) {
+	totals, amount := t.getOrCreateAsset(entry.Asset), uint64(entry.Amount)
+	switch entry.Kind {
+	case KindMint:
+		totals.Minted += amount
+	case KindSink:
+		totals.Sunk -= amount
+	}
+	switch entry.Holding {
+	case HoldingAvailable:
+		totals.Available += amount
+	case HoldingClaimable:
+		totals.Claimable += amount
+	}
+}
+
+// AddTotals adds the sums of other entries.
+func (t *Totals) AddTotals(assets []AssetTotals) {
+	for _, source := range assets {
+		totals := t.getOrCreateAsset(source.Asset)
+		totals.Minted += source.Minted
+		totals.Sunk += source.Sunk
+		totals.Available += source.Available
+		totals.Claimable += source.Claimable
+	}
+}
+
+// ListAssets returns a copy of the sums, in the order of each asset's first use.
+func (t *Totals) ListAssets() []AssetTotals { return slices.Clone(t.assets) }
+
+func appendTotals(buffer []byte, assets []AssetTotals) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(assets)))
+	for _, totals := range assets {
+		buffer = binary.AppendUvarint(buffer, uint64(totals.Asset))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, totals.Minted), totals.Sunk)
+		buffer = binary.AppendVarint(binary.AppendVarint(buffer, int64(totals.Available)), int64(totals.Claimable))
+	}
+	return buffer
+}
+
+func decodeTotals(decoder *wire.Decoder) []AssetTotals {
+	assets := make([]AssetTotals, decoder.ReadCount())
+	for index := range assets {
+		assets[index] = AssetTotals{
+			Asset: uint32(decoder.ReadUvarint()), Minted: decoder.ReadUvarint(), Sunk: decoder.ReadUvarint(),
+			Available: uint64(decoder.ReadVarint()), Claimable: uint64(decoder.ReadVarint()),
+		}
+	}
+	return assets
+}
