@@ -94,11 +94,17 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A stable code, such as "insufficient_funds".
-	Code         string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message      string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Positive for every refusal, of a read too.
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For "region_unreachable": the name of the region.
-	Region        string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	// The asset that the code concerns, if any.
+	Asset string `protobuf:"bytes,5,opt,name=asset,proto3" json:"asset,omitempty"`
+	// A number whose meaning depends on the code, such as the least acceptable
+	// bid for "bid_too_low". docs/errors.md lists them.
+	Value         int64 `protobuf:"varint,6,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +165,20 @@ func (x *Error) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Error) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *Error) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
 }
 
 // Amount is a quantity of one currency or item type, or one unique item.
@@ -237,12 +257,14 @@ var File_sunreach_v1_common_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x18sunreach/v1/common.proto\x12\vsunreach.v1\"s\n" +
+	"\x18sunreach/v1/common.proto\x12\vsunreach.v1\"\x9f\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06region\x18\x04 \x01(\tR\x06region\"r\n" +
+	"\x06region\x18\x04 \x01(\tR\x06region\x12\x14\n" +
+	"\x05asset\x18\x05 \x01(\tR\x05asset\x12\x14\n" +
+	"\x05value\x18\x06 \x01(\x03R\x05value\"r\n" +
 	"\x06Amount\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12\x16\n" +

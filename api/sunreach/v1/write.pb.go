@@ -625,8 +625,12 @@ type WriteResponse struct {
 	LeaseEpoch uint64 `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// Set when the write involves a listing. Pass it to later searches.
 	ConsistencyToken string `protobuf:"bytes,9,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The trade's offer version after offer_trade.
+	OfferVersion uint64 `protobuf:"varint,10,opt,name=offer_version,json=offerVersion,proto3" json:"offer_version,omitempty"`
+	// The deposit charged by create_listing.
+	Deposit       int64 `protobuf:"varint,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -720,6 +724,20 @@ func (x *WriteResponse) GetConsistencyToken() string {
 		return x.ConsistencyToken
 	}
 	return ""
+}
+
+func (x *WriteResponse) GetOfferVersion() uint64 {
+	if x != nil {
+		return x.OfferVersion
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetDeposit() int64 {
+	if x != nil {
+		return x.Deposit
+	}
+	return 0
 }
 
 // CreatePlayer creates a player with nothing. A first grant does so too.
@@ -2220,7 +2238,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xad\x02\n" +
+	"\b_wait_ms\"\xec\x02\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2231,7 +2249,10 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x05price\x18\a \x01(\x03R\x05price\x12\x1f\n" +
 	"\vlease_epoch\x18\b \x01(\x04R\n" +
 	"leaseEpoch\x12+\n" +
-	"\x11consistency_token\x18\t \x01(\tR\x10consistencyToken\"\x0e\n" +
+	"\x11consistency_token\x18\t \x01(\tR\x10consistencyToken\x12#\n" +
+	"\roffer_version\x18\n" +
+	" \x01(\x04R\fofferVersion\x12\x18\n" +
+	"\adeposit\x18\v \x01(\x03R\adeposit\"\x0e\n" +
 	"\fCreatePlayer\"M\n" +
 	"\x04Mint\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +

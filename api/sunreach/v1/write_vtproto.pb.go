@@ -701,6 +701,16 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deposit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deposit))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.OfferVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.ConsistencyToken) > 0 {
 		i -= len(m.ConsistencyToken)
 		copy(dAtA[i:], m.ConsistencyToken)
@@ -2407,6 +2417,12 @@ func (m *WriteResponse) SizeVT() (n int) {
 	l = len(m.ConsistencyToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OfferVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfferVersion))
+	}
+	if m.Deposit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deposit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4246,6 +4262,44 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ConsistencyToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferVersion", wireType)
+			}
+			m.OfferVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfferVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deposit", wireType)
+			}
+			m.Deposit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Deposit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8497,6 +8551,44 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ConsistencyToken = stringValue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferVersion", wireType)
+			}
+			m.OfferVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfferVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deposit", wireType)
+			}
+			m.Deposit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Deposit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
