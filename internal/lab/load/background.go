@@ -1,0 +1,241 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/lab/scenario"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	unfundedPlayerCount = 1000
+	// recentListingShare of buys and bids go to new listings, where they race
+	// with each other, with cancellation and with expiry.
+	recentListingShare = 0.15
+	recentListingCount = 1024
+	// New listings are short-lived, so that their number levels off in a long run.
+	minListingDuration = 5 * time.Second
+	maxListingDuration = 60 * time.Second
+	// itemTransferShare of transfers carry an item instead of gold.
+	itemTransferShare = 0.3
+	maxGoldAmount     = 100
+)
+
+// operationBuilder completes r, whose player is set.
+type operationBuilder func(w *worker, r *request)
+
+// writeBuilders and readBuilders are in the order of the mixes' weights.
+var (
+	writeBuilders = []operationBuilder{buildLoot, buildVendor, buildTransfer, buildList, buildBuy, buildBid, buildCancel}
+	readBuilders  = []operationBuilder{buildWalletRead, buildInventoryRead, buildListingRead}
+)
+
+// recentListings are the latest listings that this process created in one region.
+type recentListings struct{ fixed, auctions listingRing }
+
+type listingRing struct {
+	addedCount atomic.Uint64
+	ids        [recentListingCount]atomic.Uint64
+}
+
+func (r *listingRing) add(listingID uint64) {
+	r.ids[(r.addedCount.Add(1)-1)%recentListingCount].Store(listingID)
+}
+
+// draw returns one of the listings, or zero.
+func (r *listingRing) draw(random *rand.Rand) uint64 {
+	return r.ids[random.Uint64N(min(max(r.addedCount.Load(), 1), recentListingCount))].Load()
+}
+
+// ownListing is a listing that its seller may cancel.
+type ownListing struct {
+	seller topology.PlayerID
+	id     uint64
+}
+
+func (p *plan) planBackground() {
+	settings := p.scenario.Background
+	rest := p.scenario.Duration.Duration - scenario.GetCurveDuration(settings.Curve)
+	arrivals := newCurveSchedule(-p.scenario.Warmup.Duration, slices.Concat(
+		[]scenario.Step{{Duration: p.scenario.Warmup, RelativeRate: 1}},
+		settings.Curve,
+		[]scenario.Step{{Duration: scenario.Duration{Duration: rest}, RelativeRate: 1}},
+	), settings.WritesPerSecond)
+	writeMix, readMix := weights(settings.Writes.ListWeights()), weights(settings.Reads.ListWeights())
+	for _, region := range p.regions {
+		if settings.UnfundedShare > 0 {
+			region.unfunded = p.addEmptyPlayers(region.id, unfundedPlayerCount)
+		}
+		p.addLoad(region.id, arrivals.multiply(region.share), func(w *worker, _ int, scheduled time.Duration) {
+			home := w.drawRegion(region, settings.RoamingShare)
+			r := &request{scheduled: scheduled, player: home.drawActivePlayer(w.random)}
+			if w.drawChance(settings.UnfundedShare) {
+				r.player = home.unfunded.getPlayer(w.random.IntN(home.unfunded.count))
+			}
+			writeBuilders[writeMix.draw(w.random)](w, r)
+			w.sendWrite(r)
+		})
+		p.addLoad(region.id, arrivals.multiply(region.share*settings.ReadsPerWrite), func(w *worker, _ int, scheduled time.Duration) {
+			r := &request{scheduled: scheduled, player: w.drawRegion(region, settings.RoamingShare).drawActivePlayer(w.random)}
+			readBuilders[readMix.draw(w.random)](w, r)
+			w.sendFirstCall(r)
+		})
+	}
+}
+
+func (w *worker) drawGoldAmount() int64 { return 1 + w.random.Int64N(maxGoldAmount) }
+
+func buildLoot(w *worker, r *request) {
+	r.operation, r.write = "loot", newExchange("loot", nil, []*sunreachv1.Amount{
+		{Asset: w.drawOwnedItem(r.player), Quantity: 1 + w.random.Int64N(3)},
+		{Asset: currency, Quantity: w.drawGoldAmount()},
+	})
+}
+
+func buildVendor(w *worker, r *request) {
+	r.operation = "vendor"
+	r.write = newExchange("vendor", newAmounts(w.drawOwnedItem(r.player), 1), newAmounts(currency, w.drawGoldAmount()))
+}
+
+// drawCounterparty returns an active player other than player.
+func (w *worker) drawCounterparty(player topology.PlayerID) topology.PlayerID {
+	region := w.drawRegion(w.regions[player.Region], w.scenario.Background.TransferCrossRegionShare)
+	return drawOtherPlayer(player, func() topology.PlayerID { return region.drawActivePlayer(w.random) })
+}
+
+func drawOtherPlayer(player topology.PlayerID, draw func() topology.PlayerID) topology.PlayerID {
+	for {
+		if other := draw(); other != player {
+			return other
+		}
+	}
+}
+
+func buildTransfer(w *worker, r *request) {
+	asset, quantity := currency, w.drawGoldAmount()
+	if w.drawChance(itemTransferShare) {
+		asset, quantity = w.drawOwnedItem(r.player), 1
+	}
+	r.operation, r.write = "transfer", newTransfer(w.layout.FormatPlayer(w.drawCounterparty(r.player)), asset, quantity)
+}
+
+func buildList(w *worker, r *request) {
+	duration := minListingDuration + time.Duration(w.random.Int64N(int64(maxListingDuration-minListingDuration)))
+	// Nothing should settle while the final state is exported.
+	if r.scheduled+duration > w.scheduleEnd {
+		duration = w.drawLongDuration()
+	}
+	terms := w.drawListingTerms(r.player, 1+w.random.Int64N(5), duration)
+	r.operation, r.write = "list", newCreateListing(terms)
+	r.onDecided = func(response *sunreachv1.WriteResponse) {
+		if !isOK(response) {
+			return
+		}
+		w.regions[r.player.Region].recent.getRing(terms.isAuction).add(response.GetId())
+		if created := (ownListing{r.player, response.GetId()}); len(w.ownListings) < recentListingCount {
+			w.ownListings = append(w.ownListings, created)
+		} else {
+			w.ownListings[w.random.IntN(len(w.ownListings))] = created
+		}
+	}
+}
+
+func (r *recentListings) getRing(isAuction bool) *listingRing {
+	if isAuction {
+		return &r.auctions
+	}
+	return &r.fixed
+}
+
+// drawListing returns a listing of region, or zero if none is known.
+func (w *worker) drawListing(region *regionPlan, isAuction bool) uint64 {
+	seeded := w.fixtures.FixedListings[region.id]
+	if isAuction {
+		seeded = w.fixtures.Auctions[region.id]
+	}
+	if len(seeded) == 0 || w.drawChance(recentListingShare) {
+		if recent := region.recent.getRing(isAuction).draw(w.random); recent != 0 || len(seeded) == 0 {
+			return recent
+		}
+	}
+	return seeded[w.random.IntN(len(seeded))]
+}
+
+// setMarketTarget selects the listing of a buy or bid. Without one, r creates a listing instead.
+func (w *worker) setMarketTarget(r *request, isAuction bool) (hasTarget bool) {
+	region := w.drawRegion(w.regions[r.player.Region], w.scenario.Background.MarketCrossRegionShare)
+	if r.target = w.drawListing(region, isAuction); r.target == 0 {
+		buildList(w, r)
+	}
+	return r.target != 0
+}
+
+func buildBuy(w *worker, r *request) {
+	if w.setMarketTarget(r, false) {
+		r.operation, r.write = "buy", newBuy(r.target)
+	}
+}
+
+// buildBid bids an amount that rises with time, so that most bids displace the leader.
+func buildBid(w *worker, r *request) {
+	const incrementInterval = 250 * time.Millisecond
+	if w.setMarketTarget(r, true) {
+		r.operation = "bid"
+		r.write = newBid(r.target, maxListingPrice+int64((r.scheduled+w.scenario.Warmup.Duration)/incrementInterval))
+	}
+}
+
+func buildCancel(w *worker, r *request) {
+	if len(w.ownListings) == 0 {
+		buildList(w, r)
+		return
+	}
+	index, lastIndex := w.random.IntN(len(w.ownListings)), len(w.ownListings)-1
+	listing := w.ownListings[index]
+	w.ownListings[index] = w.ownListings[lastIndex]
+	w.ownListings = w.ownListings[:lastIndex]
+	r.operation, r.player, r.write = "cancel", listing.seller, newCancelListing(listing.id)
+}
+
+func buildWalletRead(w *worker, r *request) {
+	r.operation, r.read = "get_wallet", newGetWallet(w.layout.FormatPlayer(r.player))
+}
+
+func buildInventoryRead(w *worker, r *request) {
+	r.operation, r.read = "get_inventory", newGetInventory(w.layout.FormatPlayer(r.player))
+}
+
+func buildListingRead(w *worker, r *request) {
+	if r.target = w.drawListing(w.regions[r.player.Region], w.drawChance(w.scenario.Population.AuctionShare)); r.target == 0 {
+		buildWalletRead(w, r)
+		return
+	}
+	r.operation, r.read = "get_listing", newGetListing(r.target)
+}
+
+func (p *plan) planClosedLoop() {
+	settings := p.scenario.ClosedLoop
+	if settings.InFlightCount == 0 {
+		return
+	}
+	for _, region := range p.regions {
+		ranks := newZipf(region.activeRanks.count, settings.PlayerSkew)
+		p.loadTraffics = append(p.loadTraffics, &traffic{
+			region: region.id, count: math.MaxInt, inFlightCount: settings.InFlightCount,
+			schedule: schedule{start: -p.scenario.Warmup.Duration}, end: p.scenario.Duration.Duration,
+			emit: func(w *worker, _ int, scheduled time.Duration) {
+				drawPlayer := func() topology.PlayerID { return region.getPlayer(ranks.draw(w.random), region.activeSeed) }
+				sender := drawPlayer()
+				w.sendWrite(&request{
+					operation: "transfer", scheduled: scheduled, player: sender,
+					write: newTransfer(w.layout.FormatPlayer(drawOtherPlayer(sender, drawPlayer)), currency, w.drawGoldAmount()),
+				})
+			},
+		})
+	}
+}

@@ -1,0 +1,217 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/lab/scenario"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	defaultDropPrice = 5000
+	// dropOpeningLead opens a drop just before its first participant, so that a
+	// small clock difference rejects nobody as early.
+	dropOpeningLead = 50 * time.Millisecond
+	// dropAuctionGrace is how long a drop's auctions stay open after its last participant.
+	dropAuctionGrace = time.Second
+	// dropBidSpread is the range of a bid above a floor that rises by 1 each millisecond.
+	dropBidSpread = 20_000
+	// repeatInterval is the time between a participant's repeated requests.
+	repeatInterval = 150 * time.Millisecond
+)
+
+// divideParticipants returns the drop's participant count in each region.
+func (p *plan) divideParticipants(drop scenario.Drop) []int {
+	remainingCount, flexibleWeights := drop.ParticipantCount, slices.Clone(p.regionWeights)
+	for index, region := range p.layout {
+		if count, isFixed := drop.RegionParticipantCounts[region.Name]; isFixed {
+			remainingCount, flexibleWeights[index] = remainingCount-count, 0
+		}
+	}
+	counts := flexibleWeights.divide(remainingCount)
+	for index, region := range p.layout {
+		counts[index] += drop.RegionParticipantCounts[region.Name]
+	}
+	return counts
+}
+
+// GetStockWeights returns the weights by which a drop's stock is divided, by region name.
+func GetStockWeights(world scenario.World, drop scenario.Drop) map[string]uint32 {
+	if len(drop.StockWeights) > 0 {
+		return drop.StockWeights
+	}
+	const totalWeight = 1000
+	var regionWeights weights
+	for _, region := range world.Regions {
+		regionWeights = append(regionWeights, region.Weight)
+	}
+	stockWeights := map[string]uint32{}
+	for index, weight := range regionWeights.divide(totalWeight) {
+		stockWeights[world.Regions[index].Name] = uint32(max(weight, 1))
+	}
+	return stockWeights
+}
+
+func (p *plan) planDrop(index int, drop scenario.Drop) error {
+	drop.Price = cmp.Or(drop.Price, defaultDropPrice)
+	if drop.Item == "" {
+		items := p.listTradableAssets(catalog.KindUnique)
+		if len(items) == 0 {
+			return errors.New("the catalog has no unique item type")
+		}
+		drop.Item = items[index%len(items)].Name
+	}
+	if item := p.catalog.FindAsset(drop.Item); item == nil || item.Kind != catalog.KindUnique {
+		return fmt.Errorf("item=%q is not a unique item type of the catalog", drop.Item)
+	}
+	home := p.findRegion(drop.Region)
+	shard := topology.NewShardID(home.id, index%p.layout[home.id].ShardCount)
+	p.hotShards = append(p.hotShards, shard)
+	p.addHotObject(index, p.addShardPlayers(shard, 1, newCreatePlayer)[0], func(w *worker) *sunreachv1.WriteRequest {
+		return w.newCreateDrop(drop)
+	})
+
+	arrivals := newCurveSchedule(drop.At.Duration, drop.Curve, 1)
+	addParticipants := func(entryRegion topology.RegionID, count int, getPlayer func(int) topology.PlayerID) {
+		p.addLoad(entryRegion, arrivals.withCount(count), func(w *worker, participant int, scheduled time.Duration) {
+			w.sendParticipant(index, &drop, getPlayer(participant), scheduled)
+		})
+	}
+	for regionIndex, count := range p.divideParticipants(drop) {
+		region, seed := p.regions[regionIndex], p.seeds.Uint64()
+		unfundedCount := roundShare(count, drop.UnfundedShare)
+		roamingCount := min(roundShare(count, drop.RoamingShare), count-unfundedCount)
+		addParticipants(region.id, unfundedCount, p.addEmptyPlayers(region.id, unfundedCount).getPlayer)
+		addParticipants(p.regions[(regionIndex+1)%len(p.regions)].id, roamingCount, func(participant int) topology.PlayerID {
+			return region.getPlayer(participant, seed)
+		})
+		addParticipants(region.id, count-unfundedCount-roamingCount, func(participant int) topology.PlayerID {
+			return region.getPlayer(roamingCount+participant, seed)
+		})
+	}
+	return nil
+}
+
+func (w *worker) newCreateDrop(drop scenario.Drop) *sunreachv1.WriteRequest {
+	terms := &sunreachv1.CreateDrop{
+		Item: drop.Item, Currency: currency, Price: drop.Price,
+		StockCount: uint32(drop.StockCount), BucketsPerRegion: uint32(drop.BucketsPerRegion),
+		OpensAt: int64(w.clock.GetTimestamp(drop.At.Duration - dropOpeningLead)),
+	}
+	stockWeights := GetStockWeights(w.scenario.World, drop)
+	for _, name := range slices.Sorted(maps.Keys(stockWeights)) {
+		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: name, Weight: stockWeights[name]})
+	}
+	if drop.AuctionCount > 0 {
+		terms.AuctionCount, terms.Auction = uint32(drop.AuctionCount), &sunreachv1.AuctionTerms{StartingBid: drop.Price}
+		terms.AuctionDurationMs = uint64((scenario.GetCurveDuration(drop.Curve) + dropAuctionGrace).Milliseconds())
+	}
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}
+}
+
+// sendParticipant buys or bids, in the proportion of the drop's copies.
+func (w *worker) sendParticipant(dropIndex int, drop *scenario.Drop, player topology.PlayerID, scheduled time.Duration) {
+	copyIndex := w.random.IntN(drop.StockCount + drop.AuctionCount)
+	send := func(at time.Duration) {
+		r := &request{class: classDrop, scheduled: at, player: player}
+		if copyIndex < drop.AuctionCount {
+			r.operation, r.target = "drop_bid", w.fixtures.DropAuctions[dropIndex][copyIndex]
+			r.write = newBid(r.target, drop.Price+(at-drop.At.Duration).Milliseconds()+w.random.Int64N(dropBidSpread))
+		} else {
+			r.operation, r.write = "drop_buy", newBuyDrop(w.fixtures.HotObjects[dropIndex])
+			r.onDecided = func(response *sunreachv1.WriteResponse) {
+				if isOK(response) {
+					w.measurements.AddCount(measure.DropWins, int(player.Region), max(w.clock.Now(), 0), 1)
+				}
+			}
+		}
+		w.sendWrite(r)
+	}
+	send(scheduled)
+	if w.drawChance(drop.RepeatShare) {
+		for repeat := range drop.RepeatCount {
+			at := scheduled + time.Duration(repeat+1)*repeatInterval
+			w.addTimer(at, func() { send(at) })
+		}
+	}
+}
+
+// findDropAuctions adds the auctions of the drops in fixtures, once their shards have created them.
+func (g *Generator) findDropAuctions(ctx context.Context, fixtures *Fixtures) error {
+	for index, drop := range g.scenario.Drops {
+		dropID, isOwn := fixtures.HotObjects[index]
+		if !isOwn {
+			continue
+		}
+		err := g.pollRead(ctx, newGetDrop(dropID), func(response *sunreachv1.ReadResponse) error {
+			listingIDs := response.GetDrop().GetAuctionListingIds()
+			if len(listingIDs) != drop.AuctionCount || slices.Contains(listingIDs, 0) {
+				return fmt.Errorf("auction_listing_ids=%v, expected %d IDs", listingIDs, drop.AuctionCount)
+			}
+			fixtures.DropAuctions[index] = listingIDs
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("drop %d: %w", dropID, err)
+		}
+	}
+	return nil
+}
+
+// CountAuctionWins waits until the drops' auctions have closed, and returns the
+// number of copies that each region's players won in them.
+func (g *Generator) CountAuctionWins(ctx context.Context) ([]uint64, error) {
+	var listingIDs []uint64
+	for _, dropListingIDs := range g.fixtures.DropAuctions {
+		listingIDs = append(listingIDs, dropListingIDs...)
+	}
+	winners := make([]string, len(listingIDs))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(setupInFlightCount)
+	for index, listingID := range listingIDs {
+		reads.Go(func() error {
+			return g.pollRead(ctx, newGetListing(listingID), func(response *sunreachv1.ReadResponse) error {
+				switch listing := response.GetListing(); listing.GetState() {
+				case sunreachv1.ListingState_LISTING_STATE_OPEN:
+					return fmt.Errorf("auction %d is still open", listingID)
+				case sunreachv1.ListingState_LISTING_STATE_SOLD:
+					winners[index] = listing.GetHighestBidder()
+				}
+				return nil
+			})
+		})
+	}
+	err := reads.Wait()
+	winCounts := make([]uint64, len(g.regions))
+	for _, winner := range winners {
+		if player, parseError := g.layout.ParsePlayer(winner); parseError == nil {
+			winCounts[player.Region]++
+		}
+	}
+	return winCounts, err
+}
+
+// pollRead repeats a read until check accepts the response, for at most stallTimeout.
+func (g *Generator) pollRead(ctx context.Context, read *sunreachv1.ReadRequest, check func(*sunreachv1.ReadResponse) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return admin.PollUntil(ctx, func() error {
+		response, err := g.workers[0].client.Read(ctx, read)
+		if err != nil {
+			return err
+		}
+		return check(response)
+	})
+}

@@ -1,0 +1,269 @@
+// Package load generates a scenario's traffic through the public client, times
+// it, and records every call in a history.
+//
+// The load is open-loop: each request has a scheduled time that does not depend
+// on earlier responses. Every process of a run derives the same plan from the
+// scenario and the seed, and executes the share of the workers that it owns.
+package load
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/lab/scenario"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// workerPeakRate is the rate of requests for which one worker is provisioned.
+const workerPeakRate = 60_000
+
+// Part is one of the processes that generate a run's load. With at least as
+// many parts as regions, part Index serves region Index modulo the region
+// count. With fewer, region R belongs to part R modulo Count.
+type Part struct{ Index, Count int }
+
+// Config describes a Generator. All but Part and Recorder is the same in every part.
+type Config struct {
+	// Scenario has been scaled, and lists the regions in the order of World.
+	Scenario *scenario.Scenario
+	World    *topology.World
+	Catalog  *catalog.Catalog
+	// RoundTrips is indexed by two regions.
+	RoundTrips [][]time.Duration
+	// ClientOptions has the token and TLS configuration.
+	ClientOptions client.Options
+	Seed          uint64
+	// FirstAccount starts the range of accounts that the run creates for its own
+	// purposes. It must be unused, and above the population.
+	FirstAccount uint64
+	// ReusesPlayers skips the population's grants, which an earlier run has made.
+	ReusesPlayers bool
+	Part          Part
+	Clock         measure.Clock
+	Recorder      *history.Recorder
+	Timeline      *measure.Timeline
+}
+
+// Generator runs one part of a scenario. Its phases are Seed, CreateEvents and
+// Run, and each needs the Fixtures that all parts created in the earlier ones.
+type Generator struct {
+	*plan
+	config   Config
+	clock    measure.Clock
+	timeline *measure.Timeline
+	workers  []*worker
+	// scheduleEnd is the time after which the current phase starts no new request.
+	scheduleEnd time.Duration
+}
+
+// NewGenerator plans the traffic and connects this part's clients.
+func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
+	planned, err := newPlan(config)
+	if err != nil {
+		return nil, err
+	}
+	g := &Generator{plan: planned, config: config, clock: config.Clock, timeline: config.Timeline}
+	g.addWorkers()
+	connections, ctx := errgroup.WithContext(ctx)
+	for _, w := range g.workers {
+		connections.Go(func() error { return w.connect(ctx) })
+	}
+	if err := connections.Wait(); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *Generator) addWorkers() {
+	var workerCount uint64
+	add := func(owner int, w *worker) {
+		if workerCount++; owner == g.config.Part.Index {
+			w.Generator, w.history, w.measurements = g, g.config.Recorder.NewWriter(), measure.NewMeasurements()
+			w.random = rand.New(rand.NewPCG(g.config.Seed, workerCount))
+			g.workers = append(g.workers, w)
+		}
+	}
+	for region := range g.regions {
+		parts := g.listParts(region)
+		count := (g.getWorkerCount(topology.RegionID(region)) + len(parts) - 1) / len(parts) * len(parts)
+		for index := range count {
+			add(parts[index%len(parts)], &worker{region: topology.RegionID(region), index: index, count: count})
+		}
+	}
+	for _, replay := range g.replays {
+		owner := g.listParts(int(replay.original.region))[0]
+		add(owner, &worker{region: replay.original.region, count: 1, ownTraffic: replay.original, isCrashing: true})
+		add(owner, &worker{region: replay.repeated.region, count: 1, ownTraffic: replay.repeated})
+	}
+}
+
+func (g *Generator) listParts(region int) []int {
+	parts := []int{region % g.config.Part.Count}
+	for part := region + len(g.regions); part < g.config.Part.Count; part += len(g.regions) {
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+func (g *Generator) getWorkerCount(region topology.RegionID) int {
+	if count := g.scenario.Client.CountPerRegion; count > 0 {
+		return count
+	}
+	// A closed loop's rate is its requests in flight over a typical latency.
+	const closedLoopLatencySeconds = 0.05
+	peakRate := 1.0
+	for _, source := range g.loadTraffics {
+		if source.region == region {
+			peakRate += source.schedule.getPeakRate() + float64(source.inFlightCount)/closedLoopLatencySeconds
+		}
+	}
+	return int(math.Ceil(peakRate / workerPeakRate))
+}
+
+func (w *worker) connect(ctx context.Context) (err error) {
+	options := w.config.ClientOptions
+	options.Region, options.Addresses = w.layout[w.region].Name, nil
+	for _, node := range w.config.World.ListRegionNodes(w.region) {
+		options.Addresses = append(options.Addresses, node.GRPCAddress)
+	}
+	options.SendWindow, options.OnAttempt = w.scenario.Client.SendWindow.Duration, w.observeAttempt
+	if w.client, err = client.Connect(ctx, options); err != nil {
+		return fmt.Errorf("region %s: %w", options.Region, err)
+	}
+	return nil
+}
+
+// Close closes the clients, which ends outstanding calls, and flushes the history.
+func (g *Generator) Close() {
+	for _, w := range g.workers {
+		if w.client != nil {
+			w.client.Close()
+		}
+		w.mutex.Lock()
+		w.history.Flush()
+		w.mutex.Unlock()
+	}
+}
+
+// GetPopulation returns the players that Seed creates without recording them.
+func (g *Generator) GetPopulation() history.Population {
+	if g.config.ReusesPlayers {
+		return history.Population{}
+	}
+	return g.population
+}
+
+// GetHotShards returns the shard of each of Scenario.ListHotKeyNames.
+func (g *Generator) GetHotShards() []topology.ShardID { return g.hotShards }
+
+// Seed creates this part's players and listings.
+func (g *Generator) Seed(ctx context.Context) (*Fixtures, error) {
+	if err := g.runSetup(ctx, g.playerTraffics); err != nil {
+		return nil, fmt.Errorf("seed players: %w", err)
+	}
+	return g.createFixtures(ctx, g.listingTraffics)
+}
+
+// CreateEvents creates this part's drops and hot listings. From now on the
+// generator uses clock, whose origin is the end of the warm-up.
+func (g *Generator) CreateEvents(ctx context.Context, clock measure.Clock) (*Fixtures, error) {
+	g.clock = clock
+	fixtures, err := g.createFixtures(ctx, g.eventTraffics)
+	if err != nil {
+		return nil, err
+	}
+	return fixtures, g.findDropAuctions(ctx, fixtures)
+}
+
+func (g *Generator) createFixtures(ctx context.Context, traffics []*traffic) (*Fixtures, error) {
+	if err := g.runSetup(ctx, traffics); err != nil {
+		return nil, fmt.Errorf("create listings and drops: %w", err)
+	}
+	fixtures := &Fixtures{}
+	for _, w := range g.workers {
+		fixtures.Merge(&w.created)
+		w.created = Fixtures{}
+	}
+	return fixtures, nil
+}
+
+// AddFixtures makes the objects that a part has created known to this one.
+func (g *Generator) AddFixtures(fixtures *Fixtures) { g.fixtures.Merge(fixtures) }
+
+func (g *Generator) runSetup(ctx context.Context, traffics []*traffic) error {
+	g.scheduleEnd = g.clock.Now()
+	workers, ctx := errgroup.WithContext(ctx)
+	for _, w := range g.workers {
+		if w.ownTraffic == nil {
+			workers.Go(func() error { return w.run(ctx, traffics) })
+		}
+	}
+	return workers.Wait()
+}
+
+// Run sends the warm-up and the measured load, and then repeats every key with
+// an uncertain outcome until it has a final result.
+func (g *Generator) Run(ctx context.Context) error {
+	g.scheduleEnd = g.scenario.Duration.Duration
+	workers, ctx := errgroup.WithContext(ctx)
+	for _, w := range g.workers {
+		workers.Go(func() error {
+			if w.ownTraffic == nil {
+				return w.run(ctx, g.loadTraffics)
+			}
+			defer w.client.Close()
+			return w.run(ctx, []*traffic{w.ownTraffic})
+		})
+	}
+	return workers.Wait()
+}
+
+// GetMeasurements returns what this part has measured so far.
+func (g *Generator) GetMeasurements() *measure.Measurements {
+	return g.mergeMeasurements((*measure.Measurements).Merge)
+}
+
+// GetWindow returns one window of GetMeasurements, as window 0.
+func (g *Generator) GetWindow(window int) *measure.Measurements {
+	return g.mergeMeasurements(func(sum, own *measure.Measurements) { sum.MergeWindow(own, window) })
+}
+
+func (g *Generator) mergeMeasurements(merge func(sum, own *measure.Measurements)) *measure.Measurements {
+	sum := measure.NewMeasurements()
+	for _, w := range g.workers {
+		w.mutex.Lock()
+		merge(sum, w.measurements)
+		w.mutex.Unlock()
+	}
+	return sum
+}
+
+// GetSeededShare returns the share of this part's players and listings that Seed has sent.
+func (g *Generator) GetSeededShare() float64 {
+	var sentCount, totalCount float64
+	for _, w := range g.workers {
+		if w.ownTraffic != nil {
+			continue
+		}
+		w.mutex.Lock()
+		sentCount += float64(w.emittedCount)
+		w.mutex.Unlock()
+		for _, source := range slices.Concat(g.playerTraffics, g.listingTraffics) {
+			if source.region == w.region {
+				totalCount += float64(source.count) / float64(w.count)
+			}
+		}
+	}
+	return min(sentCount/max(totalCount, 1), 1)
+}

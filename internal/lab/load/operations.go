@@ -1,0 +1,102 @@
+package load
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// currency is what every price and balance of a scenario is in.
+const currency = "gold"
+
+func newAmounts(asset string, quantity int64) []*sunreachv1.Amount {
+	return []*sunreachv1.Amount{{Asset: asset, Quantity: quantity}}
+}
+
+func newCreatePlayer() *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreatePlayer{CreatePlayer: &sunreachv1.CreatePlayer{}}}
+}
+
+func newMint(reason string, amounts []*sunreachv1.Amount) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: amounts, Reason: reason}}}
+}
+
+func newExchange(reason string, sink, mint []*sunreachv1.Amount) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Exchange{
+		Exchange: &sunreachv1.Exchange{Sink: sink, Mint: mint, Reason: reason},
+	}}
+}
+
+func newTransfer(recipient, asset string, quantity int64) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Transfer{
+		Transfer: &sunreachv1.Transfer{Recipient: recipient, Amounts: newAmounts(asset, quantity)},
+	}}
+}
+
+// listingTerms describes a new listing. price is the unit price or the starting bid.
+type listingTerms struct {
+	item            string
+	quantity, price int64
+	isAuction       bool
+	duration        time.Duration
+}
+
+func newCreateListing(terms listingTerms) *sunreachv1.WriteRequest {
+	listing := &sunreachv1.CreateListing{
+		Item:       &sunreachv1.Amount{Asset: terms.item, Quantity: terms.quantity},
+		Currency:   currency,
+		DurationMs: uint64(terms.duration.Milliseconds()),
+	}
+	if terms.isAuction {
+		listing.Auction = &sunreachv1.AuctionTerms{StartingBid: terms.price}
+	} else {
+		listing.UnitPrice = terms.price
+	}
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateListing{CreateListing: listing}}
+}
+
+func newCancelListing(listingID uint64) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CancelListing{
+		CancelListing: &sunreachv1.CancelListing{ListingId: listingID},
+	}}
+}
+
+// newBuy buys one unit at any price that a scenario's listing may have.
+func newBuy(listingID uint64) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Buy{
+		Buy: &sunreachv1.Buy{ListingId: listingID, Quantity: 1, Currency: currency, MaxUnitPrice: maxListingPrice},
+	}}
+}
+
+func newBid(listingID uint64, amount int64) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Bid{
+		Bid: &sunreachv1.Bid{ListingId: listingID, Currency: currency, Amount: amount},
+	}}
+}
+
+func newBuyDrop(dropID uint64) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: dropID}}}
+}
+
+var walletAssets = []string{currency}
+
+func newGetWallet(player string) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{
+		GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, Assets: walletAssets},
+	}}
+}
+
+func newGetInventory(player string) *sunreachv1.ReadRequest {
+	const pageSize = 50
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{
+		GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, PageSize: pageSize},
+	}}
+}
+
+func newGetListing(listingID uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: listingID}}}
+}
+
+func newGetDrop(dropID uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: dropID}}}
+}

@@ -1,0 +1,136 @@
+package load
+
+import (
+	"slices"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	hotShardProbePlayerCount = 256
+	failoverProbePlayerCount = 4
+	deliveryPollInterval     = 5 * time.Millisecond
+	// deliveryPollLead starts the polls this long before one round trip has passed.
+	deliveryPollLead = 20 * time.Millisecond
+)
+
+func (p *plan) planProbes() {
+	settings := p.scenario.Probes
+	for index, shard := range p.hotShards {
+		// Hot keys on one shard share a probe.
+		if slices.Index(p.hotShards, shard) == index {
+			p.addShardProbe(shard, hotShardProbePlayerCount, settings.HotShardWritesPerSecond, classHotShardProbe, index)
+		}
+	}
+	if p.hasNodeFaults {
+		for _, shard := range p.layout.ListShards() {
+			p.addShardProbe(shard, failoverProbePlayerCount, settings.FailoverWritesPerSecond, classBystander, 0)
+		}
+	}
+	for _, source := range p.regions {
+		for _, destination := range p.regions {
+			if source != destination {
+				p.addDeliveryProbe(source, destination)
+			}
+		}
+	}
+}
+
+func newProbeGrant() *sunreachv1.WriteRequest { return newMint("probe", newAmounts(currency, 1)) }
+
+// addShardProbe adds writes by players of shard that no other traffic touches.
+func (p *plan) addShardProbe(shard topology.ShardID, playerCount int, rate float64, probeClass class, hotKeyIndex int) {
+	players := p.addShardPlayers(shard, playerCount, newCreatePlayer)
+	p.addLoad(shard.Region(), p.getRunSchedule(rate), func(w *worker, index int, scheduled time.Duration) {
+		w.sendWrite(&request{
+			operation: "probe", class: probeClass, hotKeyIndex: hotKeyIndex, scheduled: scheduled,
+			player: players[index%playerCount], write: newProbeGrant(),
+		})
+	})
+}
+
+// addDeliveryProbe times transfers to accounts that are empty until their transfer arrives.
+func (p *plan) addDeliveryProbe(source, destination *regionPlan) {
+	arrivals := newConstantSchedule(0, p.scenario.Duration.Duration, p.scenario.Probes.DeliveriesPerSecond)
+	recipients, seed := p.addEmptyPlayers(destination.id, arrivals.getCount()), p.seeds.Uint64()
+	p.addVisibilityProbe(visibilityProbe{
+		source: source.id, destination: destination.id, arrivals: arrivals,
+		firstPollDelay: max(p.roundTrips[source.id][destination.id]-deliveryPollLead, 0),
+		pollInterval:   deliveryPollInterval, backsOff: true,
+		timeout: p.scenario.Client.Timeout.Duration,
+		newWrite: func(_ *worker, index int) *request {
+			return p.newProbeTransfer(source.getPlayer(index, seed), recipients.getPlayer(index))
+		},
+		newRead:   func(index int) *request { return p.newWalletPoll(recipients.getPlayer(index)) },
+		isVisible: hasBalance,
+		record: func(w *worker, index int, timing sample) {
+			timing.route.OwnerShard = p.layout.GetPlayerShard(source.getPlayer(index, seed))
+			w.recordExcess(measure.DeliveryExcess, source.id, timing)
+		},
+	})
+}
+
+func (p *plan) newProbeTransfer(sender, recipient topology.PlayerID) *request {
+	return &request{player: sender, write: newTransfer(p.layout.FormatPlayer(recipient), currency, 1)}
+}
+
+func (p *plan) newWalletPoll(player topology.PlayerID) *request {
+	return &request{player: player, read: newGetWallet(p.layout.FormatPlayer(player))}
+}
+
+func hasBalance(_ int, response *sunreachv1.ReadResponse) bool {
+	return slices.ContainsFunc(response.GetPlayer().GetAvailable(), func(amount *sunreachv1.Amount) bool {
+		return amount.GetQuantity() > 0
+	})
+}
+
+// visibilityProbe times how long writes in one region take to become visible in
+// another. The writer and the reader follow the same schedule and exchange
+// nothing, so they can be on different machines.
+type visibilityProbe struct {
+	source, destination topology.RegionID
+	arrivals            schedule
+	// Polls start firstPollDelay after the write's scheduled time and end at
+	// timeout. With backsOff, their interval grows with the time that has passed.
+	firstPollDelay, pollInterval, timeout time.Duration
+	backsOff                              bool
+	newWrite                              func(w *worker, index int) *request
+	newRead                               func(index int) *request
+	isVisible                             func(index int, response *sunreachv1.ReadResponse) bool
+	// record gets the time from the write's scheduled time until it was visible.
+	record func(w *worker, index int, timing sample)
+}
+
+func (p *plan) addVisibilityProbe(probe visibilityProbe) {
+	writes := p.addLoad(probe.source, probe.arrivals, func(w *worker, index int, scheduled time.Duration) {
+		r := probe.newWrite(w, index)
+		r.operation, r.class, r.scheduled = "probe", classLoad, scheduled
+		w.sendWrite(r)
+	})
+	p.addLoad(probe.destination, probe.arrivals, func(w *worker, index int, scheduled time.Duration) {
+		probe.schedulePoll(w, index, scheduled, scheduled+probe.firstPollDelay)
+	}).jitterSeed = writes.jitterSeed
+}
+
+func (probe *visibilityProbe) schedulePoll(w *worker, index int, scheduled, at time.Duration) {
+	w.addTimer(at, func() {
+		r := probe.newRead(index)
+		r.class = classPoll
+		r.onRead = func(response *sunreachv1.ReadResponse) {
+			now, isVisible := w.clock.Now(), probe.isVisible(index, response)
+			if isVisible || now-scheduled > probe.timeout {
+				probe.record(w, index, sample{r.route, scheduled, now, isVisible})
+				return
+			}
+			interval := probe.pollInterval
+			if probe.backsOff {
+				interval = max(interval, (now-scheduled-probe.firstPollDelay)/10)
+			}
+			probe.schedulePoll(w, index, scheduled, now+interval)
+		}
+		w.sendFirstCall(r)
+	})
+}

@@ -1,0 +1,263 @@
+package load
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// resolveDelay is the pause before a key with an uncertain outcome is sent again.
+const resolveDelay = 500 * time.Millisecond
+
+// class decides how a request is retried and in which series it is timed.
+type class uint8
+
+const (
+	// classBystander is timed as a bystander, or by its excess if it is remote.
+	classBystander class = iota
+	classSearch
+	classHotShardProbe
+	classDrop
+	classHot
+	// classLoad is counted, but is no bystander: a backlog's transfer or a replayed event.
+	classLoad
+	// classPoll is a read that a visibility probe times by itself.
+	classPoll
+	// classSetup is sent until it has a final result, and is not measured.
+	classSetup
+	// classPopulation is classSetup without a record: history.Population describes it.
+	classPopulation
+)
+
+// request is one read, or one idempotency key with all of its calls.
+type request struct {
+	// operation names the request in the report.
+	operation string
+	class     class
+	scheduled time.Duration
+	// hotKeyIndex is the series of classHotShardProbe and classHot.
+	hotKeyIndex int
+	// player acts in a write. target is the listing or trade that decides it, if any.
+	player topology.PlayerID
+	target uint64
+	write  *sunreachv1.WriteRequest
+	read   *sunreachv1.ReadRequest
+	// session, if set, carries a consistency token from and to other requests.
+	session         *client.Session
+	maxAttemptCount int
+	// isReplayed marks a key that an earlier request has used.
+	isReplayed bool
+	// onDecided gets the first final result of a write, and onRead any result of a read.
+	onDecided func(response *sunreachv1.WriteResponse)
+	onRead    func(response *sunreachv1.ReadResponse)
+
+	cursor                          *cursor
+	route                           measure.Route
+	isTimed, isDecided, isResolving bool
+	firstCall                       call
+}
+
+// callRole is why a call was made.
+type callRole uint8
+
+const (
+	// roleFirst is the scheduled call.
+	roleFirst callRole = iota
+	// roleRetry follows a lost response, and continues the first call's latency.
+	roleRetry
+	// roleDuplicate repeats the key whatever its state.
+	roleDuplicate
+	// roleResolve repeats the key until it has a final result.
+	roleResolve
+)
+
+// call is one use of the client, which may make several attempts.
+type call struct {
+	client.Call
+	worker  *worker
+	request *request
+	role    callRole
+	invoked time.Duration
+}
+
+// sendWrite sends r.write for r.player, and the duplicates that the scenario asks for.
+func (w *worker) sendWrite(r *request) {
+	settings := &w.scenario.Client
+	r.write.Player = w.layout.FormatPlayer(r.player)
+	if r.write.IdempotencyKey == "" {
+		r.write.IdempotencyKey = client.NewKey()
+		if r.class < classSetup && w.drawChance(settings.OpaqueKeyShare) {
+			r.write.IdempotencyKey = "receipt-" + r.write.IdempotencyKey
+		}
+	}
+	w.sendFirstCall(r)
+	if r.class >= classSetup {
+		return
+	}
+	if w.drawChance(settings.FanOutShare) {
+		for range settings.FanOutCount {
+			w.sendCall(r, &call{role: roleDuplicate}).Node = w.drawNode()
+		}
+	}
+	if w.drawChance(settings.LateDuplicateShare) {
+		delay := time.Duration(w.random.Float64() * float64(settings.LateDuplicateDelay.Duration))
+		if at := r.scheduled + delay; at < w.scheduleEnd {
+			w.addTimer(at, func() { w.sendCall(r, &call{role: roleDuplicate}).Node = w.drawNode() })
+		}
+	}
+}
+
+func (w *worker) drawNode() uint32 { return uint32(w.nodes[w.random.IntN(len(w.nodes))]) }
+
+// sendFirstCall sends a read, or a write whose player and key are set.
+func (w *worker) sendFirstCall(r *request) {
+	r.route.HomeShard = w.layout.GetPlayerShard(r.player)
+	r.route.OwnerShard = r.route.HomeShard
+	if r.target != 0 {
+		r.route.OwnerShard = topology.GetObjectShard(r.target)
+		if r.read != nil {
+			r.route.HomeShard = r.route.OwnerShard
+		}
+	}
+	if r.cursor = w.emittingCursor; r.cursor != nil {
+		r.cursor.outstandingCount++
+	}
+	w.sendCall(r, &r.firstCall)
+}
+
+func (w *worker) sendCall(r *request, next *call) *call {
+	next.worker, next.request = w, r
+	next.Write, next.Read, next.Session, next.Done = r.write, r.read, r.session, next.complete
+	if r.class < classSetup && next.role != roleResolve {
+		next.AttemptTimeout = w.scenario.Client.AttemptTimeout.Duration
+		next.Timeout = w.scenario.Client.Timeout.Duration
+		next.MaxAttemptCount = cmp.Or(r.maxAttemptCount, w.scenario.Client.MaxAttemptCount)
+	}
+	w.callCount++
+	w.outgoing = append(w.outgoing, next)
+	return next
+}
+
+// complete is the client's callback.
+func (c *call) complete(*client.Call) {
+	w, r := c.worker, c.request
+	now := w.clock.Now()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.callCount--
+	if c.role == roleFirst {
+		r.route.Node = topology.NodeID(c.FirstNode)
+		if r.class < classPoll {
+			w.measurements.RecordLatency(measure.SendLag, 0, r.scheduled, c.invoked-r.scheduled)
+		}
+	}
+	if r.read != nil {
+		w.completeRead(c, now)
+	} else {
+		w.completeWrite(c, now)
+	}
+}
+
+func (w *worker) completeRead(c *call, now time.Duration) {
+	r, response := c.request, c.ReadResponse
+	w.history.RecordRead(r.read, response, w.clock.GetTimestamp(c.invoked), w.clock.GetTimestamp(now))
+	// An error without retry_after_ms, such as a listing that is gone, is an answer too.
+	failure := response.GetError()
+	isAnswered := failure.GetRetryAfterMs() == 0 && failure.GetCode() != "unknown"
+	if r.class != classPoll {
+		w.timeRequest(r, cmp.Or(failure.GetCode(), "ok"), isAnswered, now)
+		if failure == nil {
+			w.measurements.AddCount(measure.AnsweredReads, 0, now, 1)
+		}
+	}
+	if r.onRead != nil {
+		r.onRead(response)
+	}
+}
+
+func (w *worker) completeWrite(c *call, now time.Duration) {
+	r, response := c.request, &c.WriteResponse
+	w.recordWrite(c, now)
+	outcome := response.GetOutcome()
+	isFinal := outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED
+	if isFinal && c.role == roleFirst && r.class < classSetup && w.drawChance(w.scenario.Client.LostResponseShare) {
+		w.addTimer(c.invoked+c.AttemptTimeout, func() { w.sendCall(r, &call{role: roleRetry}) })
+		return
+	}
+	if !r.isTimed && (isFinal || c.role <= roleRetry) {
+		w.timeRequest(r, getResultCode(response), isFinal, now)
+	}
+	switch {
+	case r.isDecided:
+	case isFinal:
+		w.decideWrite(r, response, now)
+	case outcome == sunreachv1.Outcome_OUTCOME_ERROR:
+		w.err = fmt.Errorf("request %v got error %v", r.write, response.GetError())
+	default:
+		w.lastFailure = getResultCode(response) + " for " + r.operation
+		needsResult := outcome != sunreachv1.Outcome_OUTCOME_REFUSED || r.class >= classSetup || r.isReplayed
+		if c.role == roleResolve || needsResult && !r.isResolving {
+			r.isResolving = true
+			w.addTimer(now+resolveDelay, func() { w.sendCall(r, &call{role: roleResolve}) })
+		}
+	}
+}
+
+func (w *worker) recordWrite(c *call, now time.Duration) {
+	r := c.request
+	if r.class == classPopulation {
+		return
+	}
+	isRepeat := c.role != roleFirst || r.isReplayed
+	w.history.RecordWrite(r.write, &c.WriteResponse, history.Call{
+		Invoked: w.clock.GetTimestamp(c.invoked), Completed: w.clock.GetTimestamp(now), IsRepeat: isRepeat,
+	})
+	duplicateCount := c.AttemptCount
+	if !isRepeat {
+		duplicateCount--
+	}
+	if duplicateCount > 0 && r.class < classSetup {
+		w.measurements.AddCount(measure.DuplicateAttempts, 0, now, duplicateCount)
+	}
+}
+
+func (w *worker) decideWrite(r *request, response *sunreachv1.WriteResponse, now time.Duration) {
+	r.isDecided, w.lastProgress = true, now
+	if r.class < classSetup && !r.isReplayed {
+		w.measurements.MarkActivity(r.route.HomeShard, now)
+		if isOK(response) {
+			w.measurements.AddCount(measure.CommittedWrites, 0, now, 1)
+		}
+	}
+	if r.onDecided != nil {
+		r.onDecided(response)
+	}
+}
+
+func isOK(response *sunreachv1.WriteResponse) bool {
+	return response.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK
+}
+
+// getResultCode returns the outcome if it is ok or uncertain, and otherwise the error code.
+func getResultCode(response *sunreachv1.WriteResponse) string {
+	switch outcome := response.GetOutcome(); outcome {
+	case sunreachv1.Outcome_OUTCOME_OK:
+		return "ok"
+	case sunreachv1.Outcome_OUTCOME_PENDING:
+		return "pending"
+	case sunreachv1.Outcome_OUTCOME_UNKNOWN:
+		return "unknown"
+	default:
+		if code := response.GetError().GetCode(); code != "" {
+			return code
+		}
+		return "outcome_" + strconv.Itoa(int(outcome))
+	}
+}

@@ -1,0 +1,86 @@
+package load
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// sample is the timing of one request or probe.
+type sample struct {
+	route                measure.Route
+	scheduled, completed time.Duration
+	isAnswered           bool
+}
+
+// getLatencyFrom returns the latency that has passed since start.
+func (s sample) getLatencyFrom(start time.Duration) time.Duration {
+	if !s.isAnswered {
+		return measure.Infinite
+	}
+	return s.completed - start
+}
+
+// timeRequest records r in the series of its class. It is called once for each request.
+func (w *worker) timeRequest(r *request, code string, isAnswered bool, now time.Duration) {
+	r.isTimed = true
+	if r.cursor != nil {
+		r.cursor.outstandingCount--
+	}
+	if r.class >= classSetup {
+		return
+	}
+	w.measurements.Results[measure.Result{Operation: r.operation, Code: code}]++
+	timing := sample{r.route, r.scheduled, now, isAnswered}
+	latency := timing.getLatencyFrom(r.scheduled)
+	isRoaming := r.player.Region != w.region
+	isLocal := !isRoaming && r.route.OwnerShard.Region() == w.region
+	if isLocal && r.write != nil {
+		w.measurements.RecordLatency(measure.HomeWrite, 0, r.scheduled, latency)
+	}
+	switch r.class {
+	case classDrop:
+		w.measurements.RecordLatency(measure.DropResult, int(r.player.Region), r.scheduled, latency)
+	case classHot:
+		w.measurements.RecordLatency(measure.HotRequest, r.hotKeyIndex, r.scheduled, latency)
+	case classHotShardProbe:
+		w.recordBystander(measure.HotShardProbe, r.hotKeyIndex, timing, 0)
+	case classSearch:
+		w.recordBystander(measure.Search, int(w.region), timing, 0)
+		w.recordBystander(measure.BystanderRead, int(w.region), timing, 0)
+	case classBystander:
+		switch {
+		case isRoaming:
+		case !isLocal:
+			w.recordExcess(measure.RemoteExcess, r.route.OwnerShard.Region(), timing)
+		case r.read != nil:
+			w.recordBystander(measure.BystanderRead, int(w.region), timing, 0)
+		default:
+			w.recordBystander(measure.BystanderWrite, int(w.region), timing, 0)
+		}
+	}
+}
+
+// recordBystander records what is not exempt of timing, minus allowance.
+func (w *worker) recordBystander(kind measure.LatencyKind, index int, timing sample, allowance time.Duration) {
+	start := timing.scheduled
+	if w.hasNodeFaults {
+		start = w.timeline.GetCountedStart(timing.route, timing.scheduled, timing.completed)
+	}
+	if timing.completed >= start {
+		w.measurements.RecordLatency(kind, index, timing.scheduled, timing.getLatencyFrom(start+allowance))
+	}
+}
+
+// recordExcess records timing minus the round trip to remote, if the link was connected.
+func (w *worker) recordExcess(kind measure.LatencyKind, remote topology.RegionID, timing sample) {
+	state := w.timeline.GetLinkState(w.region, remote, timing.scheduled, timing.completed)
+	if state == measure.LinkDisturbed {
+		return
+	}
+	w.recordBystander(kind, 0, timing, w.roundTrips[w.region][remote])
+	if state == measure.LinkRecentlyHealed {
+		w.recordBystander(measure.HealedLinkExcess, 0, timing, w.roundTrips[w.region][remote])
+	}
+}
