@@ -1,7 +1,7 @@
 package scenario
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/sulvane/sunreach/internal/tomlfile"
 	"github.com/sulvane/sunreach/scenarios"
 )
 
@@ -52,8 +53,8 @@ func Load(reference string, overrides ...string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", reference, err)
 	}
-	loaded, err := decodeStrictly(data)
-	if err == nil {
+	loaded := &Scenario{}
+	if err = tomlfile.Decode(data, loaded); err == nil {
 		loaded.Name = strings.TrimSuffix(filepath.Base(reference), fileExtension)
 		err = loaded.Validate()
 	}
@@ -77,23 +78,15 @@ func loadTable(reference, directory string, depth int) (table, error) {
 		return nil, err
 	}
 	// Decoding each file by itself reports errors with that file's line numbers.
-	decoded, err := decodeStrictly(data)
-	if err != nil {
-		return nil, fmt.Errorf("scenario %s: %w", reference, err)
-	}
-	own := table{}
-	if err := toml.Unmarshal(data, &own); err != nil {
+	decoded, own := &Scenario{}, table{}
+	if err := cmp.Or(tomlfile.Decode(data, decoded), tomlfile.Decode(data, &own)); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", reference, err)
 	}
 	delete(own, "base")
 	if reference == rootName {
 		return own, nil
 	}
-	base := decoded.Base
-	if base == "" {
-		base = rootName
-	}
-	merged, err := loadTable(base, directory, depth+1)
+	merged, err := loadTable(cmp.Or(decoded.Base, rootName), directory, depth+1)
 	if err != nil {
 		return nil, err
 	}
@@ -114,19 +107,7 @@ func readSource(reference, directory string) (data []byte, baseDirectory string,
 		reference = filepath.Join(directory, reference)
 	}
 	data, err = os.ReadFile(reference)
-	return bytes.TrimPrefix(data, []byte("\ufeff")), filepath.Dir(reference), err
-}
-
-func decodeStrictly(data []byte) (*Scenario, error) {
-	decoded := &Scenario{}
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(decoded)
-	if missing, isMissing := errors.AsType[*toml.StrictMissingError](err); isMissing {
-		return nil, fmt.Errorf("unknown key:\n%s", missing.String())
-	}
-	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
-		return nil, fmt.Errorf("%w:\n%s", err, invalid.String())
-	}
-	return decoded, err
+	return data, filepath.Dir(reference), err
 }
 
 // mergeTables merges tables key by key. Any other value, an array too, replaces the old one.
