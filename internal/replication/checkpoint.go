@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/executor"
+	"github.com/sulvane/sunreach/internal/kv"
+)
+
+// checkpointRound checkpoints the changed shards one after another, flushes
+// the store once, and then truncates the log.
+type checkpointRound struct {
+	// The next round starts at startAt, or when counters.logBytes reaches startLogBytes.
+	startAt              time.Duration
+	startLogBytes        uint64
+	isActive, isFlushing bool
+	hasUnflushedWrites   bool
+}
+
+// checkpointJob is one machine's checkpoint in progress.
+type checkpointJob struct {
+	metadata  checkpointMetadata
+	captures  []*capture
+	isWriting bool
+}
+
+func (d *replicaData) isEncodingCheckpoint() bool {
+	return d.checkpointJob != nil && !d.checkpointJob.isWriting
+}
+
+// scheduleCheckpointRound varies the limits, so that the nodes of a cell do
+// not all checkpoint at the same time.
+func (h *Host) scheduleCheckpointRound() {
+	tuning, round := h.config.Tuning, &h.checkpoints
+	round.startAt = h.now + tuning.CheckpointInterval - h.drawDuration(tuning.CheckpointInterval/4)
+	round.startLogBytes = h.counters.logBytes + uint64(tuning.CheckpointLogBytes-h.config.Random.IntN(tuning.CheckpointLogBytes/4+1))
+}
+
+func (h *Host) advanceCheckpoints() {
+	round := &h.checkpoints
+	if !round.isActive && (h.now >= round.startAt || h.counters.logBytes >= round.startLogBytes) {
+		round.isActive = true
+		h.scheduleCheckpointRound()
+		for _, group := range h.groups {
+			group.isCheckpointDue = true
+		}
+	}
+	if !slices.ContainsFunc(h.groups, func(group *group) bool { return group.data.checkpointJob != nil }) && !h.beginDueCheckpoint() &&
+		round.isActive && !round.isFlushing {
+		h.flushCheckpoints()
+	}
+	for _, group := range h.groups {
+		if group.data.isEncodingCheckpoint() {
+			group.continueCheckpoint()
+			return
+		}
+	}
+}
+
+// beginDueCheckpoint reports whether it began one. It skips a shard that waits
+// for a capture, whose apply a checkpoint in progress would hold up.
+func (h *Host) beginDueCheckpoint() bool {
+	for _, group := range h.groups {
+		if !group.isCheckpointDue {
+			continue
+		}
+		group.isCheckpointDue = false
+		if data := group.data; data.applied != data.checkpoint.applied && len(group.captures) == 0 {
+			group.beginCheckpoint(nil)
+			return true
+		}
+	}
+	return false
+}
+
+func (g *group) beginCheckpoint(captures []*capture) {
+	g.data.checkpointJob = &checkpointJob{metadata: g.data.checkpointMetadata, captures: captures}
+	g.data.machine.BeginCheckpoint()
+}
+
+func (g *group) continueCheckpoint() {
+	host, data, job := g.host, g.data, g.data.checkpointJob
+	batch := data.machine.ContinueCheckpoint()
+	if batch == nil {
+		return
+	}
+	job.isWriting = true
+	host.counters.checkpointBytes += uint64(batch.SizeBytes())
+	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.prefix, batch) }, func() {
+		data.checkpointJob, data.checkpoint = nil, job.metadata
+		host.checkpoints.hasUnflushedWrites = true
+		if !data.isRetired() {
+			data.machine.FinishCheckpoint()
+		}
+		for _, capture := range job.captures {
+			capture.done(capture.snapshot, job.metadata.applied.index, nil)
+		}
+	})
+}
+
+// write runs off the event loop.
+func (j *checkpointJob) write(host *Host, prefix []byte, batch *kv.Batch) error {
+	if err := host.config.Store.Write(prefix, batch, j.metadata.toBatch()); err != nil {
+		return err
+	}
+	for _, capture := range j.captures {
+		capture.snapshot = newPrefixSnapshot(host.config.Store, prefix)
+	}
+	return nil
+}
+
+func (h *Host) flushCheckpoints() {
+	round := &h.checkpoints
+	if !round.hasUnflushedWrites {
+		h.finishCheckpointRound()
+		return
+	}
+	round.isFlushing, round.hasUnflushedWrites = true, false
+	writtenIndexes := map[*replicaData]uint64{}
+	for _, group := range h.groups {
+		writtenIndexes[group.data] = group.data.checkpoint.applied.index
+	}
+	h.runTask(executor.QueueBulk, h.config.Store.Flush, func() {
+		for _, group := range h.groups {
+			group.data.durableIndex = max(group.data.durableIndex, writtenIndexes[group.data])
+		}
+		h.finishCheckpointRound()
+	})
+}
+
+func (h *Host) finishCheckpointRound() {
+	h.checkpoints.isActive, h.checkpoints.isFlushing = false, false
+	for _, group := range h.groups {
+		group.truncateLog()
+	}
+	h.recycleLog()
+}

@@ -1,0 +1,96 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// handoverTimeout bounds the time for which a handover stops a shard's writes.
+	handoverTimeout = 400 * time.Millisecond
+	// rebalanceDelay is how long a node must have been fit before it is given
+	// leaderships back, so that a flapping node is not.
+	rebalanceDelay = 2 * time.Second
+	// rebalanceInterval separates one node's optional handovers.
+	rebalanceInterval = 100 * time.Millisecond
+)
+
+// handover is a leadership transfer.
+type handover struct {
+	// target is zero unless a transfer is in progress.
+	target    replicaID
+	startedAt time.Duration
+	// failedTarget is passed over until failedAt is rebalanceDelay old.
+	failedTarget replicaID
+	failedAt     time.Duration
+}
+
+// tickHandover moves the leadership away from a node that should not lead, and
+// otherwise towards the front of the placement.
+func (g *group) tickHandover() {
+	handover, now := &g.leadership.handover, g.host.now
+	if handover.target != 0 {
+		if now-handover.startedAt >= handoverTimeout {
+			g.node.TransferLeader(uint64(g.replica)) // A transfer to the leader itself cancels the one in progress.
+			handover.target, handover.failedTarget, handover.failedAt = 0, handover.target, now
+		}
+		return
+	}
+	var successor *follower
+	if g.host.mustGiveUpLeadership() || !slices.Contains(g.data.configuration.voters, g.replica) {
+		successor = g.findSuccessor()
+	} else if successor = g.findPreferredSuccessor(); successor != nil {
+		g.host.nextRebalanceAt = now + rebalanceInterval
+	}
+	if successor != nil {
+		handover.target, handover.startedAt = successor.replica, now
+		g.node.TransferLeader(uint64(successor.replica))
+		g.hasInput = true
+	}
+}
+
+func (g *group) canSucceed(follower *follower) bool {
+	handover := &g.leadership.handover
+	return follower != nil && follower.fitSince != 0 && g.isFollowerCaughtUp(follower) &&
+		slices.Contains(g.data.configuration.voters, follower.replica) &&
+		(follower.replica != handover.failedTarget || g.host.now-handover.failedAt >= rebalanceDelay)
+}
+
+// findSuccessor returns the best follower that can lead, or nil.
+func (g *group) findSuccessor() *follower {
+	for _, node := range g.placement {
+		if follower := g.findFollower(findReplica(g.data.configuration.voters, node)); g.canSucceed(follower) {
+			return follower
+		}
+	}
+	if index := slices.IndexFunc(g.leadership.followers, g.canSucceed); index >= 0 {
+		return g.leadership.followers[index]
+	}
+	return nil
+}
+
+// findPreferredSuccessor returns a follower that precedes this node in the
+// placement and can take over without delay, or nil.
+func (g *group) findPreferredSuccessor() *follower {
+	now := g.host.now
+	if now < g.host.nextRebalanceAt {
+		return nil
+	}
+	for _, node := range g.placement {
+		if node == g.host.config.Node {
+			break
+		}
+		follower := g.findFollower(findReplica(g.data.configuration.voters, node))
+		if g.canSucceed(follower) && now-follower.fitSince >= rebalanceDelay && follower.match >= g.recentCommit {
+			return follower
+		}
+	}
+	return nil
+}
+
+// canHandOver reports whether this replica leads and a handover is in progress
+// or possible. A new leader does not yet know its followers.
+func (g *group) canHandOver() bool {
+	return g.leadership != nil &&
+		(g.leadership.handover.target != 0 || g.host.now-g.leadership.startedAt < leaderTimeout || g.findSuccessor() != nil)
+}

@@ -1,0 +1,168 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sulvane/sunreach/internal/kv"
+)
+
+const (
+	cacheSizeBytes    = 64 << 20
+	memTableSizeBytes = 32 << 20
+	// backgroundRetryDelay keeps Pebble from retrying a failed flush or
+	// compaction in a busy loop while the node shuts down.
+	backgroundRetryDelay = 10 * time.Millisecond
+)
+
+// pebbleStore is the Store of a real node.
+type pebbleStore struct {
+	pebbleReader
+	database *pebble.DB
+	failure  *failure
+}
+
+func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) (*pebbleStore, error) {
+	options := &pebble.Options{
+		FS:                          fileSystem,
+		Logger:                      pebbleLogger{logger},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   cacheSizeBytes,
+		MemTableSize:                memTableSizeBytes,
+		MemTableStopWritesThreshold: 8,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				failure.report(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					failure.report(classifyPebbleError(err))
+					time.Sleep(backgroundRetryDelay)
+				}
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].BlockSize = 16 << 10
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	return &pebbleStore{pebbleReader: pebbleReader{database}, database: database, failure: failure}, nil
+}
+
+func classifyPebbleError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// Write implements Store.
+func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
+	sizeBytes := 0
+	for _, batch := range batches {
+		sizeBytes += batch.SizeBytes()
+	}
+	target := s.database.NewBatchWithSize(sizeBytes + sizeBytes/4)
+	key, end := bytes.Clone(prefix), bytes.Clone(prefix)
+	for _, batch := range batches {
+		for mutation := range batch.All() {
+			var err error
+			key = append(key[:len(prefix)], mutation.Key...)
+			switch mutation.Kind {
+			case kv.MutationSet:
+				err = target.Set(key, mutation.Value, nil)
+			case kv.MutationDelete:
+				err = target.Delete(key, nil)
+			case kv.MutationDeleteRange:
+				end = append(end[:len(prefix)], mutation.Value...)
+				err = target.DeleteRange(key, end, nil)
+			}
+			if err != nil {
+				return errors.Join(err, target.Close())
+			}
+		}
+	}
+	return errors.Join(target.Commit(pebble.NoSync), target.Close())
+}
+
+// Flush implements Store. Pebble retries a failed flush forever, so Flush also
+// returns on the first background error.
+func (s *pebbleStore) Flush() error {
+	flushed, err := s.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return s.failure.getError()
+	case <-s.failure.occurred:
+		return s.failure.getError()
+	}
+}
+
+// NewSnapshot implements Store.
+func (s *pebbleStore) NewSnapshot() kv.Snapshot { return pebbleReader{s.database.NewSnapshot()} }
+
+// pebbleReader adapts a database or one of its snapshots.
+type pebbleReader struct{ reader pebble.Reader }
+
+// Get implements kv.Reader.
+func (r pebbleReader) Get(key []byte) ([]byte, error) {
+	value, closer, err := r.reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, classifyPebbleError(err)
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+// Scan implements kv.Reader.
+func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return classifyPebbleError(err)
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			break // Close returns the iterator's error.
+		}
+	}
+	return classifyPebbleError(iterator.Close())
+}
+
+// Close implements kv.Snapshot.
+func (r pebbleReader) Close() error { return r.reader.Close() }
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("store event", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("store error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when a manifest write has failed.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("store failed: " + fmt.Sprintf(format, arguments...))
+}
