@@ -82,8 +82,21 @@ type NodeStatus struct {
 	WriteLatencyBuckets []uint64 `protobuf:"varint,15,rep,packed,name=write_latency_buckets,json=writeLatencyBuckets,proto3" json:"write_latency_buckets,omitempty"`
 	CycleCount          uint64   `protobuf:"varint,16,opt,name=cycle_count,json=cycleCount,proto3" json:"cycle_count,omitempty"`
 	Draining            bool     `protobuf:"varint,17,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Requests that the node has accepted and not answered.
+	OpenCallCount uint64 `protobuf:"varint,18,opt,name=open_call_count,json=openCallCount,proto3" json:"open_call_count,omitempty"`
+	// This node's wall clock minus that of its cell's majority.
+	ClockOffsetMs     float64 `protobuf:"fixed64,19,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	ClockSkewed       bool    `protobuf:"varint,20,opt,name=clock_skewed,json=clockSkewed,proto3" json:"clock_skewed,omitempty"`
+	DiskStalled       bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	LogWriteCount     uint64  `protobuf:"varint,22,opt,name=log_write_count,json=logWriteCount,proto3" json:"log_write_count,omitempty"`
+	LogBytes          uint64  `protobuf:"varint,23,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	CheckpointBytes   uint64  `protobuf:"varint,24,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
+	ElectionCount     uint64  `protobuf:"varint,25,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
+	SnapshotCount     uint64  `protobuf:"varint,26,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	PeerSentBytes     uint64  `protobuf:"varint,27,opt,name=peer_sent_bytes,json=peerSentBytes,proto3" json:"peer_sent_bytes,omitempty"`
+	DroppedFrameCount uint64  `protobuf:"varint,28,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -235,6 +248,83 @@ func (x *NodeStatus) GetDraining() bool {
 	return false
 }
 
+func (x *NodeStatus) GetOpenCallCount() uint64 {
+	if x != nil {
+		return x.OpenCallCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockOffsetMs() float64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockSkewed() bool {
+	if x != nil {
+		return x.ClockSkewed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetLogWriteCount() uint64 {
+	if x != nil {
+		return x.LogWriteCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLogBytes() uint64 {
+	if x != nil {
+		return x.LogBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCheckpointBytes() uint64 {
+	if x != nil {
+		return x.CheckpointBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetElectionCount() uint64 {
+	if x != nil {
+		return x.ElectionCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSnapshotCount() uint64 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPeerSentBytes() uint64 {
+	if x != nil {
+		return x.PeerSentBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDroppedFrameCount() uint64 {
+	if x != nil {
+		return x.DroppedFrameCount
+	}
+	return 0
+}
+
 // CodeCount counts one result code.
 type CodeCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -292,7 +382,7 @@ func (x *CodeCount) GetCount() uint64 {
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Such as "leader", "follower", "quarantined" or "state_lost".
+	// Such as "leader", "follower", "quarantined" or "joining".
 	State           string   `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	LeaderNodeId    uint32   `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	Term            uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
@@ -307,8 +397,12 @@ type ReplicaStatus struct {
 	HotKeys            []*HotKey       `protobuf:"bytes,12,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	Outbox             []*OutboxStatus `protobuf:"bytes,13,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	Totals             []*AssetTotals  `protobuf:"bytes,14,rep,name=totals,proto3" json:"totals,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The replica is a caught-up voter with a leader, so another node of its cell may stop.
+	Ready bool `protobuf:"varint,15,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The Raft membership equals the topology's placement.
+	Placed        bool `protobuf:"varint,16,opt,name=placed,proto3" json:"placed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -437,6 +531,20 @@ func (x *ReplicaStatus) GetTotals() []*AssetTotals {
 		return x.Totals
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
 }
 
 // HotKey is a player, listing or drop with a high request rate.
@@ -922,7 +1030,7 @@ var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xed\x04\n" +
+	"\x14GetNodeStatusRequest\"\x99\b\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -945,10 +1053,21 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x15write_latency_buckets\x18\x0f \x03(\x04R\x13writeLatencyBuckets\x12\x1f\n" +
 	"\vcycle_count\x18\x10 \x01(\x04R\n" +
 	"cycleCount\x12\x1a\n" +
-	"\bdraining\x18\x11 \x01(\bR\bdraining\"5\n" +
+	"\bdraining\x18\x11 \x01(\bR\bdraining\x12&\n" +
+	"\x0fopen_call_count\x18\x12 \x01(\x04R\ropenCallCount\x12&\n" +
+	"\x0fclock_offset_ms\x18\x13 \x01(\x01R\rclockOffsetMs\x12!\n" +
+	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12!\n" +
+	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12&\n" +
+	"\x0flog_write_count\x18\x16 \x01(\x04R\rlogWriteCount\x12\x1b\n" +
+	"\tlog_bytes\x18\x17 \x01(\x04R\blogBytes\x12)\n" +
+	"\x10checkpoint_bytes\x18\x18 \x01(\x04R\x0fcheckpointBytes\x12%\n" +
+	"\x0eelection_count\x18\x19 \x01(\x04R\relectionCount\x12%\n" +
+	"\x0esnapshot_count\x18\x1a \x01(\x04R\rsnapshotCount\x12&\n" +
+	"\x0fpeer_sent_bytes\x18\x1b \x01(\x04R\rpeerSentBytes\x12.\n" +
+	"\x13dropped_frame_count\x18\x1c \x01(\x04R\x11droppedFrameCount\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x9b\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc9\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -965,7 +1084,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"shed_count\x18\v \x01(\x04R\tshedCount\x12.\n" +
 	"\bhot_keys\x18\f \x03(\v2\x13.sunreach.v1.HotKeyR\ahotKeys\x121\n" +
 	"\x06outbox\x18\r \x03(\v2\x19.sunreach.v1.OutboxStatusR\x06outbox\x120\n" +
-	"\x06totals\x18\x0e \x03(\v2\x18.sunreach.v1.AssetTotalsR\x06totals\"J\n" +
+	"\x06totals\x18\x0e \x03(\v2\x18.sunreach.v1.AssetTotalsR\x06totals\x12\x14\n" +
+	"\x05ready\x18\x0f \x01(\bR\x05ready\x12\x16\n" +
+	"\x06placed\x18\x10 \x01(\bR\x06placed\"J\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\"\x95\x01\n" +
