@@ -14,3 +14,7 @@ http:
     - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
     - {selector: sunreach.v1.AdminService.GetNodeStatus, get: /v1/admin/status}
     - {selector: sunreach.v1.AdminService.GetWorld, get: /v1/admin/world}
+    - {selector: sunreach.v1.HistoryService.ListLedgerEntries, get: "/v1/players/{player}/ledger"}
+    - {selector: sunreach.v1.HistoryService.GetItemHistory, get: "/v1/items/{serial}"}
+    - {selector: sunreach.v1.HistoryService.StreamEvents, post: /v1/events, body: "*"}
+    - {selector: sunreach.v1.HistoryService.ExportLedger, get: /v1/ledger}

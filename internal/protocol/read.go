@@ -41,6 +41,13 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 		t.checkRequiredText("idempotency_key", query.GetRequestStatus.GetIdempotencyKey(), command.MaxKeySizeBytes)
 	case *sunreachv1.ReadRequest_ListPlayerListings:
 		checkRange(t, "page_size", query.ListPlayerListings.GetPageSize(), 0, MaxPageSize)
+	case *sunreachv1.ReadRequest_ListLedgerEntries:
+		t.validateLedgerQuery(query.ListLedgerEntries)
+	case *sunreachv1.ReadRequest_GetItemHistory:
+		t.checkObjectID("serial", query.GetItemHistory.GetSerial())
+		checkRange(t, "page_size", query.GetItemHistory.GetPageSize(), 0, MaxPageSize)
+	case *sunreachv1.ReadRequest_ReadShardLedger:
+		t.failField("read_shard_ledger", " is a query between nodes; use ExportLedger")
 	case *sunreachv1.ReadRequest_ListPlayerBids:
 		checkRange(t, "page_size", query.ListPlayerBids.GetPageSize(), 0, MaxPageSize)
 	}

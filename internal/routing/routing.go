@@ -34,6 +34,8 @@ func GetReadKey(request *sunreachv1.ReadRequest) Key {
 		return NewPlayerKey(query.ListPlayerListings.GetPlayer())
 	case *sunreachv1.ReadRequest_ListPlayerBids:
 		return NewPlayerKey(query.ListPlayerBids.GetPlayer())
+	case *sunreachv1.ReadRequest_ListLedgerEntries:
+		return NewPlayerKey(query.ListLedgerEntries.GetPlayer())
 	case *sunreachv1.ReadRequest_GetListing:
 		return Key{Field: "listing_id", ObjectID: query.GetListing.GetListingId()}
 	case *sunreachv1.ReadRequest_GetDrop:

@@ -33,6 +33,9 @@ type ReadRequest struct {
 	//	*ReadRequest_GetTrade
 	//	*ReadRequest_ListPlayerListings
 	//	*ReadRequest_ListPlayerBids
+	//	*ReadRequest_ListLedgerEntries
+	//	*ReadRequest_GetItemHistory
+	//	*ReadRequest_ReadShardLedger
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -138,6 +141,33 @@ func (x *ReadRequest) GetListPlayerBids() *ListPlayerBidsRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetListLedgerEntries() *ListLedgerEntriesRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListLedgerEntries); ok {
+			return x.ListLedgerEntries
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetGetItemHistory() *GetItemHistoryRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_GetItemHistory); ok {
+			return x.GetItemHistory
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetReadShardLedger() *ReadShardLedgerRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ReadShardLedger); ok {
+			return x.ReadShardLedger
+		}
+	}
+	return nil
+}
+
 type isReadRequest_Query interface {
 	isReadRequest_Query()
 }
@@ -167,7 +197,19 @@ type ReadRequest_ListPlayerListings struct {
 }
 
 type ReadRequest_ListPlayerBids struct {
-	ListPlayerBids *ListPlayerBidsRequest `protobuf:"bytes,7,opt,name=list_player_bids,json=listPlayerBids,proto3,oneof"` // 8 to 11 are for search.proto, and 12 to 15 for history.proto.
+	ListPlayerBids *ListPlayerBidsRequest `protobuf:"bytes,7,opt,name=list_player_bids,json=listPlayerBids,proto3,oneof"`
+}
+
+type ReadRequest_ListLedgerEntries struct {
+	ListLedgerEntries *ListLedgerEntriesRequest `protobuf:"bytes,12,opt,name=list_ledger_entries,json=listLedgerEntries,proto3,oneof"`
+}
+
+type ReadRequest_GetItemHistory struct {
+	GetItemHistory *GetItemHistoryRequest `protobuf:"bytes,13,opt,name=get_item_history,json=getItemHistory,proto3,oneof"`
+}
+
+type ReadRequest_ReadShardLedger struct {
+	ReadShardLedger *ReadShardLedgerRequest `protobuf:"bytes,14,opt,name=read_shard_ledger,json=readShardLedger,proto3,oneof"`
 }
 
 func (*ReadRequest_GetPlayer) isReadRequest_Query() {}
@@ -184,6 +226,12 @@ func (*ReadRequest_ListPlayerListings) isReadRequest_Query() {}
 
 func (*ReadRequest_ListPlayerBids) isReadRequest_Query() {}
 
+func (*ReadRequest_ListLedgerEntries) isReadRequest_Query() {}
+
+func (*ReadRequest_GetItemHistory) isReadRequest_Query() {}
+
+func (*ReadRequest_ReadShardLedger) isReadRequest_Query() {}
+
 // ReadResponse has either an error or the result that matches the query.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -199,6 +247,9 @@ type ReadResponse struct {
 	//	*ReadResponse_Trade
 	//	*ReadResponse_ListingPage
 	//	*ReadResponse_BidPage
+	//	*ReadResponse_LedgerEntryPage
+	//	*ReadResponse_ItemHistory
+	//	*ReadResponse_ShardLedger
 	Result        isReadResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -318,6 +369,33 @@ func (x *ReadResponse) GetBidPage() *BidPage {
 	return nil
 }
 
+func (x *ReadResponse) GetLedgerEntryPage() *LedgerEntryPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_LedgerEntryPage); ok {
+			return x.LedgerEntryPage
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetItemHistory() *ItemHistory {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_ItemHistory); ok {
+			return x.ItemHistory
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetShardLedger() *ShardLedger {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_ShardLedger); ok {
+			return x.ShardLedger
+		}
+	}
+	return nil
+}
+
 type isReadResponse_Result interface {
 	isReadResponse_Result()
 }
@@ -350,6 +428,18 @@ type ReadResponse_BidPage struct {
 	BidPage *BidPage `protobuf:"bytes,9,opt,name=bid_page,json=bidPage,proto3,oneof"`
 }
 
+type ReadResponse_LedgerEntryPage struct {
+	LedgerEntryPage *LedgerEntryPage `protobuf:"bytes,12,opt,name=ledger_entry_page,json=ledgerEntryPage,proto3,oneof"`
+}
+
+type ReadResponse_ItemHistory struct {
+	ItemHistory *ItemHistory `protobuf:"bytes,13,opt,name=item_history,json=itemHistory,proto3,oneof"`
+}
+
+type ReadResponse_ShardLedger struct {
+	ShardLedger *ShardLedger `protobuf:"bytes,14,opt,name=shard_ledger,json=shardLedger,proto3,oneof"`
+}
+
 func (*ReadResponse_Player) isReadResponse_Result() {}
 
 func (*ReadResponse_Listing) isReadResponse_Result() {}
@@ -364,11 +454,17 @@ func (*ReadResponse_ListingPage) isReadResponse_Result() {}
 
 func (*ReadResponse_BidPage) isReadResponse_Result() {}
 
+func (*ReadResponse_LedgerEntryPage) isReadResponse_Result() {}
+
+func (*ReadResponse_ItemHistory) isReadResponse_Result() {}
+
+func (*ReadResponse_ShardLedger) isReadResponse_Result() {}
+
 var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\x92\x04\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\x8e\x06\n" +
 	"\vReadRequest\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
@@ -378,8 +474,11 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\x12get_request_status\x18\x04 \x01(\v2$.sunreach.v1.GetRequestStatusRequestH\x00R\x10getRequestStatus\x12;\n" +
 	"\tget_trade\x18\x05 \x01(\v2\x1c.sunreach.v1.GetTradeRequestH\x00R\bgetTrade\x12Z\n" +
 	"\x14list_player_listings\x18\x06 \x01(\v2&.sunreach.v1.ListPlayerListingsRequestH\x00R\x12listPlayerListings\x12N\n" +
-	"\x10list_player_bids\x18\a \x01(\v2\".sunreach.v1.ListPlayerBidsRequestH\x00R\x0elistPlayerBidsB\a\n" +
-	"\x05query\"\xdc\x03\n" +
+	"\x10list_player_bids\x18\a \x01(\v2\".sunreach.v1.ListPlayerBidsRequestH\x00R\x0elistPlayerBids\x12W\n" +
+	"\x13list_ledger_entries\x18\f \x01(\v2%.sunreach.v1.ListLedgerEntriesRequestH\x00R\x11listLedgerEntries\x12N\n" +
+	"\x10get_item_history\x18\r \x01(\v2\".sunreach.v1.GetItemHistoryRequestH\x00R\x0egetItemHistory\x12Q\n" +
+	"\x11read_shard_ledger\x18\x0e \x01(\v2#.sunreach.v1.ReadShardLedgerRequestH\x00R\x0freadShardLedgerB\a\n" +
+	"\x05query\"\xa6\x05\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -389,7 +488,10 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\x0erequest_status\x18\x06 \x01(\v2\x1a.sunreach.v1.WriteResponseH\x00R\rrequestStatus\x12*\n" +
 	"\x05trade\x18\a \x01(\v2\x12.sunreach.v1.TradeH\x00R\x05trade\x12=\n" +
 	"\flisting_page\x18\b \x01(\v2\x18.sunreach.v1.ListingPageH\x00R\vlistingPage\x121\n" +
-	"\bbid_page\x18\t \x01(\v2\x14.sunreach.v1.BidPageH\x00R\abidPageB\b\n" +
+	"\bbid_page\x18\t \x01(\v2\x14.sunreach.v1.BidPageH\x00R\abidPage\x12J\n" +
+	"\x11ledger_entry_page\x18\f \x01(\v2\x1c.sunreach.v1.LedgerEntryPageH\x00R\x0fledgerEntryPage\x12=\n" +
+	"\fitem_history\x18\r \x01(\v2\x18.sunreach.v1.ItemHistoryH\x00R\vitemHistory\x12=\n" +
+	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedgerB\b\n" +
 	"\x06resultB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
@@ -415,14 +517,20 @@ var file_sunreach_v1_read_proto_goTypes = []any{
 	(*GetTradeRequest)(nil),           // 6: sunreach.v1.GetTradeRequest
 	(*ListPlayerListingsRequest)(nil), // 7: sunreach.v1.ListPlayerListingsRequest
 	(*ListPlayerBidsRequest)(nil),     // 8: sunreach.v1.ListPlayerBidsRequest
-	(*Error)(nil),                     // 9: sunreach.v1.Error
-	(*Player)(nil),                    // 10: sunreach.v1.Player
-	(*Listing)(nil),                   // 11: sunreach.v1.Listing
-	(*Drop)(nil),                      // 12: sunreach.v1.Drop
-	(*WriteResponse)(nil),             // 13: sunreach.v1.WriteResponse
-	(*Trade)(nil),                     // 14: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 15: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 16: sunreach.v1.BidPage
+	(*ListLedgerEntriesRequest)(nil),  // 9: sunreach.v1.ListLedgerEntriesRequest
+	(*GetItemHistoryRequest)(nil),     // 10: sunreach.v1.GetItemHistoryRequest
+	(*ReadShardLedgerRequest)(nil),    // 11: sunreach.v1.ReadShardLedgerRequest
+	(*Error)(nil),                     // 12: sunreach.v1.Error
+	(*Player)(nil),                    // 13: sunreach.v1.Player
+	(*Listing)(nil),                   // 14: sunreach.v1.Listing
+	(*Drop)(nil),                      // 15: sunreach.v1.Drop
+	(*WriteResponse)(nil),             // 16: sunreach.v1.WriteResponse
+	(*Trade)(nil),                     // 17: sunreach.v1.Trade
+	(*ListingPage)(nil),               // 18: sunreach.v1.ListingPage
+	(*BidPage)(nil),                   // 19: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),           // 20: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),               // 21: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),               // 22: sunreach.v1.ShardLedger
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	2,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -432,19 +540,25 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	6,  // 4: sunreach.v1.ReadRequest.get_trade:type_name -> sunreach.v1.GetTradeRequest
 	7,  // 5: sunreach.v1.ReadRequest.list_player_listings:type_name -> sunreach.v1.ListPlayerListingsRequest
 	8,  // 6: sunreach.v1.ReadRequest.list_player_bids:type_name -> sunreach.v1.ListPlayerBidsRequest
-	9,  // 7: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	10, // 8: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	11, // 9: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	12, // 10: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	13, // 11: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	14, // 12: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	15, // 13: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	16, // 14: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 7: sunreach.v1.ReadRequest.list_ledger_entries:type_name -> sunreach.v1.ListLedgerEntriesRequest
+	10, // 8: sunreach.v1.ReadRequest.get_item_history:type_name -> sunreach.v1.GetItemHistoryRequest
+	11, // 9: sunreach.v1.ReadRequest.read_shard_ledger:type_name -> sunreach.v1.ReadShardLedgerRequest
+	12, // 10: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	13, // 11: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	14, // 12: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	15, // 13: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	16, // 14: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	17, // 15: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	18, // 16: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	19, // 17: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	20, // 18: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	21, // 19: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	22, // 20: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -453,6 +567,7 @@ func file_sunreach_v1_read_proto_init() {
 		return
 	}
 	file_sunreach_v1_common_proto_init()
+	file_sunreach_v1_history_proto_init()
 	file_sunreach_v1_state_proto_init()
 	file_sunreach_v1_write_proto_init()
 	file_sunreach_v1_read_proto_msgTypes[0].OneofWrappers = []any{
@@ -463,6 +578,9 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_GetTrade)(nil),
 		(*ReadRequest_ListPlayerListings)(nil),
 		(*ReadRequest_ListPlayerBids)(nil),
+		(*ReadRequest_ListLedgerEntries)(nil),
+		(*ReadRequest_GetItemHistory)(nil),
+		(*ReadRequest_ReadShardLedger)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReadResponse_Player)(nil),
@@ -472,6 +590,9 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_Trade)(nil),
 		(*ReadResponse_ListingPage)(nil),
 		(*ReadResponse_BidPage)(nil),
+		(*ReadResponse_LedgerEntryPage)(nil),
+		(*ReadResponse_ItemHistory)(nil),
+		(*ReadResponse_ShardLedger)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

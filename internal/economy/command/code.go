@@ -75,6 +75,8 @@ const (
 	CodeOfferChanged // Value: the current version
 	CodeInvalidCatalog
 	CodeInvalidDuration // Value: the maximum in milliseconds
+	CodeItemNotFound
+	CodeCursorExpired
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -140,6 +142,8 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeOfferChanged:         {"offer_changed", OutcomeRejected, "offer_version is not the trade's current version"},
 	CodeInvalidCatalog:       {"invalid_catalog", OutcomeRejected, "the catalog removes or redefines an existing asset"},
 	CodeInvalidDuration:      {"invalid_duration", OutcomeRejected, "duration_ms is outside the catalog's limits"},
+	CodeItemNotFound:         {"item_not_found", OutcomeError, "no unique item has the serial"},
+	CodeCursorExpired:        {"cursor_expired", OutcomeError, "the ledger entries that follow the cursor are no longer retained"},
 }
 
 func (c Code) getDescription() *codeDescription {

@@ -79,6 +79,14 @@ const (
 	holdingCount
 )
 
+// String returns the holding's name.
+func (h Holding) String() string {
+	if h >= holdingCount {
+		return fmt.Sprintf("holding(%d)", uint8(h))
+	}
+	return [holdingCount]string{"available", "claimable", "escrow"}[h]
+}
+
 // Entry is one change of one asset.
 type Entry struct {
 	Kind    Kind
