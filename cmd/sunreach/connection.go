@@ -2,14 +2,14 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 
+	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/profile"
+	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // defaultWorldDirectory is where init and dev write a world.
@@ -17,13 +17,14 @@ const defaultWorldDirectory = ".sunreach"
 
 // connectionFlags are embedded by every command that talks to a running world.
 type connectionFlags struct {
-	Profile   string   `env:"SUNREACH_PROFILE" placeholder:"FILE" help:"Client profile written by init or dev (default: ${world_directory}/client.toml)."`
+	directoryFlag
+	Profile   string   `env:"SUNREACH_PROFILE" placeholder:"FILE" help:"Client profile written by init or dev (default: client.toml in the world directory)."`
 	Addresses []string `name:"address" placeholder:"HOST:PORT" help:"gRPC address of a node, instead of those in the profile."`
 	Token     string   `env:"SUNREACH_TOKEN" help:"Bearer token, instead of the one in the profile."`
 }
 
 func (f *connectionFlags) loadProfile() (*profile.Profile, error) {
-	loaded, err := profile.Load(cmp.Or(f.Profile, filepath.Join(defaultWorldDirectory, "client.toml")))
+	loaded, err := profile.Load(cmp.Or(f.Profile, f.Directory.GetProfilePath()))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; start a world with `sunreach dev`, or pass --profile", err)
 	}
@@ -37,8 +38,17 @@ func (f *connectionFlags) loadProfile() (*profile.Profile, error) {
 	return loaded, loaded.Validate()
 }
 
-func printJSON(value any) error {
-	encoder := json.NewEncoder(os.Stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+// connectAdmin returns an administrative client, which the caller closes, and the current topology.
+func (f *connectionFlags) connectAdmin(ctx context.Context) (*admin.Client, *topology.World, error) {
+	loaded, err := f.loadProfile()
+	if err != nil {
+		return nil, nil, err
+	}
+	adminClient := admin.NewClient(loaded)
+	world, err := adminClient.GetWorld(ctx)
+	if err != nil {
+		adminClient.Close()
+		return nil, nil, err
+	}
+	return adminClient, world, nil
 }

@@ -8,12 +8,30 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/sulvane/sunreach/internal/version"
 )
 
 // commandLine lists the commands. Each is a struct of flags, in its own file,
 // with a method Run(context.Context) error.
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version."`
+
+	Dev devCommand `cmd:"" group:"Try" help:"Run a world of five regions on this machine, and keep its data."`
+
+	Init     initCommand     `cmd:"" group:"Deploy" help:"Create a world: its topology, credentials and node directories."`
+	Topology topologyCommand `cmd:"" group:"Deploy" help:"Add, drain and remove cells, and replace machines."`
+	Restart  restartCommand  `cmd:"" group:"Deploy" help:"Restart or upgrade all nodes, one at a time."`
+
+	Status   statusCommand   `cmd:"" group:"Operate" help:"Show health, leaders, links and backlog."`
+	Override overrideCommand `cmd:"" group:"Operate" help:"Release a replica that safety blocks."`
+
+	Player  playerCommand  `cmd:"" group:"Economy" help:"Inspect, grant to, freeze or compensate a player."`
+	Listing listingCommand `cmd:"" group:"Economy" help:"Inspect or remove a listing."`
+	Drop    dropCommand    `cmd:"" group:"Economy" help:"Create, inspect and control a limited drop."`
+	Switch  switchCommand  `cmd:"" group:"Economy" help:"Switch trading, transfers or one mint reason off or on."`
+	Catalog catalogCommand `cmd:"" group:"Economy" help:"Check or update the catalog and fees."`
+	Import  importCommand  `cmd:"" group:"Economy" help:"Import inventories from a CSV file."`
 }
 
 func main() {
@@ -25,7 +43,7 @@ func main() {
 		kong.Description("A multi-region game economy: wallets, inventories, an auction house and limited drops."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
-		kong.Vars{"version": getVersion(), "world_directory": defaultWorldDirectory},
+		kong.Vars{"version": version.Get(), "world_directory": defaultWorldDirectory},
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command.FatalIfErrorf(command.Run())
 }

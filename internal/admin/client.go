@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,13 +14,15 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/profile"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (
-	requestTimeout = 5 * time.Second
-	pollInterval   = 100 * time.Millisecond
+	requestTimeout   = 5 * time.Second
+	pollInterval     = 100 * time.Millisecond
+	progressInterval = 5 * time.Second
 )
 
 // Client calls the AdminService of a world's nodes. It is safe for concurrent use.
@@ -103,6 +106,55 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 		return nil, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), c.profile.Addresses[0], errs[0])
 	}
 	return newest, nil
+}
+
+// PublishWorld sends world to nodes. One node is enough, because nodes spread the highest version.
+func (c *Client) PublishWorld(ctx context.Context, world *topology.World, nodes []topology.Node) error {
+	encoded, err := topology.EncodeWorld(world)
+	if err != nil {
+		return err
+	}
+	_, errs := callNodes(ctx, c, listGRPCAddresses(nodes),
+		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.WorldDocument, error) {
+			return service.UpdateWorld(ctx, &sunreachv1.WorldDocument{WorldToml: string(encoded)})
+		})
+	if !slices.Contains(errs, nil) {
+		return fmt.Errorf("no node accepted topology version %d; %s: %w", world.Version, nodes[0].Name, errs[0])
+	}
+	return nil
+}
+
+// callFirstNode returns the response of the first of the profile's nodes that answers.
+func callFirstNode[Response any](ctx context.Context, c *Client,
+	call func(context.Context, sunreachv1.AdminServiceClient) (Response, error),
+) (response Response, err error) {
+	for address := range slices.Chunk(c.profile.Addresses, 1) {
+		responses, errs := callNodes(ctx, c, address, call)
+		if response, err = responses[0], errs[0]; err == nil {
+			break
+		}
+	}
+	return response, err
+}
+
+// GetCatalog returns the world's catalog.
+func (c *Client) GetCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	return callFirstNode(ctx, c, func(ctx context.Context, service sunreachv1.AdminServiceClient) (*catalog.Catalog, error) {
+		response, err := service.GetCatalog(ctx, &sunreachv1.GetCatalogRequest{})
+		if err != nil {
+			return nil, fmt.Errorf("get the catalog: %w", err)
+		}
+		return catalog.Decode(response.Catalog)
+	})
+}
+
+// OverrideQuarantine releases the blocked replica of shard on node.
+func (c *Client) OverrideQuarantine(ctx context.Context, node *topology.Node, shard topology.ShardID) error {
+	_, errs := callNodes(ctx, c, []string{node.GRPCAddress},
+		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.OverrideQuarantineResponse, error) {
+			return service.OverrideQuarantine(ctx, &sunreachv1.OverrideQuarantineRequest{Shard: uint32(shard)})
+		})
+	return errs[0]
 }
 
 // PollUntil calls check until it returns nil or ctx ends. The error then includes check's last one.

@@ -3,9 +3,9 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -73,7 +73,17 @@ type LinkReport struct {
 // GetStatus asks every node of world for its status. A node that does not
 // answer is a problem in the result, not an error.
 func (c *Client) GetStatus(ctx context.Context, world *topology.World) *WorldStatus {
-	nodes := world.ListNodes()
+	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes()))
+}
+
+// GetRegionStatus is GetStatus for one region's nodes and shards. An
+// unreachable link is not a problem in it.
+func (c *Client) GetRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
+	shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
+	return summarizeShards(world, c.collectReports(ctx, world.ListRegionNodes(region)), shards)
+}
+
+func (c *Client) collectReports(ctx context.Context, nodes []topology.Node) []NodeReport {
 	statuses, errs := callNodes(ctx, c, listGRPCAddresses(nodes),
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.NodeStatus, error) {
 			return service.GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{})
@@ -82,12 +92,35 @@ func (c *Client) GetStatus(ctx context.Context, world *topology.World) *WorldSta
 	for index, node := range nodes {
 		reports[index] = NodeReport{Node: node, Status: statuses[index], Error: status.Convert(errs[index]).Message()}
 	}
-	return SummarizeStatus(world, reports)
+	return reports
+}
+
+// GetCurrentStatus is GetStatus for the current topology.
+func (c *Client) GetCurrentStatus(ctx context.Context) (*WorldStatus, error) {
+	world, err := c.GetWorld(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.GetStatus(ctx, world), nil
 }
 
 // WaitUntilHealthy polls until world has no problem.
 func (c *Client) WaitUntilHealthy(ctx context.Context, world *topology.World) error {
 	return PollUntil(ctx, func() error { return c.GetStatus(ctx, world).CheckHealth() })
+}
+
+// WaitForRegion polls until a region has no problem. While it waits, it passes
+// the problems to reportProgress at intervals.
+func (c *Client) WaitForRegion(ctx context.Context, world *topology.World, region topology.RegionID, reportProgress func(string)) error {
+	nextReport := time.Now().Add(progressInterval)
+	return PollUntil(ctx, func() error {
+		err := c.GetRegionStatus(ctx, world, region).CheckHealth()
+		if err != nil && ctx.Err() == nil && time.Now().After(nextReport) {
+			reportProgress("waiting: " + err.Error())
+			nextReport = time.Now().Add(progressInterval)
+		}
+		return err
+	})
 }
 
 // CheckHealth returns an error that lists the first problems, or nil.
@@ -105,132 +138,4 @@ func listGRPCAddresses(nodes []topology.Node) []string {
 		addresses[index] = nodes[index].GRPCAddress
 	}
 	return addresses
-}
-
-// replicaReport is a replica's status and its node.
-type replicaReport struct {
-	*sunreachv1.ReplicaStatus
-	node *NodeReport
-}
-
-// SummarizeStatus derives the shards, links and problems from the nodes' reports.
-func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
-	summary := &WorldStatus{
-		World: world, Health: HealthOK, TopologyVersion: world.Version, Nodes: nodes,
-		Problems: []string{}, Links: []LinkReport{},
-	}
-	replicas := map[topology.ShardID][]replicaReport{}
-	for index := range nodes {
-		summary.addNode(&nodes[index])
-		for _, replica := range nodes[index].Status.GetReplicas() {
-			shard := topology.ShardID(replica.Shard)
-			replicas[shard] = append(replicas[shard], replicaReport{ReplicaStatus: replica, node: &nodes[index]})
-		}
-	}
-	for _, shard := range world.Regions.ListShards() {
-		summary.addShard(shard, replicas[shard])
-	}
-	for _, link := range summary.Links {
-		if !link.Reachable {
-			summary.addProblem("region %s cannot reach region %s", link.From, link.To)
-		}
-	}
-	return summary
-}
-
-func (s *WorldStatus) addProblem(format string, arguments ...any) {
-	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
-	if s.Health == HealthOK {
-		s.Health = HealthDegraded
-	}
-}
-
-func (s *WorldStatus) findLink(from, to string) *LinkReport {
-	for index := range s.Links {
-		if s.Links[index].From == from && s.Links[index].To == to {
-			return &s.Links[index]
-		}
-	}
-	return nil
-}
-
-func (s *WorldStatus) addNode(node *NodeReport) {
-	switch {
-	case node.Status == nil:
-		s.addProblem("node %s does not answer: %s", node.Name, node.Error)
-	case node.Status.Draining:
-		s.addProblem("node %s is shutting down", node.Name)
-	case node.Status.TopologyVersion != s.TopologyVersion:
-		s.addProblem("node %s has topology version %d, expected %d", node.Name, node.Status.TopologyVersion, s.TopologyVersion)
-	}
-	for _, link := range node.Status.GetLinks() {
-		if s.findLink(node.Status.Region, link.Region) == nil {
-			s.Links = append(s.Links, LinkReport{From: node.Status.Region, To: link.Region, Reachable: true})
-		}
-		report := s.findLink(node.Status.Region, link.Region)
-		report.Reachable = report.Reachable && link.Reachable
-		report.RoundTripMilliseconds = max(report.RoundTripMilliseconds, link.RoundTripMs)
-	}
-}
-
-func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport) {
-	cell := s.World.FindShardCell(shard)
-	report := ShardReport{ID: shard, Name: s.World.Regions.FormatShard(shard), Cell: cell.Name}
-	var leader *replicaReport
-	for index := range replicas {
-		replica := &replicas[index]
-		switch {
-		case replica.BlockedReason != "":
-			s.addProblem("shard %s is blocked on node %s: %s. If the missing replicas are lost for good, run "+
-				"`sunreach override --node %[2]s --shard %[1]s --accept-data-loss`",
-				report.Name, replica.node.Name, replica.BlockedReason)
-		case replica.State == "leader":
-			if leader == nil || replica.Term > leader.Term {
-				leader = replica
-			}
-		case replica.State != "follower" || replica.LeaderNodeId == 0:
-			s.addProblem("shard %s on node %s is in state %s with leader %d",
-				report.Name, replica.node.Name, replica.State, replica.LeaderNodeId)
-		}
-	}
-	if leader == nil {
-		s.addProblem("shard %s has no leader", report.Name)
-		s.Health = HealthUnavailable
-	} else {
-		s.addLeader(&report, leader)
-		s.checkPlacement(report.Name, cell, leader, replicas)
-	}
-	s.Shards = append(s.Shards, report)
-}
-
-func (s *WorldStatus) addLeader(report *ShardReport, leader *replicaReport) {
-	report.Leader, report.LeaderID = leader.node.Name, leader.node.ID
-	report.Term, report.AppliedIndex = leader.Term, leader.AppliedIndex
-	for _, outbox := range leader.Outbox {
-		messageCount := outbox.MarketCount + outbox.TransferCount + outbox.BacklogCount
-		report.UnacknowledgedCount += messageCount
-		if link := s.findLink(leader.node.Status.Region, outbox.Region); link != nil {
-			link.UnacknowledgedCount += messageCount
-			link.BacklogCount += outbox.BacklogCount
-		}
-	}
-}
-
-// checkPlacement reports a shard whose voters are not exactly the nodes of its cell.
-func (s *WorldStatus) checkPlacement(name string, cell *topology.Cell, leader *replicaReport, replicas []replicaReport) {
-	var expectedVoters []uint32
-	for _, node := range cell.Nodes {
-		expectedVoters = append(expectedVoters, uint32(node.ID))
-		hasReplica := slices.ContainsFunc(replicas, func(replica replicaReport) bool { return replica.node.ID == node.ID })
-		hasAnswered := slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
-			return report.ID == node.ID && report.Status != nil
-		})
-		if hasAnswered && !hasReplica {
-			s.addProblem("shard %s has no replica on node %s yet", name, node.Name)
-		}
-	}
-	slices.Sort(expectedVoters)
-	if voters := slices.Sorted(slices.Values(leader.VoterNodeIds)); !slices.Equal(voters, expectedVoters) {
-		s.addProblem("shard %s has voters %v and is moving to cell %s, nodes %v", name, voters, cell.Name, expectedVoters)
-	}
 }

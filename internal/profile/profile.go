@@ -4,24 +4,19 @@
 package profile
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/tomlfile"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-const (
-	formatVersion        = 1
-	maxResponseSizeBytes = 64 << 20
-)
+const formatVersion = 1
 
 // Profile is the content of client.toml.
 type Profile struct {
@@ -82,25 +77,12 @@ func (p *Profile) GetTLSConfig() *tls.Config {
 	return &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS13}
 }
 
+// GetClientOptions returns the options of a client of this world.
+func (p *Profile) GetClientOptions() client.Options {
+	return client.Options{Addresses: p.Addresses, Token: p.Token, TLS: p.GetTLSConfig()}
+}
+
 // Dial returns a lazily connected gRPC channel to the node at address.
 func (p *Profile) Dial(address string) (*grpc.ClientConn, error) {
-	transportCredentials := insecure.NewCredentials()
-	if config := p.GetTLSConfig(); config != nil {
-		transportCredentials = credentials.NewTLS(config)
-	}
-	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithPerRPCCredentials(bearerToken(p.Token)),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSizeBytes)))
+	return client.Dial(address, p.GetClientOptions())
 }
-
-type bearerToken string
-
-func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	if t == "" {
-		return map[string]string{}, nil
-	}
-	return map[string]string{"authorization": "Bearer " + string(t)}, nil
-}
-
-func (bearerToken) RequireTransportSecurity() bool { return false }

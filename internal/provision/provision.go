@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/node"
 	"github.com/sulvane/sunreach/internal/profile"
 	"github.com/sulvane/sunreach/internal/tomlfile"
@@ -77,14 +78,14 @@ func (d Directory) Initialize(world *topology.World, options Options) error {
 }
 
 func (d Directory) writeWorld(world *topology.World, options Options) error {
-	if err := d.WriteNodes(world, world.ListNodes(), options); err != nil {
+	if err := d.writeNodes(world, world.ListNodes(), options); err != nil {
 		return err
 	}
 	return d.saveWorld(world, &profile.Profile{})
 }
 
-// UpdateWorld records a new version of the topology, and its addresses in the profile.
-func (d Directory) UpdateWorld(world *topology.World) error {
+// updateWorld records a new version of the topology, and its addresses in the profile.
+func (d Directory) updateWorld(world *topology.World) error {
 	clientProfile, err := profile.Load(d.GetProfilePath())
 	if err != nil {
 		return err
@@ -104,8 +105,8 @@ func (d Directory) saveWorld(world *topology.World, clientProfile *profile.Profi
 	return topology.SaveWorld(d.GetWorldPath(), world)
 }
 
-// WriteNodes writes the directories of the given nodes of world.
-func (d Directory) WriteNodes(world *topology.World, nodes []topology.Node, options Options) error {
+// writeNodes writes the directories of the given nodes of world.
+func (d Directory) writeNodes(world *topology.World, nodes []topology.Node, options Options) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentNodeCount)
 	for _, member := range nodes {
@@ -139,4 +140,9 @@ func (d Directory) writeNode(world *topology.World, member topology.Node, option
 		return err
 	}
 	return options.BootstrapNode(config)
+}
+
+// BootstrapEmpty returns the Options.BootstrapNode of a world without players.
+func BootstrapEmpty(_ *topology.World, _ *catalog.Catalog) func(node.Config) error {
+	return nil
 }

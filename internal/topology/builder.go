@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 const (
@@ -26,13 +27,36 @@ func DefaultRegionNames() []string {
 	return []string{"americas-east", "americas-west", "europe", "southeast-asia", "oceania"}
 }
 
-// Machine is the location of one node.
+// Machine is the location of one node. Its text form is HOST[:PORT][@FAILURE_DOMAIN].
 type Machine struct {
-	Host string `toml:"host"`
+	Host string
 	// Port is the first of PortsPerNode consecutive ports. The default is DefaultPort.
-	Port int `toml:"port"`
+	Port int
 	// FailureDomain defaults to host:port.
-	FailureDomain string `toml:"failure_domain"`
+	FailureDomain string
+}
+
+// UnmarshalText parses the text form.
+func (m *Machine) UnmarshalText(text []byte) error {
+	address, failureDomain, _ := strings.Cut(strings.TrimSpace(string(text)), "@")
+	host, port := address, DefaultPort
+	if hostText, portText, err := net.SplitHostPort(address); err == nil {
+		host = hostText
+		port, _ = strconv.Atoi(portText) // An invalid port becomes 0, which fails below.
+	}
+	if !isValidHost(host) || port < 1 || port+PortsPerNode-1 > math.MaxUint16 {
+		return fmt.Errorf("machine %q must have the form HOST[:PORT][@FAILURE_DOMAIN], with a port from 1 to %d",
+			text, math.MaxUint16-PortsPerNode+1)
+	}
+	*m = Machine{Host: host, Port: port, FailureDomain: failureDomain}
+	return nil
+}
+
+// GetPeerAddress returns the peer address of the node on this machine.
+func (m Machine) GetPeerAddress() string { return m.formatAddress(0) }
+
+func (m Machine) formatAddress(portOffset int) string {
+	return net.JoinHostPort(m.Host, strconv.Itoa(cmp.Or(m.Port, DefaultPort)+portOffset))
 }
 
 // RegionSpecification describes a region to build. Zero counts take the defaults.
@@ -94,13 +118,10 @@ func (w *World) appendCell(region RegionID, machines []Machine) {
 }
 
 func (w *World) allocateNode(name string, machine Machine) Node {
-	formatAddress := func(offset int) string {
-		return net.JoinHostPort(machine.Host, strconv.Itoa(cmp.Or(machine.Port, DefaultPort)+offset))
-	}
 	w.LastNodeID++
 	return Node{
-		ID: w.LastNodeID, Name: name, FailureDomain: cmp.Or(machine.FailureDomain, formatAddress(0)),
-		PeerAddress: formatAddress(0), GRPCAddress: formatAddress(1), HTTPAddress: formatAddress(2),
+		ID: w.LastNodeID, Name: name, FailureDomain: cmp.Or(machine.FailureDomain, machine.GetPeerAddress()),
+		PeerAddress: machine.GetPeerAddress(), GRPCAddress: machine.formatAddress(1), HTTPAddress: machine.formatAddress(2),
 	}
 }
 

@@ -23,11 +23,17 @@ func validateName(field, name string, usedNames map[string]bool) error {
 	return nil
 }
 
+var hostNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]*$`)
+
+func isValidHost(host string) bool {
+	return hostNamePattern.MatchString(host) || net.ParseIP(host) != nil
+}
+
 // ValidateAddress checks that address has the form host:port.
 func ValidateAddress(field, address string) error {
 	host, portText, err := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if err != nil || portErr != nil || host == "" || port == 0 {
+	if err != nil || portErr != nil || !isValidHost(host) || port == 0 {
 		return fmt.Errorf("%s=%q must have the form host:port, with a port from 1 to 65535", field, address)
 	}
 	return nil

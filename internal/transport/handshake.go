@@ -16,7 +16,7 @@ const (
 	protocolVersion = 1
 )
 
-// errIncompatiblePeer marks handshake failures that need an operator.
+// errIncompatiblePeer prefixes handshake failures that need an operator.
 var errIncompatiblePeer = errors.New("incompatible peer")
 
 // GetCertificateName returns the DNS name that a node's certificate must contain.
@@ -37,7 +37,7 @@ type hello struct {
 
 func (t *Transport) writeHello(writer io.Writer, to topology.NodeID, class Class) error {
 	return binary.Write(writer, binary.LittleEndian, hello{
-		Magic: protocolMagic, Version: protocolVersion, Epoch: t.config.World.Epoch,
+		Magic: protocolMagic, Version: protocolVersion, Epoch: t.epoch,
 		From: t.config.Node, To: to, Class: class,
 	})
 }
@@ -55,9 +55,9 @@ func (t *Transport) validateHello(message hello) error {
 	case message.Version != protocolVersion:
 		return fmt.Errorf("%w: protocol version %d is not supported; this binary uses version %d",
 			errIncompatiblePeer, message.Version, protocolVersion)
-	case message.Epoch != t.config.World.Epoch:
+	case message.Epoch != t.epoch:
 		return fmt.Errorf("%w: epoch=%d differs from this world's epoch %d",
-			errIncompatiblePeer, message.Epoch, t.config.World.Epoch)
+			errIncompatiblePeer, message.Epoch, t.epoch)
 	case message.To != t.config.Node:
 		return fmt.Errorf("%w: destination node %d is not this node %d", errIncompatiblePeer, message.To, t.config.Node)
 	case message.Class > classStream:

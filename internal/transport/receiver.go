@@ -30,7 +30,9 @@ func (t *Transport) serveConnection(link *connection) {
 	stopAbort()
 	if err != nil {
 		if !isConnectionReset(err) && t.context.Err() == nil {
-			t.config.Logger.Warn("peer handshake failed", "remote_address", link.RemoteAddr().String(), "error", err)
+			t.handshakeWarnings.Do(func() {
+				t.config.Logger.Warn("peer handshake failed", "remote_address", link.RemoteAddr().String(), "error", err)
+			})
 		}
 		link.abort()
 		return

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -78,7 +80,8 @@ func (s *sender) run() {
 	ctx, transport := s.peer.context, s.transport
 	defer s.takeFrames(nil)
 	redialDelay := minRedialDelay
-	for isFailureLogged := false; ; {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -95,12 +98,11 @@ func (s *sender) run() {
 			transport.config.Handler.OnConnectionReset(s.peer.id)
 		}
 		if wasEstablished {
-			redialDelay, isFailureLogged = minRedialDelay, false
+			redialDelay = minRedialDelay
 		}
-		if !isFailureLogged || errors.Is(err, errIncompatiblePeer) {
+		warnings.Do(func() {
 			transport.config.Logger.Warn("peer connection failed", "peer", s.peer.id, "class", s.class, "error", err)
-			isFailureLogged = true
-		}
+		})
 		select {
 		case <-ctx.Done():
 		case <-s.redialSignal:

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -47,6 +49,8 @@ const (
 	handshakeTimeout        = 3 * time.Second
 	minRedialDelay          = 20 * time.Millisecond
 	maxRedialDelay          = time.Second
+	// warningInterval limits the log lines of a failure that repeats on each redial.
+	warningInterval = 10 * time.Second
 )
 
 // Handler receives a Transport's events, concurrently from several goroutines.
@@ -84,10 +88,13 @@ type Statistics struct {
 // Transport is one node's endpoint. It is safe for concurrent use.
 type Transport struct {
 	config     Config
+	epoch      int64
 	context    context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	streams    *streamListener
+
+	handshakeWarnings rate.Sometimes
 
 	// peers is replaced, never changed, so that Send takes no shared lock.
 	peers atomic.Pointer[map[topology.NodeID]*peer]
@@ -115,7 +122,8 @@ type peer struct {
 
 // New returns a Transport that is accepting connections.
 func New(config Config) *Transport {
-	t := &Transport{config: config, streams: newStreamListener(config.Listener.Addr())}
+	t := &Transport{config: config, epoch: config.World.Epoch, streams: newStreamListener(config.Listener.Addr())}
+	t.handshakeWarnings.Interval = warningInterval
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[topology.NodeID]*peer{})
 	t.SetWorld(config.World)

@@ -95,8 +95,12 @@ type NodeStatus struct {
 	SnapshotCount     uint64  `protobuf:"varint,26,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	PeerSentBytes     uint64  `protobuf:"varint,27,opt,name=peer_sent_bytes,json=peerSentBytes,proto3" json:"peer_sent_bytes,omitempty"`
 	DroppedFrameCount uint64  `protobuf:"varint,28,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The version of the binary.
+	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
+	// When the process started, in microseconds since the Unix epoch.
+	StartedAt     int64 `protobuf:"varint,31,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -321,6 +325,20 @@ func (x *NodeStatus) GetPeerSentBytes() uint64 {
 func (x *NodeStatus) GetDroppedFrameCount() uint64 {
 	if x != nil {
 		return x.DroppedFrameCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
 	}
 	return 0
 }
@@ -1025,12 +1043,176 @@ func (x *WorldDocument) GetWorldToml() string {
 	return ""
 }
 
+// GetCatalogRequest has no parameters.
+type GetCatalogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCatalogRequest) Reset() {
+	*x = GetCatalogRequest{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCatalogRequest) ProtoMessage() {}
+
+func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
+func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
+}
+
+// GetCatalogResponse has the catalog in its binary encoding.
+type GetCatalogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Catalog       []byte                 `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCatalogResponse) Reset() {
+	*x = GetCatalogResponse{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCatalogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCatalogResponse) ProtoMessage() {}
+
+func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
+func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetCatalogResponse) GetCatalog() []byte {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
+}
+
+// OverrideQuarantineRequest selects the node's replica of one shard.
+type OverrideQuarantineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverrideQuarantineRequest) Reset() {
+	*x = OverrideQuarantineRequest{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverrideQuarantineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverrideQuarantineRequest) ProtoMessage() {}
+
+func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverrideQuarantineRequest.ProtoReflect.Descriptor instead.
+func (*OverrideQuarantineRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OverrideQuarantineRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+// OverrideQuarantineResponse has no fields.
+type OverrideQuarantineResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverrideQuarantineResponse) Reset() {
+	*x = OverrideQuarantineResponse{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverrideQuarantineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverrideQuarantineResponse) ProtoMessage() {}
+
+func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverrideQuarantineResponse.ProtoReflect.Descriptor instead.
+func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
+}
+
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x99\b\n" +
+	"\x14GetNodeStatusRequest\"\xd2\b\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1064,7 +1246,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x19 \x01(\x04R\relectionCount\x12%\n" +
 	"\x0esnapshot_count\x18\x1a \x01(\x04R\rsnapshotCount\x12&\n" +
 	"\x0fpeer_sent_bytes\x18\x1b \x01(\x04R\rpeerSentBytes\x12.\n" +
-	"\x13dropped_frame_count\x18\x1c \x01(\x04R\x11droppedFrameCount\"5\n" +
+	"\x13dropped_frame_count\x18\x1c \x01(\x04R\x11droppedFrameCount\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x1f \x01(\x03R\tstartedAt\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc9\x04\n" +
@@ -1118,12 +1303,21 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x0fGetWorldRequest\".\n" +
 	"\rWorldDocument\x12\x1d\n" +
 	"\n" +
-	"world_toml\x18\x01 \x01(\tR\tworldToml2\xbc\x02\n" +
+	"world_toml\x18\x01 \x01(\tR\tworldToml\"\x13\n" +
+	"\x11GetCatalogRequest\".\n" +
+	"\x12GetCatalogResponse\x12\x18\n" +
+	"\acatalog\x18\x01 \x01(\fR\acatalog\"1\n" +
+	"\x19OverrideQuarantineRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x1c\n" +
+	"\x1aOverrideQuarantineResponse2\xf2\x03\n" +
 	"\fAdminService\x12K\n" +
 	"\rGetNodeStatus\x12!.sunreach.v1.GetNodeStatusRequest\x1a\x17.sunreach.v1.NodeStatus\x12R\n" +
 	"\vExportShard\x12\x1f.sunreach.v1.ExportShardRequest\x1a .sunreach.v1.ExportShardResponse0\x01\x12D\n" +
 	"\bGetWorld\x12\x1c.sunreach.v1.GetWorldRequest\x1a\x1a.sunreach.v1.WorldDocument\x12E\n" +
-	"\vUpdateWorld\x12\x1a.sunreach.v1.WorldDocument\x1a\x1a.sunreach.v1.WorldDocumentB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
+	"\vUpdateWorld\x12\x1a.sunreach.v1.WorldDocument\x1a\x1a.sunreach.v1.WorldDocument\x12M\n" +
+	"\n" +
+	"GetCatalog\x12\x1e.sunreach.v1.GetCatalogRequest\x1a\x1f.sunreach.v1.GetCatalogResponse\x12e\n" +
+	"\x12OverrideQuarantine\x12&.sunreach.v1.OverrideQuarantineRequest\x1a'.sunreach.v1.OverrideQuarantineResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
 	file_sunreach_v1_admin_service_proto_rawDescOnce sync.Once
@@ -1137,20 +1331,24 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
-	(*GetNodeStatusRequest)(nil), // 0: sunreach.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),           // 1: sunreach.v1.NodeStatus
-	(*CodeCount)(nil),            // 2: sunreach.v1.CodeCount
-	(*ReplicaStatus)(nil),        // 3: sunreach.v1.ReplicaStatus
-	(*HotKey)(nil),               // 4: sunreach.v1.HotKey
-	(*OutboxStatus)(nil),         // 5: sunreach.v1.OutboxStatus
-	(*AssetTotals)(nil),          // 6: sunreach.v1.AssetTotals
-	(*LinkStatus)(nil),           // 7: sunreach.v1.LinkStatus
-	(*ExportShardRequest)(nil),   // 8: sunreach.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),  // 9: sunreach.v1.ExportShardResponse
-	(*GetWorldRequest)(nil),      // 10: sunreach.v1.GetWorldRequest
-	(*WorldDocument)(nil),        // 11: sunreach.v1.WorldDocument
+	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
+	(*CodeCount)(nil),                  // 2: sunreach.v1.CodeCount
+	(*ReplicaStatus)(nil),              // 3: sunreach.v1.ReplicaStatus
+	(*HotKey)(nil),                     // 4: sunreach.v1.HotKey
+	(*OutboxStatus)(nil),               // 5: sunreach.v1.OutboxStatus
+	(*AssetTotals)(nil),                // 6: sunreach.v1.AssetTotals
+	(*LinkStatus)(nil),                 // 7: sunreach.v1.LinkStatus
+	(*ExportShardRequest)(nil),         // 8: sunreach.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 9: sunreach.v1.ExportShardResponse
+	(*GetWorldRequest)(nil),            // 10: sunreach.v1.GetWorldRequest
+	(*WorldDocument)(nil),              // 11: sunreach.v1.WorldDocument
+	(*GetCatalogRequest)(nil),          // 12: sunreach.v1.GetCatalogRequest
+	(*GetCatalogResponse)(nil),         // 13: sunreach.v1.GetCatalogResponse
+	(*OverrideQuarantineRequest)(nil),  // 14: sunreach.v1.OverrideQuarantineRequest
+	(*OverrideQuarantineResponse)(nil), // 15: sunreach.v1.OverrideQuarantineResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	3,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
@@ -1163,12 +1361,16 @@ var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	8,  // 7: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
 	10, // 8: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
 	11, // 9: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	1,  // 10: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	9,  // 11: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	11, // 12: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	11, // 13: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
+	12, // 10: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	14, // 11: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	1,  // 12: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	9,  // 13: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	11, // 14: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	11, // 15: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	13, // 16: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	15, // 17: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1185,7 +1387,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_GetNodeStatus_FullMethodName = "/sunreach.v1.AdminService/GetNodeStatus"
-	AdminService_ExportShard_FullMethodName   = "/sunreach.v1.AdminService/ExportShard"
-	AdminService_GetWorld_FullMethodName      = "/sunreach.v1.AdminService/GetWorld"
-	AdminService_UpdateWorld_FullMethodName   = "/sunreach.v1.AdminService/UpdateWorld"
+	AdminService_GetNodeStatus_FullMethodName      = "/sunreach.v1.AdminService/GetNodeStatus"
+	AdminService_ExportShard_FullMethodName        = "/sunreach.v1.AdminService/ExportShard"
+	AdminService_GetWorld_FullMethodName           = "/sunreach.v1.AdminService/GetWorld"
+	AdminService_UpdateWorld_FullMethodName        = "/sunreach.v1.AdminService/UpdateWorld"
+	AdminService_GetCatalog_FullMethodName         = "/sunreach.v1.AdminService/GetCatalog"
+	AdminService_OverrideQuarantine_FullMethodName = "/sunreach.v1.AdminService/OverrideQuarantine"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -40,6 +42,11 @@ type AdminServiceClient interface {
 	GetWorld(ctx context.Context, in *GetWorldRequest, opts ...grpc.CallOption) (*WorldDocument, error)
 	// UpdateWorld installs the next version of the topology, which then spreads to all nodes.
 	UpdateWorld(ctx context.Context, in *WorldDocument, opts ...grpc.CallOption) (*WorldDocument, error)
+	// GetCatalog returns the catalog as the node knows it.
+	GetCatalog(ctx context.Context, in *GetCatalogRequest, opts ...grpc.CallOption) (*GetCatalogResponse, error)
+	// OverrideQuarantine lets a blocked replica vote without its missing peers'
+	// answers. It can lose acknowledged writes.
+	OverrideQuarantine(ctx context.Context, in *OverrideQuarantineRequest, opts ...grpc.CallOption) (*OverrideQuarantineResponse, error)
 }
 
 type adminServiceClient struct {
@@ -99,6 +106,26 @@ func (c *adminServiceClient) UpdateWorld(ctx context.Context, in *WorldDocument,
 	return out, nil
 }
 
+func (c *adminServiceClient) GetCatalog(ctx context.Context, in *GetCatalogRequest, opts ...grpc.CallOption) (*GetCatalogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetCatalogResponse)
+	err := c.cc.Invoke(ctx, AdminService_GetCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) OverrideQuarantine(ctx context.Context, in *OverrideQuarantineRequest, opts ...grpc.CallOption) (*OverrideQuarantineResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OverrideQuarantineResponse)
+	err := c.cc.Invoke(ctx, AdminService_OverrideQuarantine_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -114,6 +141,11 @@ type AdminServiceServer interface {
 	GetWorld(context.Context, *GetWorldRequest) (*WorldDocument, error)
 	// UpdateWorld installs the next version of the topology, which then spreads to all nodes.
 	UpdateWorld(context.Context, *WorldDocument) (*WorldDocument, error)
+	// GetCatalog returns the catalog as the node knows it.
+	GetCatalog(context.Context, *GetCatalogRequest) (*GetCatalogResponse, error)
+	// OverrideQuarantine lets a blocked replica vote without its missing peers'
+	// answers. It can lose acknowledged writes.
+	OverrideQuarantine(context.Context, *OverrideQuarantineRequest) (*OverrideQuarantineResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -135,6 +167,12 @@ func (UnimplementedAdminServiceServer) GetWorld(context.Context, *GetWorldReques
 }
 func (UnimplementedAdminServiceServer) UpdateWorld(context.Context, *WorldDocument) (*WorldDocument, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateWorld not implemented")
+}
+func (UnimplementedAdminServiceServer) GetCatalog(context.Context, *GetCatalogRequest) (*GetCatalogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCatalog not implemented")
+}
+func (UnimplementedAdminServiceServer) OverrideQuarantine(context.Context, *OverrideQuarantineRequest) (*OverrideQuarantineResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OverrideQuarantine not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -222,6 +260,42 @@ func _AdminService_UpdateWorld_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_GetCatalog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCatalogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).GetCatalog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_GetCatalog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).GetCatalog(ctx, req.(*GetCatalogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_OverrideQuarantine_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OverrideQuarantineRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).OverrideQuarantine(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_OverrideQuarantine_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).OverrideQuarantine(ctx, req.(*OverrideQuarantineRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +314,14 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateWorld",
 			Handler:    _AdminService_UpdateWorld_Handler,
+		},
+		{
+			MethodName: "GetCatalog",
+			Handler:    _AdminService_GetCatalog_Handler,
+		},
+		{
+			MethodName: "OverrideQuarantine",
+			Handler:    _AdminService_OverrideQuarantine_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

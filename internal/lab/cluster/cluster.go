@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -75,6 +76,7 @@ type Cluster struct {
 	emulator    *wan.Emulator
 	profile     *profile.Profile
 	admin       *admin.Client
+	faultServer *http.Server
 
 	mutex           sync.Mutex
 	world           *topology.World
@@ -145,6 +147,9 @@ func (c *Cluster) initializeWorld() (err error) {
 		return err
 	}
 	options := provision.Options{ConfigureNode: c.configureNode, BootstrapNode: c.config.BootstrapNode}
+	if options.BootstrapNode == nil {
+		options.BootstrapNode = provision.BootstrapEmpty(c.world, cmp.Or(c.config.Catalog, catalog.GetDefault()))
+	}
 	return c.directory.Initialize(c.world, options)
 }
 
@@ -253,6 +258,9 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 
 // Close kills the nodes, which loses no acknowledged write, and releases the ports.
 func (c *Cluster) Close() error {
+	if c.faultServer != nil {
+		_ = c.faultServer.Close()
+	}
 	var stops sync.WaitGroup
 	for _, current := range c.listMembers() {
 		stops.Go(current.close)

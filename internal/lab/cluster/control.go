@@ -20,9 +20,9 @@ const maxFaultSizeBytes = 4096
 
 func getControlSocketPath(directory string) string { return filepath.Join(directory, "fault.sock") }
 
-// ServeFaults accepts faults from a FaultClient until ctx ends. It listens on a
+// ServeFaults accepts faults from a FaultClient until Close. It listens on a
 // Unix socket in the world directory, so only that directory's owner can connect.
-func (c *Cluster) ServeFaults(ctx context.Context) error {
+func (c *Cluster) ServeFaults() error {
 	path := getControlSocketPath(c.config.Directory)
 	// The port locks show that no other process runs this world.
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -32,11 +32,8 @@ func (c *Cluster) ServeFaults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: http.HandlerFunc(c.handleFault), ReadHeaderTimeout: time.Minute}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
+	c.faultServer = &http.Server{Handler: http.HandlerFunc(c.handleFault), ReadHeaderTimeout: time.Minute}
+	go func() { _ = c.faultServer.Serve(listener) }() // Serve returns when Close closes the listener.
 	return nil
 }
 

@@ -58,7 +58,7 @@ func replaceDirectory(destination, source string) error {
 // file. Restart starts it again.
 func (c *Cluster) FlipBit(id topology.NodeID) error {
 	return c.changeDisk(id, func(target *member) error {
-		paths, err := listFilesByAge(target.config.DataDirectory, ".wal", ".sst")
+		paths, err := listFilesByAge(target.config.DataDirectory, ".log", ".sst")
 		if err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func (c *Cluster) FlipBit(id topology.NodeID) error {
 // of its newest log file. Restart starts it again.
 func (c *Cluster) TearTail(id topology.NodeID) error {
 	return c.changeDisk(id, func(target *member) error {
-		paths, err := listFilesByAge(target.config.DataDirectory, ".wal")
+		paths, err := listFilesByAge(target.config.DataDirectory, ".log")
 		if err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ func (m *member) close() {
 func (m *member) getUnexpectedExit() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.process == nil || m.process.isRunning() || m.process.isExitExpected.Load() {
+	if m.isClosed || m.process == nil || m.process.isRunning() || m.process.isExitExpected.Load() {
 		return nil
 	}
 	return m.process.exitError

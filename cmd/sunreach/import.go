@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/importer"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	maxImportWindowSize    = 1 << 18
+	maxImportNameSizeBytes = 64
+)
+
+type importCommand struct {
+	connectionFlags
+	File      string `arg:"" type:"existingfile" help:"CSV file with the columns player, asset, quantity and, optionally, attributes. A player's rows are adjacent."`
+	Name      string `default:"initial" help:"Name of the import. A player is imported once for each name."`
+	Delimiter string `default:"," help:"Field separator: one character, or 'tab'."`
+	FromLine  int    `placeholder:"N" help:"Skip the players that start before this line, to resume faster."`
+	Window    int    `default:"8192" help:"Outstanding requests. Lower it to leave capacity for live traffic."`
+	DryRun    bool   `help:"Check the file and change nothing."`
+}
+
+func (c *importCommand) Help() string {
+	return "The whole file is checked before the first mint. An interrupted import is safe to repeat."
+}
+
+func (c *importCommand) Validate() error {
+	c.Delimiter = strings.Replace(c.Delimiter, "tab", "\t", 1)
+	switch {
+	case utf8.RuneCountInString(c.Delimiter) != 1:
+		return fmt.Errorf("--delimiter=%q must be one character or 'tab'", c.Delimiter)
+	case c.Window < 1 || c.Window > maxImportWindowSize:
+		return fmt.Errorf("--window=%d must be from 1 to %d", c.Window, maxImportWindowSize)
+	case c.Name == "" || len(c.Name) > maxImportNameSizeBytes:
+		return fmt.Errorf("--name=%q must have 1 to %d bytes", c.Name, maxImportNameSizeBytes)
+	}
+	return nil
+}
+
+func (c *importCommand) Run(ctx context.Context) error {
+	adminClient, world, err := c.connectAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	defer adminClient.Close()
+	job := importer.Importer{
+		Layout: world.Regions, Delimiter: []rune(c.Delimiter)[0], Name: c.Name, FromLine: c.FromLine, WindowSize: c.Window,
+	}
+	if job.Catalog, err = adminClient.GetCatalog(ctx); err != nil {
+		return err
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	summary, err := job.CheckFile(ctx, file)
+	if err != nil {
+		return fmt.Errorf("%s: %w; nothing was imported", c.File, err)
+	}
+	fmt.Printf("The file is valid: %d players in %d rows.\n", summary.PlayerCount, summary.RowCount)
+	if _, err := file.Seek(0, io.SeekStart); err != nil || c.DryRun {
+		return err
+	}
+	return c.importFile(ctx, &job, file, summary)
+}
+
+func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, file io.Reader, summary importer.Summary) error {
+	clients := make([]*client.Client, len(job.Layout))
+	for index, region := range job.Layout {
+		regionClient, err := c.connectClient(ctx, region.Name)
+		if err != nil {
+			return err
+		}
+		defer regionClient.Close()
+		clients[index] = regionClient
+	}
+	start := time.Now()
+	job.Submit = func(region topology.RegionID, call *client.Call) { clients[region].Submit(call) }
+	job.ReportProgress = func(progress importer.Progress) {
+		fmt.Fprintf(os.Stderr, "%s: %d of %d players (%d%%), line %d\n", time.Since(start).Round(time.Second),
+			progress.PlayerCount, summary.PlayerCount, 100*progress.PlayerCount/summary.PlayerCount, progress.ResumeLine)
+	}
+	progress, err := job.ImportFile(ctx, file)
+	if err != nil {
+		return fmt.Errorf("%s: %w; repeat the command with --from-line=%d to continue", c.File, err, progress.ResumeLine)
+	}
+	fmt.Printf("Imported %d players.\n", progress.PlayerCount)
+	return nil
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/provision"
+	"github.com/sulvane/sunreach/internal/tomlfile"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// directoryFlag is embedded by every command that uses a world directory.
+type directoryFlag struct {
+	Directory provision.Directory `short:"d" env:"SUNREACH_DIRECTORY" default:"${world_directory}" placeholder:"DIR" help:"World directory (default: ${default})."`
+}
+
+// catalogFlag selects the catalog of a new world.
+type catalogFlag struct {
+	Catalog string `type:"existingfile" placeholder:"FILE" help:"Catalog of a new world (default: the built-in one)."`
+}
+
+func (f *catalogFlag) loadCatalog() (*catalog.Catalog, error) {
+	if f.Catalog == "" {
+		return catalog.GetDefault(), nil
+	}
+	return catalog.LoadFile(f.Catalog)
+}
+
+// layoutFlags describe the machines of a new world.
+type layoutFlags struct {
+	Machines     string   `type:"existingfile" xor:"machines" placeholder:"FILE" help:"TOML file that lists the regions and their machines."`
+	Regions      []string `name:"region" sep:"none" xor:"machines" placeholder:"NAME=MACHINE,..." help:"A region and its machines, each HOST[:PORT][@FAILURE_DOMAIN]. Repeat for each region."`
+	ReplicaCount int      `placeholder:"N" help:"Nodes per cell, 3 or 5, unless the file sets it (default: 3)."`
+	ShardCount   int      `placeholder:"N" help:"Shards per region, unless the file sets it. It cannot change later (default: 6 per cell)."`
+}
+
+func (f *layoutFlags) buildWorld() (*topology.World, error) {
+	var file struct {
+		Regions []topology.RegionSpecification `toml:"regions"`
+	}
+	if f.Machines != "" {
+		if err := tomlfile.Load(f.Machines, &file); err != nil {
+			return nil, err
+		}
+	}
+	for _, text := range f.Regions {
+		region, err := parseRegion(text)
+		if err != nil {
+			return nil, fmt.Errorf("--region=%q: %w", text, err)
+		}
+		file.Regions = append(file.Regions, region)
+	}
+	if len(file.Regions) == 0 {
+		return nil, errors.New("no regions: pass --region or --machines, or use `sunreach dev` for a local world")
+	}
+	for index := range file.Regions {
+		region := &file.Regions[index]
+		region.ReplicaCount = cmp.Or(region.ReplicaCount, f.ReplicaCount)
+		region.ShardCount = cmp.Or(region.ShardCount, f.ShardCount)
+	}
+	return topology.BuildWorld(file.Regions)
+}
+
+func parseRegion(text string) (topology.RegionSpecification, error) {
+	name, machineList, hasMachines := strings.Cut(text, "=")
+	region := topology.RegionSpecification{Name: name}
+	if !hasMachines {
+		return region, errors.New("expected NAME=MACHINE,MACHINE,MACHINE")
+	}
+	for machineText := range strings.SplitSeq(machineList, ",") {
+		var machine topology.Machine
+		if err := machine.UnmarshalText([]byte(machineText)); err != nil {
+			return region, err
+		}
+		region.Machines = append(region.Machines, machine)
+	}
+	return region, nil
+}
+
+type initCommand struct {
+	directoryFlag
+	layoutFlags
+	catalogFlag
+}
+
+func (c *initCommand) Run() error {
+	world, err := c.buildWorld()
+	if err != nil {
+		return err
+	}
+	assets, err := c.loadCatalog()
+	if err != nil {
+		return err
+	}
+	if err := c.Directory.Initialize(world, provision.Options{BootstrapNode: provision.BootstrapEmpty(world, assets)}); err != nil {
+		return err
+	}
+	fmt.Printf("Created a world of %d regions, %d cells and %d shards.\n",
+		len(world.Regions), len(world.Cells), len(world.Regions.ListShards()))
+	printNodeDirectories(c.Directory, world.ListNodes())
+	fmt.Printf("Check the world with: sunreach status --profile %s\n", c.Directory.GetProfilePath())
+	return nil
+}
+
+func printNodeDirectories(directory provision.Directory, nodes []topology.Node) {
+	fmt.Print("Copy each directory to its machine, and run `sunreach node --config DIRECTORY/node.toml` there:\n\n")
+	output := newTable("DIRECTORY", "PEER", "GRPC", "HTTP")
+	for _, node := range nodes {
+		output.addRow(directory.GetNodePath(node.Name), node.PeerAddress, node.GRPCAddress, node.HTTPAddress)
+	}
+	output.print()
+}

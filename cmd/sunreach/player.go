@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/alecthomas/kong"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+type playerCommand struct {
+	Show       playerShowCommand       `cmd:"" help:"Print a player's assets, holds and pending requests."`
+	Request    playerRequestCommand    `cmd:"" help:"Print the recorded result of one of a player's idempotency keys."`
+	Grant      playerGrantCommand      `cmd:"" help:"Mint assets for a player."`
+	Compensate playerCompensateCommand `cmd:"" help:"Correct a ledger entry."`
+	Freeze     playerFreezeCommand     `cmd:"" help:"Reject a player's writes."`
+	Unfreeze   playerFreezeCommand     `cmd:"" help:"Allow a player's writes again."`
+}
+
+type playerArgument struct {
+	Player string `arg:"" help:"Player ID, such as europe:42."`
+}
+
+type playerShowCommand struct {
+	connectionFlags
+	playerArgument
+	Assets    []string `name:"asset" help:"Print only these assets."`
+	PageToken string   `help:"The next_page_token of the previous page."`
+}
+
+func (c *playerShowCommand) Run(ctx context.Context) error {
+	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{
+		GetPlayer: &sunreachv1.GetPlayerRequest{Player: c.Player, Assets: c.Assets, PageToken: c.PageToken},
+	}}, (*sunreachv1.ReadResponse).GetPlayer)
+}
+
+type playerRequestCommand struct {
+	connectionFlags
+	playerArgument
+	Key string `arg:"" help:"Idempotency key."`
+}
+
+func (c *playerRequestCommand) Run(ctx context.Context) error {
+	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{
+		GetRequestStatus: &sunreachv1.GetRequestStatusRequest{Player: c.Player, IdempotencyKey: c.Key},
+	}}, (*sunreachv1.ReadResponse).GetRequestStatus)
+}
+
+type playerGrantCommand struct {
+	writeFlags
+	playerArgument
+	Amounts []string `arg:"" help:"Amounts, such as gold=100 copper_ore=5."`
+	Reason  string   `default:"operator_grant" help:"Reason in the ledger."`
+}
+
+func (c *playerGrantCommand) Run(ctx context.Context) error {
+	amounts, err := parseAmounts(c.Amounts)
+	if err != nil {
+		return err
+	}
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_Mint{
+		Mint: &sunreachv1.Mint{Amounts: amounts, Reason: c.Reason},
+	}})
+}
+
+type playerCompensateCommand struct {
+	writeFlags
+	playerArgument
+	Entry  string   `required:"" placeholder:"ID" help:"ID of the ledger entry to correct."`
+	Mint   []string `placeholder:"AMOUNT" help:"Amounts to give, such as gold=100."`
+	Sink   []string `placeholder:"AMOUNT" help:"Amounts to take, such as gold=100 or sunblade#SERIAL."`
+	Reason string   `required:"" help:"Reason in the ledger."`
+}
+
+func (c *playerCompensateCommand) Run(ctx context.Context) error {
+	mint, mintErr := parseAmounts(c.Mint)
+	sink, sinkErr := parseAmounts(c.Sink)
+	if err := errors.Join(mintErr, sinkErr); err != nil {
+		return err
+	}
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_Compensate{
+		Compensate: &sunreachv1.Compensate{CorrectedEntryId: c.Entry, Mint: mint, Sink: sink, Reason: c.Reason},
+	}})
+}
+
+type playerFreezeCommand struct {
+	writeFlags
+	playerArgument
+}
+
+func (c *playerFreezeCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_FreezePlayer{
+		FreezePlayer: &sunreachv1.FreezePlayer{Frozen: parsed.Selected().Name == "freeze"},
+	}})
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+)
+
+// operatorSilenceTimeout allows for an operator on another continent.
+const operatorSilenceTimeout = 2 * time.Second
+
+// connectClient connects to a region or, if region is empty, to the first node that answers.
+func (f *connectionFlags) connectClient(ctx context.Context, region string) (*client.Client, error) {
+	loaded, err := f.loadProfile()
+	if err != nil {
+		return nil, err
+	}
+	options := loaded.GetClientOptions()
+	options.Region, options.SilenceTimeout = region, operatorSilenceTimeout
+	return client.Connect(ctx, options)
+}
+
+// runRead prints the part of the response that selectResult returns.
+func runRead[Result proto.Message](ctx context.Context, flags *connectionFlags, request *sunreachv1.ReadRequest,
+	selectResult func(*sunreachv1.ReadResponse) Result,
+) error {
+	economy, err := flags.connectClient(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer economy.Close()
+	response, err := economy.Read(ctx, request)
+	if err != nil {
+		return err
+	}
+	return printMessage(selectResult(response))
+}
+
+// writeFlags are embedded by every command that sends one write.
+type writeFlags struct {
+	connectionFlags
+	Key string `help:"Idempotency key. Repeat a command with the same key to be sure that it takes effect once (default: a new key)."`
+}
+
+func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequest) error {
+	economy, err := f.connectClient(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer economy.Close()
+	request.IdempotencyKey = cmp.Or(f.Key, client.NewKey())
+	response, err := economy.Write(ctx, request)
+	if outcome := response.Outcome; outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN || outcome == sunreachv1.Outcome_OUTCOME_PENDING {
+		return fmt.Errorf("%w; the write may take effect, so repeat it only with --key=%s", err, request.IdempotencyKey)
+	}
+	return errors.Join(printMessage(response), err)
+}
+
+// parseAmounts parses arguments of the form ASSET=QUANTITY or ASSET#SERIAL.
+func parseAmounts(arguments []string) ([]*sunreachv1.Amount, error) {
+	var amounts []*sunreachv1.Amount
+	for _, argument := range arguments {
+		var err error
+		amount := &sunreachv1.Amount{Quantity: 1}
+		if asset, serial, hasSerial := strings.Cut(argument, "#"); hasSerial {
+			amount.Asset = asset
+			amount.Serial, err = strconv.ParseUint(serial, 10, 64)
+		} else {
+			var quantity string
+			amount.Asset, quantity, _ = strings.Cut(argument, "=")
+			amount.Quantity, err = strconv.ParseInt(quantity, 10, 64)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("amount %q must have the form ASSET=QUANTITY or ASSET#SERIAL, such as gold=100", argument)
+		}
+		amounts = append(amounts, amount)
+	}
+	return amounts, nil
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+type restartCommand struct {
+	connectionFlags
+	SkipVersion string   `placeholder:"VERSION" help:"Skip nodes that run this version, to continue an interrupted upgrade."`
+	Command     []string `arg:"" help:"Command that restarts one node. {host} and {node} become its host and name."`
+}
+
+func (c *restartCommand) Help() string {
+	return "Example: sunreach restart -- ssh {host} sudo systemctl restart sunreach"
+}
+
+func (c *restartCommand) Run(ctx context.Context) error {
+	adminClient, world, err := c.connectAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	defer adminClient.Close()
+	restart := admin.RollingRestart{RestartNode: c.restartNode, SkipVersion: c.SkipVersion, ReportProgress: printProgress}
+	if err := restart.Run(ctx, adminClient, world); err != nil {
+		return err
+	}
+	fmt.Println("The rolling restart is complete.")
+	return nil
+}
+
+// restartNode substitutes values that World.Validate limits to shell-safe characters.
+func (c *restartCommand) restartNode(ctx context.Context, node topology.Node) error {
+	host, _, err := net.SplitHostPort(node.PeerAddress)
+	if err != nil {
+		return err
+	}
+	var arguments []string
+	for _, argument := range c.Command {
+		arguments = append(arguments, strings.NewReplacer("{host}", host, "{node}", node.Name).Replace(argument))
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return command.Run()
+}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/admin"
+)
+
+type statusCommand struct {
+	connectionFlags
+	JSON   bool          `help:"Print the full status as JSON."`
+	Shards bool          `help:"List every shard with its leader."`
+	Wait   time.Duration `placeholder:"DURATION" help:"Wait up to this long for the world to be healthy."`
+}
+
+func (c *statusCommand) Help() string { return "The exit status is 0 only if the world is healthy." }
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	loaded, err := c.loadProfile()
+	if err != nil {
+		return err
+	}
+	adminClient := admin.NewClient(loaded)
+	defer adminClient.Close()
+	var status *admin.WorldStatus
+	waitContext, cancel := context.WithTimeout(ctx, c.Wait)
+	defer cancel()
+	// The timeout ends the polling, but not a poll in progress. The last poll is the result.
+	_ = admin.PollUntil(waitContext, func() error {
+		if status, err = adminClient.GetCurrentStatus(ctx); err != nil {
+			return err
+		}
+		return status.CheckHealth()
+	})
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		c.printStatus(status)
+	} else if err := printJSON(status); err != nil {
+		return err
+	}
+	if status.Health != admin.HealthOK {
+		return fmt.Errorf("the world is %s", status.Health)
+	}
+	return nil
+}
+
+func (c *statusCommand) printStatus(status *admin.WorldStatus) {
+	printNodes(status)
+	if len(status.Links) > 0 {
+		printLinks(status)
+	}
+	if c.Shards {
+		output := newTable("SHARD", "CELL", "LEADER", "TERM", "APPLIED", "OUTBOX")
+		for _, shard := range status.Shards {
+			output.addRow(shard.Name, shard.Cell, cmp.Or(shard.Leader, "-"), shard.Term, shard.AppliedIndex, shard.UnacknowledgedCount)
+		}
+		output.print()
+	}
+	fmt.Printf("health: %s (%d nodes, %d shards, topology version %d)\n",
+		status.Health, len(status.Nodes), len(status.Shards), status.TopologyVersion)
+	for _, problem := range status.Problems {
+		fmt.Println("  -", problem)
+	}
+}
+
+func printNodes(status *admin.WorldStatus) {
+	output := newTable("NODE", "GRPC", "STATE", "REPLICAS", "LEADERS", "OUTBOX", "RSS")
+	for _, node := range status.Nodes {
+		if node.Status == nil {
+			output.addRow(node.Name, node.GRPCAddress, "down", "-", "-", "-", "-")
+			continue
+		}
+		var leaderCount, messageCount uint64
+		for _, shard := range status.Shards {
+			if shard.LeaderID == node.ID {
+				leaderCount++
+				messageCount += shard.UnacknowledgedCount
+			}
+		}
+		state := "up"
+		if node.Status.Draining {
+			state = "draining"
+		}
+		output.addRow(node.Name, node.GRPCAddress, state, len(node.Status.Replicas), leaderCount, messageCount,
+			fmt.Sprintf("%d MiB", node.Status.RssBytes>>20))
+	}
+	output.print()
+}
+
+// printLinks prints a matrix with one row for each source region.
+func printLinks(status *admin.WorldStatus) {
+	headings := []any{"LINK FROM / TO"}
+	for _, region := range status.World.Regions {
+		headings = append(headings, region.Name)
+	}
+	output := newTable(headings...)
+	for _, from := range status.World.Regions {
+		row := []any{from.Name}
+		for _, to := range status.World.Regions {
+			row = append(row, formatLink(status.FindLink(from.Name, to.Name)))
+		}
+		output.addRow(row...)
+	}
+	output.print()
+}
+
+func formatLink(link *admin.LinkReport) string {
+	if link == nil {
+		return "-"
+	}
+	text := "unreachable"
+	if link.Reachable {
+		text = fmt.Sprintf("%.0f ms", link.RoundTripMilliseconds)
+	}
+	if link.UnacknowledgedCount > 0 {
+		text += fmt.Sprintf(", %d queued", link.UnacknowledgedCount)
+	}
+	return text
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/sulvane/sunreach/internal/provision"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+type topologyCommand struct {
+	Show        topologyShowCommand `cmd:"" help:"Print the current topology."`
+	AddCell     addCellCommand      `cmd:"" help:"Add a cell without shards, and write its nodes' directories."`
+	Rebalance   rebalanceCommand    `cmd:"" help:"Move shards until a region's cells have equal shares."`
+	DrainCell   drainCellCommand    `cmd:"" help:"Move all shards off a cell."`
+	RemoveCell  removeCellCommand   `cmd:"" help:"Drain a cell and remove it."`
+	ReplaceNode replaceNodeCommand  `cmd:"" help:"Replace a lost machine, and write the new node's directory."`
+}
+
+func (topologyCommand) Help() string { return "Each change is safe to interrupt and repeat." }
+
+func printProgress(message string) { fmt.Fprintln(os.Stderr, message) }
+
+func (f *directoryFlag) editTopology(ctx context.Context, edit func(*provision.Editor) error) error {
+	editor, err := f.Directory.OpenEditor(ctx, provision.Options{}, printProgress)
+	if err != nil {
+		return err
+	}
+	if err = edit(editor); err == nil {
+		fmt.Printf("The topology has version %d.\n", editor.GetWorld().Version)
+	}
+	return errors.Join(err, editor.Close())
+}
+
+type topologyShowCommand struct{ connectionFlags }
+
+func (c *topologyShowCommand) Run(ctx context.Context) error {
+	adminClient, world, err := c.connectAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	defer adminClient.Close()
+	output := newTable("CELL", "SHARDS", "NODE", "ID", "FAILURE DOMAIN", "PEER", "GRPC", "HTTP")
+	for _, cell := range world.Cells {
+		for _, node := range cell.Nodes {
+			output.addRow(cell.Name, len(cell.Shards), node.Name, node.ID, node.FailureDomain, node.PeerAddress, node.GRPCAddress, node.HTTPAddress)
+		}
+	}
+	output.print()
+	fmt.Printf("version %d, epoch %d\n", world.Version, world.Epoch)
+	return nil
+}
+
+type regionArgument struct {
+	Region string `arg:"" help:"Region name."`
+}
+
+type cellArgument struct {
+	Cell string `arg:"" help:"Cell name, such as europe-2."`
+}
+
+type addCellCommand struct {
+	directoryFlag
+	regionArgument
+	Machines []topology.Machine `arg:"" help:"Three or five machines, each HOST[:PORT][@FAILURE_DOMAIN]."`
+}
+
+func (c *addCellCommand) Run(ctx context.Context) error {
+	return c.editTopology(ctx, func(editor *provision.Editor) error {
+		cell, err := editor.AddCell(ctx, c.Region, c.Machines)
+		if err == nil {
+			printNodeDirectories(c.Directory, cell.Nodes)
+			fmt.Printf("Then move shards to cell %s with: sunreach topology rebalance %s\n", cell.Name, c.Region)
+		}
+		return err
+	})
+}
+
+type rebalanceCommand struct {
+	directoryFlag
+	regionArgument
+}
+
+func (c *rebalanceCommand) Run(ctx context.Context) error {
+	return c.editTopology(ctx, func(editor *provision.Editor) error { return editor.Rebalance(ctx, c.Region) })
+}
+
+type drainCellCommand struct {
+	directoryFlag
+	cellArgument
+}
+
+func (c *drainCellCommand) Run(ctx context.Context) error {
+	return c.editTopology(ctx, func(editor *provision.Editor) error { return editor.DrainCell(ctx, c.Cell) })
+}
+
+type removeCellCommand struct {
+	directoryFlag
+	cellArgument
+}
+
+func (c *removeCellCommand) Run(ctx context.Context) error {
+	return c.editTopology(ctx, func(editor *provision.Editor) error {
+		err := editor.RemoveCell(ctx, c.Cell)
+		if err == nil {
+			fmt.Printf("Cell %s is removed. Stop its nodes.\n", c.Cell)
+		}
+		return err
+	})
+}
+
+type replaceNodeCommand struct {
+	directoryFlag
+	Node    string           `arg:"" help:"Name of the lost node."`
+	Machine topology.Machine `arg:"" help:"The new machine, HOST[:PORT][@FAILURE_DOMAIN]."`
+}
+
+func (c *replaceNodeCommand) Run(ctx context.Context) error {
+	return c.editTopology(ctx, func(editor *provision.Editor) error {
+		replacement, err := editor.ReplaceNode(ctx, c.Node, c.Machine)
+		if err == nil {
+			printNodeDirectories(c.Directory, []topology.Node{*replacement})
+		}
+		return err
+	})
+}

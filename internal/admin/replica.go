@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"math/big"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// The values of ReplicaStatus.State in which a replica votes.
+const (
+	StateLeader   = "leader"
+	StateFollower = "follower"
+)
+
+// IsReplicaReady reports whether replica leads, or follows a known leader.
+func IsReplicaReady(replica *sunreachv1.ReplicaStatus) bool {
+	return replica.State == StateLeader || replica.State == StateFollower && replica.LeaderNodeId != 0
+}
+
+// ListUnbalancedAssets returns the assets whose totals on replica violate
+// held = minted - sunk + received - sent.
+func ListUnbalancedAssets(replica *sunreachv1.ReplicaStatus) []string {
+	var assets []string
+	for _, totals := range replica.Totals {
+		inflow, outflow := sumDecimals(totals.Minted, totals.Received), sumDecimals(totals.Held, totals.Sunk, totals.Sent)
+		if inflow == nil || outflow == nil || inflow.Cmp(outflow) != 0 {
+			assets = append(assets, totals.Asset)
+		}
+	}
+	return assets
+}
+
+// sumDecimals returns nil if a term is not a decimal integer.
+func sumDecimals(terms ...string) *big.Int {
+	var sum, value big.Int
+	for _, term := range terms {
+		if _, isValid := value.SetString(term, 10); !isValid {
+			return nil
+		}
+		sum.Add(&sum, &value)
+	}
+	return &sum
+}

@@ -1,0 +1,137 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Each change returns the next version of the world and leaves the receiver unchanged.
+
+func (w *World) deriveVersion(change func(next *World) error) (*World, error) {
+	next := w.Clone()
+	next.Version++
+	if err := change(next); err != nil {
+		return nil, err
+	}
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// ResolveCell is FindCellByName for user input.
+func (w *World) ResolveCell(name string) (*Cell, error) {
+	if cell := w.FindCellByName(name); cell != nil {
+		return cell, nil
+	}
+	return nil, fmt.Errorf("cell %q does not exist; names look like %q", name, w.Cells[0].Name)
+}
+
+// ResolveRegion is FindRegion for user input.
+func (l Layout) ResolveRegion(name string) (RegionID, error) {
+	if region, found := l.FindRegion(name); found {
+		return region, nil
+	}
+	var names []string
+	for _, region := range l {
+		names = append(names, region.Name)
+	}
+	return 0, fmt.Errorf("region %q does not exist; the regions are %s", name, strings.Join(names, ", "))
+}
+
+// AddCell appends a cell without shards.
+func (w *World) AddCell(region RegionID, machines []Machine) (*World, error) {
+	return w.deriveVersion(func(next *World) error {
+		next.appendCell(region, machines)
+		return nil
+	})
+}
+
+// RemoveCell removes a cell that has no shards.
+func (w *World) RemoveCell(name string) (*World, error) {
+	return w.deriveVersion(func(next *World) error {
+		cell, err := next.ResolveCell(name)
+		if err != nil {
+			return err
+		}
+		if len(cell.Shards) > 0 {
+			return fmt.Errorf("cell %q still has %d shards", name, len(cell.Shards))
+		}
+		next.Cells = slices.DeleteFunc(next.Cells, func(candidate Cell) bool { return candidate.Name == name })
+		return nil
+	})
+}
+
+// ReplaceNode gives a node's position in its cell to a new node, with a new ID
+// and name. The machine's failure domain defaults to that of the old node.
+func (w *World) ReplaceNode(name string, machine Machine) (*World, error) {
+	return w.deriveVersion(func(next *World) error {
+		node, cell, err := next.ResolveNode(name)
+		if err != nil {
+			return err
+		}
+		if machine.FailureDomain == "" {
+			machine.FailureDomain = node.FailureDomain
+		}
+		*node = next.allocateNode(fmt.Sprintf("%s-n%d", cell.Name, next.LastNodeID+1), machine)
+		return nil
+	})
+}
+
+// Move assigns one shard to another cell of its region.
+type Move struct {
+	Shard ShardID
+	// Cell is the name of the destination.
+	Cell string
+}
+
+// MoveShard applies move.
+func (w *World) MoveShard(move Move) (*World, error) {
+	return w.deriveVersion(func(next *World) error {
+		destination, err := next.ResolveCell(move.Cell)
+		if err != nil {
+			return err
+		}
+		source := next.FindShardCell(move.Shard)
+		if source == nil {
+			return fmt.Errorf("shard %s does not exist", move.Shard)
+		}
+		source.Shards = slices.DeleteFunc(source.Shards, func(shard ShardID) bool { return shard == move.Shard })
+		destination.Shards = append(destination.Shards, move.Shard)
+		slices.Sort(destination.Shards)
+		return nil
+	})
+}
+
+// listRegionCells returns the region's cells in ascending order of shard count.
+func (w *World) listRegionCells(region RegionID) []Cell {
+	cells := slices.DeleteFunc(slices.Clone(w.Cells), func(cell Cell) bool { return cell.Region != region })
+	slices.SortStableFunc(cells, func(a, b Cell) int { return len(a.Shards) - len(b.Shards) })
+	return cells
+}
+
+// PlanRebalance returns the next move that evens out the shard counts of a
+// region's cells, or nil if they differ by at most one.
+func (w *World) PlanRebalance(region RegionID) *Move {
+	cells := w.listRegionCells(region)
+	smallest, largest := cells[0], cells[len(cells)-1]
+	if len(largest.Shards)-len(smallest.Shards) <= 1 {
+		return nil
+	}
+	return &Move{Shard: largest.Shards[len(largest.Shards)-1], Cell: smallest.Name}
+}
+
+// PlanDrain returns the next move that empties a cell, or nil if it is empty.
+func (w *World) PlanDrain(name string) (*Move, error) {
+	cell, err := w.ResolveCell(name)
+	if err != nil || len(cell.Shards) == 0 {
+		return nil, err
+	}
+	for _, destination := range w.listRegionCells(cell.Region) {
+		if destination.Name != name {
+			return &Move{Shard: cell.Shards[0], Cell: destination.Name}, nil
+		}
+	}
+	return nil, fmt.Errorf("cell %q is the only cell of region %q", name, w.Regions[cell.Region].Name)
+}
