@@ -77,6 +77,7 @@ const (
 	CodeInvalidDuration // Value: the maximum in milliseconds
 	CodeItemNotFound
 	CodeCursorExpired
+	CodeEntryNotFound
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -144,6 +145,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeInvalidDuration:      {"invalid_duration", OutcomeRejected, "duration_ms is outside the catalog's limits"},
 	CodeItemNotFound:         {"item_not_found", OutcomeError, "no unique item has the serial"},
 	CodeCursorExpired:        {"cursor_expired", OutcomeError, "the ledger entries that follow the cursor are no longer retained"},
+	CodeEntryNotFound:        {"entry_not_found", OutcomeRejected, "corrected_entry_id is not in the player's ledger"},
 }
 
 func (c Code) getDescription() *codeDescription {

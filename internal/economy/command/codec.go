@@ -29,7 +29,7 @@ type Header struct {
 
 // HasTargetKey reports whether FairnessKey is a listing or drop.
 func (h Header) HasTargetKey() bool {
-	return h.Operation == OperationBuy || h.Operation == OperationBid || h.Operation == OperationBuyDrop
+	return h.Operation.HasPayment()
 }
 
 // Peek decodes only the header. Operation is zero if encoded is malformed.
@@ -50,6 +50,12 @@ func Peek(encoded []byte) Header {
 		header.FairnessKey = header.Target
 	}
 	return header
+}
+
+// PeekKey decodes only the key.
+func PeekKey(encoded []byte) KeyID {
+	decoder := wire.NewDecoder(encoded)
+	return ReadKeyID(&decoder)
 }
 
 // Append appends the command's encoding to buffer.

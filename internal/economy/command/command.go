@@ -58,8 +58,8 @@ const (
 	OperationFreezePlayer                         // IsEnabled (true freezes)
 	OperationRemoveListing                        // Target
 	OperationSetSwitch                            // Feature, Reason, IsEnabled
-	OperationCompensate                           // Debits, Credits, Reason, Text (the corrected entry's ID)
-	OperationUpdateCatalog                        // Text (a catalog file)
+	OperationCompensate                           // Target (the corrected ledger entry), Debits, Credits, Reason
+	OperationUpdateCatalog                        // Text (from catalog.Catalog.Append)
 	operationCount
 )
 
@@ -107,7 +107,7 @@ var operations = [operationCount]struct {
 	OperationFreezePlayer:    {"freeze_player", fieldControl},
 	OperationRemoveListing:   {"remove_listing", fieldTarget},
 	OperationSetSwitch:       {"set_switch", fieldControl | fieldReason},
-	OperationCompensate:      {"compensate", fieldDebits | fieldCredits | fieldReason | fieldText},
+	OperationCompensate:      {"compensate", fieldDebits | fieldCredits | fieldReason | fieldTarget},
 	OperationUpdateCatalog:   {"update_catalog", fieldText},
 }
 
@@ -122,6 +122,11 @@ func (o Operation) String() string {
 // IsOperator reports whether only an operator may issue the operation. Such an
 // operation ignores freezes, leases and switches.
 func (o Operation) IsOperator() bool { return o >= OperationCreateDrop }
+
+// HasPayment reports whether the operation holds funds for a listing or drop to decide on.
+func (o Operation) HasPayment() bool {
+	return o == OperationBuy || o == OperationBid || o == OperationBuyDrop
+}
 
 // DropAction is an operator's change to a drop. The values equal the API's.
 type DropAction uint8

@@ -28,20 +28,56 @@ type Result struct {
 	Operation Operation
 	// Region is the deciding shard's region, or the unreachable one.
 	Region topology.RegionID
+	// IsFromFact says that the player's own shard rejected the request, on a
+	// monotonic fact that the listing's or drop's sequencer had committed.
+	IsFromFact bool
 }
+
+// The flags share a byte with the region. A result is stored for every
+// idempotency key, so zero fields take no space.
+const (
+	flagReference = topology.MaxRegionCount << iota
+	flagValue
+	flagAsset
+	flagFromFact
+)
 
 // Append appends the result's encoding to buffer.
 func (r *Result) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.Code), byte(r.Operation), byte(r.Region))
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.Timestamp))
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, r.Version), r.Reference)
-	return binary.AppendUvarint(binary.AppendVarint(buffer, r.Value), uint64(r.Asset))
+	flagsIndex := len(buffer) - 1
+	buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(r.Timestamp)), r.Version)
+	if r.Reference != 0 {
+		buffer[flagsIndex] |= flagReference
+		buffer = binary.AppendUvarint(buffer, r.Reference)
+	}
+	if r.Value != 0 {
+		buffer[flagsIndex] |= flagValue
+		buffer = binary.AppendVarint(buffer, r.Value)
+	}
+	if r.Asset != 0 {
+		buffer[flagsIndex] |= flagAsset
+		buffer = binary.AppendUvarint(buffer, uint64(r.Asset))
+	}
+	if r.IsFromFact {
+		buffer[flagsIndex] |= flagFromFact
+	}
+	return buffer
 }
 
 // Decode reads a value written by Append.
 func (r *Result) Decode(decoder *wire.Decoder) {
-	r.Code, r.Operation, r.Region = Code(decoder.ReadUint8()), Operation(decoder.ReadUint8()), topology.RegionID(decoder.ReadUint8())
-	r.Timestamp = hlc.Timestamp(decoder.ReadUint64())
-	r.Version, r.Reference = decoder.ReadUvarint(), decoder.ReadUvarint()
-	r.Value, r.Asset = decoder.ReadVarint(), catalog.AssetID(decoder.ReadUvarint())
+	*r = Result{Code: Code(decoder.ReadUint8()), Operation: Operation(decoder.ReadUint8())}
+	flags := decoder.ReadUint8()
+	r.Region, r.IsFromFact = topology.RegionID(flags%topology.MaxRegionCount), flags&flagFromFact != 0
+	r.Timestamp, r.Version = hlc.Timestamp(decoder.ReadUint64()), decoder.ReadUvarint()
+	if flags&flagReference != 0 {
+		r.Reference = decoder.ReadUvarint()
+	}
+	if flags&flagValue != 0 {
+		r.Value = decoder.ReadVarint()
+	}
+	if flags&flagAsset != 0 {
+		r.Asset = catalog.AssetID(decoder.ReadUvarint())
+	}
 }

@@ -29,7 +29,7 @@ func (c *Command) IsValid(layout topology.Layout) bool {
 	case OperationOpenTrade:
 		return c.DurationMilliseconds > 0
 	case OperationCreateDrop:
-		return c.Drop.isValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
+		return c.Drop.IsValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
 			(c.Drop.AuctionCount == 0 || isAuction && c.DurationMilliseconds > 0)
 	case OperationControlDrop:
 		return c.DropAction >= DropActionPause && c.DropAction <= DropActionCancel
@@ -55,7 +55,8 @@ func (a *AuctionTerms) isValid() bool {
 		max(a.ExtensionMilliseconds, a.MaxExtensionMilliseconds) <= MaxDurationMilliseconds
 }
 
-func (d *DropTerms) isValid() bool {
+// IsValid reports whether the counts are within their limits.
+func (d *DropTerms) IsValid() bool {
 	return d.StockCount <= MaxDropStockCount && d.AuctionCount <= MaxDropAuctionCount && d.StockCount+d.AuctionCount > 0 &&
 		d.PlayerLimit > 0 && d.BucketsPerRegion > 0 && d.BucketsPerRegion <= MaxBucketsPerRegion
 }

@@ -49,9 +49,12 @@ func (s *Slab[T]) Free(handle Handle) {
 }
 
 // All iterates over the allocated elements in handle order.
-func (s *Slab[T]) All() iter.Seq2[Handle, *T] {
+func (s *Slab[T]) All() iter.Seq2[Handle, *T] { return s.AllFrom(0) }
+
+// AllFrom is like All, but skips the handles below first.
+func (s *Slab[T]) AllFrom(first Handle) iter.Seq2[Handle, *T] {
 	return func(yield func(Handle, *T) bool) {
-		for index := range s.elements.Len() {
+		for index := max(int(first), 1) - 1; index < s.elements.Len(); index++ {
 			if *s.isAllocated.Get(index) && !yield(Handle(index+1), s.elements.Get(index)) {
 				return
 			}

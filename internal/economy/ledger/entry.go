@@ -48,12 +48,14 @@ const (
 	KindTraded
 	// KindClaimed moves a claimable delivery into the inventory.
 	KindClaimed
+	// KindOperator logs an operator's action, which Reason describes. It has no asset.
+	KindOperator
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
-	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed",
+	"held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed", "operator",
 }
 
 // String returns the kind's name.

@@ -1,0 +1,155 @@
+package economy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// An entry is a format version, a timestamp, the set of unreachable regions,
+// and then any number of tagged parts, which apply in order.
+const (
+	entryFormatVersion   = 1
+	entryHeaderSizeBytes = 11
+)
+
+const (
+	partCommand = iota + 1
+	partCommandWithEvidence
+	partMessages
+	partAcknowledgement
+)
+
+// The kinds of timer.
+const (
+	timerListing = iota
+	timerTrade
+	timerDrop
+)
+
+// maxTimersPerEntry bounds the time that an entry spends on closing listings,
+// so that mass expiry is spread over many entries instead of delaying one.
+const maxTimersPerEntry = 256
+
+// EntryBuilder encodes log entries. The zero value is ready to use.
+type EntryBuilder struct {
+	parts []byte
+}
+
+// Reset discards the parts added so far.
+func (b *EntryBuilder) Reset() { b.parts = b.parts[:0] }
+
+// SizeBytes returns the size of the parts added so far.
+func (b *EntryBuilder) SizeBytes() int { return len(b.parts) }
+
+// AddCommand adds an encoded command, and the evidence of its lookup if it has any.
+func (b *EntryBuilder) AddCommand(encoded, evidence []byte) {
+	if len(evidence) == 0 {
+		b.parts = wire.AppendBytes(append(b.parts, partCommand), encoded)
+		return
+	}
+	b.parts = wire.AppendBytes(wire.AppendBytes(append(b.parts, partCommandWithEvidence), encoded), evidence)
+}
+
+// AddMessages adds messages from another shard.
+func (b *EntryBuilder) AddMessages(batch outbox.Batch) {
+	b.parts = batch.Append(append(b.parts, partMessages))
+}
+
+// AddAcknowledgement discards a channel's messages up to and including sequence.
+func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane outbox.Lane, sequence uint64) {
+	b.parts = binary.AppendUvarint(append(b.parts, partAcknowledgement, byte(lane)), uint64(destination))
+	b.parts = binary.AppendUvarint(b.parts, sequence)
+}
+
+// Finish returns the entry in a new slice. It does not reset the builder.
+func (b *EntryBuilder) Finish(timestamp hlc.Timestamp, unreachable topology.RegionSet) []byte {
+	header := [entryHeaderSizeBytes]byte{entryFormatVersion}
+	binary.LittleEndian.PutUint64(header[1:], uint64(timestamp))
+	binary.LittleEndian.PutUint16(header[9:], uint16(unreachable))
+	return bytes.Join([][]byte{header[:], b.parts}, nil)
+}
+
+// GetEntryTimestamp returns an entry's timestamp, or zero if entry is empty.
+func GetEntryTimestamp(entry []byte) hlc.Timestamp {
+	if len(entry) < entryHeaderSizeBytes {
+		return 0
+	}
+	return hlc.Timestamp(binary.LittleEndian.Uint64(entry[1:]))
+}
+
+// Apply executes the committed entry at index and overwrites output. Due timers
+// fire first. An empty entry, such as a Raft configuration change, does nothing.
+func (s *State) Apply(index uint64, entry []byte, output *Output) {
+	s.now = max(s.now, GetEntryTimestamp(entry))
+	output.reset(s.now)
+	if len(entry) == 0 {
+		return
+	}
+	if len(entry) < entryHeaderSizeBytes || entry[0] != entryFormatVersion {
+		panic(fmt.Sprintf("economy: shard %s: entry at index=%d has format version=%d, but this release reads %d",
+			s.shard, index, entry[0], entryFormatVersion))
+	}
+	s.output, s.unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
+	s.attributeBuffer = s.attributeBuffer[:0]
+	s.keys.Advance(s.now)
+	s.ledger.Advance(s.now)
+	s.pruneArchive()
+	s.fireTimers()
+
+	decoder := wire.NewDecoder(entry[entryHeaderSizeBytes:])
+	for decoder.Len() > 0 {
+		s.applyPart(&decoder)
+	}
+	if err := decoder.Err(); err != nil {
+		panic(fmt.Sprintf("economy: shard %s: entry at index=%d: %v", s.shard, index, err))
+	}
+	s.publishDropChanges()
+	s.deliverLocalMessages()
+}
+
+func (s *State) applyPart(decoder *wire.Decoder) {
+	switch decoder.ReadUint8() {
+	case partCommand:
+		s.output.Results = append(s.output.Results, s.applyCommand(decoder.ReadBytes(), nil))
+	case partCommandWithEvidence:
+		s.output.Results = append(s.output.Results, s.applyCommand(decoder.ReadBytes(), decoder.ReadBytes()))
+	case partMessages:
+		var batch outbox.Batch
+		if batch.Decode(decoder); decoder.Err() == nil {
+			s.inbox.Accept(batch, func(encoded []byte) {
+				s.applyMessage(batch.Source, encoded)
+				s.deliverLocalMessages()
+			})
+		}
+	case partAcknowledgement:
+		lane, destination := outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint())
+		s.outbox.Acknowledge(destination, lane, decoder.ReadUvarint())
+	default:
+		decoder.Fail()
+	}
+}
+
+func (s *State) fireTimers() {
+	for range maxTimersPerEntry {
+		timer, handle := s.timers.Peek()
+		if handle == 0 || timer.Deadline > s.now {
+			return
+		}
+		// Each handler removes or replaces its timer.
+		switch timer.Kind {
+		case timerListing:
+			s.expireListing(s.listings.find(timer.ID))
+		case timerTrade:
+			s.closeTrade(s.trades.find(timer.ID), tradeExpired)
+		case timerDrop:
+			s.fireDropTimer(s.drops.byID[timer.ID])
+		}
+		s.deliverLocalMessages()
+	}
+}

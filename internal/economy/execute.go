@@ -1,0 +1,177 @@
+package economy
+
+import (
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/idempotency"
+	"github.com/sulvane/sunreach/internal/kv"
+)
+
+// A check returns passed, which has no code, or the result that ends the command.
+var (
+	passed    = command.Result{}
+	succeeded = command.Result{Code: command.CodeOK}
+)
+
+func newResult(code command.Code) command.Result { return command.Result{Code: code} }
+
+// applyCommand executes a command at most once for its key.
+func (s *State) applyCommand(encoded, evidence []byte) command.Result {
+	request := &s.command
+	if request.Decode(encoded) != nil || !request.IsValid(s.layout) || s.layout.GetPlayerShard(request.Player) != s.shard {
+		return newResult(command.CodeInvalidArgument)
+	}
+	if result := s.checkKey(request, evidence); result.Code != 0 {
+		return result
+	}
+
+	owner := s.players.find(request.Player.Account)
+	s.caller, s.commandHoldID, s.commandResult = request.Caller, 0, passed
+	result := s.checkPlayer(request, owner)
+	if result.Code == 0 {
+		result = s.executeOperation(request, owner)
+	}
+	s.caller = nil
+	s.deliverLocalMessages()
+	if s.commandHoldID = 0; s.commandResult.Code != 0 {
+		result = s.commandResult
+	}
+
+	result.Operation = request.Operation
+	outcome := result.Code.Outcome()
+	if outcome == command.OutcomeRefused || outcome == command.OutcomeError {
+		return result
+	}
+	if owner == nil {
+		owner = s.players.find(request.Player.Account)
+	}
+	if owner != nil {
+		result.Version = owner.value.version
+	}
+	if result.Timestamp == 0 {
+		result.Timestamp, result.Region = s.now, s.shard.Region()
+	}
+	if record := (idempotency.Record{Fingerprint: request.Fingerprint, Result: result}); outcome == command.OutcomePending {
+		s.keys.InsertPending(request.Key, record)
+	} else {
+		s.keys.InsertFinal(request.Key, record)
+	}
+	return result
+}
+
+// checkKey passes only if the command's key has never been used.
+func (s *State) checkKey(request *command.Command, evidence []byte) command.Result {
+	record, status := s.keys.Check(request.Key, evidence)
+	switch status {
+	case idempotency.StatusNew:
+		return passed
+	case idempotency.StatusExpired:
+		return newResult(command.CodeKeyExpired)
+	case idempotency.StatusFuture:
+		return newResult(command.CodeKeyInFuture)
+	case idempotency.StatusNeedsLookup:
+		return newResult(command.CodeNeedsLookup)
+	}
+	if record.Fingerprint != request.Fingerprint {
+		return newResult(command.CodeKeyConflict)
+	}
+	return record.Result
+}
+
+// FindResult returns the answer that a command's key already has, without
+// changing the state: its pending or final result, or key_conflict.
+func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
+	if s.command.Decode(encoded) != nil {
+		return passed, false
+	}
+	switch result := s.checkKey(&s.command, evidence); result.Code {
+	case 0, command.CodeNeedsLookup, command.CodeKeyExpired, command.CodeKeyInFuture:
+		return passed, false
+	default:
+		return result, true
+	}
+}
+
+// PrepareLookup returns nil if memory decides the command's key. Otherwise it
+// returns a function, safe to call on any goroutine, that reads the evidence
+// for EntryBuilder.AddCommand from disk.
+func (s *State) PrepareLookup(encoded []byte) func(kv.Reader) ([]byte, error) {
+	return s.keys.PrepareLookup(command.PeekKey(encoded))
+}
+
+// checkPlayer applies the preconditions that all operations share. owner is
+// nil if the player does not exist.
+func (s *State) checkPlayer(request *command.Command, owner *playerRow) command.Result {
+	var version, leaseEpoch uint64
+	if owner != nil {
+		version, leaseEpoch = owner.value.version, owner.value.leaseEpoch
+	}
+	isRestricted := !request.Operation.IsOperator()
+	switch {
+	case isRestricted && request.LeaseEpoch != 0 && request.LeaseEpoch != leaseEpoch && request.Operation != command.OperationAcquireLease:
+		// This does not consume the key, so the new lease holder can still execute the same event.
+		return command.Result{Code: command.CodeStaleLease, Reference: leaseEpoch}
+	case owner == nil && !canCreatePlayer(request):
+		return newResult(command.CodePlayerNotFound)
+	case isRestricted && owner != nil && owner.value.isFrozen && request.Operation != command.OperationAcquireLease:
+		return newResult(command.CodePlayerFrozen)
+	case request.HasExpectedVersion && request.ExpectedVersion != version:
+		return newResult(command.CodeVersionMismatch)
+	case s.switches.isBlocked(request):
+		return newResult(command.CodeFeatureDisabled)
+	}
+	return passed
+}
+
+func canCreatePlayer(request *command.Command) bool {
+	switch request.Operation {
+	case command.OperationCreatePlayer, command.OperationMint, command.OperationExchange:
+		return len(request.Debits) == 0
+	case command.OperationFreezePlayer, command.OperationCompensate:
+		return false
+	}
+	// The ledger logs the other operator actions under the player that scopes their key.
+	return request.Operation.IsOperator()
+}
+
+// executeOperation changes the state only if it returns CodeOK or CodePending.
+func (s *State) executeOperation(request *command.Command, owner *playerRow) command.Result {
+	switch request.Operation {
+	case command.OperationTransfer:
+		return s.executeTransfer(request, owner)
+	case command.OperationExchange, command.OperationMint, command.OperationSink:
+		return s.executeExchange(request, owner, 0)
+	case command.OperationCreateListing:
+		return s.executeCreateListing(request, owner)
+	case command.OperationCancelListing:
+		return s.executeCancelListing(request, owner)
+	case command.OperationBuy:
+		return s.executeBuy(request, owner)
+	case command.OperationBid:
+		return s.executeBid(request, owner)
+	case command.OperationBuyDrop:
+		return s.executeBuyDrop(request, owner)
+	case command.OperationCreatePlayer:
+		return s.executeCreatePlayer(request, owner)
+	case command.OperationClaimDeliveries:
+		return s.executeClaimDeliveries(owner)
+	case command.OperationAcquireLease:
+		return s.executeAcquireLease(owner)
+	case command.OperationOpenTrade:
+		return s.executeOpenTrade(request, owner)
+	case command.OperationOfferTrade, command.OperationConfirmTrade, command.OperationCancelTrade:
+		return s.executeTradeRequest(request, owner)
+	case command.OperationCreateDrop:
+		return s.executeCreateDrop(request, owner)
+	case command.OperationControlDrop, command.OperationRemoveListing:
+		return s.executeOperatorRequest(request, owner)
+	case command.OperationFreezePlayer:
+		return s.executeFreezePlayer(request, owner)
+	case command.OperationSetSwitch:
+		return s.executeSetSwitch(request, owner)
+	case command.OperationCompensate:
+		return s.executeCompensate(request, owner)
+	case command.OperationUpdateCatalog:
+		return s.executeUpdateCatalog(request, owner)
+	}
+	return newResult(command.CodeInvalidArgument)
+}

@@ -1,0 +1,131 @@
+package economy
+
+import (
+	"encoding/binary"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// player is keyed by account number.
+type player struct {
+	version    uint64
+	leaseEpoch uint64
+	// ledgerHead is the sequence number of the player's last ledger entry.
+	ledgerHead uint64
+	isFrozen   bool
+
+	// stacks has the positive balances of currencies and stackable items.
+	stacks flat.Vector
+	// claimableStacks is in State.sums.
+	claimableStacks flat.Vector
+	// sales has the lifetime proceeds by currency, in State.stacks.
+	sales flat.Vector
+	// dropCounts is in State.counts; see changeDropCount.
+	dropCounts flat.Vector
+
+	// The remaining vectors are indexes that Load rebuilds from other tables.
+
+	// held has the funds of the player's holds by currency, in State.sums.
+	held flat.Vector
+	// These are in State.idSets.
+	serials, claimableSerials, holdIDs, listingIDs flat.Vector
+}
+
+type playerRow = row[player]
+
+// beginPlayerChange must precede each change to a player's stored fields. It
+// creates the player if owner is nil, and increments the version.
+func (s *State) beginPlayerChange(owner *playerRow, account uint64) *playerRow {
+	if owner == nil {
+		owner = s.players.insert(account)
+	}
+	s.players.edit(owner).version++
+	return owner
+}
+
+// changePlayer is beginPlayerChange for a player that exists.
+func (s *State) changePlayer(owner *playerRow) *playerRow { return s.beginPlayerChange(owner, owner.key) }
+
+func (s *State) executeCreatePlayer(request *command.Command, owner *playerRow) command.Result {
+	if owner != nil {
+		return newResult(command.CodePlayerExists)
+	}
+	s.beginPlayerChange(nil, request.Player.Account)
+	return succeeded
+}
+
+func (s *State) executeAcquireLease(owner *playerRow) command.Result {
+	s.changePlayer(owner).value.leaseEpoch++
+	return command.Result{Code: command.CodeOK, Reference: owner.value.leaseEpoch}
+}
+
+func (s *State) appendPlayer(buffer []byte, source *playerRow) []byte {
+	value := &source.value
+	buffer = wire.AppendBool(appendIntegers(buffer, value.version, value.leaseEpoch, value.ledgerHead), value.isFrozen)
+	buffer = s.appendStacks(s.appendStacks(buffer, value.stacks), value.sales)
+	buffer = binary.AppendUvarint(buffer, uint64(value.claimableStacks.Len()))
+	for asset, sum := range s.sums.All(value.claimableStacks) {
+		buffer = sum.append(binary.AppendUvarint(buffer, uint64(asset)))
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(value.dropCounts.Len()))
+	for id, count := range s.counts.All(value.dropCounts) {
+		buffer = appendIntegers(buffer, id, uint64(*count))
+	}
+	return buffer
+}
+
+func (s *State) loadPlayer(decoder *wire.Decoder, target *playerRow) {
+	value := &target.value
+	value.version, value.leaseEpoch, value.ledgerHead = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
+	value.isFrozen = decoder.ReadBool()
+	s.loadStacks(decoder, &value.stacks)
+	s.loadStacks(decoder, &value.sales)
+	for range decoder.ReadCount() {
+		sum := s.sums.Put(&value.claimableStacks, catalog.AssetID(decoder.ReadUvarint()))
+		*sum = readSum(decoder)
+	}
+	for range decoder.ReadCount() {
+		readInteger(decoder, s.counts.Put(&value.dropCounts, decoder.ReadUvarint()))
+	}
+}
+
+// appendStacks stores each asset ID as its difference from the previous one.
+func (s *State) appendStacks(buffer []byte, stacks flat.Vector) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(stacks.Len()))
+	var previous catalog.AssetID
+	for asset, quantity := range s.stacks.All(stacks) {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(asset-previous)), uint64(*quantity))
+		previous = asset
+	}
+	return buffer
+}
+
+func (s *State) loadStacks(decoder *wire.Decoder, stacks *flat.Vector) {
+	var asset catalog.AssetID
+	for range decoder.ReadCount() {
+		asset += catalog.AssetID(decoder.ReadUvarint())
+		*s.stacks.Put(stacks, asset) = int64(decoder.ReadUvarint())
+	}
+}
+
+// findLoadedPlayer returns the player that another record refers to. If there
+// is none, it fails decoder and returns a placeholder.
+func (s *State) findLoadedPlayer(decoder *wire.Decoder, account uint64) *player {
+	owner := s.players.find(account)
+	if owner == nil {
+		decoder.Fail()
+		return new(player)
+	}
+	return &owner.value
+}
+
+// addToSum changes one entry of a vector in State.sums, and deletes it at zero.
+func (s *State) addToSum(sums *flat.Vector, asset catalog.AssetID, quantity int64) {
+	sum := s.sums.Put(sums, asset)
+	if sum.Add(quantity); *sum == (Sum{}) {
+		s.sums.Delete(sums, asset)
+	}
+}

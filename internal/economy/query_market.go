@@ -1,0 +1,190 @@
+package economy
+
+import (
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+var tradeStateNames = map[tradeState]string{tradeOpen: "open", tradeCommitted: "committed", tradeCancelled: "cancelled", tradeExpired: "expired"}
+
+// BuildListing returns the API form of a listing, without its history.
+func (f Formatter) BuildListing(image *ListingImage) *sunreachv1.Listing {
+	response := &sunreachv1.Listing{
+		ListingId: image.ID, Version: image.Version, State: sunreachv1.ListingState(image.State), DropId: image.DropID,
+		Item:     f.buildAmount(command.Amount{Asset: image.Asset, Quantity: image.Quantity, Serial: image.Serial, Attributes: image.Attributes}),
+		Currency: f.Catalog.GetAssetName(image.Currency), UnitPrice: image.UnitPrice, Auction: buildAuctionTerms(&image.Auction),
+		HighestBid: image.HighestBid, ClosesAt: int64(image.ClosesAt),
+	}
+	if image.DropID == 0 {
+		response.Seller = f.Layout.FormatPlayer(image.Seller)
+	}
+	if image.HighestBid > 0 {
+		response.HighestBidder = f.Layout.FormatPlayer(image.HighestBidder)
+	}
+	return response
+}
+
+func buildAuctionTerms(terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
+	if terms.StartingBid == 0 {
+		return nil
+	}
+	return &sunreachv1.AuctionTerms{
+		StartingBid: terms.StartingBid, MinIncrement: terms.MinIncrement, BuyoutPrice: terms.BuyoutPrice, ReservePrice: terms.ReservePrice,
+		ExtensionMs: terms.ExtensionMilliseconds, MaxExtensionMs: terms.MaxExtensionMilliseconds,
+	}
+}
+
+// readListing returns a copy that later entries do not change.
+func (s *State) readListing(source *listingRow) ListingImage {
+	image := ListingImage{Listing: source.value.Listing}
+	if image.Serial != 0 && image.DropID == 0 {
+		image.Attributes = s.readItem(image.Serial).Attributes
+	}
+	return image
+}
+
+func (s *State) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
+	formatter, consistencyToken := s.getFormatter(), s.formatToken()
+	buildResponse := func(report []byte) *sunreachv1.ReadResponse {
+		if report == nil {
+			return protocol.BuildReadError(command.CodeListingNotFound, "listing_id=%d does not exist, or closed before the retention", id)
+		}
+		response, err := formatter.decodeListingReport(report)
+		if err != nil {
+			return protocol.BuildReadError(command.CodeInternal, "listing_id=%d: %v", id, err)
+		}
+		return &sunreachv1.ReadResponse{ConsistencyToken: consistencyToken, Result: &sunreachv1.ReadResponse_Listing{Listing: response}}
+	}
+	if source := s.listings.find(id); source != nil {
+		s.checkpoint.valueBuffer = s.appendListingReport(s.checkpoint.valueBuffer[:0], source, s.readListing(source).Attributes)
+		return buildResponse(s.checkpoint.valueBuffer), nil
+	}
+	if !s.hasCreatedListing(id) {
+		return buildResponse(nil), nil
+	}
+	return s.queryArchive(id, buildResponse)
+}
+
+// decodeListingReport reads what appendListingReport wrote.
+func (f Formatter) decodeListingReport(report []byte) (*sunreachv1.Listing, error) {
+	decoder := wire.NewDecoder(report)
+	reportedAt, attributes := int64(decoder.ReadUvarint()), decoder.ReadBytes()
+	var value listing
+	events := value.decode(&decoder)
+	response := f.BuildListing(&ListingImage{value.Listing, attributes})
+	history := []*sunreachv1.ListingEvent{{
+		Kind: "created", Timestamp: int64(value.CreatedAt), Player: response.GetSeller(),
+		Quantity: value.initialQuantity, Price: max(value.UnitPrice, value.Auction.StartingBid),
+	}}
+	for _, event := range events {
+		kind := "bid"
+		if event.isSale {
+			kind = "sold"
+		}
+		history = append(history, &sunreachv1.ListingEvent{
+			Kind: kind, Timestamp: int64(event.timestamp), Player: f.Layout.FormatPlayer(event.player), Quantity: event.quantity, Price: event.price,
+		})
+	}
+	switch value.State {
+	case ListingCancelled:
+		history = append(history, &sunreachv1.ListingEvent{Kind: "cancelled", Timestamp: reportedAt, Quantity: value.Quantity})
+	case ListingExpired:
+		history = append(history, &sunreachv1.ListingEvent{Kind: "expired", Timestamp: reportedAt, Quantity: value.Quantity})
+	}
+	slices.Reverse(history)
+	response.History = history
+	return response, decoder.Err()
+}
+
+func (s *State) queryTrade(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
+	formatter := s.getFormatter()
+	buildResponse := func(report []byte) *sunreachv1.ReadResponse {
+		if report == nil {
+			return protocol.BuildReadError(command.CodeTradeNotFound, "trade_id=%d does not exist, or closed before the retention", id)
+		}
+		response, err := formatter.decodeTradeReport(id, report)
+		if err != nil {
+			return protocol.BuildReadError(command.CodeInternal, "trade_id=%d: %v", id, err)
+		}
+		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Trade{Trade: response}}
+	}
+	if source := s.trades.find(id); source != nil {
+		return buildResponse(s.encodeTradeReport(source, tradeOpen)), nil
+	}
+	if !s.hasAllocated(objectTrade, id) {
+		return buildResponse(nil), nil
+	}
+	return s.queryArchive(id, buildResponse)
+}
+
+// decodeTradeReport reads what encodeTradeReport wrote.
+func (f Formatter) decodeTradeReport(id uint64, report []byte) (*sunreachv1.Trade, error) {
+	decoder := wire.NewDecoder(report)
+	state := tradeState(decoder.ReadUint8())
+	var value trade
+	offers := value.decode(&decoder)
+	response := &sunreachv1.Trade{TradeId: id, OfferVersion: value.offerVersion, State: tradeStateNames[state], ExpiresAt: int64(value.expiresAt)}
+	for index, side := range value.sides {
+		built := &sunreachv1.TradeSide{Player: f.Layout.FormatPlayer(side.player), Confirmed: side.isConfirmed}
+		for _, amount := range decodeOffer(offers[index]) {
+			built.Amounts = append(built.Amounts, f.buildAmount(amount))
+		}
+		response.Sides = append(response.Sides, built)
+	}
+	return response, decoder.Err()
+}
+
+func (s *State) queryDrop(id uint64) *sunreachv1.ReadResponse {
+	source := s.drops.byID[id]
+	if source == nil || topology.GetObjectShard(id) != s.shard {
+		return protocol.BuildReadError(command.CodeDropNotFound, "drop_id=%d does not exist", id)
+	}
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: s.buildDrop(source)}}
+}
+
+func (s *State) buildDrop(source *drop) *sunreachv1.Drop {
+	terms := &source.terms
+	response := &sunreachv1.Drop{DropId: source.id, Version: source.version, FirstSerial: source.firstSerial, Terms: &sunreachv1.CreateDrop{
+		Item: s.catalog.GetAssetName(terms.Item), Currency: s.catalog.GetAssetName(source.currency), Price: source.price,
+		StockCount: terms.StockCount, PlayerLimit: terms.PlayerLimit, OpensAt: int64(terms.OpensAt), BucketsPerRegion: terms.BucketsPerRegion,
+		AuctionCount: terms.AuctionCount, Auction: buildAuctionTerms(&source.auction), AuctionDurationMs: source.auctionDurationMilliseconds,
+	}}
+	for index, region := range s.layout {
+		response.Terms.RegionWeights = append(response.Terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: terms.RegionWeights[index]})
+	}
+	_, response.SoldCount = source.stock.SumReports()
+	isSoldOut := terms.StockCount > 0 && response.SoldCount == terms.StockCount
+	for index, bucket := range source.buckets {
+		report := source.stock.GetReport(index)
+		built := &sunreachv1.DropBucket{
+			Region: s.layout[bucket.shard.Region()].Name, Shard: uint32(bucket.shard), AllocatedCount: bucket.allocatedCount, SoldCount: report.SoldCount,
+		}
+		if !isSoldOut && source.phase != dropCancelled {
+			built.AvailableCount, built.WaitingCount = report.AvailableCount, report.AdmittedCount-report.SoldCount
+		}
+		response.Buckets = append(response.Buckets, built)
+	}
+	for copyIndex := range int(terms.AuctionCount) {
+		response.AuctionListingIds = append(response.AuctionListingIds, source.getAuctionListingID(s.layout, copyIndex))
+	}
+	switch {
+	case source.phase == dropCancelled:
+		response.State = "cancelled"
+	case isSoldOut:
+		response.State = "sold_out"
+	case source.phase == dropClosed:
+		response.State = "closed"
+	case source.phase == dropPaused:
+		response.State = "paused"
+	case s.now < terms.OpensAt:
+		response.State = "scheduled"
+	default:
+		response.State = "open"
+	}
+	return response
+}

@@ -1,0 +1,202 @@
+package economy
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/protocol"
+)
+
+const (
+	defaultInventoryPageSize = 1000
+	defaultPageSize          = 100
+	// maxScanCount bounds the records that one page examines. A page that
+	// reaches it is short, and has a next_page_token.
+	maxScanCount = 10_000
+)
+
+func (s *State) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.ReadResponse {
+	owner, failure := s.findQueriedPlayer(request.GetPlayer())
+	if failure != nil {
+		return failure
+	}
+	firstKey, failure := parsePageToken(request.GetPageToken())
+	if failure != nil {
+		return failure
+	}
+	var filter []catalog.AssetID
+	for _, name := range request.GetAssets() {
+		asset := s.catalog.FindAsset(name)
+		if asset == nil {
+			return protocol.BuildReadError(command.CodeUnknownAsset, "assets has %q, which is not in the catalog", name)
+		}
+		filter = append(filter, asset.ID)
+	}
+	slices.Sort(filter)
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{
+		Player: s.buildPlayer(owner, slices.Compact(filter), firstKey, int(cmp.Or(request.GetPageSize(), defaultInventoryPageSize))),
+	}}
+}
+
+func (s *State) buildPlayer(owner *playerRow, filter []catalog.AssetID, firstKey uint64, pageSize int) *sunreachv1.Player {
+	value := &owner.value
+	response := &sunreachv1.Player{
+		Player: s.layout.FormatPlayer(s.getPlayerID(owner.key)), Version: value.version, Frozen: value.isFrozen, LeaseEpoch: value.leaseEpoch,
+		Held: s.buildSums(value.held, math.MaxInt), Claimable: s.buildSums(value.claimableStacks, pageSize),
+	}
+	response.Available, response.NextPageToken = s.buildInventoryPage(value, filter, firstKey, pageSize)
+	for serial := range s.idSets.All(value.claimableSerials) {
+		if len(response.Claimable) >= pageSize {
+			break
+		}
+		response.Claimable = append(response.Claimable, s.getFormatter().buildAmount(s.readItem(serial)))
+	}
+	scanCount := 0
+	for holdID := range s.idSets.All(value.holdIDs) {
+		if scanCount++; len(response.PendingRequests) == pageSize || scanCount > maxScanCount {
+			break
+		}
+		if held := &s.holds.find(holdID).value; held.isPending {
+			response.PendingRequests = append(response.PendingRequests, &sunreachv1.PendingRequest{
+				Operation: held.operation.String(), TargetId: held.target, Held: s.buildHeldAmount(held), Timestamp: int64(held.createdAt),
+				OwnerRegion: s.layout[held.decider.Region()].Name, OwnerShard: uint32(held.decider),
+			})
+		}
+	}
+	return response
+}
+
+// buildInventoryPage lists stacks by asset ID, and then unique items by serial.
+// Both are one key space, because every serial exceeds every asset ID.
+func (s *State) buildInventoryPage(owner *player, filter []catalog.AssetID, firstKey uint64, pageSize int) ([]*sunreachv1.Amount, string) {
+	capacity := owner.stacks.Len() + owner.serials.Len()
+	stacks, hasUniqueTypes := s.stacks.AllFrom(owner.stacks, catalog.AssetID(min(firstKey, math.MaxUint32))), true
+	if len(filter) > 0 {
+		hasUniqueTypes = slices.ContainsFunc(filter, func(id catalog.AssetID) bool { return s.catalog.GetAsset(id).Kind == catalog.KindUnique })
+		if !hasUniqueTypes {
+			capacity = len(filter)
+		}
+		stacks = func(yield func(catalog.AssetID, *int64) bool) {
+			for _, asset := range filter {
+				if quantity := s.stacks.Get(owner.stacks, asset); quantity != nil && !yield(asset, quantity) {
+					return
+				}
+			}
+		}
+	}
+	// One allocation backs all amounts of the page.
+	storage := make([]sunreachv1.Amount, min(capacity, pageSize))
+	page := make([]*sunreachv1.Amount, 0, len(storage))
+	appendAmount := func(asset catalog.AssetID, quantity int64) *sunreachv1.Amount {
+		amount := &storage[len(page)]
+		amount.Asset, amount.Quantity, page = s.catalog.GetAssetName(asset), quantity, append(page, amount)
+		return amount
+	}
+	for asset, quantity := range stacks {
+		if uint64(asset) < firstKey {
+			continue
+		}
+		if len(page) == pageSize {
+			return page, formatPageToken(uint64(asset))
+		}
+		appendAmount(asset, *quantity)
+	}
+	if !hasUniqueTypes {
+		return page, ""
+	}
+	scanCount := 0
+	for serial := range s.idSets.AllFrom(owner.serials, firstKey) {
+		if scanCount++; len(page) == pageSize || scanCount > maxScanCount {
+			return page, formatPageToken(serial)
+		}
+		stored := &s.items.find(serial).value
+		if _, isSelected := slices.BinarySearch(filter, stored.asset); isSelected || len(filter) == 0 {
+			amount := appendAmount(stored.asset, 1)
+			amount.Serial, amount.Attributes = serial, string(s.blobs.appendContents(nil, stored.attributes))
+		}
+	}
+	return page, ""
+}
+
+func (s *State) buildSums(sums flat.Vector, maxCount int) (amounts []*sunreachv1.Amount) {
+	if sums.Len() == 0 {
+		return nil
+	}
+	for asset, sum := range s.sums.All(sums) {
+		for quantity := range sum.portions {
+			if len(amounts) == maxCount {
+				return amounts
+			}
+			amounts = append(amounts, s.getFormatter().buildAmount(command.Amount{Asset: asset, Quantity: quantity}))
+		}
+	}
+	return amounts
+}
+
+func (s *State) buildHeldAmount(held *hold) *sunreachv1.Amount {
+	if held.quantity == 0 {
+		return nil
+	}
+	return s.getFormatter().buildAmount(command.Amount{Asset: held.currency, Quantity: held.quantity})
+}
+
+// pageRequest is a request for a page of one of a player's ID sets.
+type pageRequest interface {
+	GetPlayer() string
+	GetPageSize() uint32
+	GetPageToken() string
+}
+
+// scanPage calls visit for the IDs of one page. visit reports whether it used the ID.
+func (s *State) scanPage(request pageRequest, getIDs func(*player) flat.Vector, visit func(id uint64) bool,
+) (nextPageToken string, failure *sunreachv1.ReadResponse) {
+	owner, failure := s.findQueriedPlayer(request.GetPlayer())
+	if failure != nil {
+		return "", failure
+	}
+	firstKey, failure := parsePageToken(request.GetPageToken())
+	if failure != nil {
+		return "", failure
+	}
+	remainingCount, scanCount := cmp.Or(request.GetPageSize(), defaultPageSize), 0
+	for id := range s.idSets.AllFrom(getIDs(&owner.value), firstKey) {
+		if scanCount++; remainingCount == 0 || scanCount > maxScanCount {
+			return formatPageToken(id), nil
+		}
+		if visit(id) {
+			remainingCount--
+		}
+	}
+	return "", nil
+}
+
+func (s *State) queryPlayerListings(request *sunreachv1.ListPlayerListingsRequest) *sunreachv1.ReadResponse {
+	page := &sunreachv1.ListingPage{ConsistencyToken: s.formatToken()}
+	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.listingIDs }, func(id uint64) bool {
+		image := s.readListing(s.listings.find(id))
+		page.Listings = append(page.Listings, s.getFormatter().BuildListing(&image))
+		return true
+	})
+	page.NextPageToken = nextPageToken
+	return cmp.Or(failure, &sunreachv1.ReadResponse{
+		ConsistencyToken: page.ConsistencyToken, Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: page},
+	})
+}
+
+func (s *State) queryPlayerBids(request *sunreachv1.ListPlayerBidsRequest) *sunreachv1.ReadResponse {
+	page := &sunreachv1.BidPage{}
+	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.holdIDs }, func(id uint64) bool {
+		held := &s.holds.find(id).value
+		if !held.isPending {
+			page.Bids = append(page.Bids, &sunreachv1.LeadingBid{ListingId: held.target, Held: s.buildHeldAmount(held)})
+		}
+		return !held.isPending
+	})
+	page.NextPageToken = nextPageToken
+	return cmp.Or(failure, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_BidPage{BidPage: page}})
+}

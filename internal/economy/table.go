@@ -1,0 +1,159 @@
+package economy
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// row is one record of a table. A pointer to it is valid until it is removed.
+type row[V any] struct {
+	key    uint64
+	handle flat.Handle
+	// isStored says that a checkpoint has the row, so removing it needs a deletion.
+	isStored bool
+	value    V
+}
+
+// table is a keyed set of pointer-free records with copy-on-write checkpoints.
+// The caller calls edit before it changes anything that appendValue reads.
+type table[V any] struct {
+	recordType  byte
+	checkpoint  *checkpointer
+	appendValue func(buffer []byte, source *row[V]) []byte
+	// loadValue decodes a row and rebuilds the indexes and timers that refer to it.
+	loadValue func(decoder *wire.Decoder, target *row[V])
+
+	index flat.Map[uint64, flat.Handle]
+	rows  flat.Slab[row[V]]
+	dirty flat.DirtySet
+}
+
+// storedTable is the part of a table that does not depend on its value type.
+type storedTable interface {
+	beginCheckpoint()
+	// writeDirtyRow reports false if the running checkpoint has all rows.
+	writeDirtyRow() bool
+	loadRows(reader kv.Reader) error
+	visitRecords(visit func(key, value []byte))
+}
+
+func registerTable[V any](s *State, target *table[V], recordType byte,
+	appendValue func([]byte, *row[V]) []byte, loadValue func(*wire.Decoder, *row[V]),
+) {
+	*target = table[V]{recordType: recordType, checkpoint: &s.checkpoint, appendValue: appendValue, loadValue: loadValue}
+	s.tables = append(s.tables, target)
+}
+
+// find returns the row with key, or nil.
+func (t *table[V]) find(key uint64) *row[V] {
+	handle, isFound := t.index.Get(key)
+	if !isFound {
+		return nil
+	}
+	return t.rows.Get(handle)
+}
+
+func (t *table[V]) allocateRow(key uint64) *row[V] {
+	handle, created := t.rows.Allocate()
+	created.key, created.handle = key, handle
+	t.index.Set(key, handle)
+	return created
+}
+
+// insert adds a zero row, ready to be changed. key must be absent.
+func (t *table[V]) insert(key uint64) *row[V] {
+	created := t.allocateRow(key)
+	t.dirty.Mark(created.handle)
+	return created
+}
+
+// edit prepares target for a change and returns its value.
+func (t *table[V]) edit(target *row[V]) *V {
+	if t.dirty.Mark(target.handle) {
+		t.writeRow(target)
+	}
+	return &target.value
+}
+
+// remove deletes target. A row that is created and removed between two
+// checkpoints, as most holds are, never reaches the store.
+func (t *table[V]) remove(target *row[V]) {
+	if t.dirty.Remove(target.handle) {
+		t.writeRow(target)
+	}
+	if target.isStored {
+		t.checkpoint.next.Delete(t.formatKey(target.key))
+	}
+	t.index.Delete(target.key)
+	t.rows.Free(target.handle)
+}
+
+func (t *table[V]) formatKey(key uint64) []byte {
+	return t.checkpoint.formatKey(t.recordType, key)
+}
+
+func (t *table[V]) encodeRow(source *row[V]) []byte {
+	t.checkpoint.valueBuffer = t.appendValue(t.checkpoint.valueBuffer[:0], source)
+	return t.checkpoint.valueBuffer
+}
+
+func (t *table[V]) writeRow(source *row[V]) {
+	source.isStored = true
+	t.checkpoint.running.Set(t.formatKey(source.key), t.encodeRow(source))
+}
+
+func (t *table[V]) beginCheckpoint() { t.dirty.BeginCheckpoint() }
+
+func (t *table[V]) writeDirtyRow() bool {
+	handle := t.dirty.Pop()
+	if handle != 0 {
+		t.writeRow(t.rows.Get(handle))
+	}
+	return handle != 0
+}
+
+func (t *table[V]) loadRows(reader kv.Reader) error {
+	return scanRecords(reader, t.recordType, func(key []byte, decoder *wire.Decoder) {
+		if len(key) != 8 {
+			decoder.Fail()
+			return
+		}
+		loaded := t.allocateRow(binary.BigEndian.Uint64(key))
+		loaded.isStored = true
+		t.loadValue(decoder, loaded)
+	})
+}
+
+func (t *table[V]) visitRecords(visit func(key, value []byte)) {
+	for _, source := range t.rows.All() {
+		visit(t.formatKey(source.key), t.encodeRow(source))
+	}
+}
+
+// scanRecords calls load for each state record of one type. load must consume the value.
+func scanRecords(reader kv.Reader, recordType byte, load func(key []byte, decoder *wire.Decoder)) error {
+	var decoder wire.Decoder
+	return kv.ScanPrefix(reader, []byte{kv.SpaceState, recordType}, func(key, value []byte) error {
+		decoder = wire.NewDecoder(value)
+		if load(key, &decoder); decoder.Err() != nil || decoder.Len() != 0 {
+			return fmt.Errorf("record with type=%q key=%x: %w", recordType, key, wire.ErrMalformed)
+		}
+		return nil
+	})
+}
+
+func appendIntegers(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// readInteger reads one value that appendIntegers wrote.
+func readInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](decoder *wire.Decoder, target *T) {
+	*target = T(decoder.ReadUvarint())
+}
