@@ -96,7 +96,9 @@ func (d *dropSet) markDirty(target *drop) {
 }
 
 // getRotation offsets shard indexes, so that successive drops use different shards.
-func (d *dropDefinition) getRotation() int { return int(d.id & objectSequenceMask % topology.MaxShardsPerRegion) }
+func (d *dropDefinition) getRotation() int {
+	return int(d.id & objectSequenceMask % topology.MaxShardsPerRegion)
+}
 
 func (d *dropDefinition) countBuckets(region topology.Region) int {
 	return min(int(d.terms.BucketsPerRegion), region.ShardCount)

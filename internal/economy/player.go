@@ -47,7 +47,9 @@ func (s *State) beginPlayerChange(owner *playerRow, account uint64) *playerRow {
 }
 
 // changePlayer is beginPlayerChange for a player that exists.
-func (s *State) changePlayer(owner *playerRow) *playerRow { return s.beginPlayerChange(owner, owner.key) }
+func (s *State) changePlayer(owner *playerRow) *playerRow {
+	return s.beginPlayerChange(owner, owner.key)
+}
 
 func (s *State) executeCreatePlayer(request *command.Command, owner *playerRow) command.Result {
 	if owner != nil {

@@ -67,7 +67,9 @@ func readSwitchValue(decoder *wire.Decoder) switchValue {
 	return switchValue{decoder.ReadBool(), hlc.Timestamp(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint())}
 }
 
-func formatSwitchRecordKey(key string) []byte { return append([]byte{kv.SpaceState, recordSwitch}, key...) }
+func formatSwitchRecordKey(key string) []byte {
+	return append([]byte{kv.SpaceState, recordSwitch}, key...)
+}
 
 func (s *State) executeSetSwitch(request *command.Command, operator *playerRow) command.Result {
 	key := appendSwitchKey(nil, request.Feature, request.Reason)

@@ -45,7 +45,7 @@ func BuildWriteResponse(result *command.Result, layout topology.Layout, assets *
 func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Result, layout topology.Layout, assets *catalog.Catalog) {
 	outcome := result.Code.Outcome()
 	*response = sunreachv1.WriteResponse{
-		Outcome: sunreachv1.Outcome(outcome), Version: result.Version, Timestamp: int64(result.Timestamp),
+		Outcome: sunreachv1.Outcome(outcome), Version: result.Version, Timestamp: int64(result.Timestamp), RejectedByFact: result.IsFromFact,
 	}
 	switch outcome {
 	case command.OutcomeOK:

@@ -16,7 +16,6 @@ import (
 const (
 	defaultWaitMilliseconds = 2000
 	maxWaitMilliseconds     = 30_000
-	maxEntryIDSizeBytes     = 64
 )
 
 // GetWait returns how long the server waits for the final result of request.
@@ -202,15 +201,16 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		t.translateSetSwitch(operation.SetSwitch)
 	case *sunreachv1.WriteRequest_Compensate:
 		c := t.beginOperation(command.OperationCompensate)
-		c.Text = t.copyText("corrected_entry_id", operation.Compensate.GetCorrectedEntryId(), maxEntryIDSizeBytes)
+		c.Target = t.checkObjectID("corrected_entry_id", operation.Compensate.GetCorrectedEntryId())
 		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), operation.Compensate.GetReason())
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		c := t.beginOperation(command.OperationUpdateCatalog)
-		c.Text = []byte(operation.UpdateCatalog.GetCatalogToml())
 		// CheckUpdate is left to the shard: a retry must get its recorded result
 		// even after later updates.
-		if _, err := catalog.Parse(c.Text); err != nil {
+		if parsed, err := catalog.Parse([]byte(operation.UpdateCatalog.GetCatalogToml())); err != nil {
 			t.failField("catalog_toml", ": %v", err)
+		} else {
+			c.Text = parsed.Append(nil)
 		}
 	default:
 		return false

@@ -31,7 +31,7 @@ const (
 	DropAction_DROP_ACTION_RESCHEDULE  DropAction = 3
 	// Stops admission. Waiting buyers still get copies.
 	DropAction_DROP_ACTION_CLOSE DropAction = 4
-	// Stops admission, refunds waiting buyers and sinks the unsold copies.
+	// Stops admission, and refunds waiting buyers and bidders.
 	DropAction_DROP_ACTION_CANCEL DropAction = 5
 )
 
@@ -147,8 +147,8 @@ type WriteRequest struct {
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// If set, the write is rejected unless the player has this version.
 	ExpectedVersion *uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
-	// The epoch from acquire_lease. Once a player has a lease, a write with an
-	// older epoch is rejected.
+	// The epoch from acquire_lease. A write with any other positive epoch fails with
+	// stale_lease. Zero, for callers that hold no lease, is not fenced.
 	LeaseEpoch uint64 `protobuf:"varint,4,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// How long the server waits for a pending request's final result. The default
 	// is 2000.
@@ -628,9 +628,12 @@ type WriteResponse struct {
 	// The trade's offer version after offer_trade.
 	OfferVersion uint64 `protobuf:"varint,10,opt,name=offer_version,json=offerVersion,proto3" json:"offer_version,omitempty"`
 	// The deposit charged by create_listing.
-	Deposit       int64 `protobuf:"varint,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deposit int64 `protobuf:"varint,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// The player's own shard rejected the request, on a fact that the listing's or
+	// drop's sequencer had committed earlier.
+	RejectedByFact bool `protobuf:"varint,12,opt,name=rejected_by_fact,json=rejectedByFact,proto3" json:"rejected_by_fact,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -738,6 +741,13 @@ func (x *WriteResponse) GetDeposit() int64 {
 		return x.Deposit
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetRejectedByFact() bool {
+	if x != nil {
+		return x.RejectedByFact
+	}
+	return false
 }
 
 // CreatePlayer creates a player with nothing. A first grant does so too.
@@ -1677,8 +1687,8 @@ func (x *CancelTrade) GetTradeId() uint64 {
 	return 0
 }
 
-// CreateDrop mints a limited number of copies of a unique item type and offers
-// them in every region. The proceeds are sunk.
+// CreateDrop offers a limited number of copies of a unique item type in every
+// region. Each copy is minted for its buyer, and its price is sunk.
 type CreateDrop struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Item     string                 `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
@@ -2081,7 +2091,7 @@ func (x *SetSwitch) GetEnabled() bool {
 type Compensate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The LedgerEntry.id of the entry that this one corrects.
-	CorrectedEntryId string    `protobuf:"bytes,1,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
+	CorrectedEntryId uint64    `protobuf:"varint,1,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
 	Sink             []*Amount `protobuf:"bytes,2,rep,name=sink,proto3" json:"sink,omitempty"`
 	Mint             []*Amount `protobuf:"bytes,3,rep,name=mint,proto3" json:"mint,omitempty"`
 	Reason           string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -2119,11 +2129,11 @@ func (*Compensate) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *Compensate) GetCorrectedEntryId() string {
+func (x *Compensate) GetCorrectedEntryId() uint64 {
 	if x != nil {
 		return x.CorrectedEntryId
 	}
-	return ""
+	return 0
 }
 
 func (x *Compensate) GetSink() []*Amount {
@@ -2238,7 +2248,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xec\x02\n" +
+	"\b_wait_ms\"\x96\x03\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2252,7 +2262,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x11consistency_token\x18\t \x01(\tR\x10consistencyToken\x12#\n" +
 	"\roffer_version\x18\n" +
 	" \x01(\x04R\fofferVersion\x12\x18\n" +
-	"\adeposit\x18\v \x01(\x03R\adeposit\"\x0e\n" +
+	"\adeposit\x18\v \x01(\x03R\adeposit\x12(\n" +
+	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\"\x0e\n" +
 	"\fCreatePlayer\"M\n" +
 	"\x04Mint\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +
@@ -2347,7 +2358,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\aenabled\x18\x03 \x01(\bR\aenabled\"\xa4\x01\n" +
 	"\n" +
 	"Compensate\x12,\n" +
-	"\x12corrected_entry_id\x18\x01 \x01(\tR\x10correctedEntryId\x12'\n" +
+	"\x12corrected_entry_id\x18\x01 \x01(\x04R\x10correctedEntryId\x12'\n" +
 	"\x04sink\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\x04sink\x12'\n" +
 	"\x04mint\x18\x03 \x03(\v2\x13.sunreach.v1.AmountR\x04mint\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\"2\n" +
