@@ -1,0 +1,324 @@
+// Package shard is a node's event loop without its I/O: it routes calls to
+// shard leaders, admits them, batches them into log entries, applies committed
+// entries to the economy and relays the resulting messages.
+//
+// An Engine is deterministic. It has no goroutine, clock or socket of its own,
+// so a node and the simulator drive the same code. One cycle is Advance, any
+// number of inputs (Submit, Receive, executor callbacks), then Flush.
+package shard
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/executor"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/relay"
+	"github.com/sulvane/sunreach/internal/replication"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/transport"
+)
+
+const (
+	// DefaultCommitInterval is the default of Config.CommitInterval.
+	DefaultCommitInterval = 2 * time.Millisecond
+	// tickInterval is the resolution of timeouts, and the longest that a shard
+	// goes without an entry, so that its timestamp keeps advancing.
+	tickInterval = 100 * time.Millisecond
+	// maxCallCount bounds the calls that a node holds, in all states.
+	maxCallCount = 1 << 20
+)
+
+// Observer follows the committed state of the local replicas. Calls for one
+// shard are ordered; calls for different shards may be concurrent.
+type Observer interface {
+	// OnLoad presents a state before its first entry, off the event loop.
+	OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State)
+	// OnApply presents an entry's output, which is valid only during the call.
+	OnApply(shard topology.ShardID, index uint64, output *economy.Output)
+	// OnReset says that the replica is removed or is being replaced.
+	OnReset(shard topology.ShardID)
+}
+
+// Config configures an Engine.
+type Config struct {
+	// Replication has the node's identity, storage and executor. The Engine sets
+	// its Send, LoadMachine and OnMachine.
+	Replication replication.Config
+	// CommitInterval is the least time between two rounds of proposals. A write
+	// on an idle node does not wait for it.
+	CommitInterval time.Duration
+	// Send takes ownership of frame and must not block. It may lose, delay and
+	// reorder frames, but must not duplicate one of transport.ClassLive.
+	Send func(to topology.NodeID, class transport.Class, frame []byte)
+	// OnWorld, if set, is called when the Engine adopts a later topology.
+	OnWorld func(*topology.World)
+	// OnLeader, if set, is called when the presumed leader of a shard changes.
+	OnLeader func(topology.ShardID, topology.NodeID)
+	// OnCatalog, if set, is called with each catalog that a local replica loads or applies.
+	OnCatalog func(*catalog.Catalog)
+	Observers []Observer
+}
+
+// Engine runs one node's shards. It is not safe for concurrent use.
+type Engine struct {
+	config   Config
+	self     topology.NodeID
+	region   topology.RegionID
+	executor executor.Executor
+	random   *rand.Rand
+	logger   *slog.Logger
+	host     *replication.Host
+	health   *relay.Health
+
+	world     *topology.World
+	worldRank uint64
+	// routes is indexed by region and shard index.
+	routes [][]route
+	peers  map[topology.NodeID]*peer
+	// replicas is sorted by shard.
+	replicas []*replica
+	// unsentPeers have buffered records; forwardPeers have unanswered calls.
+	unsentPeers, forwardPeers []*peer
+	// unroutedCalls wait for their shard to have a known leader.
+	unroutedCalls  []*Call
+	hasRouteChange bool
+
+	now                                    time.Duration
+	nextCommitAt, nextTickAt, nextPingAt   time.Duration
+	nextReportAt, nextInterRegionSendingAt time.Duration
+	unreachable                            topology.RegionSet
+
+	entryBuilder economy.EntryBuilder
+	completions  completions
+	callCount    int
+	statistics   statistics
+}
+
+// NewEngine returns an Engine that recovers the replicas in config's storage.
+// Its monotonic time starts at zero.
+func NewEngine(config Config) (*Engine, error) {
+	hostConfig := config.Replication
+	e := &Engine{
+		config:      config,
+		self:        hostConfig.Node,
+		executor:    hostConfig.Executor,
+		random:      hostConfig.Random,
+		logger:      hostConfig.Logger,
+		health:      relay.NewHealth(hostConfig.Node, hostConfig.World, 0),
+		peers:       map[topology.NodeID]*peer{},
+		completions: completions{indexes: map[Receiver]int{}},
+	}
+	_, cell := hostConfig.World.FindNode(e.self)
+	e.region = cell.Region
+	e.installWorld(hostConfig.World)
+	hostConfig.Send, hostConfig.OnMachine = e.sendReplicationFrame, e.installReplica
+	hostConfig.LoadMachine = func(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (replication.Machine, error) {
+		return loadReplica(shard, reader, appliedIndex, config.Observers)
+	}
+	var err error
+	e.host, err = replication.NewHost(hostConfig)
+	return e, err
+}
+
+// Host returns the replication layer, for captures, draining and overrides.
+func (e *Engine) Host() *replication.Host { return e.host }
+
+// Advance begins a cycle at the given monotonic and wall times.
+func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
+	e.now = now
+	e.host.Advance(now, wall)
+}
+
+// Submit starts calls. It does not retain the slice.
+func (e *Engine) Submit(calls []*Call) {
+	for _, call := range calls {
+		call.attempt = attempt{}
+		e.startCall(call)
+	}
+}
+
+func (e *Engine) startCall(call *Call) {
+	call.submittedAt, call.Response, call.Leader = e.now, nil, 0
+	e.callCount++
+	switch {
+	case !e.world.Regions.HasShard(call.Shard):
+		e.failCall(call, command.CodeInvalidArgument)
+	case e.callCount > maxCallCount:
+		e.failCall(call, command.CodeOverloaded)
+	default:
+		e.routeCall(call)
+	}
+}
+
+// failCall completes a call that was not executed.
+func (e *Engine) failCall(call *Call, code command.Code) {
+	call.Result = command.Result{Code: code, Region: call.Shard.Region()}
+	e.completeCall(call)
+}
+
+func (e *Engine) completeCall(call *Call) {
+	e.callCount--
+	if call.mayHaveEffect && call.Result.Code.Outcome() == command.OutcomeRefused {
+		call.Result = command.Result{Code: command.CodeUnknown, Region: call.Shard.Region()}
+	}
+	if call.origin != 0 {
+		e.sendResult(call)
+		return
+	}
+	e.statistics.recordCall(call, e.now)
+	e.completions.add(call)
+}
+
+// Flush ends a cycle: it proposes, replicates, applies, answers and sends.
+func (e *Engine) Flush() {
+	e.statistics.cycleCount++
+	isTick := e.now >= e.nextTickAt
+	if isTick {
+		e.runTick()
+	}
+	if isTick || e.now >= e.nextCommitAt {
+		e.runCommitRound(isTick)
+	}
+	e.host.Flush()
+	for _, replica := range e.replicas {
+		e.collectOutputs(replica)
+	}
+	e.retryUnroutedCalls()
+	e.relayMessages()
+	e.sendFrames()
+	e.completions.deliver()
+}
+
+// runCommitRound gives each shard that this node leads one entry and one read
+// round. Doing so for all of them at once is what lets them share a log write
+// and a frame per peer.
+func (e *Engine) runCommitRound(isTick bool) {
+	for _, replica := range e.replicas {
+		if leader := replica.leader; leader != nil {
+			if leader.hasWork() {
+				e.nextCommitAt = e.now + e.config.CommitInterval
+			}
+			leader.propose(isTick)
+			leader.requestReads()
+		}
+	}
+}
+
+func (e *Engine) runTick() {
+	e.nextTickAt = (e.now/tickInterval + 1) * tickInterval
+	if e.now >= e.nextPingAt {
+		e.nextPingAt = (e.now/relay.PingInterval + 1) * relay.PingInterval
+		e.health.Ping(e.now, e.sendPing)
+	}
+	e.unreachable = e.health.GetUnreachableRegions(e.now)
+	e.expireForwardedCalls()
+	e.hasRouteChange = true
+	for _, replica := range e.replicas {
+		replica.expireWaiters(e.now)
+		if replica.leader != nil {
+			replica.leader.sender.Probe(e.now)
+		}
+	}
+}
+
+// GetNextDeadline returns the monotonic time of the next cycle, if no input comes first.
+func (e *Engine) GetNextDeadline() time.Duration {
+	deadline := min(e.nextTickAt, e.host.GetNextDeadline())
+	if e.IsBatching() {
+		deadline = min(deadline, e.nextCommitAt)
+	}
+	if len(e.unsentPeers) > 0 {
+		deadline = min(deadline, e.nextInterRegionSendingAt)
+	}
+	for _, replica := range e.replicas {
+		if leader := replica.leader; leader != nil {
+			if leader.hasWork() {
+				deadline = min(deadline, e.nextCommitAt)
+			}
+			if leader.receiver.NeedsReport() {
+				deadline = min(deadline, e.nextReportAt)
+			}
+			if leader.hasConfirmedReads() {
+				deadline = e.now
+			}
+		}
+	}
+	return deadline
+}
+
+// IsBatching reports whether the next commit round is in the future. Calls and
+// live frames that arrive until then need not start a cycle of their own.
+func (e *Engine) IsBatching() bool { return e.now < e.nextCommitAt }
+
+func (e *Engine) installReplica(shard topology.ShardID, machine replication.Machine) {
+	route := e.getRoute(shard)
+	if previous := route.replica; previous != nil {
+		previous.expireWaiters(maxDuration)
+		e.drainCalls(previous)
+		e.resign(previous)
+		e.replicas = slices.DeleteFunc(e.replicas, func(replica *replica) bool { return replica == previous })
+		route.replica = nil
+		for _, observer := range e.config.Observers {
+			observer.OnReset(shard)
+		}
+	}
+	if machine != nil {
+		route.replica = machine.(*replica)
+		e.replicas = append(e.replicas, route.replica)
+		slices.SortFunc(e.replicas, func(left, right *replica) int { return int(left.shard) - int(right.shard) })
+	}
+}
+
+// collectOutputs handles what applying did to replica, and its leadership changes.
+func (e *Engine) collectOutputs(replica *replica) {
+	e.drainCalls(replica)
+	if current := replica.GetCatalog(); current != replica.reportedCatalog && e.config.OnCatalog != nil {
+		replica.reportedCatalog = current
+		e.config.OnCatalog(current)
+	}
+	status := e.host.GetGroupStatus(replica.shard)
+	if replica.leader != nil && (status.Leader != e.self || status.Term != replica.leader.term) {
+		e.resign(replica)
+	}
+	if replica.leader == nil && status.IsServing {
+		replica.leader = newLeader(e, replica, status.Term)
+		e.announceLeadership(replica.shard, status.Term)
+	}
+	if status.Leader != replica.knownLeader {
+		replica.knownLeader = status.Leader
+		if status.Leader != 0 && status.Leader != e.self {
+			e.learnLeader(replica.shard, status.Leader, status.Term)
+		}
+	}
+	if leader := replica.leader; leader != nil {
+		leader.isServing = status.IsServing
+		leader.serveReads(status.ConfirmedReadTicket)
+	}
+}
+
+func (e *Engine) drainCalls(replica *replica) {
+	for _, call := range replica.completedCalls {
+		call.Leader = e.self
+		e.completeCall(call)
+	}
+	replica.completedCalls = truncate(replica.completedCalls)
+	for _, call := range replica.repeatedCalls {
+		e.deferCall(call)
+		e.hasRouteChange = true
+	}
+	replica.repeatedCalls = truncate(replica.repeatedCalls)
+}
+
+func (e *Engine) resign(replica *replica) {
+	if replica.leader != nil {
+		replica.leader.drainCalls(e.deferCall)
+		replica.leader, e.hasRouteChange = nil, true
+	}
+}

@@ -1,0 +1,256 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/admission"
+	"github.com/sulvane/sunreach/internal/deque"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/executor"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/relay"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// maxEntryCost bounds an entry's commands, and so the time to apply it. A
+	// command costs one unit, and one more per costUnitSizeBytes.
+	maxEntryCost      = 2048
+	costUnitSizeBytes = 96
+	// maxProposalCount bounds the unapplied entries. It keeps the queue in front
+	// of the log, where admission can still reorder it.
+	maxProposalCount = 3
+	// maxLookupCount bounds a shard's disk lookups, queued and running.
+	maxLookupCount = 1 << 16
+	// lookupBatchSize is the number of lookups in one executor task.
+	lookupBatchSize = 64
+)
+
+var admissionLimits = admission.Limits{MaxDelay: 100 * time.Millisecond, MaxKeyLength: 1 << 14, MaxLength: 1 << 17}
+
+type proposal struct {
+	index uint64
+	calls []*Call
+}
+
+// keyLookup is a write that needs its idempotency key read from disk.
+type keyLookup struct {
+	call *Call
+	run  func(kv.Reader) ([]byte, error)
+	err  error
+}
+
+// trackedKey is a fairness key in a form that status reports can print.
+type trackedKey struct {
+	value    uint64
+	isTarget bool
+}
+
+// leader is the sequencer of one shard for one Raft term.
+type leader struct {
+	engine  *Engine
+	replica *replica
+	term    uint64
+	// isServing is false during a leadership transfer.
+	isServing bool
+
+	queue     *admission.Queue[*Call]
+	hotKeys   admission.HotKeyTracker[trackedKey]
+	shedCount uint64
+
+	unstartedLookups []keyLookup
+	lookupCount      int
+
+	proposals      deque.Deque[proposal]
+	freeCallLists  [][]*Call
+	lastProposedAt time.Duration
+	// timestamp is the greatest one that this leader has proposed or observed.
+	timestamp hlc.Timestamp
+	// acknowledgementsLoggedAt limits how often entries trim the outbox.
+	acknowledgementsLoggedAt time.Duration
+
+	sender   *relay.Sender
+	receiver *relay.Receiver
+	reads    readQueue
+}
+
+func newLeader(engine *Engine, replica *replica, term uint64) *leader {
+	l := &leader{
+		engine:    engine,
+		replica:   replica,
+		term:      term,
+		isServing: true,
+		timestamp: replica.GetTimestamp(),
+		sender:    relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),
+		receiver:  relay.NewReceiver(replica.shard, replica.Inbox()),
+	}
+	l.queue = admission.NewQueue(admissionLimits, l.shedCall)
+	return l
+}
+
+// acceptCall queues a call that has reached its shard's leader.
+func (l *leader) acceptCall(call *Call) {
+	if call.Command == nil {
+		l.enqueueRead(call)
+		return
+	}
+	call.evidence = nil
+	switch run := l.replica.PrepareLookup(call.Command); {
+	case run == nil:
+		l.enqueueWrite(call)
+	case l.lookupCount >= maxLookupCount:
+		l.shedCall(call)
+	default:
+		l.lookupCount++
+		l.unstartedLookups = append(l.unstartedLookups, keyLookup{call: call, run: run})
+	}
+}
+
+func (l *leader) enqueueWrite(call *Call) {
+	header := command.Peek(call.Command)
+	call.key = header.Key
+	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
+	l.queue.Enqueue(call, header.FairnessKey, 1+len(call.Command)/costUnitSizeBytes, l.engine.now)
+}
+
+// shedCall refuses a write, unless its key already has a result.
+func (l *leader) shedCall(call *Call) {
+	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
+	if !isRecorded {
+		l.shedCount++
+		result = command.Result{Code: command.CodeOverloaded}
+	}
+	call.Result = result
+	l.replica.completedCalls = append(l.replica.completedCalls, call)
+}
+
+func (l *leader) startLookups() {
+	reader := l.engine.host.GetReader(l.replica.shard)
+	for len(l.unstartedLookups) > 0 {
+		lookups := l.unstartedLookups[:min(lookupBatchSize, len(l.unstartedLookups))]
+		l.unstartedLookups = l.unstartedLookups[len(lookups):]
+		l.engine.executor.Run(executor.QueueLookup, func() {
+			for index := range lookups {
+				lookup := &lookups[index]
+				lookup.call.evidence, lookup.err = lookup.run(reader)
+			}
+		}, func() { l.finishLookups(lookups) })
+	}
+	l.unstartedLookups = nil
+}
+
+func (l *leader) finishLookups(lookups []keyLookup) {
+	l.lookupCount -= len(lookups)
+	for _, lookup := range lookups {
+		switch {
+		case l.replica.leader != l:
+			// The store may have been replaced under the lookup.
+			l.engine.routeCall(lookup.call)
+		case lookup.err != nil:
+			l.engine.logger.Error("idempotency key lookup failed", "shard", l.replica.shard, "error", lookup.err)
+			l.engine.failCall(lookup.call, command.CodeUnavailable)
+		default:
+			l.enqueueWrite(lookup.call)
+		}
+	}
+}
+
+// hasWork reports whether a commit round would propose an entry or start reads.
+func (l *leader) hasWork() bool {
+	return l.isServing && (len(l.reads.unrequested) > 0 || l.canPropose() && l.needsEntry())
+}
+
+func (l *leader) canPropose() bool { return l.isServing && l.proposals.Len() < maxProposalCount }
+
+func (l *leader) needsEntry() bool {
+	if l.queue.Len() > 0 || l.receiver.HasMessages() {
+		return true
+	}
+	deadline := l.replica.GetNextDeadline()
+	return deadline != 0 && l.proposals.Len() == 0 && deadline <= max(l.timestamp, l.engine.host.GetWallTime())
+}
+
+// propose appends one entry with the admitted commands and the queued messages.
+func (l *leader) propose(isTick bool) {
+	engine := l.engine
+	isIdle := isTick && engine.now-l.lastProposedAt >= tickInterval/2
+	if !l.canPropose() || !isIdle && !l.needsEntry() {
+		return
+	}
+	builder := &engine.entryBuilder
+	builder.Reset()
+	if engine.now-l.acknowledgementsLoggedAt >= tickInterval/2 {
+		l.acknowledgementsLoggedAt = engine.now
+		l.sender.DrainAcknowledgements(builder.AddAcknowledgement)
+	}
+	var calls []*Call
+	if last := len(l.freeCallLists) - 1; last >= 0 {
+		calls, l.freeCallLists = l.freeCallLists[last], l.freeCallLists[:last]
+	}
+	l.queue.Dequeue(maxEntryCost, engine.now, func(call *Call) {
+		builder.AddCommand(call.Command, call.evidence)
+		calls = append(calls, call)
+	})
+	l.receiver.Dequeue(len(calls), builder.AddMessages)
+	l.timestamp = max(l.timestamp+1, engine.host.GetWallTime())
+	l.lastProposedAt = engine.now
+	index, err := engine.host.Propose(l.replica.shard, builder.Finish(l.timestamp, engine.unreachable))
+	if err != nil {
+		// The entry was not appended. The senders will report the messages missing.
+		l.receiver = relay.NewReceiver(l.replica.shard, l.replica.Inbox())
+		l.isServing = false
+		for _, call := range calls {
+			engine.deferCall(call)
+		}
+		return
+	}
+	l.proposals.PushBack(proposal{index, calls})
+}
+
+// takeProposal returns the calls of the entry at index, if this leader proposed it.
+func (l *leader) takeProposal(index, term uint64) (calls []*Call, isOwn bool) {
+	if term != l.term || l.proposals.Len() == 0 || l.proposals.At(0).index != index {
+		return nil, false
+	}
+	return l.proposals.PopFront().calls, true
+}
+
+func (l *leader) recycleCalls(calls []*Call) {
+	l.freeCallLists = append(l.freeCallLists, truncate(calls))
+}
+
+func (l *leader) observeTimestamp(timestamp hlc.Timestamp) {
+	l.timestamp = max(l.timestamp, timestamp)
+}
+
+// drainCalls gives up every call at the end of the term. A proposed write may
+// still commit; repeating it at the next leader returns its recorded result.
+func (l *leader) drainCalls(visit func(*Call)) {
+	for l.proposals.Len() > 0 {
+		for _, call := range l.proposals.PopFront().calls {
+			call.mayHaveEffect = true
+			visit(call)
+		}
+	}
+	l.queue.Drain(visit)
+	for _, lookup := range l.unstartedLookups {
+		visit(lookup.call)
+	}
+	l.reads.drain(visit)
+}
+
+// relayNetwork is the Engine as its senders see it.
+type relayNetwork Engine
+
+// SendSegment implements relay.Network.
+func (n *relayNetwork) SendSegment(segment relay.Segment) {
+	segment.Origin = n.self
+	(*Engine)(n).routeSegment(segment, n.self)
+}
+
+// ReportUnresponsive implements relay.Network.
+func (n *relayNetwork) ReportUnresponsive(destination topology.ShardID) {
+	engine := (*Engine)(n)
+	engine.rotateLeader(destination, engine.getRoute(destination).leader)
+}

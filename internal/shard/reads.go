@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/deque"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/executor"
+	"github.com/sulvane/sunreach/internal/kv"
+)
+
+const (
+	maxQueuedReadCount = 1 << 15
+	// maxReadsPerCycle bounds how long one shard's reads delay the next commit round.
+	maxReadsPerCycle = 256
+	// readRetryTimeout covers ReadIndex requests that Raft drops silently.
+	readRetryTimeout = 250 * time.Millisecond
+)
+
+type ticketedRead struct {
+	call   *Call
+	ticket uint64
+}
+
+// readQueue holds reads until a quorum has confirmed, after they arrived, that
+// this node still leads. Confirming a ticket confirms all earlier ones.
+type readQueue struct {
+	unrequested     []*Call
+	requested       deque.Deque[ticketedRead]
+	requestedAt     time.Duration
+	confirmedTicket uint64
+}
+
+func (q *readQueue) drain(visit func(*Call)) {
+	for q.requested.Len() > 0 {
+		visit(q.requested.PopFront().call)
+	}
+	for _, call := range q.unrequested {
+		visit(call)
+	}
+	q.unrequested = nil
+}
+
+func (l *leader) enqueueRead(call *Call) {
+	if len(l.reads.unrequested)+l.reads.requested.Len() >= maxQueuedReadCount {
+		l.engine.failCall(call, command.CodeOverloaded)
+		return
+	}
+	l.reads.unrequested = append(l.reads.unrequested, call)
+}
+
+// requestReads starts one ReadIndex round for all reads that have arrived.
+func (l *leader) requestReads() {
+	reads := &l.reads
+	needsRetry := reads.requested.Len() > 0 && l.engine.now-reads.requestedAt >= readRetryTimeout
+	if !l.isServing || len(reads.unrequested) == 0 && !needsRetry {
+		return
+	}
+	ticket := l.engine.host.RequestRead(l.replica.shard)
+	reads.requestedAt = l.engine.now
+	for _, call := range reads.unrequested {
+		reads.requested.PushBack(ticketedRead{call, ticket})
+	}
+	reads.unrequested = truncate(reads.unrequested)
+}
+
+func (l *leader) hasConfirmedReads() bool {
+	return l.reads.requested.Len() > 0 && l.reads.requested.At(0).ticket <= l.reads.confirmedTicket
+}
+
+func (l *leader) serveReads(confirmedTicket uint64) {
+	l.reads.confirmedTicket = confirmedTicket
+	for count := 0; count < maxReadsPerCycle && l.hasConfirmedReads(); count++ {
+		call := l.reads.requested.PopFront().call
+		response, readDisk := l.replica.Query(call.Query)
+		if readDisk == nil {
+			l.completeRead(call, response)
+		} else {
+			l.startDiskRead(call, readDisk)
+		}
+	}
+}
+
+func (l *leader) completeRead(call *Call, response *sunreachv1.ReadResponse) {
+	call.Result, call.Response, call.Leader = command.Result{Code: command.CodeOK}, response, l.engine.self
+	l.engine.completeCall(call)
+}
+
+func (l *leader) startDiskRead(call *Call, readDisk func(kv.Reader) (*sunreachv1.ReadResponse, error)) {
+	if l.lookupCount >= maxLookupCount {
+		l.engine.failCall(call, command.CodeOverloaded)
+		return
+	}
+	l.lookupCount++
+	reader := l.engine.host.GetReader(l.replica.shard)
+	var response *sunreachv1.ReadResponse
+	var err error
+	l.engine.executor.Run(executor.QueueLookup, func() { response, err = readDisk(reader) }, func() {
+		l.lookupCount--
+		switch {
+		case l.replica.leader != l:
+			l.engine.routeCall(call)
+		case err != nil:
+			l.engine.logger.Error("disk read failed", "shard", l.replica.shard, "error", err)
+			l.engine.failCall(call, command.CodeUnavailable)
+		default:
+			l.completeRead(call, response)
+		}
+	})
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const maxDuration = time.Duration(math.MaxInt64)
+
+// waiter is a call whose key is pending. call is nil once it is answered.
+type waiter struct {
+	call     *Call
+	deadline time.Duration
+	// next is another waiter for the same key.
+	next *waiter
+}
+
+// replica is the local copy of one shard, and its replication.Machine. Replicas
+// may apply concurrently, so Apply touches nothing of the Engine and leaves its
+// effects in completedCalls and repeatedCalls.
+type replica struct {
+	*economy.State
+	shard     topology.ShardID
+	observers []Observer
+	output    economy.Output
+	// leader is nil unless this node leads the shard.
+	leader          *leader
+	knownLeader     topology.NodeID
+	reportedCatalog *catalog.Catalog
+
+	// Every replica applies completions, so waiters outlive a loss of leadership.
+	waitersByKey map[command.KeyID]*waiter
+	waiters      []*waiter
+
+	completedCalls, repeatedCalls []*Call
+}
+
+func loadReplica(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, observers []Observer) (*replica, error) {
+	state, err := economy.Load(shard, reader)
+	if err != nil {
+		return nil, err
+	}
+	for _, observer := range observers {
+		observer.OnLoad(shard, appliedIndex, state)
+	}
+	return &replica{State: state, shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}, nil
+}
+
+// Apply implements replication.Machine.
+func (r *replica) Apply(index, term uint64, data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	r.State.Apply(index, data, &r.output)
+	if r.leader != nil {
+		if calls, isOwn := r.leader.takeProposal(index, term); isOwn {
+			for callIndex, call := range calls {
+				call.Result = r.output.Results[callIndex]
+				r.resolveCall(call)
+			}
+			r.leader.recycleCalls(calls)
+		}
+	}
+	for _, completion := range r.output.Completions {
+		r.completeWaiters(completion.KeyID, completion.Result)
+	}
+	for _, observer := range r.observers {
+		observer.OnApply(r.shard, index, &r.output)
+	}
+}
+
+// resolveCall acts on the Result that the state gave to call.
+func (r *replica) resolveCall(call *Call) {
+	switch {
+	case call.Result.Code == command.CodeNeedsLookup:
+		r.repeatedCalls = append(r.repeatedCalls, call)
+	case call.Result.Code == command.CodePending && call.Wait > 0:
+		call.hasWaited = true
+		added := &waiter{call: call, deadline: call.submittedAt + call.Wait, next: r.waitersByKey[call.key]}
+		r.waitersByKey[call.key] = added
+		r.waiters = append(r.waiters, added)
+	default:
+		r.completedCalls = append(r.completedCalls, call)
+	}
+}
+
+func (r *replica) completeWaiters(key command.KeyID, result command.Result) {
+	for current := r.waitersByKey[key]; current != nil; current = current.next {
+		current.call.Result = result
+		r.completedCalls = append(r.completedCalls, current.call)
+		current.call = nil
+	}
+	delete(r.waitersByKey, key)
+}
+
+// expireWaiters answers pending to the calls whose wait has ended.
+func (r *replica) expireWaiters(now time.Duration) {
+	r.waiters = slices.DeleteFunc(r.waiters, func(current *waiter) bool {
+		if current.call != nil && now >= current.deadline {
+			r.unlinkWaiter(current)
+			r.completedCalls = append(r.completedCalls, current.call)
+			current.call = nil
+		}
+		return current.call == nil
+	})
+}
+
+func (r *replica) unlinkWaiter(removed *waiter) {
+	key := removed.call.key
+	head := r.waitersByKey[key]
+	link := &head
+	for *link != removed {
+		link = &(*link).next
+	}
+	if *link = removed.next; head == nil {
+		delete(r.waitersByKey, key)
+	} else {
+		r.waitersByKey[key] = head
+	}
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// routingTimeout is how long a call waits for its shard to have a leader.
+	routingTimeout = 1500 * time.Millisecond
+	// detourDelay is how long a replica that knows no leader keeps a call before
+	// it tries a peer, which may still reach the leader in a partial partition.
+	detourDelay = 400 * time.Millisecond
+	// maxHopCount stops a call that stale hints send in a circle.
+	maxHopCount = 3
+)
+
+// route is what this node knows about one shard.
+type route struct {
+	// replica is nil unless the shard is loaded here.
+	replica *replica
+	// candidates are the other nodes of the shard's cell.
+	candidates []topology.NodeID
+	// leader is a hint. A wrong one costs a hop or a timeout.
+	leader topology.NodeID
+	term   uint64
+}
+
+func (e *Engine) getRoute(shard topology.ShardID) *route {
+	return &e.routes[shard.Region()][shard.Index()]
+}
+
+// getLocalLeader returns the shard's sequencer if it runs on this node.
+func (e *Engine) getLocalLeader(shard topology.ShardID) *leader {
+	if replica := e.getRoute(shard).replica; replica != nil {
+		return replica.leader
+	}
+	return nil
+}
+
+// getNextHop returns the other node to send a shard's traffic to, or zero if
+// the traffic should wait for an election.
+func (e *Engine) getNextHop(shard topology.ShardID, allowsDetour bool) topology.NodeID {
+	route := e.getRoute(shard)
+	if replica := route.replica; replica != nil {
+		if replica.knownLeader != 0 && replica.knownLeader != e.self {
+			return replica.knownLeader
+		}
+		if replica.knownLeader == e.self || !allowsDetour {
+			return 0
+		}
+	}
+	if route.leader == e.self || e.peers[route.leader] == nil {
+		e.rotateLeader(shard, route.leader)
+	}
+	return route.leader
+}
+
+func (e *Engine) routeCall(call *Call) {
+	if leader := e.getLocalLeader(call.Shard); leader != nil {
+		leader.acceptCall(call)
+		return
+	}
+	age := e.now - call.submittedAt
+	nextHop := e.peers[e.getNextHop(call.Shard, age >= detourDelay)]
+	switch {
+	case e.unreachable.Contains(call.Shard.Region()):
+		e.failCall(call, command.CodeRegionUnreachable)
+	case age >= routingTimeout || call.hopCount >= maxHopCount:
+		e.failCall(call, command.CodeUnavailable)
+	case nextHop == nil:
+		e.deferCall(call)
+	default:
+		e.forwardCall(call, nextHop)
+	}
+}
+
+// deferCall routes call again after the next route change or tick.
+func (e *Engine) deferCall(call *Call) { e.unroutedCalls = append(e.unroutedCalls, call) }
+
+func (e *Engine) retryUnroutedCalls() {
+	if !e.hasRouteChange {
+		return
+	}
+	calls := e.unroutedCalls
+	e.unroutedCalls, e.hasRouteChange = nil, false
+	for _, call := range calls {
+		e.routeCall(call)
+	}
+}
+
+func (e *Engine) setLeaderHint(shard topology.ShardID, node topology.NodeID) {
+	if route := e.getRoute(shard); route.leader != node {
+		route.leader = node
+		if e.config.OnLeader != nil {
+			e.config.OnLeader(shard, node)
+		}
+	}
+}
+
+// rotateLeader moves a shard's hint off a node that has failed to answer.
+func (e *Engine) rotateLeader(shard topology.ShardID, failedNode topology.NodeID) {
+	if route := e.getRoute(shard); route.leader == failedNode && e.getLocalLeader(shard) == nil {
+		next := (slices.Index(route.candidates, failedNode) + 1) % len(route.candidates)
+		e.setLeaderHint(shard, route.candidates[next])
+	}
+}
+
+// learnLeader redirects a shard's calls and messages to the leader of a new term.
+func (e *Engine) learnLeader(shard topology.ShardID, node topology.NodeID, term uint64) {
+	route := e.getRoute(shard)
+	if term < route.term {
+		return
+	}
+	e.setLeaderHint(shard, node)
+	e.hasRouteChange = true
+	for _, peer := range e.forwardPeers {
+		if peer.id != node {
+			e.recallForwardedCalls(peer, func(call *Call) bool { return call.Shard == shard })
+		}
+	}
+	route.term = term
+	for _, replica := range e.replicas {
+		if replica.leader != nil {
+			replica.leader.sender.Rewind(shard)
+		}
+	}
+}
+
+// announceLeadership tells every node, so that none waits for a timeout on the
+// previous leader.
+func (e *Engine) announceLeadership(shard topology.ShardID, term uint64) {
+	e.learnLeader(shard, e.self, term)
+	e.visitPeers(func(peer *peer) { e.sendLeader(peer, shard, term) })
+}
+
+// OnConnectionReset reports that node refused or closed a connection.
+func (e *Engine) OnConnectionReset(node topology.NodeID) {
+	e.host.OnConnectionReset(node)
+	peer := e.peers[node]
+	if peer == nil {
+		return
+	}
+	for _, shard := range peer.cell.Shards {
+		e.rotateLeader(shard, node)
+	}
+	e.recallForwardedCalls(peer, func(*Call) bool { return true })
+}
