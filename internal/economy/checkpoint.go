@@ -35,6 +35,7 @@ const (
 	recordListing = 'l'
 	recordHeader  = 'm'
 	recordPlayer  = 'p'
+	recordPrice   = 'q'
 	recordTrade   = 'r'
 	recordTotals  = 't'
 	recordSwitch  = 'w'
@@ -81,6 +82,7 @@ func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 	registerTable(s, &s.listings, recordListing, s.appendListing, s.loadListing)
 	registerTable(s, &s.trades, recordTrade, s.appendTrade, s.loadTrade)
 	registerTable(s, &s.totals, recordTotals, appendTotals, loadTotals)
+	registerTable(s, &s.prices.rows, recordPrice, appendPriceRow, s.prices.loadRow)
 	if err := s.loadRecords(reader); err != nil {
 		return nil, fmt.Errorf("load shard %s: %w", shard, err)
 	}

@@ -225,6 +225,7 @@ func (s *State) settleSale(target *listingRow, sold sale) {
 	value := s.listings.edit(target)
 	value.Quantity -= sold.quantity
 	s.recordListingEvent(value, listingEvent{s.now, sold.buyer, sold.quantity, sold.price, true})
+	s.recordSalePrice(value, sold)
 
 	goods := [1]command.Amount{{Asset: value.Asset, Quantity: sold.quantity, Serial: value.Serial}}
 	refund := [1]command.Amount{{Asset: value.Currency, Quantity: sold.heldQuantity}}

@@ -20,6 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -81,6 +82,7 @@ type State struct {
 	facts    factCache
 	switches switchSet
 	archive  archive
+	prices   priceHistory
 
 	outbox *outbox.Outbox
 	inbox  *outbox.Inbox
@@ -123,6 +125,8 @@ type Output struct {
 	ListingChanges []ListingImage
 	// ScoreChanges has the changes to currency balances and sale proceeds, in order.
 	ScoreChanges []ScoreChange
+	// PriceChanges has the hourly sale statistics that changed, in order.
+	PriceChanges []prices.Row
 }
 
 // Completion is the final result of a request that was pending.
@@ -154,7 +158,7 @@ type ScoreChange struct {
 func (o *Output) reset(timestamp hlc.Timestamp) {
 	o.Timestamp = timestamp
 	o.Results, o.Completions = o.Results[:0], o.Completions[:0]
-	o.ListingChanges, o.ScoreChanges = o.ListingChanges[:0], o.ScoreChanges[:0]
+	o.ListingChanges, o.ScoreChanges, o.PriceChanges = o.ListingChanges[:0], o.ScoreChanges[:0], o.PriceChanges[:0]
 }
 
 // GetShard returns the shard's ID.
