@@ -20,6 +20,7 @@ type commandLine struct {
 	Dev devCommand `cmd:"" group:"Try" help:"Run a world of five regions on this machine, and keep its data."`
 
 	Init     initCommand     `cmd:"" group:"Deploy" help:"Create a world: its topology, credentials and node directories."`
+	Node     nodeCommand     `cmd:"" group:"Deploy" help:"Run one node."`
 	Topology topologyCommand `cmd:"" group:"Deploy" help:"Add, drain and remove cells, and replace machines."`
 	Restart  restartCommand  `cmd:"" group:"Deploy" help:"Restart or upgrade all nodes, one at a time."`
 

@@ -6,16 +6,8 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
 
-// The values of ReplicaStatus.State in which a replica votes.
-const (
-	StateLeader   = "leader"
-	StateFollower = "follower"
-)
-
-// IsReplicaReady reports whether replica leads, or follows a known leader.
-func IsReplicaReady(replica *sunreachv1.ReplicaStatus) bool {
-	return replica.State == StateLeader || replica.State == StateFollower && replica.LeaderNodeId != 0
-}
+// StateLeader is the ReplicaStatus.State of a leader.
+const StateLeader = "leader"
 
 // ListUnbalancedAssets returns the assets whose totals on replica violate
 // held = minted - sunk + received - sent.

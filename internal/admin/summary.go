@@ -98,13 +98,12 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 			s.addProblem("shard %s is blocked on node %s: %s. If the missing replicas are lost for good, run "+
 				"`sunreach override --node %[2]s --shard %[1]s --accept-data-loss`",
 				report.Name, replica.node.Name, replica.BlockedReason)
-		case replica.State == StateLeader:
-			if leader == nil || replica.Term > leader.Term {
-				leader = replica
-			}
-		case !IsReplicaReady(replica.ReplicaStatus):
-			s.addProblem("shard %s on node %s is in state %s with leader %d",
+		case !replica.Ready:
+			s.addProblem("shard %s on node %s is not ready: state %s, leader %d",
 				report.Name, replica.node.Name, replica.State, replica.LeaderNodeId)
+		}
+		if replica.State == StateLeader && (leader == nil || replica.Term > leader.Term) {
+			leader = replica
 		}
 	}
 	if leader == nil {
@@ -132,9 +131,7 @@ func (s *WorldStatus) addLeader(report *ShardReport, leader *replicaReport) {
 
 // checkPlacement reports a shard whose voters are not exactly the nodes of its cell.
 func (s *WorldStatus) checkPlacement(name string, cell *topology.Cell, leader *replicaReport, replicas []replicaReport) {
-	var expectedVoters []uint32
 	for _, node := range cell.Nodes {
-		expectedVoters = append(expectedVoters, uint32(node.ID))
 		hasReplica := slices.ContainsFunc(replicas, func(replica replicaReport) bool { return replica.node.ID == node.ID })
 		hasAnswered := slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
 			return report.ID == node.ID && report.Status != nil
@@ -143,8 +140,7 @@ func (s *WorldStatus) checkPlacement(name string, cell *topology.Cell, leader *r
 			s.addProblem("shard %s has no replica on node %s yet", name, node.Name)
 		}
 	}
-	slices.Sort(expectedVoters)
-	if voters := slices.Sorted(slices.Values(leader.VoterNodeIds)); !slices.Equal(voters, expectedVoters) {
-		s.addProblem("shard %s has voters %v and is moving to cell %s, nodes %v", name, voters, cell.Name, expectedVoters)
+	if !leader.Placed {
+		s.addProblem("shard %s has voters %v and is moving to the nodes of cell %s", name, leader.VoterNodeIds, cell.Name)
 	}
 }

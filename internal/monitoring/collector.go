@@ -124,7 +124,7 @@ func (w metricWriter) writeLatency(counts []uint64) {
 
 func (w metricWriter) writeReplica(replica *sunreachv1.ReplicaStatus) {
 	w.writeFlag("replica_leader", "1 if this replica leads its shard.", replica.State == admin.StateLeader)
-	w.writeFlag("replica_ready", "1 if this replica leads or follows a leader.", admin.IsReplicaReady(replica))
+	w.writeFlag("replica_ready", "1 if this replica is a caught-up voter with a leader.", replica.Ready)
 	w.writeFlag("replica_blocked", "1 if safety keeps this replica from voting.", replica.BlockedReason != "")
 	w.writeGauge("replica_term", "The Raft term.", float64(replica.Term))
 	w.writeGauge("replica_commit_index", "The last committed log index.", float64(replica.CommitIndex))

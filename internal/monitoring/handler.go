@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -32,8 +32,19 @@ type Source interface {
 	GetWorld() *topology.World
 }
 
-// NewHandler returns the handler of /metrics, /healthz, /readyz and /debug/pprof/.
-func NewHandler(source Source) http.Handler {
+// StartServer serves newHandler on address until the server is closed.
+func StartServer(address string, source Source) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen.monitoring_address: %w", err)
+	}
+	server := &http.Server{Handler: newHandler(source), ReadHeaderTimeout: statusTimeout, IdleTimeout: 5 * time.Minute}
+	go func() { _ = server.Serve(listener) }() // Serve retries failed accepts and returns on Close.
+	return server, nil
+}
+
+// newHandler returns the handler of /metrics, /healthz, /readyz and /debug/pprof/.
+func newHandler(source Source) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{source}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -78,7 +89,7 @@ func checkReadiness(world *topology.World, status *sunreachv1.NodeStatus) error 
 		return fmt.Errorf("node %d is not in topology version %d", status.NodeId, world.Version)
 	}
 	for _, replica := range status.Replicas {
-		if !admin.IsReplicaReady(replica) {
+		if !replica.Ready {
 			return fmt.Errorf("shard %s is in state %s with leader %d",
 				world.Regions.FormatShard(topology.ShardID(replica.Shard)), replica.State, replica.LeaderNodeId)
 		}

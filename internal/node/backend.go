@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"reflect"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/catalog"
@@ -13,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/replication"
 	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/version"
 )
 
 // Submit starts calls. It does not retain the slice.
@@ -35,6 +37,7 @@ func (n *Node) GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error) {
 	if err := n.loop.execute(ctx, func() { status = n.loop.engine.GetStatus() }); err != nil {
 		return nil, err
 	}
+	status.Version, status.StartedAt = version.Get(), n.startedAt.UnixMicro()
 	statistics := n.transport.GetStatistics()
 	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
 	return status, addProcessUsage(status)
@@ -92,6 +95,9 @@ func (n *Node) OverrideQuarantine(ctx context.Context, id topology.ShardID) erro
 // UpdateWorld publishes the successor of the current topology.
 func (n *Node) UpdateWorld(world *topology.World) error {
 	return n.executeWithError(context.Background(), func() error {
+		if reflect.DeepEqual(world, n.GetWorld()) {
+			return nil // Gossip was faster than the caller.
+		}
 		if err := n.GetWorld().ValidateSuccessor(world); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/monitoring"
 	"github.com/sulvane/sunreach/internal/replication"
 	"github.com/sulvane/sunreach/internal/server"
 	"github.com/sulvane/sunreach/internal/shard"
@@ -31,6 +32,7 @@ const (
 type Node struct {
 	config    Config
 	logger    *slog.Logger
+	startedAt time.Time
 	loop      *eventLoop
 	workers   *workerPool
 	transport *transport.Transport
@@ -104,6 +106,13 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 	}
 	defer n.loop.engine.Host().Close()
 	defer n.workers.close()
+	if addresses.MonitoringAddress != "" {
+		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n)
+		if err != nil {
+			return err
+		}
+		defer monitoringServer.Close()
+	}
 
 	go func() {
 		if err := apiServer.Serve(listeners[1], listeners[2]); err != nil {
@@ -134,7 +143,7 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 }
 
 func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
-	n := &Node{config: config, logger: logger, loop: newEventLoop()}
+	n := &Node{config: config, logger: logger, startedAt: time.Now(), loop: newEventLoop()}
 	n.workers = startWorkerPool(n.loop.post)
 	n.world.Store(world)
 	for _, region := range world.Regions {

@@ -143,6 +143,6 @@ func (d Directory) writeNode(world *topology.World, member topology.Node, option
 }
 
 // BootstrapEmpty returns the Options.BootstrapNode of a world without players.
-func BootstrapEmpty(_ *topology.World, _ *catalog.Catalog) func(node.Config) error {
-	return nil
+func BootstrapEmpty(world *topology.World, assets *catalog.Catalog) func(node.Config) error {
+	return func(config node.Config) error { return node.Bootstrap(config, world, assets) }
 }

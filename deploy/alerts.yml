@@ -1,0 +1,68 @@
+# Prometheus alert rules. They expect a scrape job named "sunreach".
+# docs/operations.md has a runbook under each alert's name.
+groups:
+  - name: sunreach
+    rules:
+      - alert: SunreachConservationViolated
+        expr: sunreach_unbalanced_assets > 0
+        labels: {severity: page}
+        annotations: {summary: "The totals of shard {{ $labels.shard }} on {{ $labels.instance }} do not balance."}
+
+      - alert: SunreachShardUnavailable
+        expr: max by (shard) (sunreach_replica_leader) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has no leader."}
+
+      - alert: SunreachReplicaBlocked
+        expr: sunreach_replica_blocked == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} waits for a peer before it may vote."}
+
+      - alert: SunreachNodeDown
+        expr: up{job="sunreach"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: SunreachRegionUnreachable
+        expr: max by (destination) (1 - sunreach_link_reachable) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Region {{ $labels.destination }} is unreachable from at least one node."}
+
+      - alert: SunreachBacklogHigh
+        expr: sum by (destination) (sunreach_outbox_messages) > 100000
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} messages wait for region {{ $labels.destination }}."}
+
+      - alert: SunreachWriteLatencyHigh
+        expr: histogram_quantile(0.99, rate(sunreach_write_duration_seconds_bucket[1m])) > 0.15
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The write p99 on {{ $labels.instance }} is above 150 ms."}
+
+      - alert: SunreachShedding
+        expr: rate(sunreach_shed_total[1m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} refuses requests as overloaded."}
+
+      - alert: SunreachReplicaNotReady
+        expr: sunreach_replica_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."}
+
+      - alert: SunreachDiskStalled
+        expr: max_over_time(sunreach_disk_stalled[2m]) == 1
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} stalled."}
+
+      - alert: SunreachClockSkewed
+        expr: sunreach_clock_skewed == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} disagrees with its cell."}
