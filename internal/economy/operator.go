@@ -45,14 +45,10 @@ func (s *State) executeFreezePlayer(request *command.Command, owner *playerRow) 
 }
 
 func (s *State) executeCompensate(request *command.Command, owner *playerRow) command.Result {
-	if topology.GetObjectShard(request.Target) != s.shard {
+	if request.Target == 0 || request.Target > owner.value.ledgerHead {
 		return newResult(command.CodeEntryNotFound)
 	}
-	sequence := request.Target - topology.NewObjectID(s.shard, 0)
-	if sequence == 0 || sequence > owner.value.ledgerHead {
-		return newResult(command.CodeEntryNotFound)
-	}
-	return s.executeExchange(request, owner, sequence)
+	return s.executeExchange(request, owner, request.Target)
 }
 
 // executeOperatorRequest sends control_drop or remove_listing to the target's shard.

@@ -58,7 +58,7 @@ const (
 	OperationFreezePlayer                         // IsEnabled (true freezes)
 	OperationRemoveListing                        // Target
 	OperationSetSwitch                            // Feature, Reason, IsEnabled
-	OperationCompensate                           // Target (the corrected ledger entry), Debits, Credits, Reason
+	OperationCompensate                           // Target (the corrected ledger sequence number), Debits, Credits, Reason
 	OperationUpdateCatalog                        // Text (from catalog.Catalog.Append)
 	operationCount
 )
