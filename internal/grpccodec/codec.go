@@ -11,6 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// bufferPool has finer tiers than gRPC's default pool, which zeroes a whole
+// 1 MiB buffer for any message over 32 KiB.
+var bufferPool = mem.NewTieredBufferPool(1<<11, 1<<12, 1<<13, 1<<14, 1<<15, 1<<16, 1<<17, 1<<18, 1<<20)
+
 // Frame is an encoded protobuf message. Sending copies Data, and receiving
 // overwrites it, so one Frame serves a whole stream.
 type Frame struct {
@@ -36,7 +40,7 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	var err error
 	switch message := value.(type) {
 	case *Frame:
-		return mem.BufferSlice{mem.Copy(message.Data, mem.DefaultBufferPool())}, nil
+		return mem.BufferSlice{mem.Copy(message.Data, bufferPool)}, nil
 	case Message:
 		data = AppendMessage(nil, message)
 	case proto.Message:
@@ -54,7 +58,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 		data.CopyTo(frame.Data)
 		return nil
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(bufferPool)
 	defer buffer.Free()
 	switch message := value.(type) {
 	case Message:

@@ -1,0 +1,10 @@
+// Package api holds the protobuf schema of Sunreach and the OpenAPI document
+// that is generated from it.
+package api
+
+import _ "embed" // For the OpenAPI document.
+
+// OpenAPIDocument describes the HTTP/JSON API in OpenAPI 2.0 JSON.
+//
+//go:embed openapi.swagger.json
+var OpenAPIDocument string

@@ -1,0 +1,147 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/shard"
+)
+
+// The bounds on one stream's memory. The reader stops reading while either of
+// the first two is exceeded, and HTTP/2 flow control then stops the client.
+const (
+	maxOutstandingCount     = 1 << 16
+	maxOutstandingSizeBytes = 32 << 20
+	// maxUnsentReadSizeBytes bounds the read responses that wait for a slow
+	// client. Further ones are replaced by refusals.
+	maxUnsentReadSizeBytes = 32 << 20
+	// unmeasuredReadCount is the number of waiting responses whose size is not
+	// measured, because measuring takes time on the event loop.
+	unmeasuredReadCount = 64
+
+	callSlabSize = 256
+	// commandCapacityBytes holds a typical command. A larger buffer is not reused.
+	commandCapacityBytes    = 96
+	maxCommandCapacityBytes = 1024
+)
+
+// batchStream is one Batch RPC. Its reader goroutine turns requests into calls,
+// and its writer goroutine turns completed calls into responses, so the event
+// loop never waits for the client.
+type batchStream struct {
+	server *Server
+	rpc    grpc.ServerStream
+	// writerSignal reports completed calls, and readerSignal reports capacity.
+	writerSignal, readerSignal chan struct{}
+
+	mutex sync.Mutex
+	// completed are the calls that wait for the writer, and free are those that
+	// it has finished with.
+	completed, free []*shard.Call
+	// The outstanding calls are those whose response has not been sent.
+	outstandingCount, outstandingSizeBytes int
+	unsentReadCount, unsentReadSizeBytes   int
+	// isReaderDone is set when the client half-closes, or with readerError.
+	isReaderDone bool
+	readerError  error
+}
+
+func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequest, sunreachv1.BatchResponse]) error {
+	stream := &batchStream{server: e.server, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	// Returning cancels the RPC's context, which ends the reader.
+	go stream.runReader()
+	return stream.runWriter()
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// Complete implements shard.Receiver.
+func (s *batchStream) Complete(calls []*shard.Call) {
+	s.mutex.Lock()
+	for _, call := range calls {
+		if call.Query == nil || call.Response == nil {
+			continue
+		}
+		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
+			call.Response = slowClientResponse
+		} else if s.unsentReadCount > unmeasuredReadCount {
+			s.unsentReadSizeBytes += call.Response.SizeVT()
+		}
+	}
+	s.completed = append(s.completed, calls...)
+	s.mutex.Unlock()
+	notify(s.writerSignal)
+}
+
+var slowClientResponse = protocol.BuildReadError(command.CodeOverloaded,
+	"more than %d bytes of responses are waiting for the client to read them", maxUnsentReadSizeBytes)
+
+// waitForCapacity blocks while the stream is over its bounds.
+func (s *batchStream) waitForCapacity(ctx context.Context) error {
+	for {
+		s.mutex.Lock()
+		hasCapacity := s.outstandingCount < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes
+		s.mutex.Unlock()
+		if hasCapacity {
+			return nil
+		}
+		select {
+		case <-s.readerSignal:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// acquireCalls appends count cleared calls to calls, and counts them as outstanding.
+func (s *batchStream) acquireCalls(calls []*shard.Call, count int) []*shard.Call {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.free) < count {
+		slab, commands := make([]shard.Call, callSlabSize), make([]byte, callSlabSize*commandCapacityBytes)
+		for index := range slab {
+			slab[index] = shard.Call{Receiver: s, Command: commands[index*commandCapacityBytes:][:0:commandCapacityBytes]}
+			s.free = append(s.free, &slab[index])
+		}
+	}
+	if s.outstandingCount == 0 {
+		// The writer starts its heartbeats.
+		notify(s.writerSignal)
+	}
+	s.outstandingCount += count
+	calls = append(calls, s.free[len(s.free)-count:]...)
+	s.free = s.free[:len(s.free)-count]
+	return calls
+}
+
+// getRequestSize returns what a call adds to outstandingSizeBytes.
+func getRequestSize(call *shard.Call) int { return len(call.Command) + call.Query.SizeVT() }
+
+// releaseCalls clears calls whose responses have been sent.
+func (s *batchStream) releaseCalls(calls []*shard.Call) {
+	sizeBytes := 0
+	for _, call := range calls {
+		sizeBytes += getRequestSize(call)
+		buffer := call.Command[:0]
+		if cap(buffer) > maxCommandCapacityBytes {
+			buffer = nil
+		}
+		*call = shard.Call{Receiver: s, Command: buffer}
+	}
+	s.mutex.Lock()
+	s.free = append(s.free, calls...)
+	s.outstandingCount -= len(calls)
+	s.outstandingSizeBytes -= sizeBytes
+	s.mutex.Unlock()
+	notify(s.readerSignal)
+}

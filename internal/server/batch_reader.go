@@ -1,0 +1,133 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/grpccodec"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/shard"
+)
+
+// batchReader is the state of a stream's reader goroutine. It is reused for
+// every message.
+type batchReader struct {
+	*batchStream
+	builder callBuilder
+	frame   grpccodec.Frame
+	batch   grpccodec.Batch
+	write   sunreachv1.WriteRequest
+	// calls are those of the current message, each of which is also in one of
+	// the other three lists.
+	calls, backendCalls, handlerCalls, failedCalls []*shard.Call
+}
+
+func (s *batchStream) runReader() {
+	reader := &batchReader{batchStream: s, builder: callBuilder{server: s.server}}
+	var err error
+	for err == nil {
+		err = reader.readMessage()
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	s.mutex.Lock()
+	s.isReaderDone, s.readerError = true, convertError(err)
+	s.mutex.Unlock()
+	notify(s.writerSignal)
+}
+
+func (r *batchReader) readMessage() error {
+	if err := r.waitForCapacity(r.rpc.Context()); err != nil {
+		return err
+	}
+	if err := r.rpc.RecvMsg(&r.frame); err != nil {
+		return err
+	}
+	if err := r.batch.Decode(r.frame.Data, grpccodec.MaxBatchRequestCount); err != nil {
+		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
+	}
+	r.builder.loadConfiguration()
+	r.calls = r.acquireCalls(r.calls[:0], r.batch.Len())
+	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
+	calls, sizeBytes := r.calls, 0
+	for kind, elements := range r.batch.Elements {
+		for index, element := range elements {
+			call := calls[index]
+			call.Tag = r.batch.IDs[kind][index]
+			if failure := r.addCall(call, grpccodec.Kind(kind), element); failure != nil {
+				failCall(call, failure)
+				r.failedCalls = append(r.failedCalls, call)
+			}
+			sizeBytes += getRequestSize(call)
+		}
+		calls = calls[len(elements):]
+	}
+	r.mutex.Lock()
+	r.outstandingSizeBytes += sizeBytes
+	r.mutex.Unlock()
+
+	if len(r.backendCalls) > 0 {
+		r.server.config.Backend.Submit(r.backendCalls)
+	}
+	if len(r.handlerCalls) > 0 {
+		go r.runHandlers(slices.Clone(r.handlerCalls))
+	}
+	if len(r.failedCalls) > 0 {
+		r.Complete(r.failedCalls)
+	}
+	return nil
+}
+
+// addCall decodes one request into call, and adds it to the list that executes it.
+func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []byte) *protocol.Error {
+	var handler *ReadHandler
+	var failure *protocol.Error
+	var err error
+	if kind == grpccodec.KindWrite {
+		// The request's strings alias the frame. The command copies what it needs.
+		r.write = sunreachv1.WriteRequest{}
+		if err = r.write.UnmarshalVTUnsafe(element); err == nil {
+			failure = r.builder.buildWrite(call, &r.write)
+		}
+	} else {
+		call.Command, call.Query = nil, &sunreachv1.ReadRequest{}
+		if err = call.Query.UnmarshalVT(element); err == nil {
+			handler, failure = r.builder.buildRead(call)
+		}
+	}
+	switch {
+	case err != nil:
+		return protocol.NewErrorf(command.CodeInvalidArgument, "the request is not a valid protobuf message: %v", err)
+	case failure != nil:
+		return failure
+	case handler != nil:
+		r.handlerCalls = append(r.handlerCalls, call)
+	default:
+		r.backendCalls = append(r.backendCalls, call)
+	}
+	return nil
+}
+
+// runHandlers answers the reads of one message that have a ReadHandler.
+func (s *batchStream) runHandlers(calls []*shard.Call) {
+	answered := calls[:0]
+	for _, call := range calls {
+		handler := s.server.findReadHandler(call.Query)
+		if !handler.tryRead(call) && s.server.acquireHandlerSlot(call) {
+			go func() {
+				s.server.runReadHandler(s.rpc.Context(), handler, call)
+				s.Complete([]*shard.Call{call})
+			}()
+		} else if answered = append(answered, call); len(answered) == unmeasuredReadCount {
+			s.Complete(answered)
+			answered = answered[:0]
+		}
+	}
+	if len(answered) > 0 {
+		s.Complete(answered)
+	}
+}

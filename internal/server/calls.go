@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/shard"
+)
+
+// callBuilder turns one caller's requests into calls. Every interface uses it.
+type callBuilder struct {
+	server     *Server
+	translator protocol.Translator
+}
+
+// loadConfiguration picks up the current layout and catalog.
+func (b *callBuilder) loadConfiguration() {
+	backend := b.server.config.Backend
+	b.translator.Layout, b.translator.Catalog = backend.GetWorld().Regions, backend.GetCatalog()
+}
+
+// buildWrite fills in call, appending to its Command, or returns why it cannot.
+func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequest) *protocol.Error {
+	translated, failure := b.translator.TranslateWrite(request)
+	if failure != nil {
+		return failure
+	}
+	call.Shard, call.Wait = b.translator.Layout.GetPlayerShard(translated.Player), protocol.GetWait(request)
+	call.Command = translated.Append(call.Command)
+	return nil
+}
+
+// buildRead fills in call from its Query. It returns the query's handler, or
+// nil if the Backend answers it.
+func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error) {
+	id, hasShard, failure := b.translator.ValidateRead(call.Query)
+	if failure != nil {
+		return nil, failure
+	}
+	if handler := b.server.findReadHandler(call.Query); handler != nil {
+		return handler, nil
+	}
+	if !hasShard {
+		return nil, protocol.NewErrorf(command.CodeUnavailable, "this node has no handler for the query")
+	}
+	call.Shard = id
+	return nil, nil
+}
+
+// failCall gives a call that never reaches the Backend its result.
+func failCall(call *shard.Call, failure *protocol.Error) {
+	call.Result, call.Response = command.Result{Code: failure.Code}, &sunreachv1.ReadResponse{Error: failure.BuildDetail()}
+}
+
+// fillWriteResponse overwrites response with the result of a completed write.
+func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call *shard.Call) {
+	protocol.FillWriteResponse(response, &call.Result, b.translator.Layout, b.translator.Catalog)
+	if call.Response != nil {
+		response.Error = call.Response.GetError()
+	}
+}
+
+// getReadResponse returns the result of a completed read.
+func (b *callBuilder) getReadResponse(call *shard.Call) *sunreachv1.ReadResponse {
+	if call.Response != nil {
+		return call.Response
+	}
+	return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, b.translator.Layout, b.translator.Catalog)}
+}
+
+// completionSignal is the Receiver of a single call.
+type completionSignal chan struct{}
+
+func (c completionSignal) Complete([]*shard.Call) { close(c) }
+
+// executeCall submits call and waits for it. After an error the Backend still owns call.
+func (s *Server) executeCall(ctx context.Context, call *shard.Call) error {
+	done := make(completionSignal)
+	call.Receiver = done
+	s.config.Backend.Submit([]*shard.Call{call})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return convertError(ctx.Err())
+	}
+}
+
+// Write executes one write for the caller of ctx. Every outcome is a response;
+// the error is for a context that ends first.
+func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
+	builder, call := callBuilder{server: s}, &shard.Call{}
+	builder.loadConfiguration()
+	if failure := builder.buildWrite(call, request); failure != nil {
+		failCall(call, failure)
+	} else if err := s.executeCall(ctx, call); err != nil {
+		return nil, err
+	}
+	response := &sunreachv1.WriteResponse{}
+	builder.fillWriteResponse(response, call)
+	return response, nil
+}
+
+// Read executes one read for the caller of ctx. It returns a failure as a gRPC
+// error with a sunreachv1.Error detail, so a unary RPC can return it as it is.
+func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	builder, call := callBuilder{server: s}, &shard.Call{Query: request}
+	builder.loadConfiguration()
+	switch handler, failure := builder.buildRead(call); {
+	case failure != nil:
+		failCall(call, failure)
+	case handler != nil:
+		if !handler.tryRead(call) && s.acquireHandlerSlot(call) {
+			s.runReadHandler(ctx, handler, call)
+		}
+	default:
+		if err := s.executeCall(ctx, call); err != nil {
+			return nil, err
+		}
+	}
+	response := builder.getReadResponse(call)
+	if response.GetError() != nil {
+		return nil, newStatusError(response.GetError())
+	}
+	return response, nil
+}

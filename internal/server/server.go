@@ -1,0 +1,199 @@
+// Package server is a node's client API: the gRPC batch stream, unary gRPC and
+// HTTP/JSON. All three turn a request into a shard.Call in the same way
+// (calls.go), and HTTP reaches the gRPC handlers in process (gateway.go).
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"reflect"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/grpccodec"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/shard"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// maxConnectionCount bounds the connections of each listener.
+	maxConnectionCount      = 16384
+	maxStreamsPerConnection = 1024
+	maxHeaderSizeBytes      = 16 << 10
+	// streamWindowBytes bounds what gRPC buffers for a stream that is not being
+	// read. A static window also disables gRPC's bandwidth probes.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 8 << 20
+	handshakeTimeout      = 10 * time.Second
+	httpReadTimeout       = 30 * time.Second
+	idleTimeout           = 2 * time.Minute
+)
+
+// Backend is the node behind the API. It is safe for concurrent use.
+type Backend interface {
+	// Submit passes each call to its Receiver exactly once. It does not retain the slice.
+	Submit(calls []*shard.Call)
+	GetWorld() *topology.World
+	GetCatalog() *catalog.Catalog
+	// GetLeader returns the last known leader of a shard, or zero.
+	GetLeader(id topology.ShardID) topology.NodeID
+	GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error)
+	// CaptureShard returns the local replica's records and applied index at cut.
+	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error)
+	UpdateWorld(world *topology.World) error
+}
+
+// Config is the configuration of a Server.
+type Config struct {
+	Node    topology.NodeID
+	Backend Backend
+	Logger  *slog.Logger
+}
+
+// Server serves one node's API.
+type Server struct {
+	config       Config
+	grpcServer   *grpc.Server
+	httpServer   *http.Server
+	healthServer *health.Server
+	gateway      *runtime.ServeMux
+	httpRoutes   *http.ServeMux
+	// localConnection carries the gateway's calls to the gRPC handlers.
+	localConnection *localConnection
+	readHandlers    map[reflect.Type]*ReadHandler
+	// handlerSlots has one element for each running ReadHandler.Read.
+	handlerSlots chan struct{}
+	// serving is cancelled when Shutdown begins.
+	serving    context.Context
+	beginDrain context.CancelFunc
+}
+
+// New returns a Server with the economy, admin, health and reflection services.
+func New(config Config) *Server {
+	s := &Server{
+		config: config, healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
+		readHandlers: map[reflect.Type]*ReadHandler{}, handlerSlots: make(chan struct{}, maxRunningHandlerCount),
+	}
+	s.serving, s.beginDrain = context.WithCancel(context.Background())
+	s.grpcServer = grpc.NewServer(
+		grpc.ForceServerCodecV2(grpccodec.Codec{}),
+		grpc.StreamInterceptor(s.interceptStream),
+		grpc.MaxRecvMsgSize(grpccodec.MaxMessageSizeBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxHeaderListSize(maxHeaderSizeBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	)
+	s.localConnection = &localConnection{methods: map[string]localMethod{}, interceptStream: s.interceptStream}
+	s.gateway = newGateway()
+	s.registerHTTPRoutes()
+	s.httpServer = &http.Server{
+		Handler: s.httpRoutes, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSizeBytes,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	economy := &economyService{server: s}
+	sunreachv1.RegisterEconomyServiceServer(s, economy)
+	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)
+	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend})
+	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
+	grpc_health_v1.RegisterHealthServer(s.grpcServer, s.healthServer)
+	reflection.Register(s.grpcServer)
+	return s
+}
+
+// RegisterService adds a gRPC service, as grpc.ServiceRegistrar specifies. Like
+// the other registration methods, it must be called before Serve.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	s.grpcServer.RegisterService(description, implementation)
+	s.localConnection.addService(description, implementation)
+}
+
+// HandleHTTP adds a plain HTTP route, with a pattern of http.ServeMux.
+func (s *Server) HandleHTTP(pattern string, handler http.Handler) { s.httpRoutes.Handle(pattern, handler) }
+
+// Serve accepts connections until Shutdown, or until a listener fails.
+func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
+	var group errgroup.Group
+	group.Go(func() error {
+		if err := s.grpcServer.Serve(netutil.LimitListener(grpcListener, maxConnectionCount)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+			return errors.Join(fmt.Errorf("serve gRPC: %w", err), s.httpServer.Close())
+		}
+		return nil
+	})
+	group.Go(func() error {
+		if err := s.httpServer.Serve(netutil.LimitListener(httpListener, maxConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
+			s.grpcServer.Stop()
+			return fmt.Errorf("serve HTTP: %w", err)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// Shutdown tells clients to move to other nodes, and returns once every
+// accepted request is answered or ctx ends. The Backend must run until then.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.healthServer.Shutdown()
+	s.beginDrain()
+	defer context.AfterFunc(ctx, s.grpcServer.Stop)()
+	var group errgroup.Group
+	group.Go(func() error {
+		s.grpcServer.GracefulStop()
+		return ctx.Err()
+	})
+	group.Go(func() error { return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close()) })
+	if err := group.Wait(); err != nil {
+		s.config.Logger.Warn("closed client connections that did not drain in time", "error", err)
+	}
+}
+
+// contextStream is a grpc.ServerStream with a derived context.
+type contextStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (c contextStream) Context() context.Context { return c.ctx }
+
+// interceptStream ends a stream when the server drains. Batch drains by itself.
+func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName {
+		return handler(service, stream)
+	}
+	ctx, cancel := s.cancelOnDrain(stream.Context())
+	defer cancel()
+	err := handler(service, contextStream{stream, ctx})
+	if ctx.Err() != nil && s.serving.Err() != nil {
+		return errDraining
+	}
+	return convertError(err)
+}
+
+// cancelOnDrain derives a context that also ends when Shutdown begins.
+func (s *Server) cancelOnDrain(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(s.serving, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
