@@ -8,6 +8,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/grpccodec"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/shard"
 )
@@ -40,9 +41,10 @@ type batchStream struct {
 	writerSignal, readerSignal chan struct{}
 
 	mutex sync.Mutex
-	// completed are the calls that wait for the writer, and free are those that
-	// it has finished with.
-	completed, free []*shard.Call
+	// completed are the calls that wait for the writer.
+	completed []*shard.Call
+	// free holds cleared calls by grpccodec.Kind. Those for writes own a buffer.
+	free [2][]*shard.Call
 	// The outstanding calls are those whose response has not been sent.
 	outstandingCount, outstandingSizeBytes int
 	unsentReadCount, unsentReadSizeBytes   int
@@ -103,25 +105,38 @@ func (s *batchStream) waitForCapacity(ctx context.Context) error {
 	}
 }
 
-// acquireCalls appends count cleared calls to calls, and counts them as outstanding.
-func (s *batchStream) acquireCalls(calls []*shard.Call, count int) []*shard.Call {
+// acquireCalls appends a cleared call for each element of batch to calls, and
+// counts them as outstanding.
+func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch) []*shard.Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.free) < count {
-		slab, commands := make([]shard.Call, callSlabSize), make([]byte, callSlabSize*commandCapacityBytes)
-		for index := range slab {
-			slab[index] = shard.Call{Receiver: s, Command: commands[index*commandCapacityBytes:][:0:commandCapacityBytes]}
-			s.free = append(s.free, &slab[index])
-		}
-	}
 	if s.outstandingCount == 0 {
 		// The writer starts its heartbeats.
 		notify(s.writerSignal)
 	}
-	s.outstandingCount += count
-	calls = append(calls, s.free[len(s.free)-count:]...)
-	s.free = s.free[:len(s.free)-count]
+	s.outstandingCount += batch.Len()
+	for kind, elements := range batch.Elements {
+		for len(s.free[kind]) < len(elements) {
+			s.allocateSlab(grpccodec.Kind(kind))
+		}
+		remainingCount := len(s.free[kind]) - len(elements)
+		calls, s.free[kind] = append(calls, s.free[kind][remainingCount:]...), s.free[kind][:remainingCount]
+	}
 	return calls
+}
+
+func (s *batchStream) allocateSlab(kind grpccodec.Kind) {
+	slab := make([]shard.Call, callSlabSize)
+	for index := range slab {
+		slab[index].Receiver = s
+		s.free[kind] = append(s.free[kind], &slab[index])
+	}
+	if kind == grpccodec.KindWrite {
+		commands := make([]byte, callSlabSize*commandCapacityBytes)
+		for index := range slab {
+			slab[index].Command = commands[index*commandCapacityBytes:][:0:commandCapacityBytes]
+		}
+	}
 }
 
 // getRequestSize returns what a call adds to outstandingSizeBytes.
@@ -134,12 +149,18 @@ func (s *batchStream) releaseCalls(calls []*shard.Call) {
 		sizeBytes += getRequestSize(call)
 		buffer := call.Command[:0]
 		if cap(buffer) > maxCommandCapacityBytes {
-			buffer = nil
+			buffer = []byte{}
 		}
 		*call = shard.Call{Receiver: s, Command: buffer}
 	}
 	s.mutex.Lock()
-	s.free = append(s.free, calls...)
+	for _, call := range calls {
+		kind := grpccodec.KindWrite
+		if call.Command == nil {
+			kind = grpccodec.KindRead
+		}
+		s.free[kind] = append(s.free[kind], call)
+	}
 	s.outstandingCount -= len(calls)
 	s.outstandingSizeBytes -= sizeBytes
 	s.mutex.Unlock()

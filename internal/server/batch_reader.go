@@ -51,7 +51,7 @@ func (r *batchReader) readMessage() error {
 		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
 	r.builder.loadConfiguration()
-	r.calls = r.acquireCalls(r.calls[:0], r.batch.Len())
+	r.calls = r.acquireCalls(r.calls[:0], &r.batch)
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
 	calls, sizeBytes := r.calls, 0
 	for kind, elements := range r.batch.Elements {
@@ -94,7 +94,7 @@ func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []b
 			failure = r.builder.buildWrite(call, &r.write)
 		}
 	} else {
-		call.Command, call.Query = nil, &sunreachv1.ReadRequest{}
+		call.Query = &sunreachv1.ReadRequest{}
 		if err = call.Query.UnmarshalVT(element); err == nil {
 			handler, failure = r.builder.buildRead(call)
 		}

@@ -40,7 +40,7 @@ func newGateway() *runtime.ServeMux {
 	return runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler),
 		// An idempotency key in a path may contain an escaped slash or percent sign.
-		runtime.WithUnescapingMode(runtime.UnescapingModeAllCharacters),
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithIncomingHeaderMatcher(func(header string) (string, bool) {
 			return idempotencyKeyHeader, strings.EqualFold(header, idempotencyKeyHeader)
@@ -71,6 +71,8 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 		// The server clears the deadline when it has read the body.
 		_ = controller.SetReadDeadline(time.Now().Add(httpReadTimeout))
 	}
+	// Without a RawPath, the gateway would unescape the path a second time.
+	r.URL.RawPath = r.URL.EscapedPath()
 	r.Body = http.MaxBytesReader(w, r.Body, grpccodec.MaxMessageSizeBytes)
 	s.gateway.ServeHTTP(deadlineWriter{w, controller}, r)
 }

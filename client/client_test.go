@@ -1,0 +1,336 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/server/servertest"
+	"github.com/sulvane/sunreach/internal/shard"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// connect returns a client whose timeouts do not fire, unless options sets them.
+func connect(t *testing.T, world *servertest.World, options client.Options) *client.Client {
+	t.Helper()
+	options.Addresses, options.Timeout = []string{world.Nodes[0].GRPCAddress}, servertest.Timeout
+	for _, timeout := range []*time.Duration{&options.AttemptTimeout, &options.SilenceTimeout} {
+		if *timeout == 0 {
+			*timeout = servertest.Timeout
+		}
+	}
+	connected, err := client.Connect(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(connected.Close)
+	return connected
+}
+
+// startCall submits call and returns a channel that is closed on completion.
+func startCall(connected *client.Client, call *client.Call) <-chan struct{} {
+	done := make(chan struct{})
+	call.Done = func(*client.Call) { close(done) }
+	connected.Submit(call)
+	return done
+}
+
+// holdCalls returns a Script that sends the calls of the given node, or of all
+// nodes for zero, to a channel instead of completing them.
+func holdCalls(heldNode topology.NodeID) (servertest.Script, <-chan *shard.Call) {
+	held := make(chan *shard.Call, 1000)
+	return func(node topology.NodeID, call *shard.Call) bool {
+		servertest.AnswerOK(node, call)
+		if heldNode != 0 && node != heldNode {
+			return true
+		}
+		held <- call
+		return false
+	}, held
+}
+
+func TestOutcomeAcrossAttempts(t *testing.T) {
+	const (
+		ok, rejected, refused   = command.CodeOK, command.CodeSoldOut, command.CodeOverloaded
+		pending, unknown, fault = command.CodePending, command.CodeUnknown, command.CodeKeyExpired
+	)
+	world := servertest.Start(t, servertest.Options{NodeCount: 3})
+	connected := connect(t, world, client.Options{})
+	for _, testCase := range []struct {
+		codes        []command.Code
+		attemptCount int
+		expected     command.Outcome
+	}{
+		{[]command.Code{refused, unknown, pending, ok, ok}, 4, command.OutcomeOK},
+		{[]command.Code{unknown, rejected, ok}, 2, command.OutcomeRejected},
+		{[]command.Code{refused, refused}, 2, command.OutcomeRefused},
+		{[]command.Code{unknown, refused}, 2, command.OutcomeUnknown},
+		{[]command.Code{unknown, fault, ok}, 2, command.OutcomeUnknown},
+		{[]command.Code{unknown, pending, unknown, refused}, 4, command.OutcomePending},
+		{[]command.Code{fault, ok}, 1, command.OutcomeError},
+	} {
+		keys := make(chan command.KeyID, len(testCase.codes))
+		world.SetScript(func(_ topology.NodeID, call *shard.Call) bool {
+			call.Result.Code = testCase.codes[len(keys)]
+			keys <- command.Peek(call.Command).Key
+			return true
+		})
+		call := &client.Call{Write: servertest.NewTransfer("europe:1", ""), MaxAttemptCount: len(testCase.codes)}
+		<-startCall(connected, call)
+		if outcome := command.Outcome(call.WriteResponse.GetOutcome()); outcome != testCase.expected || call.AttemptCount != testCase.attemptCount {
+			t.Errorf("codes %v: outcome=%d after %d attempts, expected %d after %d",
+				testCase.codes, outcome, call.AttemptCount, testCase.expected, testCase.attemptCount)
+		}
+		expectedKey := command.NewKeyID(topology.PlayerID{Account: 1}, call.Key)
+		for range call.AttemptCount {
+			if key := <-keys; key != expectedKey || !key.IsTimed() {
+				t.Errorf("codes %v: an attempt had key %v, expected the UUIDv7 %v", testCase.codes, key, expectedKey)
+			}
+		}
+		if call.Write.GetIdempotencyKey() != "" {
+			t.Errorf("the client stored key %q in the request", call.Write.GetIdempotencyKey())
+		}
+	}
+}
+
+func TestWriteWithZeroWaitReturnsPending(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: servertest.AnswerCode(command.CodePending)})
+	request := servertest.NewTransfer("europe:1", "key")
+	request.WaitMs = new(uint32)
+	_, err := connect(t, world, client.Options{}).Write(t.Context(), request)
+	if failure, _ := errors.AsType[*client.Error](err); failure == nil || failure.Outcome != sunreachv1.Outcome_OUTCOME_PENDING || failure.Key != "key" {
+		t.Fatalf("error = %v, expected a pending outcome with the key", err)
+	}
+}
+
+func TestResponsesMatchConcurrentRequests(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+		servertest.AnswerOK(node, call)
+		call.Result.Version = command.Peek(call.Command).Player.Account
+		return true
+	}})
+	connected := connect(t, world, client.Options{})
+	var outstanding sync.WaitGroup
+	for account := range uint64(30_000) {
+		player := fmt.Sprintf("%s:%d", []string{"europe", "oceania"}[account%2], account)
+		call := &client.Call{Write: servertest.NewTransfer(player, "")}
+		if account%3 == 0 {
+			call = &client.Call{Read: servertest.NewGetPlayer(player)}
+		}
+		call.Done = func(call *client.Call) {
+			defer outstanding.Done()
+			if call.ReadResponse.GetPlayer().GetPlayer() != player && call.WriteResponse.GetVersion() != account {
+				t.Errorf("player %s received %v %v", player, call.ReadResponse, &call.WriteResponse)
+			}
+		}
+		outstanding.Add(1)
+		connected.Submit(call)
+	}
+	outstanding.Wait()
+}
+
+func TestRoutingFollowsLeaderHints(t *testing.T) {
+	var leader atomic.Uint32
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+		call.Leader = topology.NodeID(leader.Load())
+		return servertest.AnswerOK(node, call)
+	}})
+	connected := connect(t, world, client.Options{})
+	for _, expected := range []uint32{1, 3, 2} {
+		leader.Store(expected)
+		servertest.WaitUntil(t, "a write goes to the leader", func() bool {
+			call := &client.Call{Write: servertest.NewTransfer("europe:1", "")}
+			<-startCall(connected, call)
+			return call.FirstNode == expected
+		})
+	}
+}
+
+func TestFailover(t *testing.T) {
+	for name, injectFault := range map[string]func(*testing.T, *servertest.Node){
+		"reset": func(_ *testing.T, node *servertest.Node) { node.Kill() },
+		"silence": func(t *testing.T, node *servertest.Node) {
+			node.Pause.Lock()
+			t.Cleanup(node.Pause.Unlock)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script, held := holdCalls(2)
+			world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: script})
+			attempts := make(chan client.Attempt, 100)
+			connected := connect(t, world, client.Options{
+				SilenceTimeout: 300 * time.Millisecond,
+				OnAttempt:      func(_ *client.Call, attempt client.Attempt) { attempts <- attempt },
+			})
+			call := &client.Call{Write: servertest.NewTransfer("europe:1", ""), Node: 2}
+			done := startCall(connected, call)
+			<-held
+			injectFault(t, world.Nodes[1])
+			<-done
+			if first := <-attempts; first.Node != 2 || first.Outcome != sunreachv1.Outcome_OUTCOME_UNKNOWN {
+				t.Errorf("first attempt = %+v, expected an unknown outcome on node 2", first)
+			}
+			if call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+				t.Errorf("response = %v, expected OK from another node", &call.WriteResponse)
+			}
+		})
+	}
+}
+
+func TestSilentNodeIsUsedAgainAfterRecovery(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 2})
+	connected := connect(t, world, client.Options{SilenceTimeout: 100 * time.Millisecond})
+	writeToNode := func() *client.Call {
+		call := &client.Call{Write: servertest.NewTransfer("europe:1", ""), Node: 2}
+		<-startCall(connected, call)
+		return call
+	}
+	writeToNode()
+	world.Nodes[1].Pause.Lock()
+	servertest.WaitUntil(t, "the client avoids the silent node", func() bool { return writeToNode().FirstNode == 1 })
+	world.Nodes[1].Pause.Unlock()
+	servertest.WaitUntil(t, "the client uses the node again", func() bool { return writeToNode().FirstNode == 2 })
+}
+
+func TestLateResponseDoesNotAnswerAnotherCall(t *testing.T) {
+	script, held := holdCalls(0)
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1, Script: script}), client.Options{})
+	first := &client.Call{Write: servertest.NewTransfer("europe:1", ""), AttemptTimeout: time.Millisecond, MaxAttemptCount: 1}
+	<-startCall(connected, first)
+	if first.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_UNKNOWN {
+		t.Fatalf("response after the attempt timeout = %v, expected unknown", &first.WriteResponse)
+	}
+	second := &client.Call{Write: servertest.NewTransfer("europe:1", "")}
+	done := startCall(connected, second)
+	late, current := <-held, <-held
+	current.Result.Code = command.CodeSoldOut
+	servertest.Complete(late)
+	servertest.Complete(current)
+	if <-done; second.WriteResponse.GetError().GetCode() != "sold_out" {
+		t.Fatalf("second response = %v, expected sold_out", &second.WriteResponse)
+	}
+}
+
+func TestGracefulStopFailsNoAttempt(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+		servertest.AnswerOK(node, call)
+		time.AfterFunc(3*time.Millisecond, func() { servertest.Complete(call) })
+		return false
+	}})
+	var attemptCounts [4]atomic.Int64
+	connected := connect(t, world, client.Options{OnAttempt: func(_ *client.Call, attempt client.Attempt) {
+		attemptCounts[attempt.Node].Add(1)
+		if attempt.Outcome != sunreachv1.Outcome_OUTCOME_OK {
+			t.Errorf("attempt = %+v, expected OK", attempt)
+		}
+	}})
+	var isStopped atomic.Bool
+	var writers sync.WaitGroup
+	for account := range 50 {
+		writers.Go(func() {
+			for !isStopped.Load() {
+				if _, err := connected.Write(t.Context(), servertest.NewTransfer(fmt.Sprint("europe:", account), "")); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	for _, node := range world.Nodes[:2] {
+		servertest.WaitUntil(t, "the node has traffic", func() bool { return attemptCounts[node.ID].Load() > 100 })
+		ctx, cancel := context.WithTimeout(t.Context(), servertest.Timeout)
+		node.Server.Shutdown(ctx)
+		cancel()
+	}
+	isStopped.Store(true)
+	writers.Wait()
+}
+
+func TestClientFollowsTopologyChanges(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 2})
+	full := world.Nodes[0].GetWorld()
+	installNode := func(version uint64, index int) {
+		next := full.Clone()
+		next.Version, next.Cells[0].Nodes = version, full.Cells[0].Nodes[index:index+1]
+		if err := world.Nodes[0].UpdateWorld(next); err != nil {
+			t.Fatal(err)
+		}
+	}
+	installNode(2, 0)
+	connected := connect(t, world, client.Options{})
+	installNode(3, 1)
+	servertest.WaitUntil(t, "a write goes to the new node", func() bool {
+		call := &client.Call{Write: servertest.NewTransfer("europe:1", "")}
+		if <-startCall(connected, call); call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+			t.Errorf("response = %v, expected OK", &call.WriteResponse)
+		}
+		return call.FirstNode == 2
+	})
+}
+
+func TestCancellationAndCloseReportUnknown(t *testing.T) {
+	script, held := holdCalls(0)
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1, Script: script}), client.Options{})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-held
+		cancel()
+	}()
+	response, err := connected.Write(ctx, servertest.NewTransfer("europe:1", ""))
+	failure, _ := errors.AsType[*client.Error](err)
+	if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_UNKNOWN || !errors.Is(err, context.Canceled) || failure.Key == "" {
+		t.Errorf("cancelled write = %v, %v; expected unknown with the generated key", response, err)
+	}
+	call := &client.Call{Write: servertest.NewTransfer("europe:1", "")}
+	done := startCall(connected, call)
+	connected.Close()
+	if <-done; call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_UNKNOWN {
+		t.Errorf("response after Close = %v, expected unknown", &call.WriteResponse)
+	}
+	if response, _ = connected.Write(t.Context(), call.Write); response.GetOutcome() != sunreachv1.Outcome_OUTCOME_REFUSED {
+		t.Errorf("write on a closed client = %v, expected refused", response)
+	}
+}
+
+func TestInvalidRequestFailsAlone(t *testing.T) {
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1}), client.Options{})
+	for expected, request := range map[string]*sunreachv1.WriteRequest{
+		`unknown region "mars"`: servertest.NewTransfer("mars:1", ""),
+		"exceeds the limit":     servertest.NewTransfer("europe:1", strings.Repeat("k", 5<<20)),
+	} {
+		response, err := connected.Write(t.Context(), request)
+		if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_ERROR || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected one that contains %q", err, expected)
+		}
+	}
+	if _, err := connected.Read(t.Context(), servertest.NewGetPlayer("europe:1")); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestConnectNamesUnknownRegion(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	_, err := client.Connect(t.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Region: "mars"})
+	if err == nil || !strings.Contains(err.Error(), `region="mars"`) {
+		t.Fatalf("error = %v, expected one that names the region", err)
+	}
+}
+
+func TestDeriveKeyIsStable(t *testing.T) {
+	// sdk/typescript tests the same vector.
+	const expected = "01a3185c-5000-784f-9826-c19e15eb2ef0"
+	if key := client.DeriveKey(time.UnixMilli(1_800_000_000_000), "boss-kill-17"); key != expected {
+		t.Fatalf("DeriveKey = %s, expected %s", key, expected)
+	}
+}
