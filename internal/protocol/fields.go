@@ -25,6 +25,8 @@ type Translator struct {
 	command command.Command
 	// text backs the command's byte slices.
 	text []byte
+	// uniqueMintCount is the number of unique items that the command mints.
+	uniqueMintCount int64
 	// failure is the first error. Later checks run, but do not replace it.
 	failure *Error
 	// scope is the name of the message that the checked fields are in, if any.
@@ -194,7 +196,9 @@ func (t *Translator) translateAmount(amount *sunreachv1.Amount, asset *catalog.A
 			t.failField("attributes", "=%s is set, but %q is not a unique item type", quote(amount.GetAttributes()), asset.Name)
 		}
 	case side == directionCredit:
-		checkRange(t, "quantity", result.Quantity, 1, command.MaxUniqueMintCount)
+		if t.uniqueMintCount += checkRange(t, "quantity", result.Quantity, 1, command.MaxUniqueMintCount); t.uniqueMintCount > command.MaxUniqueMintCount {
+			t.failField("quantity", "=%d exceeds the limit of %d unique items per request", result.Quantity, command.MaxUniqueMintCount)
+		}
 		if result.Serial != 0 {
 			t.failField("serial", "=%d is set, but a mint assigns the serials", result.Serial)
 		}

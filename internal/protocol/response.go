@@ -93,10 +93,10 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 		return plainErrors[0]
 	}
 	var parameters []byte
-	var region string
+	var region, asset string
 	var value int64
-	asset := assets.GetAssetName(result.Asset)
-	if asset != "" {
+	if result.Asset != 0 {
+		asset = assets.GetAssetName(result.Asset)
 		parameters = fmt.Appendf(parameters, " asset=%s", asset)
 	}
 	switch {

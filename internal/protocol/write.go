@@ -32,7 +32,7 @@ func GetWait(request *sunreachv1.WriteRequest) time.Duration {
 func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.Command, *Error) {
 	c := &t.command
 	c.Reset()
-	t.text, t.failure, t.scope = t.text[:0], nil, ""
+	t.text, t.failure, t.scope, t.uniqueMintCount = t.text[:0], nil, "", 0
 	if !t.translateInventoryOperation(request) && !t.translateMarketOperation(request) &&
 		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) {
 		t.failField("operation", " is required: set one field such as transfer, buy or create_listing")

@@ -48,6 +48,25 @@ func (a *adminService) UpdateWorld(_ context.Context, document *sunreachv1.World
 	return document, nil
 }
 
+func (a *adminService) GetCatalog(context.Context, *sunreachv1.GetCatalogRequest) (*sunreachv1.GetCatalogResponse, error) {
+	assets := a.backend.GetCatalog()
+	if assets == nil {
+		return nil, convertError(errNoCatalog)
+	}
+	return &sunreachv1.GetCatalogResponse{Catalog: assets.Append(nil)}, nil
+}
+
+func (a *adminService) OverrideQuarantine(ctx context.Context, request *sunreachv1.OverrideQuarantineRequest) (*sunreachv1.OverrideQuarantineResponse, error) {
+	id, err := a.parseShard(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	if err := a.backend.OverrideQuarantine(ctx, id); err != nil {
+		return nil, convertError(protocol.NewErrorf(command.CodeInvalidArgument, "override the quarantine of shard %v: %v", id, err))
+	}
+	return &sunreachv1.OverrideQuarantineResponse{}, nil
+}
+
 func (a *adminService) parseShard(value uint32) (topology.ShardID, error) {
 	if value > math.MaxUint16 || !a.backend.GetWorld().Regions.HasShard(topology.ShardID(value)) {
 		return 0, convertError(protocol.NewErrorf(command.CodeInvalidArgument, "shard=%d is not a shard of this world", value))

@@ -9,6 +9,8 @@ import (
 	"github.com/sulvane/sunreach/internal/shard"
 )
 
+var errNoCatalog = protocol.NewErrorf(command.CodeUnavailable, "the node has not loaded the catalog yet")
+
 // callBuilder turns one caller's requests into calls. Every interface uses it.
 type callBuilder struct {
 	server     *Server
@@ -23,6 +25,9 @@ func (b *callBuilder) loadConfiguration() {
 
 // buildWrite fills in call, appending to its Command, or returns why it cannot.
 func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequest) *protocol.Error {
+	if b.translator.Catalog == nil {
+		return errNoCatalog
+	}
 	translated, failure := b.translator.TranslateWrite(request)
 	if failure != nil {
 		return failure
@@ -35,6 +40,9 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 // buildRead fills in call from its Query. It returns the query's handler, or
 // nil if the Backend answers it.
 func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error) {
+	if b.translator.Catalog == nil {
+		return nil, errNoCatalog
+	}
 	id, hasShard, failure := b.translator.ValidateRead(call.Query)
 	if failure != nil {
 		return nil, failure

@@ -50,6 +50,7 @@ type Backend interface {
 	// Submit passes each call to its Receiver exactly once. It does not retain the slice.
 	Submit(calls []*shard.Call)
 	GetWorld() *topology.World
+	// GetCatalog returns nil until the node has loaded a replica, and never after.
 	GetCatalog() *catalog.Catalog
 	// GetLeader returns the last known leader of a shard, or zero.
 	GetLeader(id topology.ShardID) topology.NodeID
@@ -57,6 +58,7 @@ type Backend interface {
 	// CaptureShard returns the local replica's records and applied index at cut.
 	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error)
 	UpdateWorld(world *topology.World) error
+	OverrideQuarantine(ctx context.Context, id topology.ShardID) error
 }
 
 // Config is the configuration of a Server.
@@ -128,7 +130,9 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation a
 }
 
 // HandleHTTP adds a plain HTTP route, with a pattern of http.ServeMux.
-func (s *Server) HandleHTTP(pattern string, handler http.Handler) { s.httpRoutes.Handle(pattern, handler) }
+func (s *Server) HandleHTTP(pattern string, handler http.Handler) {
+	s.httpRoutes.Handle(pattern, handler)
+}
 
 // Serve accepts connections until Shutdown, or until a listener fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {

@@ -26,7 +26,7 @@ func getTransportStatus(code command.Code) (codes.Code, int) {
 	case command.CodeOverloaded, command.CodeRateLimited:
 		return codes.ResourceExhausted, http.StatusTooManyRequests
 	case command.CodeKeyNotFound, command.CodePlayerNotFound, command.CodeListingNotFound,
-		command.CodeDropNotFound, command.CodeTradeNotFound:
+		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound:
 		return codes.NotFound, http.StatusNotFound
 	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease:
 		return codes.FailedPrecondition, http.StatusUnprocessableEntity

@@ -182,6 +182,9 @@ func (n *Node) UpdateWorld(world *topology.World) error {
 // GetCatalog returns the default catalog.
 func (*Node) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }
 
+// OverrideQuarantine does nothing.
+func (*Node) OverrideQuarantine(context.Context, topology.ShardID) error { return nil }
+
 // GetLeader knows no leader.
 func (*Node) GetLeader(topology.ShardID) topology.NodeID { return 0 }
 

@@ -1,0 +1,206 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/server"
+	"github.com/sulvane/sunreach/internal/server/servertest"
+	"github.com/sulvane/sunreach/internal/shard"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// dial connects with gRPC's default codec and limits, as a third-party client would.
+func dial(t *testing.T, world *servertest.World) *grpc.ClientConn {
+	t.Helper()
+	connection, err := grpc.NewClient(world.Nodes[0].GRPCAddress,
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(1<<16))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func openBatch(t *testing.T, world *servertest.World) sunreachv1.EconomyService_BatchClient {
+	t.Helper()
+	stream, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Batch(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return stream
+}
+
+// exchangeBatch sends request, half-closes the stream and merges all responses.
+func exchangeBatch(stream sunreachv1.EconomyService_BatchClient, request *sunreachv1.BatchRequest) (writes map[uint64]*sunreachv1.WriteResponse, reads map[uint64]*sunreachv1.ReadResponse, err error) {
+	// Recv reports the cause of a failed send.
+	_ = errors.Join(stream.Send(request), stream.CloseSend())
+	writes, reads = map[uint64]*sunreachv1.WriteResponse{}, map[uint64]*sunreachv1.ReadResponse{}
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return writes, reads, nil
+		} else if err != nil {
+			return nil, nil, err
+		}
+		for index, id := range response.GetWriteIds() {
+			writes[id] = response.GetWrites()[index]
+		}
+		for index, id := range response.GetReadIds() {
+			reads[id] = response.GetReads()[index]
+		}
+	}
+}
+
+func TestBatchAnswersEachRequestByID(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	writes, reads, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{
+		WriteIds: []uint64{7, 8}, Writes: []*sunreachv1.WriteRequest{servertest.NewTransfer("europe:1", ""), servertest.NewTransfer("europe:1", "k")},
+		ReadIds: []uint64{7, 9}, Reads: []*sunreachv1.ReadRequest{servertest.NewGetPlayer("europe:5"), {}},
+	})
+	if err != nil || writes[7].GetError().GetMessage() != "idempotency_key is required" || writes[8].GetOutcome() != sunreachv1.Outcome_OUTCOME_OK ||
+		reads[7].GetPlayer().GetPlayer() != "europe:5" || reads[9].GetError().GetCode() != "invalid_argument" {
+		t.Fatalf("writes = %v, reads = %v, error = %v", writes, reads, err)
+	}
+}
+
+func TestOversizedBatchIsRejectedWithoutEffect(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool {
+		t.Error("a request of the oversized batch reached the backend")
+		return true
+	}})
+	_, _, err := exchangeBatch(openBatch(t, world), newWriteBatch(8193))
+	if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "limit of 8192") {
+		t.Fatalf("error = %v, expected InvalidArgument with the limit", err)
+	}
+}
+
+func newWriteBatch(count int) *sunreachv1.BatchRequest {
+	batch, request := &sunreachv1.BatchRequest{}, servertest.NewTransfer("europe:1", "k")
+	for id := range uint64(count) {
+		batch.WriteIds, batch.Writes = append(batch.WriteIds, id), append(batch.Writes, request)
+	}
+	return batch
+}
+
+func TestBatchSendsHeartbeatsWhileCallsAreOutstanding(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool { return false }})
+	stream := openBatch(t, world)
+	if err := stream.Send(newWriteBatch(1)); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		if response, err := stream.Recv(); err != nil || len(response.GetWrites()) > 0 || response.GetTopologyVersion() != 1 {
+			t.Fatalf("message = %v, %v; expected a heartbeat", response, err)
+		}
+	}
+}
+
+func TestStalledClientIsBoundedAndDelaysNobody(t *testing.T) {
+	const offeredCount, acceptedLimit = 400_000, 100_000
+	var acceptedCount atomic.Int64
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+		acceptedCount.Add(1)
+		return servertest.AnswerCode(command.CodeSoldOut)(node, call)
+	}})
+	stalled, batch := openBatch(t, world), newWriteBatch(1000)
+	go func() {
+		for count := 0; count < offeredCount && stalled.Send(batch) == nil; count += len(batch.GetWrites()) {
+		}
+	}()
+	servertest.WaitUntil(t, "the server stops reading", func() bool {
+		count := acceptedCount.Load()
+		time.Sleep(300 * time.Millisecond)
+		return count >= 1<<16 && count == acceptedCount.Load()
+	})
+	if count := acceptedCount.Load(); count > acceptedLimit {
+		t.Errorf("the server accepted %d requests of a client that reads nothing; expected at most %d", count, acceptedLimit)
+	}
+	if writes, _, err := exchangeBatch(openBatch(t, world), batch); err != nil || len(writes) != len(batch.GetWrites()) {
+		t.Errorf("another client received %d responses, %v; expected %d", len(writes), err, len(batch.GetWrites()))
+	}
+}
+
+func TestLargeUnreadResponsesBecomeRefusals(t *testing.T) {
+	const readCount = 600
+	large := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Player: strings.Repeat("x", 100<<10)}}}
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+		call.Response = large
+		return true
+	}})
+	batch := &sunreachv1.BatchRequest{}
+	for id := range uint64(readCount) {
+		batch.ReadIds, batch.Reads = append(batch.ReadIds, id), append(batch.Reads, servertest.NewGetPlayer("europe:1"))
+	}
+	_, reads, err := exchangeBatch(openBatch(t, world), batch)
+	if err != nil || len(reads) != readCount || reads[0].GetError() != nil || reads[readCount-1].GetError().GetCode() != "overloaded" {
+		t.Fatalf("%d responses, the last with %v (%v); expected %d, ending in refusals", len(reads), reads[readCount-1].GetError(), err, readCount)
+	}
+}
+
+func TestReadHandlerServesBatchAndUnaryReads(t *testing.T) {
+	handler := server.ReadHandler{
+		TryRead: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+			if request.GetGetPlayer().GetPlayer() != "europe:1" {
+				return nil
+			}
+			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Version: 9}}}
+		},
+		Read: func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+			return nil, protocol.NewErrorf(command.CodePlayerNotFound, "from the handler")
+		},
+	}
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Register: func(s *server.Server) {
+		s.RegisterReadHandler((*sunreachv1.ReadRequest_GetPlayer)(nil), handler)
+	}})
+	_, reads, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{
+		ReadIds: []uint64{1, 2}, Reads: []*sunreachv1.ReadRequest{servertest.NewGetPlayer("europe:1"), servertest.NewGetPlayer("europe:2")},
+	})
+	if err != nil || reads[1].GetPlayer().GetVersion() != 9 || reads[2].GetError().GetCode() != "player_not_found" {
+		t.Errorf("batched reads = %v, %v", reads, err)
+	}
+	_, err = sunreachv1.NewEconomyServiceClient(dial(t, world)).GetPlayer(t.Context(), &sunreachv1.GetPlayerRequest{Player: "europe:2"})
+	if status.Code(err) != codes.NotFound || len(status.Convert(err).Details()) != 1 {
+		t.Errorf("unary error = %v, expected NotFound with a detail", err)
+	}
+}
+
+func TestExportShardStreamsRecordsInOrder(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	for _, key := range []string{"h1", "s1", "s2", "s3"} {
+		world.Records.Set([]byte(key), make([]byte, 300<<10))
+	}
+	admin := sunreachv1.NewAdminServiceClient(dial(t, world))
+	for includeHistory, expected := range map[bool]string{false: "|s1s2|s3|", true: "|h1s1|s2s3|"} {
+		stream, err := admin.ExportShard(t.Context(), &sunreachv1.ExportShardRequest{CutTimestamp: 5, IncludeHistory: includeHistory})
+		var keys []byte
+		for err == nil {
+			var response *sunreachv1.ExportShardResponse
+			if response, err = stream.Recv(); err == nil && response.GetAppliedIndex() == 5 {
+				for _, key := range response.GetKeys() {
+					keys = append(keys, key...)
+				}
+				keys = append(keys, '|')
+			}
+		}
+		if string(keys) != expected || !errors.Is(err, io.EOF) {
+			t.Errorf("include_history=%v: keys = %q, %v; expected %q", includeHistory, keys, err, expected)
+		}
+	}
+}
