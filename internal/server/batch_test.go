@@ -24,7 +24,10 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	// net/http lingers for 500 ms on a connection whose request body was too large.
+	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction("net/http.(*conn).closeWriteAndWait"))
+}
 
 // dial connects with gRPC's default codec and limits, as a third-party client would.
 func dial(t *testing.T, world *servertest.World) *grpc.ClientConn {
