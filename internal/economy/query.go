@@ -34,6 +34,10 @@ func (s *State) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse
 		return s.queryPlayerListings(query.ListPlayerListings), nil
 	case *sunreachv1.ReadRequest_ListPlayerBids:
 		return s.queryPlayerBids(query.ListPlayerBids), nil
+	case *sunreachv1.ReadRequest_ListLedgerEntries:
+		return s.queryLedgerEntries(query.ListLedgerEntries)
+	case *sunreachv1.ReadRequest_ReadShardLedger:
+		return s.queryShardLedger(query.ReadShardLedger)
 	}
 	return protocol.BuildReadError(command.CodeInvalidArgument, "query=%T is not one that a shard answers", request.GetQuery()), nil
 }
@@ -86,9 +90,13 @@ func parsePageToken(text string) (uint64, *sunreachv1.ReadResponse) {
 	}
 	firstKey, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return 0, protocol.BuildReadError(command.CodeInvalidArgument, "page_token=%.64q is not a next_page_token of this query", text)
+		return 0, buildPageTokenError(text)
 	}
 	return firstKey, nil
+}
+
+func buildPageTokenError(text string) *sunreachv1.ReadResponse {
+	return protocol.BuildReadError(command.CodeInvalidArgument, "page_token=%.64q is not a next_page_token of this query", text)
 }
 
 func formatPageToken(firstKey uint64) string { return strconv.FormatUint(firstKey, 10) }

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"math"
-	"strconv"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/catalog"
@@ -27,7 +26,7 @@ func (t *Translator) validateLedgerQuery(query *sunreachv1.ListLedgerEntriesRequ
 // BuildLedgerEntry returns the API form of an entry of shard.
 func BuildLedgerEntry(entry *ledger.Entry, shard topology.ShardID, layout topology.Layout, assets *catalog.Catalog) *sunreachv1.LedgerEntry {
 	result := &sunreachv1.LedgerEntry{
-		Id: strconv.FormatUint(entry.Sequence, 10), Shard: uint32(shard), Timestamp: int64(entry.Timestamp),
+		Id: topology.NewObjectID(shard, entry.Sequence), Timestamp: int64(entry.Timestamp),
 		Player: layout.FormatPlayer(topology.PlayerID{Region: shard.Region(), Account: entry.Account}), Version: entry.Version,
 		Kind: entry.Kind.String(), Holding: entry.Holding.String(),
 		Asset: assets.GetAssetName(catalog.AssetID(entry.Asset)), Quantity: entry.Amount, Serial: entry.Serial, Balance: entry.Balance,
@@ -37,7 +36,7 @@ func BuildLedgerEntry(entry *ledger.Entry, shard topology.ShardID, layout topolo
 		result.Counterparty = layout.FormatPlayer(entry.Counterparty)
 	}
 	if entry.Corrects != 0 {
-		result.CorrectedEntryId = strconv.FormatUint(entry.Corrects, 10)
+		result.CorrectedEntryId = topology.NewObjectID(shard, entry.Corrects)
 	}
 	return result
 }

@@ -60,3 +60,6 @@ func NewObjectID(shard ShardID, sequence uint64) uint64 {
 
 // GetObjectShard returns the shard that created objectID.
 func GetObjectShard(objectID uint64) ShardID { return ShardID(objectID >> objectSequenceBits) }
+
+// GetObjectSequence returns the sequence that NewObjectID made objectID from.
+func GetObjectSequence(objectID uint64) uint64 { return objectID & (1<<objectSequenceBits - 1) }

@@ -24,37 +24,36 @@ const (
 // LedgerEntry is one change of one asset of one player.
 type LedgerEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The entry's sequence number in its shard, in decimal. (shard, id) is unique.
-	Id    string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Unique in the world. The IDs of one shard's entries are consecutive.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Microseconds since the Unix epoch.
-	Timestamp int64  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Player    string `protobuf:"bytes,4,opt,name=player,proto3" json:"player,omitempty"`
+	Timestamp int64  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Player    string `protobuf:"bytes,3,opt,name=player,proto3" json:"player,omitempty"`
 	// The player's version after the change. One change may have several entries.
-	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// "mint", "sink", "sent", "received", "returned", "listed", "unlisted",
 	// "held", "refunded", "outbid", "bought", "won", "sold", "traded", "claimed"
 	// or "operator".
-	Kind string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	// What quantity changes: "available", "claimable", or "escrow" for value that
 	// the player no longer holds, such as a fee.
-	Holding string `protobuf:"bytes,7,opt,name=holding,proto3" json:"holding,omitempty"`
-	Asset   string `protobuf:"bytes,8,opt,name=asset,proto3" json:"asset,omitempty"`
+	Holding string `protobuf:"bytes,6,opt,name=holding,proto3" json:"holding,omitempty"`
+	Asset   string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
 	// Positive for a credit and negative for a debit.
-	Quantity int64  `protobuf:"varint,9,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	Serial   uint64 `protobuf:"varint,10,opt,name=serial,proto3" json:"serial,omitempty"`
+	Quantity int64  `protobuf:"varint,8,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	Serial   uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The available quantity after the change, if holding is "available" and the
 	// asset is not a unique item type.
-	Balance int64  `protobuf:"varint,11,opt,name=balance,proto3" json:"balance,omitempty"`
-	Reason  string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	Balance int64  `protobuf:"varint,10,opt,name=balance,proto3" json:"balance,omitempty"`
+	Reason  string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The caller that made the write. It is empty for the effect of another
 	// player's write or of a timer.
-	Service      string `protobuf:"bytes,13,opt,name=service,proto3" json:"service,omitempty"`
-	Counterparty string `protobuf:"bytes,14,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	Service      string `protobuf:"bytes,12,opt,name=service,proto3" json:"service,omitempty"`
+	Counterparty string `protobuf:"bytes,13,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	// The listing, drop or trade.
-	ReferenceId uint64 `protobuf:"varint,15,opt,name=reference_id,json=referenceId,proto3" json:"reference_id,omitempty"`
+	ReferenceId uint64 `protobuf:"varint,14,opt,name=reference_id,json=referenceId,proto3" json:"reference_id,omitempty"`
 	// The id of the entry that this one compensates.
-	CorrectedEntryId string `protobuf:"bytes,16,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
+	CorrectedEntryId uint64 `protobuf:"varint,15,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -89,16 +88,9 @@ func (*LedgerEntry) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *LedgerEntry) GetId() string {
+func (x *LedgerEntry) GetId() uint64 {
 	if x != nil {
 		return x.Id
-	}
-	return ""
-}
-
-func (x *LedgerEntry) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
 	}
 	return 0
 }
@@ -194,11 +186,11 @@ func (x *LedgerEntry) GetReferenceId() uint64 {
 	return 0
 }
 
-func (x *LedgerEntry) GetCorrectedEntryId() string {
+func (x *LedgerEntry) GetCorrectedEntryId() uint64 {
 	if x != nil {
 		return x.CorrectedEntryId
 	}
-	return ""
+	return 0
 }
 
 // ListLedgerEntriesRequest reads one page of a player's ledger.
@@ -917,25 +909,24 @@ var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xbc\x03\n" +
+	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xa6\x03\n" +
 	"\vLedgerEntry\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\x16\n" +
-	"\x06player\x18\x04 \x01(\tR\x06player\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04kind\x18\x06 \x01(\tR\x04kind\x12\x18\n" +
-	"\aholding\x18\a \x01(\tR\aholding\x12\x14\n" +
-	"\x05asset\x18\b \x01(\tR\x05asset\x12\x1a\n" +
-	"\bquantity\x18\t \x01(\x03R\bquantity\x12\x16\n" +
-	"\x06serial\x18\n" +
-	" \x01(\x04R\x06serial\x12\x18\n" +
-	"\abalance\x18\v \x01(\x03R\abalance\x12\x16\n" +
-	"\x06reason\x18\f \x01(\tR\x06reason\x12\x18\n" +
-	"\aservice\x18\r \x01(\tR\aservice\x12\"\n" +
-	"\fcounterparty\x18\x0e \x01(\tR\fcounterparty\x12!\n" +
-	"\freference_id\x18\x0f \x01(\x04R\vreferenceId\x12,\n" +
-	"\x12corrected_entry_id\x18\x10 \x01(\tR\x10correctedEntryId\"\xd2\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
+	"\x06player\x18\x03 \x01(\tR\x06player\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04kind\x18\x05 \x01(\tR\x04kind\x12\x18\n" +
+	"\aholding\x18\x06 \x01(\tR\aholding\x12\x14\n" +
+	"\x05asset\x18\a \x01(\tR\x05asset\x12\x1a\n" +
+	"\bquantity\x18\b \x01(\x03R\bquantity\x12\x16\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x18\n" +
+	"\abalance\x18\n" +
+	" \x01(\x03R\abalance\x12\x16\n" +
+	"\x06reason\x18\v \x01(\tR\x06reason\x12\x18\n" +
+	"\aservice\x18\f \x01(\tR\aservice\x12\"\n" +
+	"\fcounterparty\x18\r \x01(\tR\fcounterparty\x12!\n" +
+	"\freference_id\x18\x0e \x01(\x04R\vreferenceId\x12,\n" +
+	"\x12corrected_entry_id\x18\x0f \x01(\x04R\x10correctedEntryId\"\xd2\x01\n" +
 	"\x18ListLedgerEntriesRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12'\n" +

@@ -16,8 +16,8 @@ const (
 var hashSeed = maphash.MakeSeed()
 
 // Map is a hash table. It uses extendible hashing: a directory of fixed-size
-// segments with linear probing, of which one insertion splits at most one. A
-// lookup costs one cache miss, against two or three in a built-in map.
+// segments with linear probing, of which one insertion splits at most one.
+// journal/flat-containers.md compares it with the built-in map.
 type Map[K comparable, V any] struct {
 	directory []segment[K, V]
 	// depth is the number of leading hash bits that index the directory.

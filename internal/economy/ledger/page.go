@@ -17,7 +17,6 @@ const (
 	pageFormatVersion = 1
 	maxDictionarySize = 64
 	holdingShift      = 6
-	objectShardShift  = 48
 )
 
 // An entry's flags say which optional fields follow.
@@ -115,7 +114,7 @@ func getDistance(sequence, pointer uint64) uint64 {
 }
 
 func appendObjectID(data []byte, id uint64) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(data, id>>objectShardShift), id&(1<<objectShardShift-1))
+	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(topology.GetObjectShard(id))), topology.GetObjectSequence(id))
 }
 
 // appendText encodes an empty text as 0, dictionary element i as 2i+1, and any
@@ -135,15 +134,15 @@ func (e *pageEncoder) appendText(data, text []byte) (extended, stored []byte) {
 	return data, stored
 }
 
-// PageDecoder reads the entries of pages. It can be reused without allocating.
-type PageDecoder struct {
+// pageDecoder reads the entries of pages. It can be reused without allocating.
+type pageDecoder struct {
 	pageContext
 	decoder wire.Decoder
 	err     error
 }
 
-// Reset starts reading page.
-func (d *PageDecoder) Reset(page []byte) {
+// resetPage starts reading page.
+func (d *pageDecoder) resetPage(page []byte) {
 	d.decoder, d.err = wire.NewDecoder(page), nil
 	if version := d.decoder.ReadUint8(); version != pageFormatVersion {
 		d.err = fmt.Errorf("ledger page has format version %d, expected %d", version, pageFormatVersion)
@@ -152,19 +151,23 @@ func (d *PageDecoder) Reset(page []byte) {
 	d.resetContext(d.decoder.ReadUvarint())
 }
 
-// GetNextSequence returns the sequence number that follows the decoded entries.
-func (d *PageDecoder) GetNextSequence() uint64 { return d.sequence + 1 }
+// GetFirstSequence returns the sequence number of the first entry of page.
+func GetFirstSequence(page []byte) uint64 {
+	var decoder pageDecoder
+	decoder.resetPage(page)
+	return decoder.sequence + 1
+}
 
-// Err returns the reason why Next stopped before the end of the page, if it did.
-func (d *PageDecoder) Err() error {
+// Err returns the reason why readEntry stopped before the end of the page, if it did.
+func (d *pageDecoder) Err() error {
 	if d.err != nil {
 		return d.err
 	}
 	return d.decoder.Err()
 }
 
-// Next decodes the next entry. It returns false at the end of the page or on an error.
-func (d *PageDecoder) Next(entry *Entry) bool {
+// readEntry decodes the next entry. It returns false at the end of the page or on an error.
+func (d *pageDecoder) readEntry(entry *Entry) bool {
 	decoder := &d.decoder
 	if decoder.Len() == 0 {
 		return false
@@ -210,11 +213,11 @@ func (d *PageDecoder) Next(entry *Entry) bool {
 }
 
 func readObjectID(decoder *wire.Decoder) uint64 {
-	shard := decoder.ReadUvarint()
-	return shard<<objectShardShift | decoder.ReadUvarint()
+	shard := topology.ShardID(decoder.ReadUvarint())
+	return topology.NewObjectID(shard, decoder.ReadUvarint())
 }
 
-func (d *PageDecoder) readText() []byte {
+func (d *pageDecoder) readText() []byte {
 	code := d.decoder.ReadUvarint()
 	switch {
 	case code == 0:
@@ -232,9 +235,9 @@ func (d *PageDecoder) readText() []byte {
 
 // VisitPage calls visit for each entry of page. The entry is reused.
 func VisitPage(page []byte, visit func(*Entry)) error {
-	var decoder PageDecoder
+	var decoder pageDecoder
 	var entry Entry
-	for decoder.Reset(page); decoder.Next(&entry); {
+	for decoder.resetPage(page); decoder.readEntry(&entry); {
 		visit(&entry)
 	}
 	return decoder.Err()

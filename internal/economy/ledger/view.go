@@ -81,14 +81,10 @@ func (v *View) ScanPages(reader kv.Reader, sequence uint64, visit func(page []by
 }
 
 func (v *View) scanStoredPages(reader kv.Reader, sequence uint64, visit func(page []byte) bool) (isStopped bool, err error) {
-	var decoder PageDecoder
 	hasPage := false
 	err = reader.Scan(makeKey(pagePrefix, sequence), makeKey(pagePrefix, v.getFirstInMemory()), func(_, page []byte) bool {
-		if !hasPage {
-			decoder.Reset(page)
-			if hasPage = decoder.GetNextSequence() <= sequence; !hasPage {
-				return false
-			}
+		if hasPage = hasPage || GetFirstSequence(page) <= sequence; !hasPage {
+			return false
 		}
 		isStopped = !visit(page)
 		return !isStopped
@@ -101,7 +97,7 @@ func (v *View) scanStoredPages(reader kv.Reader, sequence uint64, visit func(pag
 }
 
 // readEntries appends to entries those of the page of sequence, up to sequence.
-func (v *View) readEntries(reader kv.Reader, sequence uint64, decoder *PageDecoder, entries []Entry) ([]Entry, error) {
+func (v *View) readEntries(reader kv.Reader, sequence uint64, decoder *pageDecoder, entries []Entry) ([]Entry, error) {
 	var data []byte
 	err := v.ScanPages(reader, sequence, func(page []byte) bool {
 		data = bytes.Clone(page)
@@ -111,7 +107,7 @@ func (v *View) readEntries(reader kv.Reader, sequence uint64, decoder *PageDecod
 		return nil, err
 	}
 	var entry Entry
-	for decoder.Reset(data); decoder.Next(&entry); {
+	for decoder.resetPage(data); decoder.readEntry(&entry); {
 		if entries = append(entries, entry); entry.Sequence == sequence {
 			return entries, nil
 		}
@@ -123,7 +119,7 @@ func (v *View) readEntries(reader kv.Reader, sequence uint64, decoder *PageDecod
 // the same player's earlier entries, until visit returns false. It returns
 // ErrPruned if the chain continues before FirstSequence. The entry is reused.
 func (v *View) WalkChain(reader kv.Reader, sequence uint64, visit func(*Entry) bool) error {
-	var decoder PageDecoder
+	var decoder pageDecoder
 	var entries []Entry
 	for sequence != 0 {
 		if len(entries) == 0 || sequence < entries[0].Sequence {

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// ledgerSilenceTimeout allows for a stream's start and for two lost heartbeats.
+const ledgerSilenceTimeout = 3 * time.Second
+
+// LedgerHandler processes one batch, which may be empty. Store the batch's
+// cursor with its effects to resume after a restart. An error ends the stream.
+type LedgerHandler func(*sunreachv1.LedgerBatch) error
+
+type ledgerStream = grpc.ServerStreamingClient[sunreachv1.LedgerBatch]
+
+// StreamEvents passes each new ledger entry of request's players to handle,
+// once and in order, and resumes on another node after a failure. It returns
+// the error of ctx or of handle, or an *Error if the request is invalid or no
+// node has served it for Options.Timeout.
+func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEventsRequest, handle LedgerHandler) error {
+	return c.followLedger(ctx, request.GetCursor(), handle,
+		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
+			return service.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: request.GetPlayers(), Cursor: cursor})
+		})
+}
+
+// ExportLedger is like StreamEvents for all retained entries. Unless request
+// has Follow set, it returns nil after the last one.
+func (c *Client) ExportLedger(ctx context.Context, request *sunreachv1.ExportLedgerRequest, handle LedgerHandler) error {
+	return c.followLedger(ctx, request.GetCursor(), handle,
+		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
+			return service.ExportLedger(ctx, &sunreachv1.ExportLedgerRequest{Regions: request.GetRegions(), Follow: request.GetFollow(), Cursor: cursor})
+		})
+}
+
+// ledgerFollower is one logical stream over its successive connections.
+type ledgerFollower struct {
+	options Options
+	open    func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error)
+	handle  LedgerHandler
+	cursor  string
+	// handlerErr is the error that handle returned.
+	handlerErr error
+}
+
+func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerHandler,
+	open func(context.Context, sunreachv1.HistoryServiceClient, string) (ledgerStream, error),
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor}
+	deadline := c.getTime() + c.options.Timeout
+	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
+		nodes := c.routes.Load().localNodes
+		hasReceived, err := follower.receiveBatches(ctx, nodes[nodeIndex%len(nodes)].address)
+		switch {
+		case follower.handlerErr != nil:
+			return follower.handlerErr
+		case errors.Is(err, io.EOF):
+			return nil
+		case hasReceived:
+			deadline = c.getTime() + c.options.Timeout
+		}
+		detail := describeStreamError(err)
+		outcome := getReadOutcome(detail)
+		// A node ends a stream whose token has expired; the next one has a fresh token.
+		isFinal := outcome == sunreachv1.Outcome_OUTCOME_ERROR && (detail.GetCode() != codeUnauthenticated || !hasReceived)
+		if ctx.Err() == nil && (isFinal || c.getTime() >= deadline) {
+			return newError(ctx, outcome, detail, "")
+		}
+		if !sleep(ctx, max(getRetryAfter(detail), maxBackoff)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// receiveBatches runs one stream on one node. The error is io.EOF at the stream's end.
+func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (hasReceived bool, err error) {
+	connection, err := Dial(address, f.options)
+	if err != nil {
+		return false, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(ledgerSilenceTimeout, cancel)
+	defer silence.Stop()
+	batches, err := f.open(ctx, sunreachv1.NewHistoryServiceClient(connection), f.cursor)
+	if err != nil {
+		return false, status.Convert(err).Err()
+	}
+	for {
+		batch, err := batches.Recv()
+		if err != nil {
+			return hasReceived, err
+		}
+		silence.Stop()
+		if f.handlerErr = f.handle(batch); f.handlerErr != nil {
+			return true, f.handlerErr
+		}
+		f.cursor, hasReceived = batch.GetCursor(), true
+		silence.Reset(ledgerSilenceTimeout)
+	}
+}
+
+// describeStreamError returns the server's detail of a gRPC error, or an equivalent.
+func describeStreamError(err error) *sunreachv1.Error {
+	failure := status.Convert(err)
+	for _, element := range failure.Details() {
+		if detail, isDetail := element.(*sunreachv1.Error); isDetail {
+			return detail
+		}
+	}
+	if failure.Code() == codes.Unauthenticated {
+		return &sunreachv1.Error{Code: codeUnauthenticated, Message: failure.Message()}
+	}
+	return &sunreachv1.Error{Code: codeUnknown, Message: failure.Message()}
+}

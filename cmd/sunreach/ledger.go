@@ -1,0 +1,135 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+)
+
+type ledgerCommand struct {
+	Player ledgerPlayerCommand `cmd:"" help:"Print a player's ledger entries, newest first."`
+	Item   ledgerItemCommand   `cmd:"" help:"Print where a unique item is, and its history."`
+	Events ledgerEventsCommand `cmd:"" help:"Print the new entries of players as JSON lines, until interrupted."`
+	Export ledgerExportCommand `cmd:"" help:"Print every retained entry as JSON lines."`
+}
+
+type ledgerPlayerCommand struct {
+	connectionFlags
+	playerArgument
+	Asset     string    `help:"Print only entries of this currency or item type."`
+	Since     time.Time `placeholder:"TIME" help:"Print only entries at or after this RFC 3339 time."`
+	Before    time.Time `placeholder:"TIME" help:"Print only entries before this RFC 3339 time."`
+	PageSize  uint32    `help:"Entries per page (default: 100)."`
+	PageToken string    `help:"The next_page_token of the previous page."`
+}
+
+func (c *ledgerPlayerCommand) Run(ctx context.Context) error {
+	request := &sunreachv1.ListLedgerEntriesRequest{Player: c.Player, Asset: c.Asset, PageSize: c.PageSize, PageToken: c.PageToken}
+	if !c.Since.IsZero() {
+		request.StartTimestamp = c.Since.UnixMicro()
+	}
+	if !c.Before.IsZero() {
+		request.EndTimestamp = c.Before.UnixMicro()
+	}
+	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{
+		ListLedgerEntries: request,
+	}}, (*sunreachv1.ReadResponse).GetLedgerEntryPage)
+}
+
+type ledgerItemCommand struct {
+	connectionFlags
+	Serial    uint64 `arg:"" help:"Serial number of the item."`
+	PageToken string `help:"The next_page_token of the previous page."`
+}
+
+func (c *ledgerItemCommand) Run(ctx context.Context) error {
+	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetItemHistory{
+		GetItemHistory: &sunreachv1.GetItemHistoryRequest{Serial: c.Serial, PageToken: c.PageToken},
+	}}, (*sunreachv1.ReadResponse).GetItemHistory)
+}
+
+type ledgerEventsCommand struct {
+	ledgerStreamFlags
+	Players []string `arg:"" help:"Player IDs, such as europe:42."`
+}
+
+func (c *ledgerEventsCommand) Run(ctx context.Context) error {
+	region, _, _ := strings.Cut(c.Players[0], ":")
+	return c.printStream(ctx, region, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
+		return economy.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: c.Players, Cursor: cursor}, handle)
+	})
+}
+
+type ledgerExportCommand struct {
+	ledgerStreamFlags
+	Region string `help:"Export only this region, from one of its nodes."`
+	Follow bool   `help:"Keep printing new entries, until interrupted."`
+}
+
+func (c *ledgerExportCommand) Run(ctx context.Context) error {
+	return c.printStream(ctx, c.Region, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
+		request := &sunreachv1.ExportLedgerRequest{Regions: strings.Fields(c.Region), Cursor: cursor, Follow: c.Follow}
+		return economy.ExportLedger(ctx, request, handle)
+	})
+}
+
+// ledgerStreamFlags are embedded by the commands that print a stream of entries.
+type ledgerStreamFlags struct {
+	connectionFlags
+	CursorFile string `placeholder:"FILE" help:"Resume from the cursor in this file, if it exists, and keep it up to date."`
+}
+
+func (f *ledgerStreamFlags) printStream(ctx context.Context, region string,
+	runStream func(economy *client.Client, cursor string, handle client.LedgerHandler) error,
+) error {
+	cursor, err := os.ReadFile(f.CursorFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	economy, err := f.connectClient(ctx, region)
+	if err != nil {
+		return err
+	}
+	defer economy.Close()
+	var missingRegions string
+	return runStream(economy, string(bytes.TrimSpace(cursor)), func(batch *sunreachv1.LedgerBatch) error {
+		if names := strings.Join(batch.GetMissingRegions(), ", "); names != missingRegions {
+			if missingRegions = names; names != "" {
+				fmt.Fprintln(os.Stderr, "waiting for regions:", names)
+			}
+		}
+		if err := printEntries(batch.GetEntries()); err != nil || f.CursorFile == "" {
+			return err
+		}
+		temporaryPath := f.CursorFile + ".tmp"
+		if err := os.WriteFile(temporaryPath, []byte(batch.GetCursor()+"\n"), 0o600); err != nil {
+			return err
+		}
+		return os.Rename(temporaryPath, f.CursorFile)
+	})
+}
+
+func printEntries(entries []*sunreachv1.LedgerEntry) error {
+	output := bufio.NewWriterSize(os.Stdout, 64<<10)
+	// The encoder compacts protojson's deliberately unstable white space.
+	encoder := json.NewEncoder(output)
+	for _, entry := range entries {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(entry)
+		if err = errors.Join(err, encoder.Encode(json.RawMessage(encoded))); err != nil {
+			return err
+		}
+	}
+	return output.Flush()
+}
