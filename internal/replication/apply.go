@@ -77,6 +77,7 @@ func (g *group) finishApply(entries []*raftpb.Entry) {
 		}
 	}
 	g.acknowledgeApplied(entries)
+	g.tryTakeover()
 	g.releaseReads()
 }
 

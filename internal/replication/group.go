@@ -69,6 +69,9 @@ type group struct {
 	leaderContactAt, campaignAt time.Duration
 	// lastLeaderTerm is the latest term in which a leader was known.
 	lastLeaderTerm uint64
+	// takeoverRequest is a leader's MsgTimeoutNow that has yet to be acted on.
+	takeoverRequest   *raftpb.Message
+	takeoverExpiresAt time.Duration
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 
@@ -169,9 +172,9 @@ func (g *group) receive(message *raftpb.Message) {
 			g.suspectLeader()
 		}
 	case raftpb.MsgTimeoutNow:
-		if g.canCampaign() {
-			g.step(message)
-		}
+		g.takeoverRequest, g.takeoverExpiresAt = message, g.host.now+handoverTimeout
+		g.processReady()
+		g.tryTakeover()
 	default:
 		g.noteFollowerResponse(message)
 		g.step(message)

@@ -94,3 +94,15 @@ func (g *group) canHandOver() bool {
 	return g.leadership != nil &&
 		(g.leadership.handover.target != 0 || g.host.now-g.leadership.startedAt < leaderTimeout || g.findSuccessor() != nil)
 }
+
+// tryTakeover starts the election that the leader has asked for. The request
+// can overtake the apply of a membership change, and Raft would then drop it.
+func (g *group) tryTakeover() {
+	if g.takeoverRequest == nil || !g.canCampaign() || g.hasUnappliedChange() {
+		return
+	}
+	if g.host.now < g.takeoverExpiresAt {
+		g.step(g.takeoverRequest)
+	}
+	g.takeoverRequest = nil
+}

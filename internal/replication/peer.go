@@ -69,13 +69,23 @@ func (p *peer) clearOutgoing() {
 }
 
 // tickPeers sends the messages that were deferred, and a clock sample to each
-// node of the cell.
+// node of the cell. While a shard moves, it also keeps the sessions between
+// the two cells current, because a handshake would cost an election its votes.
 func (h *Host) tickPeers() {
 	for _, peer := range h.peers {
 		peer.isFrameDue = peer.isFrameDue || len(peer.outgoing) > 0
 	}
 	for _, peer := range h.cellPeers {
 		peer.isFrameDue = true
+	}
+	for _, group := range h.groups {
+		if current := group.data.configuration; current.isJoint() || len(current.learners) > 0 {
+			for _, node := range listNodes(current.listMembers()) {
+				if node != h.config.Node {
+					h.getPeer(node).isFrameDue = true
+				}
+			}
+		}
 	}
 }
 
@@ -153,7 +163,9 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 			group.onPeerRestart(from.node)
 		}
 	}
-	return header.receiverIncarnation == h.incarnation
+	isForThisRun := header.receiverIncarnation == h.incarnation
+	from.isFrameDue = from.isFrameDue || !isForThisRun
+	return isForThisRun
 }
 
 // OnConnectionReset reports that the connection to node was reset or refused.

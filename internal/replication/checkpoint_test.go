@@ -1,0 +1,117 @@
+package replication_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/replication"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+func TestLaggingReplicaCatchesUp(t *testing.T) {
+	for downtime, expectedSnapshotCount := range map[time.Duration]uint64{300 * time.Millisecond: 0, 5 * time.Second: 1} {
+		c := newSingleShardCluster(t, 3)
+		lagging := c.getNode(3)
+		c.runFor(2 * time.Second)
+		lagging.kill()
+		c.runFor(downtime)
+		c.disorderRate = 0.02
+		lagging.start()
+		expectedIndex := c.histories[c.shards[0]].lastIndex
+		c.waitUntil("the replica catches up", func() bool { return lagging.getReplicaStatus().AppliedIndex >= expectedIndex })
+		if count := lagging.process.host.GetStatus().SnapshotCount; count != expectedSnapshotCount {
+			c.failf("after downtime=%v the replica installed %d snapshots; expected %d", downtime, count, expectedSnapshotCount)
+		}
+	}
+}
+
+func TestReaderFailsAfterSnapshotReplacesItsData(t *testing.T) {
+	c := newSingleShardCluster(t, 3)
+	lagging := c.getNode(3)
+	reader := lagging.process.host.GetReader(c.shards[0])
+	c.isolate(lagging)
+	c.runFor(5 * time.Second)
+	clear(c.cutLinks)
+	c.waitUntil("a snapshot is installed", func() bool { return lagging.process.host.GetStatus().SnapshotCount > 0 })
+	if _, err := reader.Get([]byte{kv.SpaceState, 1}); !errors.Is(err, replication.ErrNoReplica) {
+		c.failf("Get returned %v; expected ErrNoReplica", err)
+	}
+}
+
+func TestLogStaysBoundedWithIdleShard(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.shards = c.shards[:1]
+	c.runFor(20 * time.Second)
+	for _, n := range c.nodes {
+		names, err := n.disk.fileSystem.List(logDirectory)
+		c.requireNoError(err)
+		if writtenBytes := n.process.host.GetStatus().LogBytes; len(names) > 5 || writtenBytes < 10*4096 {
+			c.failf("node=%d has files %v after writing %d bytes; expected at most 5 for more than 10 segments", n.id, names, writtenBytes)
+		}
+		n.cutPower()
+		n.start()
+	}
+	c.shards = c.world.Regions.ListShards()
+	c.waitUntilHealthy()
+}
+
+func TestCaptureStopsAtCutOnEveryReplica(t *testing.T) {
+	c := newSingleShardCluster(t, 3)
+	shard := c.shards[0]
+	for range 20 {
+		var indexes []uint64
+		cut := encodeProposal(c.proposalCount + 1 + c.random.IntN(3))
+		for _, n := range c.nodes {
+			n.process.host.CaptureBefore(shard, func(data []byte) bool { return bytes.Compare(data, cut) > 0 },
+				func(snapshot kv.Snapshot, index uint64, err error) {
+					c.requireNoError(err)
+					c.schedule(time.Second, func() {
+						registers, err := loadRegisters(snapshot)
+						c.requireNoError(errors.Join(err, snapshot.Close()))
+						c.recordApply(shard, index, computeDigest(registers), false)
+						indexes = append(indexes, index)
+					})
+				})
+		}
+		c.waitUntil("the captures finish", func() bool { return len(indexes) == len(c.nodes) })
+		if indexes[0] != indexes[1] || indexes[0] != indexes[2] {
+			c.failf("one cut gave indexes %v", indexes)
+		}
+	}
+}
+
+func TestCaptureExpires(t *testing.T) {
+	c := newSingleShardCluster(t, 3)
+	var captureError error
+	c.getNode(1).process.host.CaptureBefore(c.shards[0], func([]byte) bool { return false },
+		func(_ kv.Snapshot, _ uint64, err error) { captureError = err })
+	if c.runFor(31 * time.Second); !errors.Is(captureError, replication.ErrCaptureTimeout) {
+		c.failf("the capture ended with %v; expected ErrCaptureTimeout", captureError)
+	}
+}
+
+func TestDataDirectoryIsNotReused(t *testing.T) {
+	c := newSingleShardCluster(t, 3)
+	owner := c.getNode(1)
+	owner.kill()
+	restoredWorld := c.world.Clone()
+	restoredWorld.Epoch++
+	for id, world := range map[topology.NodeID]*topology.World{2: c.world, owner.id: restoredWorld} {
+		log, err := owner.disk.openLog()
+		c.requireNoError(err)
+		_, err = replication.NewHost(replication.Config{Node: id, World: world, Log: log, Store: owner.disk.store, Random: rand.New(rand.NewPCG(1, 1))})
+		if err == nil || !strings.Contains(err.Error(), "belongs to node=1 of epoch=7") {
+			t.Errorf("NewHost for node=%d of epoch=%d returned %v", id, world.Epoch, err)
+		}
+	}
+	log, err := owner.disk.openLog()
+	c.requireNoError(err)
+	if err := replication.Bootstrap(log, owner.disk.store, owner.id, c.world, writeNoRecords); !errors.Is(err, replication.ErrAlreadyBootstrapped) {
+		t.Errorf("Bootstrap returned %v; expected ErrAlreadyBootstrapped", err)
+	}
+}
