@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	testStart       hlc.Timestamp = 1_800_000_000_000_000
-	testPlayerCount               = 20
-	testSerialCount               = 5
+	testStart       = hlc.Timestamp(1_800_000_000_000_000)
+	testPlayerCount = 20
+	testSerialCount = 5
 )
 
 func makeEntry(random *rand.Rand) Entry {
