@@ -67,7 +67,7 @@ func (c *playerGrantCommand) Run(ctx context.Context) error {
 type playerCompensateCommand struct {
 	writeFlags
 	playerArgument
-	Entry  string   `required:"" placeholder:"ID" help:"ID of the ledger entry to correct."`
+	Entry  uint64   `required:"" placeholder:"ID" help:"ID of the ledger entry to correct."`
 	Mint   []string `placeholder:"AMOUNT" help:"Amounts to give, such as gold=100."`
 	Sink   []string `placeholder:"AMOUNT" help:"Amounts to take, such as gold=100 or sunblade#SERIAL."`
 	Reason string   `required:"" help:"Reason in the ledger."`

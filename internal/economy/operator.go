@@ -45,10 +45,11 @@ func (s *State) executeFreezePlayer(request *command.Command, owner *playerRow) 
 }
 
 func (s *State) executeCompensate(request *command.Command, owner *playerRow) command.Result {
-	if request.Target == 0 || request.Target > owner.value.ledgerHead {
+	sequence := topology.GetObjectSequence(request.Target)
+	if topology.GetObjectShard(request.Target) != s.shard || sequence == 0 || sequence > owner.value.ledgerHead {
 		return newResult(command.CodeEntryNotFound)
 	}
-	return s.executeExchange(request, owner, request.Target)
+	return s.executeExchange(request, owner, sequence)
 }
 
 // executeOperatorRequest sends control_drop or remove_listing to the target's shard.

@@ -187,3 +187,16 @@ func TestItemHistoryFollowsAnItemAcrossRegions(t *testing.T) {
 	_, err = w.service.GetItemHistory(t.Context(), &sunreachv1.GetItemHistoryRequest{Serial: serial, PageToken: "next"})
 	checkErrorCode(t, err, command.CodeInvalidArgument, `page_token="next"`)
 }
+
+func TestCompensationNamesTheEntryThatItCorrects(t *testing.T) {
+	w := newTestWorld(t)
+	w.mintAsset("oceania:1", "gold", 100)
+	entries, _, _ := listAllEntries(w, &sunreachv1.ListLedgerEntriesRequest{Player: "oceania:1"})
+	mintID := entries[0].GetId()
+	w.executeWrite(&sunreachv1.WriteRequest{Player: "oceania:1", Operation: &sunreachv1.WriteRequest_Compensate{
+		Compensate: &sunreachv1.Compensate{CorrectedEntryId: mintID, Sink: []*sunreachv1.Amount{{Asset: "gold", Quantity: 40}}, Reason: "exploit"},
+	}})
+	if entries, _, _ = listAllEntries(w, &sunreachv1.ListLedgerEntriesRequest{Player: "oceania:1"}); entries[0].GetCorrectedEntryId() != mintID {
+		t.Errorf("the latest entry is %v, expected corrected_entry_id=%d", entries[0], mintID)
+	}
+}

@@ -100,6 +100,7 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 	defer n.transport.Close()
 	defer n.loop.stop()
 	apiServer := server.New(server.Config{Node: config.NodeID, Backend: n, Logger: logger})
+	n.registerHistory(apiServer)
 	if n.loop.engine, err = n.newEngine(disk, stopLoop, nil); err != nil {
 		n.workers.close()
 		return err

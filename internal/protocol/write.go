@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"strconv"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -202,10 +201,7 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		t.translateSetSwitch(operation.SetSwitch)
 	case *sunreachv1.WriteRequest_Compensate:
 		c := t.beginOperation(command.OperationCompensate)
-		var err error
-		if c.Target, err = strconv.ParseUint(operation.Compensate.GetCorrectedEntryId(), 10, 64); err != nil {
-			t.failField("corrected_entry_id", "=%.64q is not the id of a ledger entry", operation.Compensate.GetCorrectedEntryId())
-		}
+		c.Target = t.checkObjectID("corrected_entry_id", operation.Compensate.GetCorrectedEntryId())
 		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), operation.Compensate.GetReason())
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		c := t.beginOperation(command.OperationUpdateCatalog)

@@ -2091,7 +2091,7 @@ func (x *SetSwitch) GetEnabled() bool {
 type Compensate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The LedgerEntry.id of the entry that this one corrects.
-	CorrectedEntryId string    `protobuf:"bytes,1,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
+	CorrectedEntryId uint64    `protobuf:"varint,1,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
 	Sink             []*Amount `protobuf:"bytes,2,rep,name=sink,proto3" json:"sink,omitempty"`
 	Mint             []*Amount `protobuf:"bytes,3,rep,name=mint,proto3" json:"mint,omitempty"`
 	Reason           string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -2129,11 +2129,11 @@ func (*Compensate) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *Compensate) GetCorrectedEntryId() string {
+func (x *Compensate) GetCorrectedEntryId() uint64 {
 	if x != nil {
 		return x.CorrectedEntryId
 	}
-	return ""
+	return 0
 }
 
 func (x *Compensate) GetSink() []*Amount {
@@ -2358,7 +2358,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\aenabled\x18\x03 \x01(\bR\aenabled\"\xa4\x01\n" +
 	"\n" +
 	"Compensate\x12,\n" +
-	"\x12corrected_entry_id\x18\x01 \x01(\tR\x10correctedEntryId\x12'\n" +
+	"\x12corrected_entry_id\x18\x01 \x01(\x04R\x10correctedEntryId\x12'\n" +
 	"\x04sink\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\x04sink\x12'\n" +
 	"\x04mint\x18\x03 \x03(\v2\x13.sunreach.v1.AmountR\x04mint\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\"2\n" +

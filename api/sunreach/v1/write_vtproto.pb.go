@@ -1991,12 +1991,10 @@ func (m *Compensate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if len(m.CorrectedEntryId) > 0 {
-		i -= len(m.CorrectedEntryId)
-		copy(dAtA[i:], m.CorrectedEntryId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CorrectedEntryId)))
+	if m.CorrectedEntryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorrectedEntryId))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2890,9 +2888,8 @@ func (m *Compensate) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.CorrectedEntryId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.CorrectedEntryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CorrectedEntryId))
 	}
 	if len(m.Sink) > 0 {
 		for _, e := range m.Sink {
@@ -6989,10 +6986,10 @@ func (m *Compensate) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 2 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CorrectedEntryId", wireType)
 			}
-			var stringLen uint64
+			m.CorrectedEntryId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7002,24 +6999,11 @@ func (m *Compensate) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				m.CorrectedEntryId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CorrectedEntryId = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sink", wireType)
@@ -11346,10 +11330,10 @@ func (m *Compensate) UnmarshalVTUnsafe(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 2 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CorrectedEntryId", wireType)
 			}
-			var stringLen uint64
+			m.CorrectedEntryId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11359,28 +11343,11 @@ func (m *Compensate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				m.CorrectedEntryId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.CorrectedEntryId = stringValue
-			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sink", wireType)
