@@ -46,7 +46,7 @@ type plan struct {
 func newPlan(config Config) (*plan, error) {
 	p := &plan{
 		scenario: config.Scenario, layout: config.World.Regions, catalog: config.Catalog, roundTrips: config.RoundTrips,
-		hasNodeFaults: config.Scenario.HasNodeFaults(),
+		hasNodeFaults: slices.ContainsFunc(config.Scenario.ListFaultKinds(), scenario.FaultKind.IsNodeFault),
 		seeds:         rand.New(rand.NewPCG(config.Seed, 0)),
 		nextAccount:   config.FirstAccount,
 	}

@@ -60,13 +60,6 @@ func (t *Timeline) AddNodeFault(fault NodeFault) {
 	t.nodeFaults = append(t.nodeFaults, fault)
 }
 
-// ListNodeFaults returns the node faults so far.
-func (t *Timeline) ListNodeFaults() []NodeFault {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return slices.Clone(t.nodeFaults)
-}
-
 // StartOutage records an outage between two regions, and returns the function that ends it.
 func (t *Timeline) StartOutage(first, second topology.RegionID, start time.Duration) (endOutage func(end time.Duration)) {
 	t.mutex.Lock()

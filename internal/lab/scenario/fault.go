@@ -15,7 +15,8 @@ const (
 	FaultPause FaultKind = "pause"
 	// FaultWipe is FaultKill with a restart on an empty disk.
 	FaultWipe FaultKind = "wipe"
-	// FaultRollback is FaultKill with a restart on an old copy of the disk.
+	// FaultRollback restarts the node after copying its disk, and at the end
+	// restarts it again on that copy.
 	FaultRollback FaultKind = "rollback"
 	// FaultCorrupt is FaultKill with a restart after a bit of the log is flipped.
 	FaultCorrupt FaultKind = "corrupt"
@@ -64,7 +65,7 @@ func (k FaultKind) IsNodeFault() bool { return slices.Contains(nodeFaultKinds, k
 
 // The values of Fault.Node that select a node when the fault starts.
 const (
-	// NodeBusiest is the leading node that used the most CPU in the last second.
+	// NodeBusiest is the node that used the most CPU in the last second.
 	NodeBusiest = "busiest"
 	// NodeRandom is any node.
 	NodeRandom = "random"
@@ -102,8 +103,11 @@ type Chaos struct {
 	MaxDuration  Duration `toml:"max_duration"`
 }
 
-// HasNodeFaults reports whether the timeline or the chaos includes a node fault.
-func (s *Scenario) HasNodeFaults() bool {
-	return slices.ContainsFunc(s.Chaos.Kinds, FaultKind.IsNodeFault) ||
-		slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind.IsNodeFault() })
+// ListFaultKinds returns the kinds of the chaos and of the timeline.
+func (s *Scenario) ListFaultKinds() []FaultKind {
+	kinds := slices.Clone(s.Chaos.Kinds)
+	for _, fault := range s.Faults {
+		kinds = append(kinds, fault.Kind)
+	}
+	return kinds
 }

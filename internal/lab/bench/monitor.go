@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// statusTimeout leaves a node that does not answer out of a sample.
+const statusTimeout = 500 * time.Millisecond
+
+// statusSample is what the nodes reported at the start of one second.
+type statusSample struct {
+	// cpuSeconds has each node's total over all of its runs.
+	cpuSeconds map[topology.NodeID]float64
+	rssBytes   uint64
+	// queuedCount is the number of messages in all outboxes.
+	queuedCount uint64
+	links       []admin.LinkReport
+}
+
+func (s statusSample) sumCPUSeconds() float64 {
+	var sum float64
+	for _, seconds := range s.cpuSeconds {
+		sum += seconds
+	}
+	return sum
+}
+
+// nodeUsage follows one node's resource use across restarts.
+type nodeUsage struct {
+	reportedCPUSeconds, totalCPUSeconds float64
+	peakRSSBytes                        uint64
+}
+
+// monitor samples the nodes' status every second, from the end of the warm-up.
+type monitor struct {
+	target *target
+	clock  measure.Clock
+
+	mutex   sync.Mutex
+	samples []statusSample
+	usages  map[topology.NodeID]nodeUsage
+}
+
+func newMonitor(world *target, clock measure.Clock) *monitor {
+	return &monitor{target: world, clock: clock, usages: map[topology.NodeID]nodeUsage{}}
+}
+
+func (m *monitor) start(ctx context.Context) (stop func()) {
+	return startTask(ctx, func(ctx context.Context) {
+		for second := 0; m.clock.SleepUntil(ctx, time.Duration(second)*time.Second); second++ {
+			if status := m.fetchStatus(ctx); ctx.Err() == nil {
+				m.addSample(status)
+			}
+		}
+	})
+}
+
+func (m *monitor) fetchStatus(ctx context.Context) *admin.WorldStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	world := m.target.world
+	if m.target.cluster != nil {
+		world = m.target.cluster.GetWorld()
+	}
+	return m.target.admin.GetStatus(ctx, world)
+}
+
+func (m *monitor) addSample(status *admin.WorldStatus) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	sample := statusSample{cpuSeconds: map[topology.NodeID]float64{}, links: status.Links}
+	for _, node := range status.Nodes {
+		if node.Status == nil {
+			continue
+		}
+		usage := m.usages[node.ID]
+		if node.Status.CpuSeconds < usage.reportedCPUSeconds {
+			usage.reportedCPUSeconds = 0 // The node has restarted.
+		}
+		m.usages[node.ID] = nodeUsage{
+			reportedCPUSeconds: node.Status.CpuSeconds,
+			totalCPUSeconds:    usage.totalCPUSeconds + node.Status.CpuSeconds - usage.reportedCPUSeconds,
+			peakRSSBytes:       max(usage.peakRSSBytes, node.Status.PeakRssBytes, node.Status.RssBytes),
+		}
+		sample.rssBytes += node.Status.RssBytes
+	}
+	for id, usage := range m.usages {
+		sample.cpuSeconds[id] = usage.totalCPUSeconds
+	}
+	sample.queuedCount = countQueuedMessages(status)
+	m.samples = append(m.samples, sample)
+}
+
+func countQueuedMessages(status *admin.WorldStatus) uint64 {
+	var count uint64
+	for _, shard := range status.Shards {
+		count += shard.UnacknowledgedCount
+	}
+	return count
+}
+
+// getSample returns the sample of the given second, or the latest before it.
+func (m *monitor) getSample(second int) statusSample {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.samples) == 0 || second < 0 {
+		return statusSample{}
+	}
+	return m.samples[min(second, len(m.samples)-1)]
+}
+
+// listLinkReports returns the samples of one direction of a link in windows, and at their end.
+func (m *monitor) listLinkReports(from, to string, windows measure.Windows) []admin.LinkReport {
+	var reports []admin.LinkReport
+	for second := windows.Start; second <= windows.End; second++ {
+		for _, link := range m.getSample(second).links {
+			if link.From == from && link.To == to {
+				reports = append(reports, link)
+			}
+		}
+	}
+	return reports
+}
+
+// sumPeakRSS returns the sum of each node's own peak.
+func (m *monitor) sumPeakRSS() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var sum uint64
+	for _, usage := range m.usages {
+		sum += usage.peakRSSBytes
+	}
+	return sum
+}

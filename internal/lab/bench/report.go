@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/lab/scenario"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	reportFormatVersion = 1
+	// Infinite stands for an infinite time, which JSON cannot express, in any unit.
+	Infinite = 1e9
+)
+
+// Report is the result of a run. docs/scenarios.md defines each key. A key
+// that does not apply to the scenario is omitted.
+type Report struct {
+	FormatVersion int     `json:"format_version"`
+	Scenario      string  `json:"scenario"`
+	Scale         float64 `json:"scale"`
+	Seed          uint64  `json:"seed"`
+	NodeCount     int     `json:"node_count"`
+
+	Valid          bool     `json:"valid"`
+	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	SendLagP99     float64  `json:"send_lag_p99_ms"`
+	ViolationCount int      `json:"violation_count"`
+	Violations     []string `json:"violations,omitempty"`
+
+	WritesPerSecond    float64  `json:"writes_per_second"`
+	ReadsPerSecond     float64  `json:"reads_per_second"`
+	WritesPerCPUSecond float64  `json:"writes_per_cpu_second"`
+	NodeCores          float64  `json:"node_cores"`
+	PeakRSSBytes       uint64   `json:"peak_rss_bytes"`
+	WriteP50           *float64 `json:"write_p50_ms,omitempty"`
+	WriteP99           *float64 `json:"write_p99_ms,omitempty"`
+
+	BaselineP99  *float64 `json:"baseline_p99_ms,omitempty"`
+	BystanderP99 *float64 `json:"bystander_p99_ms,omitempty"`
+	// BystanderWorst names the series and window that had BystanderP99.
+	BystanderWorst        string   `json:"bystander_worst,omitempty"`
+	HotShardBaselineP99   *float64 `json:"hot_shard_baseline_p99_ms,omitempty"`
+	HotShardP99           *float64 `json:"hot_shard_p99_ms,omitempty"`
+	RemoteExcessP99       *float64 `json:"remote_excess_p99_ms,omitempty"`
+	DeliveryExcessP99     *float64 `json:"delivery_excess_p99_ms,omitempty"`
+	HealedLinkExcessP99   *float64 `json:"healed_link_excess_p99_ms,omitempty"`
+	UnreachableRefusalP99 *float64 `json:"unreachable_refusal_p99_ms,omitempty"`
+	SearchP99             *float64 `json:"search_p99_ms,omitempty"`
+	SearchLagP99          *float64 `json:"search_lag_p99_ms,omitempty"`
+	LeaderboardLagMax     *float64 `json:"leaderboard_lag_max_ms,omitempty"`
+
+	*DropReport
+	*HotReport
+	*BacklogReport
+	DuplicateAttemptCount uint64 `json:"duplicate_attempt_count"`
+
+	FaultCount  int                        `json:"fault_count"`
+	FaultCounts map[scenario.FaultKind]int `json:"fault_counts,omitempty"`
+	FailoverMax *float64                   `json:"failover_max_ms,omitempty"`
+	Faults      []FaultReport              `json:"faults,omitempty"`
+
+	// Results counts requests by operation, and then by outcome or error code.
+	Results map[string]map[string]uint64 `json:"results"`
+	Windows []Window                     `json:"windows,omitempty"`
+}
+
+// DropReport sums over a scenario's drops.
+type DropReport struct {
+	DropRequestCount uint64                      `json:"drop_request_count"`
+	DropStockCount   uint64                      `json:"drop_stock_count"`
+	DropSoldCount    uint64                      `json:"drop_sold_count"`
+	DropResultP99    float64                     `json:"drop_result_p99_ms"`
+	DropResultMax    float64                     `json:"drop_result_max_ms"`
+	DropRegions      map[string]DropRegionReport `json:"drop_regions"`
+}
+
+// DropRegionReport is the part of one region's players in the drops.
+type DropRegionReport struct {
+	RequestCount uint64 `json:"request_count"`
+	// WeightedStock is the number of fixed-price copies that the weights give the region.
+	WeightedStock   float64 `json:"weighted_stock"`
+	WinCount        uint64  `json:"win_count"`
+	AuctionWinCount uint64  `json:"auction_win_count"`
+	ResultP99       float64 `json:"result_p99_ms"`
+}
+
+// HotReport sums the rates of a scenario's hot keys.
+type HotReport struct {
+	HotRequestsPerSecond      float64 `json:"hot_requests_per_second"`
+	HotOwnerRequestsPerSecond float64 `json:"hot_owner_requests_per_second"`
+	// HotPeakRequestsPerSecond is the most answers in one window.
+	HotPeakRequestsPerSecond uint64  `json:"hot_peak_requests_per_second"`
+	HotUnansweredCount       uint64  `json:"hot_unanswered_count"`
+	HotResultP99             float64 `json:"hot_result_p99_ms"`
+}
+
+// BacklogReport has the sum of a scenario's backlogs, and the longest drain.
+type BacklogReport struct {
+	BacklogTransferCount uint64  `json:"backlog_transfer_count"`
+	DrainSeconds         float64 `json:"drain_seconds"`
+}
+
+// FaultReport is one fault. Its times are seconds since the end of the warm-up.
+type FaultReport struct {
+	Kind         scenario.FaultKind `json:"kind"`
+	Target       string             `json:"target"`
+	StartSeconds float64            `json:"start_seconds"`
+	EndSeconds   float64            `json:"end_seconds"`
+	// Failover is the longest gap in the writes of a shard in the fault's cells.
+	Failover *float64 `json:"failover_ms,omitempty"`
+
+	start, end time.Duration
+	cells      []*topology.Cell
+}
+
+// Err returns an error if the run found a violation or was invalid.
+func (r *Report) Err() error {
+	var failures []error
+	if r.ViolationCount > 0 {
+		failures = append(failures, fmt.Errorf("%d safety violations:\n%s", r.ViolationCount, strings.Join(r.Violations, "\n")))
+	}
+	if !r.Valid {
+		failures = append(failures, fmt.Errorf("the run is invalid: %s", strings.Join(r.InvalidReasons, "; ")))
+	}
+	return errors.Join(failures...)
+}
+
+func roundTo(value float64, digitCount int) float64 {
+	return math.Round(value*math.Pow10(digitCount)) / math.Pow10(digitCount)
+}
+
+func roundMilliseconds(duration time.Duration) float64 {
+	if duration == measure.Infinite {
+		return Infinite
+	}
+	return roundTo(float64(duration)/float64(time.Millisecond), 2)
+}
+
+func roundSeconds(duration time.Duration) float64 { return roundTo(duration.Seconds(), 3) }
+
+// getOptionalMilliseconds returns nil for zero, which is the quantile of no samples.
+func getOptionalMilliseconds(duration time.Duration) *float64 {
+	if duration == 0 {
+		return nil
+	}
+	return new(roundMilliseconds(duration))
+}

@@ -1,0 +1,104 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+func formatCount[T int | uint64 | float64](count T) string { return humanize.Comma(int64(count)) }
+
+func formatMilliseconds(milliseconds float64) string {
+	if milliseconds == Infinite {
+		return "infinite"
+	}
+	return fmt.Sprintf("%.1f ms", milliseconds)
+}
+
+// figure is a time with a label. A nil value is left out.
+type figure struct {
+	label string
+	value *float64
+}
+
+func formatFigures(figures ...figure) string {
+	var texts []string
+	for _, current := range figures {
+		if current.value != nil {
+			texts = append(texts, current.label+" "+formatMilliseconds(*current.value))
+		}
+	}
+	return strings.Join(texts, ", ")
+}
+
+// WriteSummary prints the report for a reader.
+func (r *Report) WriteSummary(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	addRow := func(title, format string, arguments ...any) {
+		if text := fmt.Sprintf(format, arguments...); text != "" {
+			fmt.Fprintf(table, "%s\t%s\n", title, text)
+		}
+	}
+	addRow("Scenario", "%s at scale %g with seed %d, on %d nodes", r.Scenario, r.Scale, r.Seed, r.NodeCount)
+	addRow("Throughput", "%s writes/s and %s reads/s", formatCount(r.WritesPerSecond), formatCount(r.ReadsPerSecond))
+	addRow("Cost", "%.1f cores, %s writes per CPU-second, peak RSS %s",
+		r.NodeCores, formatCount(r.WritesPerCPUSecond), humanize.IBytes(r.PeakRSSBytes))
+	addRow("Local writes", "%s", formatFigures(figure{"p50", r.WriteP50}, figure{"p99", r.WriteP99}))
+	if r.BystanderP99 != nil {
+		addRow("Bystander p99", "%s (%s)", formatFigures(figure{"baseline", r.BaselineP99}, figure{"worst", r.BystanderP99}), r.BystanderWorst)
+	}
+	addRow("Hot shard p99", "%s", formatFigures(figure{"baseline", r.HotShardBaselineP99}, figure{"worst", r.HotShardP99}))
+	addRow("Over round trip, p99", "%s", formatFigures(figure{"remote buys and bids", r.RemoteExcessP99},
+		figure{"deliveries", r.DeliveryExcessP99}, figure{"after a heal", r.HealedLinkExcessP99}))
+	addRow("Derived data", "%s", formatFigures(figure{"search p99", r.SearchP99},
+		figure{"search lag p99", r.SearchLagP99}, figure{"leaderboard lag max", r.LeaderboardLagMax}))
+	if r.DropReport != nil {
+		addRow("Drop", "%d of %d copies sold to %s requests; %s", r.DropSoldCount, r.DropStockCount, formatCount(r.DropRequestCount),
+			formatFigures(figure{"result p99", &r.DropResultP99}, figure{"max", &r.DropResultMax}))
+		for _, name := range slices.Sorted(maps.Keys(r.DropRegions)) {
+			region := r.DropRegions[name]
+			addRow("  "+name, "%d bought (weight %g), %d won at auction, %s requests, p99 %s", region.WinCount,
+				region.WeightedStock, region.AuctionWinCount, formatCount(region.RequestCount), formatMilliseconds(region.ResultP99))
+		}
+	}
+	if r.HotReport != nil {
+		addRow("Hot keys", "%s answers/s (peak %s), %s by the owner, %s unanswered, p99 %s",
+			formatCount(r.HotRequestsPerSecond), formatCount(r.HotPeakRequestsPerSecond),
+			formatCount(r.HotOwnerRequestsPerSecond), formatCount(r.HotUnansweredCount), formatMilliseconds(r.HotResultP99))
+	}
+	if r.BacklogReport != nil {
+		addRow("Backlog", "%s transfers, all spendable %g s after the heal", formatCount(r.BacklogTransferCount), r.DrainSeconds)
+	}
+	addRow("Duplicate attempts", "%s", formatCount(r.DuplicateAttemptCount))
+	if r.FaultCount > 0 {
+		addRow("Faults", "%d: %s", r.FaultCount, formatCounts(r.FaultCounts))
+		addRow("", "%s", formatFigures(figure{"longest failover", r.FailoverMax}, figure{"region_unreachable p99", r.UnreachableRefusalP99}))
+	}
+	addRow("Results", "%s", formatCounts(r.sumResults()))
+	addRow("Generator", "send lag p99 %s, valid: %t", formatMilliseconds(r.SendLagP99), r.Valid)
+	addRow("Safety", "%d violations", r.ViolationCount)
+	return table.Flush()
+}
+
+func (r *Report) sumResults() map[string]uint64 {
+	sums := map[string]uint64{}
+	for _, counts := range r.Results {
+		for code, count := range counts {
+			sums[code] += count
+		}
+	}
+	return sums
+}
+
+func formatCounts[K ~string, V int | uint64](counts map[K]V) string {
+	var texts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		texts = append(texts, fmt.Sprintf("%s %s", name, formatCount(counts[name])))
+	}
+	return strings.Join(texts, ", ")
+}

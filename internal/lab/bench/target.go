@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/scenario"
+	"github.com/sulvane/sunreach/internal/lab/wan"
+	"github.com/sulvane/sunreach/internal/profile"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// recoveryTimeout bounds the wait for a healthy world or cell.
+const recoveryTimeout = 5 * time.Minute
+
+// target is the world under test.
+type target struct {
+	// cluster is nil for a world that another process runs, and injector may be.
+	cluster  *cluster.Cluster
+	injector cluster.FaultInjector
+	profile  *profile.Profile
+	admin    *admin.Client
+	// world is the topology at the start. Its regions never change.
+	world      *topology.World
+	catalog    *catalog.Catalog
+	roundTrips [][]time.Duration
+	// isNew is set if the run started the world, which then has no earlier state.
+	isNew bool
+	close func() error
+}
+
+func (r *run) openTarget(ctx context.Context) (_ *target, err error) {
+	t := &target{cluster: r.Cluster, injector: r.Injector, profile: r.Profile, close: func() error { return nil }}
+	if t.catalog, err = catalog.Parse(r.Catalog); err != nil {
+		return nil, err
+	}
+	if t.isNew = r.Cluster == nil && r.Profile == nil; t.isNew {
+		config := r.newClusterConfig(t.catalog)
+		r.printf("Starting %d regions of real node processes", len(config.Regions))
+		if t.cluster, err = cluster.Start(ctx, config); err != nil {
+			return nil, err
+		}
+		t.close = t.cluster.Close
+	}
+	if t.cluster != nil {
+		t.injector, t.profile, t.admin = t.cluster, t.cluster.GetProfile(), t.cluster.GetAdmin()
+	} else {
+		t.admin = admin.NewClient(t.profile)
+		t.close = func() error { t.admin.Close(); return nil }
+	}
+	if t.world, err = t.admin.GetWorld(ctx); err == nil {
+		err = orderRegions(r.scenario, t.world.Regions)
+	}
+	if err != nil {
+		return nil, errors.Join(err, t.close())
+	}
+	for _, first := range t.world.Regions {
+		var roundTrips []time.Duration
+		for _, second := range t.world.Regions {
+			roundTrips = append(roundTrips, getLinkConditions(r.scenario.World, first.Name, second.Name).RoundTrip)
+		}
+		t.roundTrips = append(t.roundTrips, roundTrips)
+	}
+	return t, nil
+}
+
+func (r *run) newClusterConfig(worldCatalog *catalog.Catalog) cluster.Config {
+	world, config := r.scenario.World, r.Local
+	config.Catalog, config.CPUs, config.Seed, config.Regions = worldCatalog, world.NodeCPUs, r.Seed, nil
+	for _, region := range world.Regions {
+		cellCount := max(region.CellCount, 1)
+		config.Regions = append(config.Regions, cluster.Region{
+			Name: region.Name, CellCount: cellCount, ReplicaCount: world.NodesPerCell, ShardCount: cellCount * world.ShardsPerCell,
+		})
+	}
+	config.GetConditions = func(first, second string) wan.Conditions { return getLinkConditions(world, first, second) }
+	config.EmulateOwnRegion = config.EmulateOwnRegion || slices.ContainsFunc(r.scenario.ListFaultKinds(), func(kind scenario.FaultKind) bool {
+		return kind == scenario.FaultIsolateNode || kind == scenario.FaultCutPeer || kind == scenario.FaultMuteNode
+	})
+	return config
+}
+
+func getLinkConditions(world scenario.World, first, second string) wan.Conditions {
+	var conditions scenario.Conditions
+	for _, link := range world.Links {
+		if first != second && slices.Contains(link.Regions, first) && slices.Contains(link.Regions, second) {
+			conditions = link.Conditions
+		}
+	}
+	return convertConditions(conditions, wan.GetDefaultRoundTrip(first, second))
+}
+
+func convertConditions(conditions scenario.Conditions, defaultRoundTrip time.Duration) wan.Conditions {
+	return wan.Conditions{
+		RoundTrip: cmp.Or(conditions.RoundTrip.Duration, defaultRoundTrip), Jitter: conditions.Jitter.Duration,
+		LossRatio: conditions.LossShare, BitsPerSecond: int64(conditions.BandwidthMbit * 1e6),
+	}
+}
+
+// orderRegions puts the scenario's regions in the order of layout.
+func orderRegions(described *scenario.Scenario, layout topology.Layout) error {
+	ordered := make([]scenario.Region, len(layout))
+	for _, region := range described.World.Regions {
+		id, isFound := layout.FindRegion(region.Name)
+		if !isFound || len(described.World.Regions) != len(layout) {
+			return fmt.Errorf("world.regions=%v must name exactly the running world's regions, %v", described.World.Regions, layout)
+		}
+		ordered[id] = region
+	}
+	described.World.Regions = ordered
+	return nil
+}
+
+// watchExits returns a context that ends when a local node exits without a request to.
+func (t *target) watchExits(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := repeatUntilStopped(ctx, 200*time.Millisecond, func() {
+		if t.cluster != nil && t.cluster.GetUnexpectedExits() != nil {
+			cancel(t.cluster.GetUnexpectedExits())
+		}
+	})
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// getWorld returns the current topology, which an action or an operator may have changed.
+func (t *target) getWorld(ctx context.Context) (*topology.World, error) {
+	if t.cluster != nil {
+		return t.cluster.GetWorld(), nil
+	}
+	return t.admin.GetWorld(ctx)
+}
+
+// waitForStatus polls the world's status until check accepts it.
+func (t *target) waitForStatus(ctx context.Context, check func(*admin.WorldStatus) error) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return admin.PollUntil(ctx, func() error {
+		world, err := t.getWorld(ctx)
+		if err != nil {
+			return err
+		}
+		return check(t.admin.GetStatus(ctx, world))
+	})
+}
+
+func (t *target) waitUntilHealthy(ctx context.Context) error {
+	if err := t.waitForStatus(ctx, (*admin.WorldStatus).CheckHealth); err != nil {
+		return fmt.Errorf("wait for a healthy world: %w", err)
+	}
+	return nil
+}
+
+func (t *target) getNodeStatus(ctx context.Context, node topology.Node, timeout time.Duration) (*sunreachv1.NodeStatus, error) {
+	service, err := t.admin.GetService(node.GRPCAddress)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return service.GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{})
+}
