@@ -56,6 +56,8 @@ type ShardReport struct {
 	AppliedIndex uint64          `json:"applied_index"`
 	// UnacknowledgedCount is the number of messages in the shard's outbox.
 	UnacknowledgedCount uint64 `json:"unacknowledged_count"`
+	// HasProblem is set if one of WorldStatus.Problems concerns this shard.
+	HasProblem bool `json:"has_problem"`
 }
 
 // LinkReport describes one direction between two regions.

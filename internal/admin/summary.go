@@ -87,6 +87,7 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport) {
 	cell := s.World.FindShardCell(shard)
 	report := ShardReport{ID: shard, Name: s.World.Regions.FormatShard(shard), Cell: cell.Name}
+	previousProblemCount := len(s.Problems)
 	var leader *replicaReport
 	for index := range replicas {
 		replica := &replicas[index]
@@ -113,6 +114,7 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 		s.addLeader(&report, leader)
 		s.checkPlacement(report.Name, cell, leader, replicas)
 	}
+	report.HasProblem = len(s.Problems) > previousProblemCount
 	s.Shards = append(s.Shards, report)
 }
 
