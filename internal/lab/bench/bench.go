@@ -93,8 +93,8 @@ type run struct {
 	generator *load.Generator
 	monitor   *monitor
 	faults    *faultRunner
-	// undecided is set if requests had no final result at the end.
-	undecided error
+	// undecided describes the requests that had no final result at the end.
+	undecided string
 }
 
 // Run executes a scenario. A violation or an invalid run is in the report, and
@@ -150,6 +150,9 @@ func newRun(options Options) (*run, error) {
 	}
 	if options.Part.Count > 1 && options.Profile == nil {
 		return nil, fmt.Errorf("part_count=%d needs a running world's profile", options.Part.Count)
+	}
+	if options.ReusesPlayers && options.Cluster == nil && options.Profile == nil {
+		return nil, errors.New("reusing players needs a running world")
 	}
 	return &run{Options: options, scenario: &scaled, timeline: &measure.Timeline{}}, nil
 }
@@ -280,7 +283,7 @@ func (r *run) generateLoad(ctx context.Context) error {
 	tasks.Go(func() error {
 		err := r.generator.Run(ctx)
 		if errors.Is(err, load.ErrUndecided) {
-			r.undecided, err = err, nil
+			r.undecided, err = err.Error(), nil
 		}
 		return err
 	})

@@ -102,7 +102,7 @@ func (f *faultRunner) exemptNodes(ctx context.Context, nodes []topology.Node) {
 func (f *faultRunner) addExemption(node topology.Node, status *sunreachv1.NodeStatus, start time.Duration) {
 	exemption := measure.NodeFault{Start: start, Node: node.ID}
 	for _, replica := range status.GetReplicas() {
-		if replica.GetState() == "leader" {
+		if replica.GetState() == admin.StateLeader {
 			exemption.Shards = append(exemption.Shards, topology.ShardID(replica.GetShard()))
 		}
 	}

@@ -44,7 +44,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			fmt.Fprintf(table, "%s\t%s\n", title, text)
 		}
 	}
-	addRow("Scenario", "%s at scale %g with seed %d, on %d nodes", r.Scenario, r.Scale, r.Seed, r.NodeCount)
+	addRow("Scenario", "%s at scale %.3g with seed %d, on %d nodes", r.Scenario, r.Scale, r.Seed, r.NodeCount)
 	addRow("Throughput", "%s writes/s and %s reads/s", formatCount(r.WritesPerSecond), formatCount(r.ReadsPerSecond))
 	addRow("Cost", "%.1f cores, %s writes per CPU-second, peak RSS %s",
 		r.NodeCores, formatCount(r.WritesPerCPUSecond), humanize.IBytes(r.PeakRSSBytes))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -44,6 +45,9 @@ func (r *run) openTarget(ctx context.Context) (_ *target, err error) {
 	}
 	if t.isNew = r.Cluster == nil && r.Profile == nil; t.isNew {
 		config := r.newClusterConfig(t.catalog)
+		if entries, _ := os.ReadDir(config.Directory); len(entries) > 0 {
+			return nil, fmt.Errorf("directory %q for the new world is not empty", config.Directory)
+		}
 		r.printf("Starting %d regions of real node processes", len(config.Regions))
 		if t.cluster, err = cluster.Start(ctx, config); err != nil {
 			return nil, err

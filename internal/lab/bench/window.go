@@ -11,22 +11,22 @@ import (
 
 // Window is one second of a run. Its latencies are not extended to 300 samples.
 type Window struct {
-	Second            int     `json:"second"`
-	WriteCount        uint64  `json:"write_count"`
-	ReadCount         uint64  `json:"read_count"`
-	WriteP99          float64 `json:"bystander_write_p99_ms"`
-	ReadP99           float64 `json:"bystander_read_p99_ms"`
-	HotShardP99       float64 `json:"hot_shard_p99_ms"`
-	RemoteExcessP99   float64 `json:"remote_excess_p99_ms"`
-	SendLagP99        float64 `json:"send_lag_p99_ms"`
-	DropRequestCount  uint64  `json:"drop_request_count"`
-	DropWinCount      uint64  `json:"drop_win_count"`
-	HotAnswerCount    uint64  `json:"hot_answer_count"`
-	DuplicateCount    uint64  `json:"duplicate_attempt_count"`
-	UnansweredCount   uint64  `json:"unanswered_write_count"`
-	QueuedCount       uint64  `json:"queued_message_count"`
-	NodeCores         float64 `json:"node_cores"`
-	RSSBytes          uint64  `json:"rss_bytes"`
+	Second           int     `json:"second"`
+	WriteCount       uint64  `json:"write_count"`
+	ReadCount        uint64  `json:"read_count"`
+	WriteP99         float64 `json:"bystander_write_p99_ms"`
+	ReadP99          float64 `json:"bystander_read_p99_ms"`
+	HotShardP99      float64 `json:"hot_shard_p99_ms"`
+	RemoteExcessP99  float64 `json:"remote_excess_p99_ms"`
+	SendLagP99       float64 `json:"send_lag_p99_ms"`
+	DropRequestCount uint64  `json:"drop_request_count"`
+	DropWinCount     uint64  `json:"drop_win_count"`
+	HotAnswerCount   uint64  `json:"hot_answer_count"`
+	DuplicateCount   uint64  `json:"duplicate_attempt_count"`
+	UnansweredCount  uint64  `json:"unanswered_write_count"`
+	QueuedCount      uint64  `json:"queued_message_count"`
+	NodeCores        float64 `json:"node_cores"`
+	RSSBytes         uint64  `json:"rss_bytes"`
 }
 
 func newWindow(measurements *measure.Measurements, index int) Window {

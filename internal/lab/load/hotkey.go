@@ -109,7 +109,7 @@ func (p *plan) addHotLoad(key *hotKeyPlan, region *regionPlan, arrivals schedule
 		r.onDecided = func(response *sunreachv1.WriteResponse) {
 			now := w.clock.Now()
 			w.measurements.AddCount(measure.HotAnswers, key.index, now, 1)
-			if isOK(response) {
+			if !response.GetRejectedByFact() {
 				w.measurements.AddCount(measure.HotOwnerAnswers, key.index, now, 1)
 			}
 		}

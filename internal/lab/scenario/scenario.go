@@ -6,6 +6,7 @@
 package scenario
 
 import (
+	"math"
 	"strconv"
 	"time"
 )
@@ -294,6 +295,32 @@ func (s *Scenario) ApplyScale() {
 	s.Population.ListingCount = scaleCount(s.Population.ListingCount)
 	s.Background.WritesPerSecond *= s.Scale
 	s.Scale = 1
+}
+
+// ScaleEvents multiplies what Scale leaves alone by factor: participants, hot
+// rates, backlogs, expiries, replayed events and the probes.
+func (s *Scenario) ScaleEvents(factor float64) {
+	scaleCount := func(count *int) { *count = max(int(float64(*count)*factor), 1) }
+	for index := range s.Drops {
+		scaleCount(&s.Drops[index].ParticipantCount)
+	}
+	for index := range s.HotKeys {
+		s.HotKeys[index].RequestsPerSecond *= factor
+	}
+	for index := range s.Backlogs {
+		scaleCount(&s.Backlogs[index].TransferCount)
+	}
+	for index := range s.Expiries {
+		scaleCount(&s.Expiries[index].ListingCount)
+	}
+	for index := range s.Replays {
+		s.Replays[index].EventsPerSecond *= factor
+	}
+	// Probes shrink less, so that their figures keep enough samples.
+	probeFactor := math.Sqrt(factor)
+	s.Probes.HotShardWritesPerSecond *= probeFactor
+	s.Probes.FailoverWritesPerSecond *= probeFactor
+	s.Probes.DeliveriesPerSecond *= probeFactor
 }
 
 // GetEventStart returns the time of the first drop, hot key, backlog, expiry,

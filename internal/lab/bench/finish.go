@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/lab/checker"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/lab/measure"
+)
+
+// partResult is what each part contributes to the report.
+type partResult struct {
+	Measurements *measure.Measurements
+	// Undecided describes the requests that have no final result, if there are any.
+	Undecided string
+}
+
+// finish merges the parts, and checks their history against the final state.
+func (r *run) finish(ctx context.Context) (*Report, error) {
+	r.printf("Waiting for the last deliveries")
+	var auctionWinCounts []uint64
+	if r.Part.Index == 0 {
+		var err error
+		if auctionWinCounts, err = r.settleWorld(ctx); err != nil {
+			return nil, err
+		}
+	}
+	r.generator.Close()
+	results, err := gather(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided})
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(r.recorder.Err(), r.parts.mergeHistories(ctx, r.history)); err != nil {
+		return nil, fmt.Errorf("history: %w", err)
+	}
+	if r.Part.Index != 0 {
+		return nil, nil
+	}
+	measurements := measure.NewMeasurements()
+	for _, result := range results {
+		measurements.Merge(result.Measurements)
+	}
+	report := r.newReport(measurements, auctionWinCounts)
+	for _, result := range results {
+		if result.Undecided != "" {
+			report.ViolationCount, report.Violations = report.ViolationCount+1, append(report.Violations, result.Undecided)
+		}
+	}
+	r.printf("Auditing the final state and checking every answer")
+	return report, r.checkHistory(ctx, report)
+}
+
+// settleWorld waits until the drops' auctions have closed and no message is in transit.
+func (r *run) settleWorld(ctx context.Context) (auctionWinCounts []uint64, err error) {
+	if err := r.target.waitUntilHealthy(ctx); err != nil {
+		return nil, err
+	}
+	if auctionWinCounts, err = r.generator.CountAuctionWins(ctx); err != nil {
+		return nil, fmt.Errorf("read the drops' auctions: %w", err)
+	}
+	return auctionWinCounts, r.target.waitForStatus(ctx, func(status *admin.WorldStatus) error {
+		if count := countQueuedMessages(status); count > 0 {
+			return fmt.Errorf("%d messages are still undelivered", count)
+		}
+		return status.CheckHealth()
+	})
+}
+
+func (r *run) checkHistory(ctx context.Context, report *Report) error {
+	if err := r.recordState(ctx, history.PhaseFinal); err != nil {
+		return fmt.Errorf("export the final state: %w", err)
+	}
+	if err := cmp.Or(r.recorder.Err(), r.history.flush()); err != nil {
+		return fmt.Errorf("history: %w", err)
+	}
+	verdict, err := checker.CheckFile(r.history.file.Name())
+	if err != nil {
+		return fmt.Errorf("check the history: %w", err)
+	}
+	report.ViolationCount += verdict.ViolationCount
+	for _, violation := range verdict.Violations {
+		report.Violations = append(report.Violations, violation.String())
+	}
+	return nil
+}
+
+func (r *run) recordState(ctx context.Context, phase history.Phase) error {
+	world, err := r.target.getWorld(ctx)
+	if err != nil {
+		return err
+	}
+	return checker.RecordState(ctx, r.recorder, phase, r.target.admin, world)
+}
