@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/storage/wal"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -84,7 +85,7 @@ func (a *adminService) ExportShard(request *sunreachv1.ExportShardRequest, strea
 		return protocol.NewErrorf(command.CodeUnavailable, "capture shard %v at cut_timestamp=%d: %v", id, request.GetCutTimestamp(), err)
 	}
 	defer snapshot.Close()
-	if err := stream.Send(&sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex}); err != nil {
+	if err := stream.Send(&sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex, FormatVersion: wal.FormatVersion}); err != nil {
 		return err
 	}
 	lower, upper := []byte{kv.SpaceState}, []byte{kv.SpaceState + 1}

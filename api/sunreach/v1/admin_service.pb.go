@@ -902,10 +902,12 @@ func (x *ExportShardRequest) GetIncludeHistory() bool {
 // ExportShardResponse has parallel lists of records, in key order. The first
 // response has no records and is sent once the cut is captured.
 type ExportShardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Keys         [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values       [][]byte               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	// The version of the records' encoding, in the first response.
+	FormatVersion uint32 `protobuf:"varint,4,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +961,13 @@ func (x *ExportShardResponse) GetValues() [][]byte {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *ExportShardResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // GetWorldRequest has no parameters.
@@ -1295,11 +1304,12 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x12ExportShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rcut_timestamp\x18\x02 \x01(\x03R\fcutTimestamp\x12'\n" +
-	"\x0finclude_history\x18\x03 \x01(\bR\x0eincludeHistory\"f\n" +
+	"\x0finclude_history\x18\x03 \x01(\bR\x0eincludeHistory\"\x8d\x01\n" +
 	"\x13ExportShardResponse\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x03 \x03(\fR\x06values\"\x11\n" +
+	"\x06values\x18\x03 \x03(\fR\x06values\x12%\n" +
+	"\x0eformat_version\x18\x04 \x01(\rR\rformatVersion\"\x11\n" +
 	"\x0fGetWorldRequest\".\n" +
 	"\rWorldDocument\x12\x1d\n" +
 	"\n" +
