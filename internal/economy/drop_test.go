@@ -1,0 +1,150 @@
+package economy_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	buyDropFormat     = "buy_drop {drop_id: %d}"
+	controlDropFormat = "control_drop {drop_id: %d action: DROP_ACTION_%s}"
+	dropAuctionTerms  = "auction_count: 4 auction {starting_bid: 10} auction_duration_ms: 60000"
+)
+
+func (w *world) createDrop(terms string) uint64 {
+	w.t.Helper()
+	return w.requireWrite("ok", operator, "create_drop {item: 'sword' currency: 'gold' price: 100 %s}", terms).Reference
+}
+
+func (w *world) getDrop(id uint64) *sunreachv1.Drop {
+	return w.sendQuery("get_drop {drop_id: %d}", id).GetDrop()
+}
+
+// buyDrop has buyerCount new players of a region request a copy at once.
+func (w *world) buyDrop(id uint64, region topology.RegionID, buyerCount int) (keys []command.KeyID) {
+	var buyers []string
+	for index := range buyerCount {
+		buyers = append(buyers, w.addPlayer(topology.NewShardID(region, index%w.layout[region].ShardCount), 100))
+	}
+	for _, buyer := range buyers {
+		keys = append(keys, w.queueWrite(buyer, w.newKey(), buyDropFormat, id))
+	}
+	w.runUntilIdle()
+	return keys
+}
+
+func TestDropMovesUnsoldCopiesToWaiters(t *testing.T) {
+	for _, bucketCount := range []int{1, 2, 16} {
+		t.Run(fmt.Sprintf("buckets_per_region=%d", bucketCount), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id := w.createDrop(fmt.Sprintf("stock_count: 18 buckets_per_region: %d", bucketCount))
+			keys := w.buyDrop(id, 0, 12)
+			requireEqual(t, "codes in the grace period", w.countCodes(keys), "ok:6 pending:6")
+			keys = append(keys, w.buyDrop(id, 2, 20)...)
+			requireEqual(t, "codes once all is claimed", w.countCodes(keys), "ok:12 pending:6 sold_out:14")
+			w.restartLeaders()
+			w.advanceTime(time.Second)
+			requireEqual(t, "final codes", w.countCodes(keys), "ok:18 sold_out:14")
+			requireEqual(t, "state", w.getDrop(id).GetState(), "sold_out")
+			for _, key := range w.buyDrop(id, 1, 2) {
+				requireEqual(t, "late request is rejected by the fact", w.results[key].IsFromFact, true)
+			}
+		})
+	}
+}
+
+func TestDropRefundsWaitersWhenLastCopySells(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 4 region_weights {region: 'east' weight: 1} region_weights {region: 'west' weight: 3}")
+	eastKeys := w.buyDrop(id, 0, 6)
+	requireEqual(t, "east codes", w.countCodes(eastKeys), "ok:1 pending:3 sold_out:2")
+	requireEqual(t, "west codes", w.countCodes(w.buyDrop(id, 1, 4)), "ok:3 sold_out:1")
+	requireEqual(t, "east codes", w.countCodes(eastKeys), "ok:1 sold_out:5")
+}
+
+func TestDropDuringPartition(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 6")
+	w.isolateRegion(2, false)
+	keys := w.buyDrop(id, 0, 5)
+	w.isolateRegion(2, true)
+	w.advanceTime(time.Minute)
+	requireEqual(t, "codes", w.countCodes(keys), "ok:4 pending:1")
+	refused := w.buyDrop(id, 1, 1)[0]
+	w.requireCode(refused, "region_unreachable")
+	requireEqual(t, "unreachable region", w.results[refused].Region, 2)
+	requireEqual(t, "codes in the isolated region", w.countCodes(w.buyDrop(id, 2, 1)), "ok:1")
+	w.healNetwork()
+	w.advanceTime(time.Second)
+	requireEqual(t, "codes after the heal", w.countCodes(keys), "ok:5")
+	requireEqual(t, "sold count", w.getDrop(id).GetSoldCount(), 6)
+}
+
+func TestDropLimitCountsCopiesRequestsAndBids(t *testing.T) {
+	runPlacements(t, func(t *testing.T, w *world, rival, buyer string) {
+		id := w.createDrop("stock_count: 9 player_limit: 2 " + dropAuctionTerms)
+		auctions := w.getDrop(id).GetAuctionListingIds()
+		w.requireWrite("insufficient_funds", w.addPlayer(0, 99), buyDropFormat, id)
+		w.requireWrite("listing_not_found", buyer, bidFormat, id, 10)
+		w.requireWrite("ok", buyer, buyDropFormat, id)
+		w.requireWrite("bid_too_low", buyer, bidFormat, auctions[0], 9)
+		w.requireWrite("ok", buyer, bidFormat, auctions[1], 10)
+		w.requireWrite("ok", buyer, bidFormat, auctions[1], 20)
+		w.requireWrite("player_limit", buyer, bidFormat, auctions[2], 10)
+		w.requireWrite("player_limit", buyer, buyDropFormat, id)
+		w.requireWrite("ok", rival, bidFormat, auctions[1], 30)
+		w.requireWrite("ok", buyer, bidFormat, auctions[2], 10)
+		w.restartLeaders()
+		w.advanceTime(time.Minute)
+		w.requireWrite("player_limit", buyer, buyDropFormat, id)
+		w.requireAssets(buyer, "gold=890 sword=1 sword=1")
+		w.requireAssets(rival, "gold=970 sword=1")
+		requireEqual(t, "serial", w.getPlayer(rival).GetAvailable()[1].GetSerial(), w.getDrop(id).GetFirstSerial()+9+1)
+	})
+}
+
+func TestDropControls(t *testing.T) {
+	runPlacements(t, func(t *testing.T, w *world, _, buyer string) {
+		id := w.createDrop(fmt.Sprintf("stock_count: 3 player_limit: 5 opens_at: %d %s", w.now.Add(time.Hour), dropAuctionTerms))
+		auction := w.getDrop(id).GetAuctionListingIds()[1]
+		w.requireWrite("drop_not_open", buyer, buyDropFormat, id)
+		w.requireWrite("drop_not_open", buyer, bidFormat, auction, 10)
+		const rescheduleFormat = "control_drop {drop_id: %d action: DROP_ACTION_RESCHEDULE opens_at: %d}"
+		w.requireWrite("ok", "west:9", rescheduleFormat, id, w.now.Add(time.Minute))
+		w.advanceTime(time.Minute)
+		w.requireWrite("drop_already_open", operator, rescheduleFormat, id, w.now.Add(time.Hour))
+		w.requireWrite("ok", buyer, bidFormat, auction, 10)
+
+		w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+		w.requireWrite("drop_paused", buyer, buyDropFormat, id)
+		w.advanceTime(time.Minute)
+		requireEqual(t, "paused auction", w.getListing(auction).GetState(), sunreachv1.ListingState_LISTING_STATE_OPEN)
+		w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+		w.requireWrite("ok", buyer, buyDropFormat, id)
+
+		w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
+		w.requireWrite("drop_closed", buyer, buyDropFormat, id)
+		w.requireWrite("drop_closed", operator, controlDropFormat, id, "RESUME")
+		w.requireWrite("drop_not_found", operator, controlDropFormat, id+1, "RESUME")
+		w.requireAssets(buyer, "gold=900 sword=1")
+	})
+}
+
+func TestWaitersSurviveCloseButNotCancellation(t *testing.T) {
+	for action, expected := range map[string]string{"CLOSE": "ok:3", "CANCEL": "drop_closed:1 ok:2"} {
+		t.Run(action, func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id := w.createDrop("stock_count: 6")
+			keys := w.buyDrop(id, 1, 3)
+			w.requireWrite("ok", operator, controlDropFormat, id, action)
+			w.advanceTime(time.Second)
+			requireEqual(t, "codes", w.countCodes(keys), expected)
+			requireEqual(t, "late codes", w.countCodes(w.buyDrop(id, 0, 1)), "drop_closed:1")
+		})
+	}
+}

@@ -1,0 +1,310 @@
+package economy_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const testCatalog = `
+assets = [
+  { id = 1, name = "gold", kind = "currency", balance_limit = 1_000_000 },
+  { id = 2, name = "gems", kind = "currency", balance_limit = 9223372036854775807 },
+  { id = 3, name = "honor", kind = "currency", soulbound = true },
+  { id = 10, name = "ore", kind = "stackable" },
+  { id = 11, name = "wood", kind = "stackable" },
+  { id = 12, name = "herb", kind = "stackable" },
+  { id = 20, name = "sword", kind = "unique" },
+  { id = 21, name = "relic", kind = "unique", soulbound = true },
+]
+[market]
+listing_deposit_basis_points = 100
+sale_fee_basis_points = 500
+[inventory]
+capacity_slots = 4
+`
+
+var (
+	testLayout = topology.Layout{{Name: "east", ShardCount: 3}, {Name: "west", ShardCount: 2}, {Name: "south", ShardCount: 1}}
+	startTime  = hlc.FromTime(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+)
+
+// replica is a State with its store.
+type replica struct {
+	state           *economy.State
+	store           *kv.Memory
+	output          economy.Output
+	isCheckpointing bool
+	checkpointIndex int
+}
+
+// testShard has a leader, which answers, and a follower, which applies the same
+// log but checkpoints and restarts at random.
+type testShard struct {
+	id               topology.ShardID
+	leader, follower replica
+	log              [][]byte
+	builder          economy.EntryBuilder
+	queuedKeys       []command.KeyID
+}
+
+type channelID struct {
+	source, destination topology.ShardID
+	lane                outbox.Lane
+}
+
+// packet is a batch of messages or, if batch.Count is zero, an acknowledgement.
+type packet struct {
+	channelID
+	arrivesAt    hlc.Timestamp
+	batch        outbox.Batch
+	acknowledged uint64
+}
+
+// world connects the shards of a layout in memory, in virtual time.
+type world struct {
+	t      testing.TB
+	layout topology.Layout
+	random *rand.Rand
+	now    hlc.Timestamp
+	shards []*testShard
+	byID   map[topology.ShardID]*testShard
+
+	// isolated regions exchange no packets with other regions. Shards see them
+	// as unreachable only if isPartitionDetected.
+	isolated              topology.RegionSet
+	isPartitionDetected   bool
+	dropsAcknowledgements bool
+	// hasFollowers is false in benchmarks.
+	hasFollowers bool
+	getDelay     func(source, destination topology.ShardID) time.Duration
+	packets      []packet
+	sent         map[channelID]uint64
+	// remoteMessageCount counts the messages between regions.
+	remoteMessageCount int
+
+	keyCount int
+	// results has the latest result of each key, and decidedAt its time.
+	results   map[command.KeyID]command.Result
+	decidedAt map[command.KeyID]hlc.Timestamp
+}
+
+func newWorld(t testing.TB, layout topology.Layout, seed uint64) *world {
+	initialCatalog, err := catalog.Parse([]byte(testCatalog))
+	requireNoError(t, err)
+	w := &world{
+		t: t, layout: layout, random: rand.New(rand.NewPCG(seed, 0)), now: startTime, hasFollowers: true,
+		byID: map[topology.ShardID]*testShard{}, sent: map[channelID]uint64{},
+		results: map[command.KeyID]command.Result{}, decidedAt: map[command.KeyID]hlc.Timestamp{},
+		getDelay: func(_, _ topology.ShardID) time.Duration { return 0 },
+	}
+	for _, id := range layout.ListShards() {
+		shard := &testShard{id: id}
+		for _, target := range []*replica{&shard.leader, &shard.follower} {
+			target.store = kv.NewMemory()
+			target.store.Apply(economy.NewGenesis(id, layout, initialCatalog))
+			w.restartReplica(shard, target)
+		}
+		w.shards, w.byID[id] = append(w.shards, shard), shard
+	}
+	return w
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s = %v, expected %v", name, actual, expected)
+	}
+}
+
+// restartReplica loads the last finished checkpoint and replays the log after it.
+func (w *world) restartReplica(shard *testShard, target *replica) {
+	state, err := economy.Load(shard.id, target.store)
+	requireNoError(w.t, err)
+	target.state, target.isCheckpointing = state, false
+	for index := target.checkpointIndex; index < len(shard.log); index++ {
+		state.Apply(uint64(index+1), shard.log[index], &target.output)
+	}
+}
+
+func finishCheckpoint(state *economy.State, store *kv.Memory) *kv.Batch {
+	for {
+		if batch := state.ContinueCheckpoint(); batch != nil {
+			store.Apply(batch)
+			state.FinishCheckpoint()
+			return batch
+		}
+	}
+}
+
+// restartLeaders checkpoints and reloads every leader. Unacknowledged messages are sent again.
+func (w *world) restartLeaders() {
+	for _, shard := range w.shards {
+		shard.leader.state.BeginCheckpoint()
+		finishCheckpoint(shard.leader.state, shard.leader.store)
+		shard.leader.checkpointIndex = len(shard.log)
+		w.restartReplica(shard, &shard.leader)
+	}
+	clear(w.sent)
+}
+
+// applyToFollower leaves a checkpoint running across entries, so that
+// copy-on-write must supply the rows that change meanwhile.
+func (w *world) applyToFollower(shard *testShard, entry []byte) {
+	follower := &shard.follower
+	follower.state.Apply(uint64(len(shard.log)), entry, &follower.output)
+	requireEqual(w.t, "follower's output", fmt.Sprint(follower.output), fmt.Sprint(shard.leader.output))
+	switch {
+	case w.random.IntN(4) != 0:
+	case !follower.isCheckpointing:
+		follower.state.BeginCheckpoint()
+		follower.isCheckpointing, follower.checkpointIndex = true, len(shard.log)
+	default:
+		finishCheckpoint(follower.state, follower.store)
+		if follower.isCheckpointing = false; w.random.IntN(2) == 0 {
+			w.restartReplica(shard, follower)
+			requireEqual(w.t, "hash after restart", follower.state.GetHash(), shard.leader.state.GetHash())
+		}
+	}
+}
+
+func (w *world) isLinkCut(a, b topology.RegionID) bool {
+	return a != b && (w.isolated.Contains(a) || w.isolated.Contains(b))
+}
+
+// commitEntry applies what is queued on shard as one entry.
+func (w *world) commitEntry(shard *testShard) {
+	var unreachable topology.RegionSet
+	for region := range topology.RegionID(len(w.layout)) {
+		if w.isPartitionDetected && w.isLinkCut(shard.id.Region(), region) {
+			unreachable = unreachable.With(region)
+		}
+	}
+	entry, output := shard.builder.Finish(w.now, unreachable), &shard.leader.output
+	shard.builder.Reset()
+	if w.hasFollowers {
+		shard.log = append(shard.log, entry)
+	}
+	shard.leader.state.Apply(uint64(len(shard.log)), entry, output)
+	if w.hasFollowers {
+		w.applyToFollower(shard, entry)
+	}
+	requireEqual(w.t, "result count", len(output.Results), len(shard.queuedKeys))
+	for index, key := range shard.queuedKeys {
+		w.results[key], w.decidedAt[key] = output.Results[index], w.now
+	}
+	for _, completion := range output.Completions {
+		w.results[completion.KeyID], w.decidedAt[completion.KeyID] = completion.Result, w.now
+	}
+	shard.queuedKeys = shard.queuedKeys[:0]
+}
+
+// queueCommand adds request to its shard's next entry, with any evidence that it needs.
+func (w *world) queueCommand(request *command.Command) *testShard {
+	shard, encoded := w.byID[w.layout.GetPlayerShard(request.Player)], request.Append(nil)
+	var evidence []byte
+	if lookup := shard.leader.state.PrepareLookup(encoded); lookup != nil {
+		var err error
+		evidence, err = lookup(shard.leader.store)
+		requireNoError(w.t, err)
+	}
+	shard.builder.AddCommand(encoded, evidence)
+	shard.queuedKeys = append(shard.queuedKeys, request.Key)
+	return shard
+}
+
+func (w *world) sendPacket(outgoing packet) {
+	outgoing.arrivesAt = w.now.Add(w.getDelay(outgoing.source, outgoing.destination))
+	w.packets = append(w.packets, outgoing)
+}
+
+// runCycle sends new messages, delivers due packets, and commits one entry on
+// each shard that has work. It reports whether any had.
+func (w *world) runCycle() (hasProgressed bool) {
+	for _, shard := range w.shards {
+		queue := shard.leader.state.Outbox()
+		for channel := range queue.NonEmptyChannels() {
+			id := channelID{shard.id, channel.Destination, channel.Lane}
+			for !w.isLinkCut(shard.id.Region(), channel.Destination.Region()) && max(w.sent[id], channel.Acknowledged) < channel.Last {
+				batch := queue.Read(channel.Destination, channel.Lane, max(w.sent[id], channel.Acknowledged)+1, 1<<20)
+				w.sent[id] = batch.GetLastSequence()
+				w.sendPacket(packet{channelID: id, batch: batch})
+				if shard.id.Region() != channel.Destination.Region() {
+					w.remoteMessageCount += batch.Count
+				}
+			}
+		}
+	}
+	inFlight := w.packets
+	w.packets = nil
+	var accepted []channelID
+	for _, arriving := range inFlight {
+		switch {
+		case arriving.arrivesAt > w.now:
+			w.packets = append(w.packets, arriving)
+		case w.isLinkCut(arriving.source.Region(), arriving.destination.Region()):
+		case arriving.batch.Count > 0:
+			w.byID[arriving.destination].builder.AddMessages(arriving.batch)
+			accepted = append(accepted, arriving.channelID)
+		default:
+			w.byID[arriving.source].builder.AddAcknowledgement(arriving.destination, arriving.lane, arriving.acknowledged)
+		}
+	}
+	for _, shard := range w.shards {
+		if deadline := shard.leader.state.GetNextDeadline(); shard.builder.SizeBytes() > 0 || deadline != 0 && deadline <= w.now {
+			w.commitEntry(shard)
+			hasProgressed = true
+		}
+	}
+	for _, id := range accepted {
+		if !w.dropsAcknowledgements {
+			w.sendPacket(packet{channelID: id, acknowledged: w.byID[id.destination].leader.state.Inbox().GetHighWaterMark(id.source, id.lane)})
+		}
+	}
+	return hasProgressed
+}
+
+// runUntilIdle runs cycles without advancing the time.
+func (w *world) runUntilIdle() {
+	for cycleCount := 0; w.runCycle(); cycleCount++ {
+		if cycleCount > 10_000 {
+			w.t.Fatal("the shards never stop exchanging messages")
+		}
+	}
+}
+
+func (w *world) advanceTime(duration time.Duration) {
+	w.now = w.now.Add(duration)
+	w.runUntilIdle()
+}
+
+func (w *world) isolateRegion(region topology.RegionID, isDetected bool) {
+	w.isolated, w.isPartitionDetected = w.isolated.With(region), isDetected
+}
+
+// restoreLinks ends all faults and retransmits, without running a cycle.
+func (w *world) restoreLinks() {
+	w.isolated, w.dropsAcknowledgements = 0, false
+	clear(w.sent)
+}
+
+func (w *world) healNetwork() {
+	w.restoreLinks()
+	w.runUntilIdle()
+}
