@@ -61,6 +61,9 @@ type drop struct {
 	ownBucket int
 	stock     *escrow.Stock
 
+	// countedWaiterCount is the number of waiters whose payments State.held includes.
+	countedWaiterCount int
+
 	// hint is the latest from the bucket that this shard buys from.
 	hint dropHint
 	// sentHint is what the own bucket last sent to the shards that buy from it.
@@ -279,6 +282,7 @@ func (s *State) loadDrop(_ []byte, decoder *wire.Decoder) {
 	}
 	loaded := s.insertDrop(definition)
 	loaded.stock.Decode(decoder)
+	s.countWaitlistEscrow(loaded)
 	loaded.hint, loaded.sentHint = readDropHint(decoder), readDropHint(decoder)
 	s.setDropTimer(loaded, hlc.Timestamp(decoder.ReadUvarint()))
 }

@@ -172,6 +172,16 @@ func (s *State) serveWaitlist(target *drop) {
 	for _, waiter := range target.stock.PopLosers(target.phase == dropCancelled) {
 		s.sendSettlement(&message{player: waiter.Player, holdID: waiter.HoldID, amounts: payment[:], result: rejection})
 	}
+	s.countWaitlistEscrow(target)
+}
+
+func (s *State) countWaitlistEscrow(target *drop) {
+	for ; target.countedWaiterCount < len(target.stock.ListWaiters()); target.countedWaiterCount++ {
+		s.held.addQuantity(target.currency, target.price)
+	}
+	for ; target.countedWaiterCount > len(target.stock.ListWaiters()); target.countedWaiterCount-- {
+		s.held.addQuantity(target.currency, -target.price)
+	}
 }
 
 // deliverDropCopy sinks the price out of the settlement's funds and mints the

@@ -30,8 +30,11 @@ func (w *world) checkInvariants() {
 		state := shard.leader.state
 		expectedHeld, held := assetSums{}, assetSums{}
 		for _, totals := range state.GetTotals() {
+			created := new(big.Int).Sub(totals.Minted.ToBigInt(), totals.Sunk.ToBigInt())
+			arrived := new(big.Int).Sub(totals.Received.ToBigInt(), totals.Sent.ToBigInt())
+			requireEqual(w.t, "running total held", totals.GetHeld().String(), arrived.Add(arrived, created).String())
 			expectedHeld.addQuantity(totals.Asset, totals.GetHeld())
-			supply.addQuantity(totals.Asset, new(big.Int).Sub(totals.Minted.ToBigInt(), totals.Sunk.ToBigInt()))
+			supply.addQuantity(totals.Asset, created)
 		}
 		requireNoError(w.t, state.VisitHoldings(func(holding economy.Holding) {
 			if holding.Location != economy.LocationMessage {

@@ -139,11 +139,10 @@ func (s *State) debitAmounts(owner *playerRow, amounts []command.Amount, why *ca
 			s.idSets.Delete(&owner.value.serials, amount.Serial)
 		} else {
 			balance := s.stacks.Get(owner.value.stacks, amount.Asset)
-			*balance -= amount.Quantity
+			s.changeBalance(owner, amount.Asset, balance, -amount.Quantity)
 			if remaining = *balance; remaining == 0 {
 				s.stacks.Delete(&owner.value.stacks, amount.Asset)
 			}
-			s.publishBalance(owner, s.getAsset(amount.Asset), remaining+amount.Quantity, remaining)
 		}
 		s.recordMovement(owner, why, ledger.HoldingAvailable, amount, -1, remaining)
 	}
@@ -174,15 +173,14 @@ func (s *State) creditAmount(owner *playerRow, amount *command.Amount, why *caus
 	}
 	asset, balance := s.getAsset(amount.Asset), s.stacks.Get(value.stacks, amount.Asset)
 	if amount.Quantity > s.getHeadroom(value, asset, balance) {
-		s.addToSum(&value.claimableStacks, amount.Asset, amount.Quantity)
+		s.changeClaimable(value, amount.Asset, amount.Quantity)
 		s.recordMovement(owner, why, ledger.HoldingClaimable, amount, 1, 0)
 		return
 	}
 	if balance == nil {
 		balance = s.stacks.Put(&value.stacks, amount.Asset)
 	}
-	*balance += amount.Quantity
-	s.publishBalance(owner, asset, *balance-amount.Quantity, *balance)
+	s.changeBalance(owner, amount.Asset, balance, amount.Quantity)
 	s.recordMovement(owner, why, ledger.HoldingAvailable, amount, 1, *balance)
 }
 
@@ -208,10 +206,17 @@ func (s *State) hasFreeSlot(owner *player) bool {
 	return freeCount > 0
 }
 
-func (s *State) publishBalance(owner *playerRow, asset *catalog.Asset, previous, balance int64) {
-	if asset.Kind == catalog.KindCurrency {
-		s.output.ScoreChanges = append(s.output.ScoreChanges, ScoreChange{owner.key, asset.ID, ScoreBalance, previous, balance})
+func (s *State) changeBalance(owner *playerRow, asset catalog.AssetID, balance *int64, change int64) {
+	*balance += change
+	s.held.addQuantity(asset, change)
+	if s.getAsset(asset).Kind == catalog.KindCurrency {
+		s.output.ScoreChanges = append(s.output.ScoreChanges, ScoreChange{owner.key, asset, ScoreBalance, *balance - change, *balance})
 	}
+}
+
+func (s *State) changeClaimable(owner *player, asset catalog.AssetID, change int64) {
+	s.addToSum(&owner.claimableStacks, asset, change)
+	s.held.addQuantity(asset, change)
 }
 
 // executeClaimDeliveries moves as much as fits: stacks by asset ID, then unique items by serial.
@@ -239,7 +244,7 @@ func (s *State) executeClaimDeliveries(owner *playerRow) command.Result {
 			if amount.Quantity = min(amount.Quantity, headroom); amount.Quantity <= 0 {
 				continue
 			}
-			s.addToSum(&value.claimableStacks, amount.Asset, -amount.Quantity)
+			s.changeClaimable(value, amount.Asset, -amount.Quantity)
 		} else {
 			if !s.hasFreeSlot(value) {
 				break

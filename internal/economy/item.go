@@ -60,6 +60,7 @@ type item struct {
 func (s *State) storeItem(amount *command.Amount, location Location, owner topology.PlayerID, objectID uint64) {
 	if amount.Serial != 0 {
 		s.items.insert(amount.Serial).value = item{owner, objectID, amount.Asset, s.blobs.store(amount.Attributes), location}
+		s.held.addQuantity(amount.Asset, 1)
 	}
 }
 
@@ -71,6 +72,7 @@ func (s *State) takeItem(amount *command.Amount) {
 	stored := s.items.find(amount.Serial)
 	attributes := stored.value.attributes
 	amount.Attributes = s.copyAttributes(attributes)
+	s.held.addQuantity(stored.value.asset, -1)
 	s.items.remove(stored)
 	s.blobs.free(attributes)
 }
@@ -100,6 +102,7 @@ func (s *State) loadItem(decoder *wire.Decoder, target *row[item]) {
 	readInteger(decoder, &value.asset)
 	readInteger(decoder, &value.location)
 	value.attributes = s.blobs.store(decoder.ReadBytes())
+	s.held.addQuantity(value.asset, 1)
 	switch value.location {
 	case LocationAvailable:
 		s.idSets.Put(&s.findLoadedPlayer(decoder, value.owner.Account).serials, target.key)

@@ -99,7 +99,11 @@ type listing struct {
 	timer      flat.Handle
 	// saleFee is fixed at creation, so a catalog update never changes a seller's terms.
 	saleFee catalog.BasisPoints
+	// counted is the escrow that State.held includes.
+	counted listingEscrow
 }
+
+type listingEscrow struct{ stackQuantity, deposit, bid int64 }
 
 type listingRow = row[listing]
 
@@ -143,6 +147,7 @@ func (s *State) setListingDeadline(value *listing, closesAt hlc.Timestamp) {
 // item has left the shard. Consecutive changes to a hot listing coalesce.
 func (s *State) publishListing(value *listing, attributes []byte) {
 	value.Version++
+	s.countListingEscrow(value)
 	if value.Serial != 0 && value.DropID == 0 && value.State == ListingOpen {
 		attributes = s.copyAttributes(s.items.find(value.Serial).value.attributes)
 	}
@@ -151,6 +156,19 @@ func (s *State) publishListing(value *listing, attributes []byte) {
 		changes = changes[:last]
 	}
 	s.output.ListingChanges = append(changes, ListingImage{value.Listing, attributes})
+}
+
+func (s *State) countListingEscrow(value *listing) {
+	var current listingEscrow
+	if value.State == ListingOpen {
+		if current.deposit, current.bid = value.deposit, value.HighestBid; value.Serial == 0 {
+			current.stackQuantity = value.Quantity
+		}
+	}
+	s.held.addQuantity(value.Asset, current.stackQuantity-value.counted.stackQuantity)
+	s.held.addQuantity(value.Currency, current.deposit-value.counted.deposit)
+	s.held.addQuantity(value.Currency, current.bid-value.counted.bid)
+	value.counted = current
 }
 
 // closeListing archives a listing whose escrow has been paid out. The caller
@@ -215,6 +233,7 @@ func (s *State) loadListing(decoder *wire.Decoder, target *listingRow) {
 		*s.events.Put(&value.events, sequence) = event
 	}
 	s.setListingDeadline(value, value.ClosesAt)
+	s.countListingEscrow(value)
 	if value.DropID == 0 {
 		s.idSets.Put(&s.findLoadedPlayer(decoder, value.Seller.Account).listingIDs, value.ID)
 	}

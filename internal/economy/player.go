@@ -84,10 +84,14 @@ func (s *State) loadPlayer(decoder *wire.Decoder, target *playerRow) {
 	value.version, value.leaseEpoch, value.ledgerHead = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	value.isFrozen = decoder.ReadBool()
 	s.loadStacks(decoder, &value.stacks)
+	for asset, balance := range s.stacks.All(value.stacks) {
+		s.held.addQuantity(asset, *balance)
+	}
 	s.loadStacks(decoder, &value.sales)
 	for range decoder.ReadCount() {
-		sum := s.sums.Put(&value.claimableStacks, catalog.AssetID(decoder.ReadUvarint()))
-		*sum = readSum(decoder)
+		asset, sum := catalog.AssetID(decoder.ReadUvarint()), readSum(decoder)
+		*s.sums.Put(&value.claimableStacks, asset) = sum
+		s.held.addSum(asset, sum)
 	}
 	for range decoder.ReadCount() {
 		readInteger(decoder, s.counts.Put(&value.dropCounts, decoder.ReadUvarint()))

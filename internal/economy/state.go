@@ -75,6 +75,7 @@ type State struct {
 	events flat.Pool[uint64, listingEvent]
 	blobs  blobStore
 	timers flat.TimerHeap
+	held   heldSums
 	// pendingCounts has the number of pending holds of each target.
 	pendingCounts flat.Map[uint64, int32]
 

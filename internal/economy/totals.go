@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -15,10 +17,14 @@ import (
 type Sum struct{ High, Low uint64 }
 
 // Add adds quantity, which may be negative.
-func (s *Sum) Add(quantity int64) {
+func (s *Sum) Add(quantity int64) { s.addSum(extendSign(quantity)) }
+
+func extendSign(quantity int64) Sum { return Sum{High: uint64(quantity >> 63), Low: uint64(quantity)} }
+
+func (s *Sum) addSum(other Sum) {
 	var carry uint64
-	s.Low, carry = bits.Add64(s.Low, uint64(quantity), 0)
-	s.High += carry + uint64(quantity>>63)
+	s.Low, carry = bits.Add64(s.Low, other.Low, 0)
+	s.High += other.High + carry
 }
 
 // ToBigInt converts the sum.
@@ -56,20 +62,64 @@ func readSum(decoder *wire.Decoder) Sum {
 type Totals struct {
 	Asset                        catalog.AssetID
 	Minted, Sunk, Sent, Received Sum
+	// held is set only in the copies that GetTotals returns.
+	held Sum
 }
 
-// GetHeld returns the quantity that the shard's inventories, claimable
-// deliveries and escrow must hold, according to the totals.
-func (t *Totals) GetHeld() *big.Int {
-	held := t.Minted.ToBigInt()
-	return held.Add(held, t.Received.ToBigInt()).Sub(held, t.Sunk.ToBigInt()).Sub(held, t.Sent.ToBigInt())
+// GetHeld returns the quantity in the shard's inventories, claimable deliveries
+// and escrow. It is counted independently of the other totals, so conservation
+// can be checked online: it must equal Minted - Sunk + Received - Sent.
+func (t *Totals) GetHeld() *big.Int { return t.held.ToBigInt() }
+
+// maxDenseAssetID bounds the part of heldSums that needs no hashing.
+const maxDenseAssetID = 1 << 12
+
+// heldSums counts the value in a shard's records, by asset. It is updated where
+// a record changes, never where value is minted, sunk or sent, and Load
+// recomputes it from the records.
+type heldSums struct {
+	dense  [maxDenseAssetID]Sum
+	sparse flat.Map[catalog.AssetID, Sum]
+}
+
+func (h *heldSums) getSum(asset catalog.AssetID) Sum {
+	if asset < maxDenseAssetID {
+		return h.dense[asset]
+	}
+	sum, _ := h.sparse.Get(asset)
+	return sum
+}
+
+func (h *heldSums) addQuantity(asset catalog.AssetID, quantity int64) {
+	h.addSum(asset, extendSign(quantity))
+}
+
+func (h *heldSums) addSum(asset catalog.AssetID, change Sum) {
+	if asset < maxDenseAssetID {
+		h.dense[asset].addSum(change)
+		return
+	}
+	sum := h.getSum(asset)
+	sum.addSum(change)
+	h.sparse.Set(asset, sum)
+}
+
+// addStacks counts the amounts that are not unique items; the item table counts those.
+func (h *heldSums) addStacks(amounts []command.Amount, sign int64) {
+	for _, amount := range amounts {
+		if amount.Serial == 0 {
+			h.addQuantity(amount.Asset, sign*amount.Quantity)
+		}
+	}
 }
 
 // GetTotals returns the totals of every asset that the shard has seen, by asset ID.
 func (s *State) GetTotals() []Totals {
 	totals := make([]Totals, 0, s.totals.rows.Len())
 	for _, source := range s.totals.rows.All() {
-		totals = append(totals, source.value)
+		copied := source.value
+		copied.held = s.held.getSum(copied.Asset)
+		totals = append(totals, copied)
 	}
 	slices.SortFunc(totals, func(a, b Totals) int { return cmp.Compare(a.Asset, b.Asset) })
 	return totals
@@ -90,5 +140,8 @@ func appendTotals(buffer []byte, source *row[Totals]) []byte {
 }
 
 func loadTotals(decoder *wire.Decoder, target *row[Totals]) {
-	target.value = Totals{catalog.AssetID(target.key), readSum(decoder), readSum(decoder), readSum(decoder), readSum(decoder)}
+	target.value = Totals{
+		Asset:  catalog.AssetID(target.key),
+		Minted: readSum(decoder), Sunk: readSum(decoder), Sent: readSum(decoder), Received: readSum(decoder),
+	}
 }

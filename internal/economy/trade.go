@@ -66,6 +66,7 @@ func (s *State) addTradeTimer(target *tradeRow) {
 
 func (s *State) storeOffer(target *tradeRow, side *tradeSide, amounts []command.Amount) {
 	side.offer = s.blobs.store(command.AppendAmounts(nil, amounts))
+	s.held.addStacks(amounts, 1)
 	for index := range amounts {
 		s.storeItem(&amounts[index], LocationTrade, side.player, target.key)
 	}
@@ -83,6 +84,7 @@ func decodeOffer(encoded []byte) []command.Amount {
 // takeOffer reverses storeOffer.
 func (s *State) takeOffer(side *tradeSide) []command.Amount {
 	amounts := s.readOffer(side)
+	s.held.addStacks(amounts, -1)
 	for _, amount := range amounts {
 		s.takeItem(&amount)
 	}
@@ -203,6 +205,7 @@ func (t *trade) decode(decoder *wire.Decoder) (offers [2][]byte) {
 func (s *State) loadTrade(decoder *wire.Decoder, target *tradeRow) {
 	for index, offer := range target.value.decode(decoder) {
 		target.value.sides[index].offer = s.blobs.store(offer)
+		s.held.addStacks(decodeOffer(offer), 1)
 	}
 	s.addTradeTimer(target)
 }

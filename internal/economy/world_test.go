@@ -21,7 +21,7 @@ assets = [
   { id = 2, name = "gems", kind = "currency", balance_limit = 9223372036854775807 },
   { id = 3, name = "honor", kind = "currency", soulbound = true },
   { id = 10, name = "ore", kind = "stackable" },
-  { id = 11, name = "wood", kind = "stackable" },
+  { id = 70000, name = "wood", kind = "stackable" },
   { id = 12, name = "herb", kind = "stackable" },
   { id = 20, name = "sword", kind = "unique" },
   { id = 21, name = "relic", kind = "unique", soulbound = true },
