@@ -25,7 +25,7 @@ func TestFrozenPlayerStillReceives(t *testing.T) {
 		w.requireWrite("player_frozen", ana, transferFormat, kai, 1)
 		w.requireWrite("ok", kai, transferFormat, ana, 5)
 
-		const format = "compensate {corrected_entry_id: '%d' reason: 'exploit' sink {asset: 'gold' quantity: 1000}}"
+		const format = "compensate {corrected_entry_id: %d reason: 'exploit' sink {asset: 'gold' quantity: 1000}}"
 		w.requireWrite("entry_not_found", ana, format, 99)
 		w.requireWrite("ok", ana, format, 1)
 		requireEqual(t, "corrected entry", w.getLastLedgerEntry().Corrects, 1)
