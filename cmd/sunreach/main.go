@@ -20,6 +20,7 @@ type commandLine struct {
 	Demo  demoCommand  `cmd:"" group:"Try" help:"Run a limited drop on five regions, check every answer and clean up."`
 	Bench benchCommand `cmd:"" group:"Try" help:"Run a scenario, check every answer and report its latencies."`
 	Dev   devCommand   `cmd:"" group:"Try" help:"Run a world of five regions on this machine, and keep its data."`
+	Check checkCommand `cmd:"" group:"Try" help:"Check a recorded history against the guarantees."`
 
 	Init     initCommand     `cmd:"" group:"Deploy" help:"Create a world: its topology, credentials and node directories."`
 	Node     nodeCommand     `cmd:"" group:"Deploy" help:"Run one node."`
@@ -27,6 +28,7 @@ type commandLine struct {
 	Restart  restartCommand  `cmd:"" group:"Deploy" help:"Restart or upgrade all nodes, one at a time."`
 
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show health, leaders, links and backlog."`
+	Audit    auditCommand    `cmd:"" group:"Operate" help:"Verify conservation and replica equality on a running world."`
 	Override overrideCommand `cmd:"" group:"Operate" help:"Release a replica that safety blocks."`
 
 	Player  playerCommand  `cmd:"" group:"Economy" help:"Inspect, grant to, freeze or compensate a player."`

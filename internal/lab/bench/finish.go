@@ -3,10 +3,10 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/lab/checker"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 )
@@ -69,8 +69,28 @@ func (r *run) settleWorld(ctx context.Context) (auctionWinCounts []uint64, err e
 	})
 }
 
-func (r *run) checkHistory(context.Context, *Report) error {
-	return errors.New("the history was recorded but not checked: this build has no checker")
+func (r *run) checkHistory(ctx context.Context, report *Report) error {
+	if err := r.recordState(ctx, history.PhaseFinal); err != nil {
+		return fmt.Errorf("export the final state: %w", err)
+	}
+	if err := cmp.Or(r.recorder.Err(), r.history.flush()); err != nil {
+		return fmt.Errorf("history: %w", err)
+	}
+	verdict, err := checker.CheckFile(r.history.file.Name())
+	if err != nil {
+		return fmt.Errorf("check the history: %w", err)
+	}
+	report.ViolationCount += verdict.ViolationCount
+	for _, violation := range verdict.Violations {
+		report.Violations = append(report.Violations, violation.String())
+	}
+	return nil
 }
 
-func (r *run) recordState(context.Context, history.Phase) error { return nil }
+func (r *run) recordState(ctx context.Context, phase history.Phase) error {
+	world, err := r.target.getWorld(ctx)
+	if err != nil {
+		return err
+	}
+	return checker.RecordState(ctx, r.recorder, phase, r.target.admin, world)
+}

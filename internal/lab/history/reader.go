@@ -124,7 +124,7 @@ func (h *History) ScanPlayers(phase Phase, workerCount int, visit func(workerInd
 			player.Holdings = player.Holdings[:0]
 			for range decoder.ReadCount() {
 				stack := Stack{Asset: uint32(decoder.ReadUvarint()), Quantity: decoder.ReadVarint()}
-				player.Holdings = append(player.Holdings, Holding{stack, decoder.ReadUvarint(), decoder.ReadBool()})
+				player.Holdings = append(player.Holdings, Holding{stack, decoder.ReadUvarint(), Location(decoder.ReadUint8())})
 			}
 			if decoder.Err() != nil || int(player.Player.Region) >= len(h.Setup.Layout) {
 				return wire.ErrMalformed

@@ -10,7 +10,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // Recorder writes a history. It is safe for concurrent use.
@@ -130,7 +129,7 @@ func (w *Writer) RecordPlayer(phase Phase, player *PlayerState) {
 	for _, holding := range player.Holdings {
 		records = binary.AppendUvarint(records, uint64(holding.Asset))
 		records = binary.AppendVarint(records, holding.Quantity)
-		records = wire.AppendBool(binary.AppendUvarint(records, holding.Serial), holding.IsClaimable)
+		records = append(binary.AppendUvarint(records, holding.Serial), byte(holding.Location))
 	}
 	w.records[kind] = records
 	w.flushBlock(kind, targetBlockSizeBytes)

@@ -43,18 +43,23 @@ type Measurement struct {
 type Dump struct {
 	Phase Phase         `json:"phase"`
 	Cut   hlc.Timestamp `json:"cut"`
-	// Replicas has the state hash of every replica that was exported.
-	Replicas []ReplicaHash `json:"replicas"`
+	// Catalog is the binary encoding of the catalog at the cut.
+	Catalog []byte `json:"catalog"`
+	// InTransit has the value that had left one shard and not reached the other.
+	InTransit []Delivery `json:"in_transit"`
+	// ReplicaCount is the number of replicas whose state hashes the audit compared.
+	ReplicaCount int `json:"replica_count"`
 	// AuditViolations are the findings of the audit of the same export.
 	AuditViolations []string `json:"audit_violations"`
 }
 
-// ReplicaHash is the hash of one replica's state at one applied index.
-type ReplicaHash struct {
-	Shard topology.ShardID `json:"shard"`
-	Node  topology.NodeID  `json:"node"`
-	Index uint64           `json:"index"`
-	Hash  string           `json:"hash"`
+// Delivery is value on its way to a player.
+type Delivery struct {
+	Player topology.PlayerID `json:"player"`
+	Stack
+	Serial uint64 `json:"serial"`
+	// ObjectID is the listing, drop or trade that sent it, or zero for a transfer.
+	ObjectID uint64 `json:"object_id"`
 }
 
 // event is one low-volume record. Exactly one field is set.
@@ -105,11 +110,22 @@ type Read struct {
 	Response *sunreachv1.ReadResponse
 }
 
-// Holding is a spendable or claimable stack, or a unique item.
+// Location says how a player has a Holding.
+type Location uint8
+
+// The locations.
+const (
+	LocationAvailable Location = iota
+	LocationClaimable
+	// LocationLeadingBid is the player's record of funds that an auction holds.
+	LocationLeadingBid
+)
+
+// Holding is a stack or a unique item of one player.
 type Holding struct {
 	Stack
-	Serial      uint64
-	IsClaimable bool
+	Serial   uint64
+	Location Location
 }
 
 // PlayerState is one player in a dump.

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/audit"
+	"github.com/sulvane/sunreach/internal/catalog"
+)
+
+type auditCommand struct {
+	connectionFlags
+	JSON        bool `name:"json" help:"Print the report as JSON, with every asset."`
+	Replicas    bool `default:"true" negatable:"" help:"Audit and compare every ready replica, instead of one per shard."`
+	Parallelism uint `default:"8" help:"Number of replicas to hold in memory at once."`
+}
+
+func (c *auditCommand) Run(ctx context.Context) error {
+	clientProfile, err := c.loadProfile()
+	if err != nil {
+		return err
+	}
+	client := admin.NewClient(clientProfile)
+	defer client.Close()
+	world, err := client.GetWorld(ctx)
+	if err != nil {
+		return err
+	}
+	report, err := new(audit.Auditor).AuditWorld(ctx, client, world, admin.ExportOptions{AllReplicas: c.Replicas, Concurrency: int(c.Parallelism)})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = printJSON(report)
+	} else {
+		err = printAuditReport(report)
+	}
+	if err == nil && report.ViolationCount > 0 {
+		err = fmt.Errorf("the audit failed with violation_count=%d", report.ViolationCount)
+	}
+	return err
+}
+
+func printAuditReport(report *audit.Report) error {
+	fmt.Printf("Cut at %s: %d shards, %d replicas, %d players, %d open listings, %d unique items, %d ledger entries\n\n",
+		report.Cut.Time().UTC().Format("2006-01-02 15:04:05.000 UTC"), report.ShardCount, len(report.Replicas),
+		report.PlayerCount, report.ListingCount, report.UniqueItemCount, report.LedgerEntryCount)
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "CURRENCY\tMINTED\tSUNK\tAVAILABLE\tCLAIMABLE\tESCROW\tIN TRANSIT\t")
+	for _, supply := range report.Assets {
+		if asset := report.Catalog.FindAsset(supply.Name); asset != nil && asset.Kind == catalog.KindCurrency {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t\n",
+				supply.Name, supply.Minted, supply.Sunk, supply.Available, supply.Claimable, supply.Escrow, supply.InTransit)
+		}
+	}
+	fmt.Fprintln(table)
+	for _, violation := range report.Violations {
+		fmt.Fprintln(table, "VIOLATION", violation)
+	}
+	if report.ViolationCount == 0 {
+		fmt.Fprintf(table, "The audit passed: all %d currencies and item types in use are conserved.\n", len(report.Assets))
+	}
+	return table.Flush()
+}

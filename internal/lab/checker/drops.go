@@ -1,0 +1,162 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// drop is everything that the history says about one limited drop.
+type drop struct {
+	// terms is nil unless the history or the initial dump has the drop's creation.
+	terms *sunreachv1.CreateDrop
+	// initialSoldCount is the number of fixed-price copies sold before the run.
+	initialSoldCount int
+	isInitial        bool
+	purchases        []operation
+	auctionWinners   []topology.PlayerID
+	// claims has the invocation times of the requests that may have been
+	// admitted to a bucket with their funds.
+	claims []hlc.Timestamp
+	// firstSoldOut is the sold_out rejection that completed first.
+	firstSoldOut *history.Write
+	// soldCounts and versions have the reads.
+	soldCounts, versions       []observation
+	isCancelled, isRescheduled bool
+	final                      *sunreachv1.Drop
+}
+
+func (c *checker) addInitialDrop(source *sunreachv1.Drop) {
+	c.drops.update(source.GetDropId(), func(target *drop) {
+		target.terms, target.initialSoldCount, target.isInitial = source.GetTerms(), int(source.GetSoldCount()), true
+		target.isCancelled = source.GetState() == "cancelled"
+	})
+}
+
+func (c *checker) addDropWrite(decided operation) {
+	request, response := decided.Request, decided.Response
+	isSoldOut := hasCode(response.Error, command.CodeSoldOut)
+	isClaim := decided.isOK || isSoldOut && !response.RejectedByFact || hasCode(response.Error, command.CodeDropClosed)
+	if !isClaim && !isSoldOut {
+		return
+	}
+	c.drops.update(cmp.Or(request.GetBuyDrop().GetDropId(), request.GetControlDrop().GetDropId(), response.Id), func(target *drop) {
+		switch action := request.GetControlDrop().GetAction(); {
+		case request.GetBuyDrop() != nil:
+			if isClaim {
+				target.claims = append(target.claims, decided.Invoked)
+			}
+			if decided.isOK {
+				target.purchases = append(target.purchases, decided)
+			}
+			if isSoldOut && (target.firstSoldOut == nil || decided.Completed < target.firstSoldOut.Completed) {
+				target.firstSoldOut = decided.Write
+			}
+		case !decided.isOK:
+		case request.GetCreateDrop() != nil:
+			target.terms = request.GetCreateDrop()
+		default:
+			target.isCancelled = target.isCancelled || action == sunreachv1.DropAction_DROP_ACTION_CANCEL
+			target.isRescheduled = target.isRescheduled || action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE
+		}
+	})
+}
+
+func (c *checker) addDropRead(read history.Read) {
+	if view := read.Response.GetDrop(); view != nil {
+		c.drops.update(view.DropId, func(target *drop) {
+			target.soldCounts = append(target.soldCounts, observation{read.Call, int64(view.SoldCount), int64(view.SoldCount)})
+			target.versions = append(target.versions, observation{read.Call, int64(view.Version), int64(view.Version)})
+		})
+	}
+}
+
+// defineDropAuctions gives the auctioned copies their terms. Only their IDs and
+// serials come from the dump.
+func (c *checker) defineDropAuctions(id uint64, target *drop) {
+	if target.terms == nil || target.final == nil {
+		return
+	}
+	if len(target.final.AuctionListingIds) != int(target.terms.AuctionCount) {
+		c.addViolation(ExactStock, "drop=%d has %d auctions, expected auction_count=%d", id, len(target.final.AuctionListingIds), target.terms.AuctionCount)
+	}
+	for index, listingID := range target.final.AuctionListingIds {
+		c.listings.update(listingID, func(auction *listing) {
+			if !target.isInitial {
+				auction.terms = &listingTerms{
+					item:     amount{c.findAssetID(target.terms.Item), target.final.FirstSerial + uint64(target.terms.StockCount) + uint64(index), 1},
+					currency: c.findAssetID(target.terms.Currency), auction: target.terms.Auction, initial: listingState{phase: phaseOpen, quantity: 1},
+				}
+			}
+			if auction.terms != nil {
+				auction.terms.drop = target
+			}
+		})
+	}
+}
+
+func (c *checker) settleDrop(id uint64, target *drop) {
+	switch {
+	case target.terms == nil && (target.final != nil || len(target.purchases) > 0):
+		c.addViolation(Conservation, "drop=%d has sales or a final state, but no request created it", id)
+		return
+	case target.terms == nil:
+		return
+	case target.final == nil:
+		c.addViolation(Durability, "drop=%d is not in the final state", id)
+		return
+	}
+	stockCount, soldCount := int(target.terms.StockCount), target.initialSoldCount+len(target.purchases)
+	if !target.isInitial {
+		atomic.AddInt64(&c.coverage.DropStockCount, int64(stockCount)+int64(target.terms.AuctionCount))
+		atomic.AddInt64(&c.coverage.DropSoldCount, int64(soldCount+len(target.auctionWinners)))
+	}
+	if soldCount > stockCount || int(target.final.SoldCount) > soldCount {
+		c.addViolation(ExactStock, "drop=%d has stock_count=%d, %d purchases and final sold_count=%d", id, stockCount, soldCount, target.final.SoldCount)
+	}
+	c.settlePurchases(id, target)
+	if rejection := target.firstSoldOut; rejection != nil {
+		claimCount := target.initialSoldCount
+		for _, invoked := range target.claims {
+			if !c.isBefore(rejection.Call, history.Call{Invoked: invoked}) {
+				claimCount++
+			}
+		}
+		if !rejection.Response.RejectedByFact {
+			claimCount-- // The rejected request does not count against itself.
+		}
+		if claimCount < stockCount || soldCount < stockCount && !target.isCancelled {
+			c.addViolation(ExactStock, "drop=%d with stock_count=%d answered sold_out after %d claims, and sold %d in the end: %s",
+				id, stockCount, claimCount, soldCount, describeWrite(rejection))
+		}
+	}
+	c.checkOrder("sold_count of drop", id, target.soldCounts)
+	c.checkOrder("version of drop", id, target.versions)
+}
+
+func (c *checker) settlePurchases(id uint64, target *drop) {
+	terms, buyers, serials := target.terms, slices.Clone(target.auctionWinners), map[uint64]bool{}
+	for _, purchase := range target.purchases {
+		response := purchase.Response
+		if response.Serial-target.final.FirstSerial >= uint64(terms.StockCount) || serials[response.Serial] {
+			c.addViolation(ExactStock, "drop=%d sold a serial twice or one outside its stock: %s", id, describeWrite(purchase.Write))
+		}
+		if response.Price != terms.Price || !target.isRescheduled && response.Timestamp < terms.OpensAt {
+			c.addViolation(Rules, "drop=%d with price=%d and opens_at=%d broke its terms: %s", id, terms.Price, terms.OpensAt, describeWrite(purchase.Write))
+		}
+		serials[response.Serial], buyers = true, append(buyers, purchase.player)
+		c.creditPlayer(purchase.player, amount{c.findAssetID(terms.Item), response.Serial, 1}, amount{asset: c.findAssetID(terms.Currency), quantity: -terms.Price})
+	}
+	copyCounts, limit := map[topology.PlayerID]uint32{}, max(1, terms.PlayerLimit)
+	for _, buyer := range buyers {
+		if copyCounts[buyer]++; copyCounts[buyer] == limit+1 {
+			c.addViolation(ExactStock, "drop=%d sold player=%s more than player_limit=%d copies", id, c.formatPlayer(buyer), limit)
+		}
+	}
+}

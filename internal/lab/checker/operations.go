@@ -1,0 +1,135 @@
+package checker
+
+import (
+	"sync/atomic"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// operation is a key with a final result.
+type operation struct {
+	*history.Write
+	player topology.PlayerID
+	isOK   bool
+}
+
+// parsePlayer returns account 0 of the first region for an operator's empty
+// player. A malformed one gets an error response, so it has no effect.
+func (c *checker) parsePlayer(text string) topology.PlayerID {
+	player, _ := c.layout.ParsePlayer(text)
+	return player
+}
+
+// applyOperation adds the effects of one key to the expected state.
+func (c *checker) applyOperation(write *history.Write) {
+	atomic.AddInt64(&c.coverage.WriteCount, 1)
+	decided := operation{write, c.parsePlayer(write.Request.Player), write.Response.Outcome == sunreachv1.Outcome_OUTCOME_OK}
+	switch write.Response.Outcome {
+	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED:
+		c.applyToObjects(decided)
+		changes := c.listOwnChanges(decided)
+		c.applyToAccount(decided, changes)
+		c.addPlayerWrite(decided, changes)
+	case sunreachv1.Outcome_OUTCOME_REFUSED:
+		// A refusal adds nothing to the expected state, so any effect is a mismatch.
+		atomic.AddInt64(&c.coverage.RefusedCount, 1)
+		c.accounts.update(decided.player, func(target *account) { target.hasRefusal = true })
+		failure := write.Response.Error
+		if _, isNamed := c.layout.FindRegion(failure.GetRegion()); hasCode(failure, command.CodeRegionUnreachable) && !isNamed {
+			c.addViolation(NoFork, "region_unreachable names no region: %s", describeWrite(write))
+		}
+	case sunreachv1.Outcome_OUTCOME_ERROR:
+	default:
+		c.addViolation(Delivery, "a request has no final result at the end of the run: %s", describeWrite(write))
+		c.markUndetermined(decided.player)
+		if recipient := write.Request.GetTransfer().GetRecipient(); recipient != "" {
+			c.markUndetermined(c.parsePlayer(recipient))
+		}
+	}
+}
+
+// listOwnChanges returns what an operation does to its player's inventory in
+// the entry that executes it, if no other shard takes part in the decision.
+func (c *checker) listOwnChanges(decided operation) (changes []amount) {
+	var debits, credits []*sunreachv1.Amount
+	switch request := decided.Request.Operation.(type) {
+	case *sunreachv1.WriteRequest_Mint:
+		credits = request.Mint.GetAmounts()
+	case *sunreachv1.WriteRequest_Sink:
+		debits = request.Sink.GetAmounts()
+	case *sunreachv1.WriteRequest_Exchange:
+		debits, credits = request.Exchange.GetSink(), request.Exchange.GetMint()
+	case *sunreachv1.WriteRequest_Compensate:
+		debits, credits = request.Compensate.GetSink(), request.Compensate.GetMint()
+	case *sunreachv1.WriteRequest_Transfer:
+		debits = request.Transfer.GetAmounts()
+	case *sunreachv1.WriteRequest_OpenTrade:
+		debits = request.OpenTrade.GetAmounts()
+	case *sunreachv1.WriteRequest_CreateListing:
+		debits = []*sunreachv1.Amount{request.CreateListing.GetItem(), {Asset: request.CreateListing.GetCurrency(), Quantity: decided.Response.Deposit}}
+	}
+	for _, debit := range debits {
+		changes = append(changes, c.parseAmount(debit).negate())
+	}
+	nextSerial := decided.Response.Serial
+	for _, credit := range credits {
+		minted := c.parseAmount(credit)
+		if asset := c.catalog.GetAsset(minted.asset); asset == nil || asset.Kind != catalog.KindUnique {
+			changes = append(changes, minted)
+			continue
+		}
+		for range min(minted.quantity, command.MaxUniqueMintCount) {
+			changes = append(changes, amount{minted.asset, nextSerial, 1})
+			nextSerial++
+		}
+	}
+	return changes
+}
+
+func (c *checker) applyToAccount(decided operation, changes []amount) {
+	c.accounts.update(decided.player, func(target *account) {
+		target.acknowledgedVersion = max(target.acknowledgedVersion, decided.Response.Version)
+		if decided.Response.Version > 0 && (target.existsSince == 0 || decided.Completed < target.existsSince) {
+			target.existsSince = decided.Completed
+		}
+		if decided.isOK {
+			c.addToAccount(decided.player, target, changes...)
+		}
+	})
+	if !decided.isOK {
+		return
+	}
+	atomic.AddInt64(&c.coverage.OKCount, 1)
+	if request := decided.Request.GetTransfer(); request != nil {
+		for _, debit := range changes {
+			c.addTransfer(transfer{decided.player, c.parsePlayer(request.Recipient), debit.negate(), decided.Call})
+		}
+	}
+}
+
+func (c *checker) applyToObjects(decided operation) {
+	switch request := decided.Request.Operation.(type) {
+	case *sunreachv1.WriteRequest_CreateListing:
+		c.addListingCreation(decided, request.CreateListing)
+	case *sunreachv1.WriteRequest_Buy:
+		c.addListingRequest(decided, request.Buy.GetListingId(), listingRequest{kind: requestBuy, quantity: request.Buy.GetQuantity(), price: request.Buy.GetMaxUnitPrice()})
+	case *sunreachv1.WriteRequest_Bid:
+		c.addListingRequest(decided, request.Bid.GetListingId(), listingRequest{kind: requestBid, price: request.Bid.GetAmount()})
+	case *sunreachv1.WriteRequest_CancelListing:
+		c.addListingRequest(decided, request.CancelListing.GetListingId(), listingRequest{kind: requestCancel})
+	case *sunreachv1.WriteRequest_RemoveListing:
+		c.addListingRequest(decided, request.RemoveListing.GetListingId(), listingRequest{kind: requestRemove})
+	case *sunreachv1.WriteRequest_CreateDrop, *sunreachv1.WriteRequest_BuyDrop, *sunreachv1.WriteRequest_ControlDrop:
+		c.addDropWrite(decided)
+	case *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade, *sunreachv1.WriteRequest_CancelTrade:
+		c.addTradeWrite(decided)
+	case *sunreachv1.WriteRequest_UpdateCatalog:
+		if decided.isOK && c.addRules(catalog.Parse([]byte(request.UpdateCatalog.GetCatalogToml()))) != nil {
+			c.addViolation(Rules, "an invalid catalog was accepted: %s", describeWrite(decided.Write))
+		}
+	}
+}

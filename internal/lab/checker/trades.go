@@ -1,0 +1,146 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/lab/history"
+)
+
+// trade is everything that the history says about one two-party trade.
+type trade struct {
+	// initial is the trade as opened, or as the initial dump has it.
+	initial *sunreachv1.Trade
+	// accepted has the offers, confirmations and cancellations that got ok.
+	accepted []operation
+	reads    []observation
+	final    *sunreachv1.Trade
+}
+
+func (c *checker) addInitialTrade(source *sunreachv1.Trade) {
+	c.trades.update(source.GetTradeId(), func(target *trade) { target.initial = source })
+}
+
+func (c *checker) addTradeWrite(decided operation) {
+	if !decided.isOK {
+		return
+	}
+	request, response := decided.Request, decided.Response
+	id := cmp.Or(request.GetOfferTrade().GetTradeId(), request.GetConfirmTrade().GetTradeId(), request.GetCancelTrade().GetTradeId(), response.Id)
+	c.trades.update(id, func(target *trade) {
+		opening := request.GetOpenTrade()
+		if opening == nil {
+			target.accepted = append(target.accepted, decided)
+			return
+		}
+		target.initial = &sunreachv1.Trade{
+			TradeId: id, OfferVersion: 1, State: "open", ExpiresAt: response.Timestamp + int64(opening.DurationMs)*1000,
+			Sides: []*sunreachv1.TradeSide{{Player: request.Player, Amounts: opening.Amounts}, {Player: opening.Counterparty}},
+		}
+	})
+}
+
+func (c *checker) addTradeRead(read history.Read) {
+	if view := read.Response.GetTrade(); view != nil {
+		position := int64(view.OfferVersion)
+		if view.State != "open" {
+			position = unbounded
+		}
+		c.trades.update(view.TradeId, func(target *trade) { target.reads = append(target.reads, observation{read.Call, position, position}) })
+	}
+}
+
+// getTradeOrder orders the requests of one entry: each offer, then the
+// confirmations of its version, and a cancellation last.
+func getTradeOrder(request operation) uint64 {
+	switch {
+	case request.Request.GetOfferTrade() != nil:
+		return 2 * request.Response.OfferVersion
+	case request.Request.GetConfirmTrade() != nil:
+		return 2*request.Request.GetConfirmTrade().OfferVersion + 1
+	default:
+		return unbounded
+	}
+}
+
+// settleTrade executes a trade's accepted requests again, and moves its offers.
+func (c *checker) settleTrade(id uint64, target *trade) {
+	switch {
+	case target.initial == nil && (target.final != nil || len(target.accepted) > 0):
+		c.addViolation(Conservation, "trade=%d has accepted requests or a final state, but no request opened it", id)
+		return
+	case target.initial == nil || target.initial.State != "open" || len(target.initial.Sides) != 2:
+		return
+	case target.final == nil:
+		c.addViolation(Durability, "trade=%d is not in the final state", id)
+		return
+	}
+	expected := target.initial
+	slices.SortFunc(target.accepted, func(a, b operation) int {
+		return cmp.Or(cmp.Compare(a.Response.Timestamp, b.Response.Timestamp), cmp.Compare(getTradeOrder(a), getTradeOrder(b)))
+	})
+	for _, request := range target.accepted {
+		if !c.applyTradeRequest(expected, request) {
+			c.addViolation(Rules, "trade=%d in state {%v} accepted %s", id, expected, describeWrite(request.Write))
+		}
+		if request.Request.GetOfferTrade() != nil {
+			version := int64(request.Response.OfferVersion)
+			target.reads = append(target.reads, observation{request.Call, version, version - 1})
+		}
+	}
+	expiresAt := hlc.Timestamp(expected.ExpiresAt)
+	if expected.State == "open" && (target.final.State != "open" && expiresAt <= c.final.Cut || expiresAt.Add(maxCloseDelay) < c.final.Cut) {
+		expected.State = "expired"
+	}
+	if target.final.State != expected.State || target.final.OfferVersion != expected.OfferVersion {
+		c.addViolation(Rules, "trade=%d has final state {%v}, expected {%v}", id, target.final, expected)
+	}
+	for index, side := range expected.Sides {
+		switch expected.State {
+		case "open":
+		case "committed":
+			c.moveOffer(expected.Sides[1-index].Player, side.Amounts, 1)
+		default:
+			c.moveOffer(side.Player, side.Amounts, 1)
+		}
+	}
+	c.checkOrder("offer_version of trade", id, target.reads)
+}
+
+// moveOffer credits an offer to player, or debits it if sign is -1.
+func (c *checker) moveOffer(player string, offer []*sunreachv1.Amount, sign int64) {
+	for _, source := range offer {
+		change := c.parseAmount(source)
+		change.quantity *= sign
+		c.creditPlayer(c.parsePlayer(player), change)
+	}
+}
+
+// applyTradeRequest reports whether the rules allow request in state.
+func (c *checker) applyTradeRequest(state *sunreachv1.Trade, request operation) bool {
+	index := slices.IndexFunc(state.Sides, func(side *sunreachv1.TradeSide) bool { return c.parsePlayer(side.Player) == request.player })
+	if index < 0 || state.State != "open" || request.Response.Timestamp >= state.ExpiresAt {
+		return false
+	}
+	side, otherSide := state.Sides[index], state.Sides[1-index]
+	switch offer, confirmation := request.Request.GetOfferTrade(), request.Request.GetConfirmTrade(); {
+	case offer != nil:
+		c.moveOffer(side.Player, side.Amounts, 1)
+		c.moveOffer(side.Player, offer.Amounts, -1)
+		side.Amounts, side.Confirmed, otherSide.Confirmed = offer.Amounts, false, false
+		state.OfferVersion++
+		return request.Response.OfferVersion == state.OfferVersion
+	case confirmation != nil:
+		if confirmation.OfferVersion != state.OfferVersion {
+			return false
+		}
+		if side.Confirmed = true; otherSide.Confirmed {
+			state.State = "committed"
+		}
+	default:
+		state.State = "cancelled"
+	}
+	return true
+}
