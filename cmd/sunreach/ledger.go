@@ -1,17 +1,17 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -121,15 +121,27 @@ func (f *ledgerStreamFlags) printStream(ctx context.Context, region string,
 	})
 }
 
+// printEntries encodes groups of entries in parallel, because JSON encoding
+// costs several times more than producing and receiving them.
 func printEntries(entries []*sunreachv1.LedgerEntry) error {
-	output := bufio.NewWriterSize(os.Stdout, 64<<10)
-	// The encoder compacts protojson's deliberately unstable white space.
-	encoder := json.NewEncoder(output)
-	for _, entry := range entries {
-		encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(entry)
-		if err = errors.Join(err, encoder.Encode(json.RawMessage(encoded))); err != nil {
-			return err
-		}
+	const groupLength = 128
+	groups := slices.Collect(slices.Chunk(entries, groupLength))
+	lines := make([][]byte, len(groups))
+	var encoders errgroup.Group
+	for index, group := range groups {
+		encoders.Go(func() (err error) {
+			for _, entry := range group {
+				if lines[index], err = (protojson.MarshalOptions{UseProtoNames: true}).MarshalAppend(lines[index], entry); err != nil {
+					return err
+				}
+				lines[index] = append(lines[index], '\n')
+			}
+			return nil
+		})
 	}
-	return output.Flush()
+	if err := encoders.Wait(); err != nil {
+		return err
+	}
+	_, err := os.Stdout.Write(slices.Concat(lines...))
+	return err
 }
