@@ -24,6 +24,9 @@ func (c *Cluster) changeDisk(id topology.NodeID, change func(*member) error) err
 
 func (m *member) getSavedDiskPath() string { return m.config.DataDirectory + ".saved" }
 
+// getStoragePath excludes the corrupt data that the node has set aside.
+func (m *member) getStoragePath() string { return filepath.Join(m.config.DataDirectory, "replicas") }
+
 // Wipe kills a node and deletes its data directory. Restart starts it again.
 func (c *Cluster) Wipe(id topology.NodeID) error {
 	return c.changeDisk(id, func(target *member) error { return os.RemoveAll(target.config.DataDirectory) })
@@ -58,7 +61,7 @@ func replaceDirectory(destination, source string) error {
 // file. Restart starts it again.
 func (c *Cluster) FlipBit(id topology.NodeID) error {
 	return c.changeDisk(id, func(target *member) error {
-		paths, err := listFilesByAge(target.config.DataDirectory, ".log", ".sst")
+		paths, err := listFilesByAge(target.getStoragePath(), ".log", ".sst")
 		if err != nil {
 			return err
 		}
@@ -73,7 +76,7 @@ func (c *Cluster) FlipBit(id topology.NodeID) error {
 // of its newest log file. Restart starts it again.
 func (c *Cluster) TearTail(id topology.NodeID) error {
 	return c.changeDisk(id, func(target *member) error {
-		paths, err := listFilesByAge(target.config.DataDirectory, ".log")
+		paths, err := listFilesByAge(filepath.Join(target.getStoragePath(), "log"), ".log")
 		if err != nil {
 			return err
 		}

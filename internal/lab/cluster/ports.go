@@ -86,6 +86,14 @@ func (a *portAllocator) allocateMachines(count int) ([]topology.Machine, error) 
 	return machines, nil
 }
 
+// ReserveMachines returns loopback ports for nodes that the caller runs itself.
+// No cluster takes them before release.
+func ReserveMachines(count int) (machines []topology.Machine, release func(), err error) {
+	var allocator portAllocator
+	machines, err = allocator.allocateMachines(count)
+	return machines, allocator.close, err
+}
+
 func arePortsFree(firstPort, count int) bool {
 	for port := firstPort; port < firstPort+count; port++ {
 		listener, err := net.Listen("tcp", formatLoopbackAddress(port))
