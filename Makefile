@@ -4,13 +4,17 @@ GOLANGCI_LINT := go tool -modfile=tools/lint/go.mod golangci-lint
 PACKAGES ?= ./...
 GENERATED_FILES := find api -name '*.pb.go' -o -name '*.pb.gw.go' -o -name '*.swagger.json'
 
-.PHONY: build test lint lint-go lint-api generate
+.PHONY: build test simulate lint lint-go lint-api generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/sunreach ./cmd/sunreach
 
 test:
 	go test -race $(PACKAGES)
+
+# Runs SEED_COUNT seeds of the deterministic simulator. SEED alone replays one.
+simulate:
+	go run ./cmd/sunreach simulate --seed $(or $(SEED),1) --seed-count $(or $(SEED_COUNT),$(if $(SEED),1,10000))
 
 lint: lint-go lint-api
 

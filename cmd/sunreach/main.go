@@ -17,10 +17,11 @@ import (
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
-	Demo  demoCommand  `cmd:"" group:"Try" help:"Run a limited drop on five regions, check every answer and clean up."`
-	Bench benchCommand `cmd:"" group:"Try" help:"Run a scenario, check every answer and report its latencies."`
-	Dev   devCommand   `cmd:"" group:"Try" help:"Run a world of five regions on this machine, and keep its data."`
-	Check checkCommand `cmd:"" group:"Try" help:"Check a recorded history against the guarantees."`
+	Demo     demoCommand     `cmd:"" group:"Try" help:"Run a limited drop on five regions, check every answer and clean up."`
+	Bench    benchCommand    `cmd:"" group:"Try" help:"Run a scenario, check every answer and report its latencies."`
+	Dev      devCommand      `cmd:"" group:"Try" help:"Run a world of five regions on this machine, and keep its data."`
+	Check    checkCommand    `cmd:"" group:"Try" help:"Check a recorded history against the guarantees."`
+	Simulate simulateCommand `cmd:"" group:"Try" help:"Run seeded simulations of a world under faults."`
 
 	Init     initCommand     `cmd:"" group:"Deploy" help:"Create a world: its topology, credentials and node directories."`
 	Node     nodeCommand     `cmd:"" group:"Deploy" help:"Run one node."`

@@ -139,7 +139,7 @@ func (c *checker) settleTransfers() {
 // compareAccounts compares every player of the final dump with its expected state.
 func (c *checker) compareAccounts() error {
 	for _, delivery := range c.final.InTransit {
-		if delivery.ObjectID == 0 {
+		if delivery.IsTransfer {
 			c.addViolation(Delivery, "a transfer to player=%s has not arrived at the end of the run", c.formatPlayer(delivery.Player))
 		}
 		c.accounts.update(delivery.Player, func(target *account) {

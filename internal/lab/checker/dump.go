@@ -8,6 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/audit"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -43,7 +44,9 @@ func FinishDump(recorder *history.Recorder, phase history.Phase, report *audit.R
 	}
 	for _, message := range report.InTransit {
 		stack := history.Stack{Asset: uint32(message.Asset), Quantity: message.Quantity}
-		dump.InTransit = append(dump.InTransit, history.Delivery{Player: message.Player, Stack: stack, Serial: message.Serial, ObjectID: message.ObjectID})
+		dump.InTransit = append(dump.InTransit, history.Delivery{
+			Player: message.Player, Stack: stack, Serial: message.Serial, IsTransfer: message.Lane != outbox.LaneMarket,
+		})
 	}
 	recorder.RecordDump(dump)
 	return recorder.Err()

@@ -63,18 +63,21 @@ func hashPayload(request *sunreachv1.WriteRequest) uint64 {
 func rankOutcome(response *sunreachv1.WriteResponse) int {
 	switch response.GetOutcome() {
 	case sunreachv1.Outcome_OUTCOME_OK:
-		return 5
+		return 6
 	case sunreachv1.Outcome_OUTCOME_REJECTED:
-		return 4
+		return 5
 	case sunreachv1.Outcome_OUTCOME_PENDING:
-		return 3
+		return 4
 	case sunreachv1.Outcome_OUTCOME_UNKNOWN:
 		return 2
 	case sunreachv1.Outcome_OUTCOME_REFUSED:
 		return 1
-	default:
-		return 0
 	}
+	// The key was not recorded, and a delayed attempt has the same stale epoch.
+	if hasCode(response.GetError(), command.CodeStaleLease) {
+		return 3
+	}
+	return 0
 }
 
 // mergeCalls checks that the calls of one key agree. It returns the operation

@@ -148,7 +148,7 @@ func (r *listingReplay) sellUnits(state listingState, request listingRequest, qu
 	}
 	// A drop's copy is paid for and minted only when the settlement arrives.
 	isUnsettled := r.drop != nil && slices.ContainsFunc(r.final.InTransit, func(delivery history.Delivery) bool {
-		return delivery.ObjectID == r.id && delivery.Player == request.player
+		return delivery.Player == request.player && delivery.Quantity == price
 	})
 	if isUnsettled {
 		r.markUndetermined(request.player)

@@ -81,7 +81,12 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 	slices.SortFunc(target.accepted, func(a, b operation) int {
 		return cmp.Or(cmp.Compare(a.Response.Timestamp, b.Response.Timestamp), cmp.Compare(getTradeOrder(a), getTradeOrder(b)))
 	})
-	for _, request := range target.accepted {
+	for index, request := range target.accepted {
+		// Within the committing entry, a repeated confirmation came before the deciding one.
+		if previous := target.accepted[max(0, index-1)]; expected.State == "committed" && request.Request.GetConfirmTrade() != nil &&
+			previous.Response.Timestamp == request.Response.Timestamp && getTradeOrder(previous) == getTradeOrder(request) {
+			continue
+		}
 		if !c.applyTradeRequest(expected, request) {
 			c.addViolation(Rules, "trade=%d in state {%v} accepted %s", id, expected, describeWrite(request.Write))
 		}

@@ -58,8 +58,8 @@ type Delivery struct {
 	Player topology.PlayerID `json:"player"`
 	Stack
 	Serial uint64 `json:"serial"`
-	// ObjectID is the listing, drop or trade that sent it, or zero for a transfer.
-	ObjectID uint64 `json:"object_id"`
+	// IsTransfer is false for what a listing, drop or trade sent.
+	IsTransfer bool `json:"is_transfer"`
 }
 
 // event is one low-volume record. Exactly one field is set.

@@ -1,0 +1,121 @@
+package simulator
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/shard"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// attempt is one call from a client to one node. Partitions do not affect
+// clients, so they reach both sides of one.
+type attempt struct {
+	process *process
+	// done gets nil after a timeout. It is nil once it has been called.
+	done func(*shard.Call)
+}
+
+func (a *attempt) finish(call *shard.Call) {
+	if done := a.done; done != nil {
+		a.done = nil
+		done(call)
+	}
+}
+
+// Complete implements shard.Receiver.
+func (a *attempt) Complete(calls []*shard.Call) {
+	if call := calls[0]; a.process.isAlive() {
+		a.process.scheduleAfter(50*time.Microsecond, func() { a.finish(call) })
+	}
+}
+
+// sendCall sends call to entry or, if that is nil, to a random node, usually of its shard's region.
+func (s *simulation) sendCall(entry *machine, call *shard.Call, done func(*shard.Call)) {
+	for isRoaming := s.random.drawBool(0.15); entry == nil; {
+		if candidate := drawElement(s.random, s.machines); isRoaming || candidate.region == call.Shard.Region() {
+			entry = candidate
+		}
+	}
+	sent := &attempt{process: entry.process, done: done}
+	timeout := drawElement(s.random, []time.Duration{20 * time.Millisecond, time.Second, time.Second, 3 * time.Second, 3 * time.Second})
+	if entry.process == nil {
+		timeout = time.Millisecond
+	} else {
+		call.Receiver = sent
+		entry.process.submit(call)
+	}
+	s.scheduleAfter(timeout, func() { sent.finish(nil) })
+}
+
+// write is one logical request, which its client retries with the same key.
+type write struct {
+	request *sunreachv1.WriteRequest
+	// entry, if set, receives every attempt.
+	entry *machine
+	// isRepeat says that a call of the key is already recorded, or will be.
+	isRepeat bool
+	// acceptsRefusal makes the client give up if the first attempt is refused.
+	acceptsRefusal bool
+	// done, if set, gets the last response.
+	done func(*sunreachv1.WriteResponse)
+}
+
+func (s *simulation) startWrite(pending write) {
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog}
+	translated, failure := translator.TranslateWrite(pending.request)
+	if failure != nil {
+		s.failRun("the workload made an invalid request {%v}: %v", pending.request, failure)
+	}
+	s.unfinishedCount++
+	s.attemptWrite(&pending, s.world.Regions.GetPlayerShard(translated.Player), translated.Append(nil), 10*time.Millisecond)
+}
+
+func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encoded []byte, backoff time.Duration) {
+	invoked := s.getWallTime()
+	call := &shard.Call{Shard: owner, Command: encoded, Wait: drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, 2 * time.Second})}
+	s.sendCall(pending.entry, call, func(call *shard.Call) {
+		var response *sunreachv1.WriteResponse
+		if call != nil {
+			response = protocol.BuildWriteResponse(&call.Result, s.world.Regions, s.catalog)
+			s.traceEvent(0, call.Result.Append(nil))
+			s.result.EventCounts["write_"+call.Result.Code.String()]++
+		}
+		s.logger.Debug("write", "invoked", invoked-startTime, "shard", owner, "request", pending.request, "response", response)
+		s.writer.RecordWrite(pending.request, response, history.Call{Invoked: invoked, Completed: s.getWallTime(), IsRepeat: pending.isRepeat})
+		switch outcome := response.GetOutcome(); {
+		case outcome == sunreachv1.Outcome_OUTCOME_OK, outcome == sunreachv1.Outcome_OUTCOME_REJECTED, outcome == sunreachv1.Outcome_OUTCOME_ERROR,
+			outcome == sunreachv1.Outcome_OUTCOME_REFUSED && pending.acceptsRefusal:
+			if s.unfinishedCount--; pending.done != nil {
+				pending.done(response)
+			}
+		default:
+			pending.isRepeat, pending.acceptsRefusal = true, false
+			s.scheduleAfter(s.random.drawDuration(0, backoff), func() { s.attemptWrite(pending, owner, encoded, min(4*backoff, time.Second)) })
+		}
+	})
+}
+
+// startRead makes one attempt, and calls done, if it is set, with the answer or nil.
+func (s *simulation) startRead(entry *machine, request *sunreachv1.ReadRequest, done func(*sunreachv1.ReadResponse)) {
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog}
+	owner, _, failure := translator.ValidateRead(request)
+	if failure != nil {
+		s.failRun("the workload made an invalid read {%v}: %v", request, failure)
+	}
+	invoked := s.getWallTime()
+	s.sendCall(entry, &shard.Call{Shard: owner, Query: request}, func(call *shard.Call) {
+		var response *sunreachv1.ReadResponse
+		if call != nil && call.Response != nil {
+			response = call.Response
+			s.result.EventCounts["read_answered"]++
+			s.logger.Debug("read", "invoked", invoked-startTime, "leader", call.Leader, "request", request, "response", response)
+			s.writer.RecordRead(request, response, invoked, s.getWallTime())
+		}
+		if done != nil {
+			done(response)
+		}
+	})
+}

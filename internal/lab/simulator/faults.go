@@ -1,0 +1,428 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// faultKind injects one kind of fault at a machine. inject returns the function
+// that ends the fault, or nil if the fault is not possible now.
+type faultKind struct {
+	name   string
+	inject func(*faultInjector, *machine) (heal func())
+}
+
+var faultKinds = []faultKind{
+	{"kill", (*faultInjector).killNode},
+	{"terminate", (*faultInjector).terminateNode},
+	{"pause", (*faultInjector).pauseNode},
+	{"power_loss", (*faultInjector).cutNodePower},
+	{"power_loss_during_write", (*faultInjector).tearWrite},
+	{"power_loss_of_region", (*faultInjector).cutRegionPower},
+	{"empty_disk", (*faultInjector).wipeDisk},
+	{"old_disk", (*faultInjector).restoreOldDisk},
+	{"flipped_bit", (*faultInjector).flipBit},
+	{"disk_loss_with_lagging_peer", (*faultInjector).damageDiskWithLaggingPeer},
+	{"full_disk", (*faultInjector).fillDisk},
+	{"stalled_disk", (*faultInjector).stallDisk},
+	{"failed_fsync", (*faultInjector).failSync},
+	{"clock_step", (*faultInjector).stepClock},
+	{"node_partition", (*faultInjector).isolateNode},
+	{"one_way_partition", (*faultInjector).cutOneWay},
+	{"partial_partition", (*faultInjector).cutPartially},
+	{"region_partition", (*faultInjector).cutRegion},
+	{"flapping_partition", (*faultInjector).flapLink},
+	{"lossy_network", (*faultInjector).degradeNetwork},
+	{"shard_move", (*faultInjector).moveShard},
+	{"machine_replacement", (*faultInjector).replaceMachine},
+}
+
+// faultInjector overlaps faults freely, with two exceptions that the guarantees
+// exclude: a second damaged disk in a region before the first is repaired, and
+// a second wrong clock in a region.
+type faultInjector struct {
+	*simulation
+	// heals has the function that ends each fault, or nil once it has run.
+	heals     []func()
+	isStopped bool
+	// damaged and wrongClocks are indexed by region.
+	damaged, wrongClocks [topology.MaxRegionCount]*machine
+	// oldDisks has copies that were taken earlier in the run.
+	oldDisks map[*machine][]disk
+}
+
+func newFaultInjector(s *simulation) *faultInjector {
+	return &faultInjector{simulation: s, oldDisks: map[*machine][]disk{}}
+}
+
+// start injects a random subset of the kinds of fault for duration.
+func (f *faultInjector) start(duration time.Duration) {
+	kinds := []faultKind{drawElement(f.random, faultKinds)}
+	for _, kind := range faultKinds {
+		if f.random.drawBool(0.4) {
+			kinds = append(kinds, kind)
+		}
+	}
+	maxInterval := drawElement(f.random, []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second})
+	for at := time.Duration(0); at < duration; at += f.random.drawDuration(0, maxInterval) {
+		f.scheduleAfter(at, func() {
+			target := f.drawMachine()
+			f.oldDisks[target] = append(f.oldDisks[target], target.disk.copyAfterPowerLoss(f.random))
+		})
+		f.scheduleAfter(at, func() { f.injectFault(drawElement(f.random, kinds), f.drawMachine(), f.drawFaultDuration()) })
+	}
+}
+
+func (f *faultInjector) drawFaultDuration() time.Duration {
+	return f.random.drawDuration(0, drawElement(f.random, []time.Duration{50 * time.Millisecond, time.Second, time.Second, 4 * time.Second}))
+}
+
+func (f *faultInjector) injectFault(kind faultKind, target *machine, duration time.Duration) {
+	heal := kind.inject(f, target)
+	if heal == nil {
+		return
+	}
+	f.result.FaultCounts[kind.name]++
+	f.logger.Info("fault", "kind", kind.name, "node", target.id, "duration", duration)
+	index := len(f.heals)
+	f.heals = append(f.heals, heal)
+	f.scheduleAfter(duration, func() { f.healFault(index) })
+}
+
+func (f *faultInjector) healFault(index int) {
+	if heal := f.heals[index]; heal != nil {
+		f.heals[index] = nil
+		heal()
+	}
+}
+
+// healAll ends every fault, and repeats the operator's last topology change.
+func (f *faultInjector) healAll() {
+	f.logger.Info("healing all faults")
+	f.isStopped = true
+	for index := range f.heals {
+		f.healFault(index)
+	}
+	for _, member := range f.machines {
+		member.disk.files.beforeSync = nil
+		member.startProcess()
+	}
+	f.publishWorld(f.world)
+}
+
+// scheduleStep runs a later step of a fault, unless the faults have stopped.
+func (f *faultInjector) scheduleStep(delay time.Duration, step func()) {
+	f.scheduleAfter(delay, func() {
+		if !f.isStopped {
+			step()
+		}
+	})
+}
+
+func (f *faultInjector) listMachines(matches func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(f.machines), func(candidate *machine) bool { return candidate.isReplaced || !matches(candidate) })
+}
+
+func (f *faultInjector) listRegionPeers(target *machine) []*machine {
+	return f.listMachines(func(other *machine) bool { return other != target && other.region == target.region })
+}
+
+// drawMachine favors leaders.
+func (f *faultInjector) drawMachine() *machine {
+	if leader := f.findLeader(drawElement(f.random, f.world.Regions.ListShards())); leader != nil && f.random.drawBool(0.5) {
+		return leader
+	}
+	return drawElement(f.random, f.listMachines(func(*machine) bool { return true }))
+}
+
+func (f *faultInjector) killNode(target *machine) func() {
+	if target.process == nil {
+		return nil
+	}
+	target.killProcess()
+	return target.startProcess
+}
+
+func (f *faultInjector) terminateNode(target *machine) func() {
+	process := target.process
+	if process == nil {
+		return nil
+	}
+	process.post(process.engine.Host().BeginDrain)
+	return func() {
+		if process.isAlive() {
+			target.killProcess()
+			target.startProcess()
+		}
+	}
+}
+
+func (f *faultInjector) pauseNode(target *machine) func() {
+	process := target.process
+	if process == nil || process.isPaused {
+		return nil
+	}
+	process.isPaused = true
+	return process.resume
+}
+
+func (f *faultInjector) cutNodePower(target *machine) func() {
+	target.cutPower()
+	return target.startProcess
+}
+
+// tearWrite cuts the power between a write and its fsync.
+func (f *faultInjector) tearWrite(target *machine) func() {
+	if target.process == nil {
+		return nil
+	}
+	files := target.disk.files
+	files.beforeSync, files.marksFailedPagesClean = target.cutPower, false
+	return func() {
+		files.beforeSync = nil
+		target.startProcess()
+	}
+}
+
+func (f *faultInjector) cutRegionPower(target *machine) func() {
+	isWorldWide := f.random.drawBool(0.3)
+	victims := f.listMachines(func(other *machine) bool { return isWorldWide || other.region == target.region })
+	for _, victim := range victims {
+		victim.cutPower()
+	}
+	return func() {
+		for _, victim := range victims {
+			f.scheduleAfter(f.random.drawDuration(0, 300*time.Millisecond), victim.startProcess)
+		}
+	}
+}
+
+// beginDamage stops target and reports true, if its region has repaired the previous damage.
+func (f *faultInjector) beginDamage(target *machine) bool {
+	if previous := f.damaged[target.region]; previous != nil {
+		for _, shard := range f.world.Regions.ListShards() {
+			members := f.listShardMachines(shard)
+			if slices.Contains(members, previous) {
+				members = []*machine{previous}
+			}
+			if shard.Region() == target.region && slices.ContainsFunc(members, func(member *machine) bool { return !member.isReplicaReady(shard) }) {
+				return false
+			}
+		}
+	}
+	f.damaged[target.region] = target
+	target.killProcess()
+	return true
+}
+
+func (f *faultInjector) wipeDisk(target *machine) func() {
+	if !f.beginDamage(target) {
+		return nil
+	}
+	target.disk = newDisk(target.disk.world)
+	return target.startProcess
+}
+
+func (f *faultInjector) restoreOldDisk(target *machine) func() {
+	if len(f.oldDisks[target]) == 0 || !f.beginDamage(target) {
+		return nil
+	}
+	target.disk = drawElement(f.random, f.oldDisks[target]).copyAfterPowerLoss(f.random)
+	return target.startProcess
+}
+
+func (f *faultInjector) flipBit(target *machine) func() {
+	if !f.beginDamage(target) {
+		return nil
+	}
+	target.mayBeCorrupt = true
+	target.disk.files.flipBit(f.random)
+	return target.startProcess
+}
+
+// damageDiskWithLaggingPeer is the schedule that loses acknowledged writes
+// without a quarantine. One peer falls behind while target and the others
+// commit. Then target loses those writes, and can reach only that peer.
+func (f *faultInjector) damageDiskWithLaggingPeer(target *machine) func() {
+	lagging := drawElement(f.random, f.listRegionPeers(target))
+	oldDisk := target.disk.copyAfterPowerLoss(f.random)
+	healLag := f.network.cutLinks([]*machine{lagging}, f.listRegionPeers(lagging), false)
+	f.scheduleStep(f.random.drawDuration(300*time.Millisecond, time.Second), func() {
+		f.injectFault(faultKind{"old_disk", func(*faultInjector, *machine) func() {
+			if target.isReplaced || !f.beginDamage(target) {
+				return nil
+			}
+			if target.disk = oldDisk; f.random.drawBool(0.3) {
+				target.disk = newDisk(oldDisk.world)
+			}
+			target.startProcess()
+			others := slices.DeleteFunc(f.listRegionPeers(target), func(other *machine) bool { return other == lagging })
+			return f.network.cutLinks([]*machine{target, lagging}, others, false)
+		}}, target, f.random.drawDuration(time.Second, 2*time.Second))
+		healLag()
+	})
+	f.heals = append(f.heals, healLag)
+	return func() {}
+}
+
+func (f *faultInjector) fillDisk(target *machine) func() {
+	target.disk.files.isFull = true
+	return func() { target.disk.files.isFull = false }
+}
+
+func (f *faultInjector) stallDisk(target *machine) func() {
+	if target.isDiskStalled {
+		return nil
+	}
+	target.isDiskStalled = true
+	return func() {
+		if target.isDiskStalled = false; target.process != nil {
+			target.process.resumeWork()
+		}
+	}
+}
+
+func (f *faultInjector) failSync(target *machine) func() {
+	if target.process == nil {
+		return nil
+	}
+	files := target.disk.files
+	files.beforeSync, files.marksFailedPagesClean = func() {}, true
+	return func() { files.beforeSync = nil }
+}
+
+func (f *faultInjector) stepClock(target *machine) func() {
+	if f.wrongClocks[target.region] == nil {
+		f.wrongClocks[target.region] = target
+	}
+	if f.wrongClocks[target.region] != target {
+		return nil
+	}
+	bound := drawElement(f.random, []time.Duration{400 * time.Millisecond, 10 * time.Second, 48 * time.Hour})
+	step := f.random.drawDuration(-bound, bound)
+	target.clockOffset += step
+	return func() { target.clockOffset -= step }
+}
+
+func (f *faultInjector) isolateNode(target *machine) func() {
+	return f.network.cutLinks([]*machine{target}, f.listMachines(func(other *machine) bool { return other != target }), false)
+}
+
+func (f *faultInjector) cutOneWay(target *machine) func() {
+	senders, receivers := []*machine{target}, f.listMachines(func(other *machine) bool { return other != target })
+	if f.random.drawBool(0.5) {
+		senders, receivers = receivers, senders
+	}
+	return f.network.cutLinks(senders, receivers, true)
+}
+
+// cutPartially separates target from one peer of its region and some remote machines.
+func (f *faultInjector) cutPartially(target *machine) func() {
+	others := f.listMachines(func(other *machine) bool { return other.region != target.region && f.random.drawBool(0.5) })
+	return f.network.cutLinks([]*machine{target}, append(others, drawElement(f.random, f.listRegionPeers(target))), false)
+}
+
+// cutRegion separates the region of target from one other region or from all, in one direction or both.
+func (f *faultInjector) cutRegion(target *machine) func() {
+	remote := f.listMachines(func(other *machine) bool { return other.region != target.region })
+	if len(remote) == 0 {
+		return nil
+	}
+	if region := drawElement(f.random, remote).region; f.random.drawBool(0.5) {
+		remote = slices.DeleteFunc(remote, func(other *machine) bool { return other.region != region })
+	}
+	return f.network.cutLinks(append(f.listRegionPeers(target), target), remote, f.random.drawBool(0.3))
+}
+
+func (f *faultInjector) flapLink(target *machine) func() {
+	cut := drawElement(f.random, []func(*machine) func(){f.isolateNode, f.cutPartially, f.cutRegion})
+	var healCut, toggle func()
+	isHealed := false
+	toggle = func() {
+		if healCut != nil {
+			healCut()
+			healCut = nil
+		} else if !isHealed {
+			healCut = cut(target)
+		}
+		if !isHealed {
+			f.scheduleAfter(f.random.drawDuration(20*time.Millisecond, 500*time.Millisecond), toggle)
+		}
+	}
+	toggle()
+	return func() {
+		isHealed = true
+		toggle()
+	}
+}
+
+func (f *faultInjector) degradeNetwork(*machine) func() {
+	n := f.network
+	n.lossProbability, n.duplicationProbability, n.reorderingProbability = f.random.Float64()/5, f.random.Float64()/5, f.random.Float64()/5
+	return func() { n.lossProbability, n.duplicationProbability, n.reorderingProbability = 0, 0, 0 }
+}
+
+// publishWorld gives the topology to one running node, which spreads it.
+func (f *faultInjector) publishWorld(world *topology.World) {
+	f.world = world
+	if running := f.listMachines(func(candidate *machine) bool { return candidate.process != nil }); len(running) > 0 {
+		process := drawElement(f.random, running).process
+		process.post(func() { process.engine.PublishWorld(world) })
+	}
+}
+
+func (f *faultInjector) moveShard(*machine) func() {
+	move := topology.Move{Shard: drawElement(f.random, f.world.Regions.ListShards()), Cell: drawElement(f.random, f.world.Cells).Name}
+	next, err := f.world.MoveShard(move)
+	if err != nil || f.world.FindShardCell(move.Shard).Name == move.Cell {
+		return nil
+	}
+	f.logger.Info("moving a shard", "shard", move.Shard, "cell", move.Cell)
+	f.publishWorld(next)
+	return func() {}
+}
+
+// replaceMachine destroys a machine, and starts an empty one with a new ID
+// instead. While one replica is gone for good, the restart of another one blocks
+// its cell until an operator overrides the quarantine, as the guarantees say.
+func (f *faultInjector) replaceMachine(target *machine) func() {
+	node, _ := f.world.FindNode(target.id)
+	next, err := f.world.ReplaceNode(node.Name, topology.Machine{Host: fmt.Sprintf("spare-%d.invalid", len(f.machines))})
+	f.requireNoError(err)
+	if !f.beginDamage(target) {
+		return nil
+	}
+	target.isReplaced, target.refusesConnections = true, false
+	f.publishWorld(next)
+	replacement := f.addMachine(next.LastNodeID)
+	f.damaged[target.region] = replacement
+	f.overrideBlockedReplicas(replacement)
+	return replacement.startProcess
+}
+
+// overrideBlockedReplicas is an operator who follows the advice of status for as
+// long as the replaced machine is its region's only damage.
+func (f *faultInjector) overrideBlockedReplicas(replacement *machine) {
+	if f.damaged[replacement.region] != replacement {
+		return
+	}
+	for _, peer := range f.listRegionPeers(replacement) {
+		process := peer.process
+		if process == nil {
+			continue
+		}
+		for _, status := range process.engine.Host().GetStatus().Replicas {
+			if status.IsBlocked && !slices.ContainsFunc(status.WaitingFor, func(id topology.NodeID) bool { return !f.machines[id-1].isReplaced }) {
+				process.post(func() {
+					err := process.engine.Host().OverrideQuarantine(status.Shard)
+					f.logger.Info("overriding a quarantine", "node", peer.id, "shard", status.Shard, "error", err)
+					f.result.EventCounts["quarantine_override"]++
+				})
+			}
+		}
+	}
+	f.scheduleAfter(time.Second, func() { f.overrideBlockedReplicas(replacement) })
+}

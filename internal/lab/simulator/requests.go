@@ -1,0 +1,247 @@
+package simulator
+
+import (
+	"fmt"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// requestKinds has every kind of write, with its relative frequency.
+var requestKinds = []struct {
+	weight int
+	issue  func(*workload, *player)
+}{
+	{20, (*workload).issueExchange}, {25, (*workload).issueTransfer}, {3, (*workload).issueClaim}, {2, (*workload).issueConflict},
+	{8, (*workload).issueListing}, {30, (*workload).issueOffer}, {2, (*workload).issueCancellation},
+	{1, (*workload).issueDrop}, {15, (*workload).issueDropPurchase}, {1, (*workload).issueDropControl},
+	{2, (*workload).issueTrade}, {12, (*workload).issueTradeStep},
+	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting},
+}
+
+type knownListing struct {
+	id        uint64
+	seller    *player
+	currency  string
+	isAuction bool
+	// price rises with the workload's own bids.
+	price *int64
+}
+
+type knownTrade struct {
+	id, offerVersion uint64
+	parties          [2]*player
+}
+
+func (w *workload) drawQuantity(upper int64) int64 { return 1 + w.random.Int64N(upper) }
+
+func (w *workload) drawMilliseconds(lower, upper time.Duration) uint64 {
+	return uint64(w.random.drawDuration(lower, upper).Milliseconds())
+}
+
+// drawAmount returns something that owner may have.
+func (w *workload) drawAmount(owner *player) *sunreachv1.Amount {
+	if len(owner.items) > 0 && w.random.drawBool(0.25) {
+		return drawElement(w.random, owner.items)
+	}
+	if w.random.drawBool(0.6) {
+		return &sunreachv1.Amount{Asset: drawElement(w.random, []string{"gold", "gold", "gems"}), Quantity: w.drawQuantity(250)}
+	}
+	return &sunreachv1.Amount{Asset: drawElement(w.random, []string{"ore", "ore", "wood"}), Quantity: w.drawQuantity(15)}
+}
+
+func (w *workload) issueExchange(actor *player) {
+	exchange := &sunreachv1.Exchange{Reason: "vendor", Mint: []*sunreachv1.Amount{w.drawAmount(&player{})}}
+	if w.random.drawBool(0.15) {
+		exchange.Mint = append(exchange.Mint, &sunreachv1.Amount{Asset: "sword", Quantity: w.drawQuantity(2), Attributes: "sharp"})
+	}
+	if w.random.drawBool(0.5) {
+		exchange.Sink = append(exchange.Sink, w.drawAmount(actor))
+	}
+	request := &sunreachv1.WriteRequest{LeaseEpoch: actor.leaseEpoch, Operation: &sunreachv1.WriteRequest_Exchange{Exchange: exchange}}
+	if w.random.drawBool(0.2) {
+		request.ExpectedVersion = new(actor.version)
+	}
+	w.issueWrite(actor, request, nil)
+}
+
+func (w *workload) issueTransfer(actor *player) {
+	transfer := &sunreachv1.Transfer{Recipient: w.drawPlayer().id, Amounts: []*sunreachv1.Amount{w.drawAmount(actor)}}
+	if w.random.drawBool(0.05) {
+		transfer.Recipient = w.world.Regions.FormatPlayer(topology.PlayerID{Region: drawElement(w.random, w.machines).region, Account: unknownAccount})
+	}
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Transfer{Transfer: transfer}}, nil)
+}
+
+func (w *workload) issueClaim(actor *player) {
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}}, nil)
+}
+
+func (w *workload) drawAuctionTerms(startingBid int64) *sunreachv1.AuctionTerms {
+	terms := &sunreachv1.AuctionTerms{StartingBid: startingBid, MinIncrement: w.random.Int64N(4)}
+	if w.random.drawBool(0.3) {
+		terms.ReservePrice = startingBid + w.drawQuantity(10)
+	}
+	if w.random.drawBool(0.3) {
+		terms.BuyoutPrice = startingBid + 10 + w.drawQuantity(20)
+	}
+	if w.random.drawBool(0.3) {
+		terms.ExtensionMs, terms.MaxExtensionMs = 500, 1200
+	}
+	return terms
+}
+
+func (w *workload) issueListing(actor *player) {
+	price := w.drawQuantity(60)
+	listing := &sunreachv1.CreateListing{
+		Item: w.drawAmount(actor), Currency: drawElement(w.random, []string{"gold", "gold", "gems"}), UnitPrice: price,
+		DurationMs: w.drawMilliseconds(time.Second, drawElement(w.random, []time.Duration{2 * time.Second, 20 * time.Second})),
+	}
+	if listing.Item.Asset == "gold" || listing.Item.Asset == "gems" {
+		listing.Item = &sunreachv1.Amount{Asset: "ore", Quantity: w.drawQuantity(6)}
+	}
+	if w.random.drawBool(0.5) {
+		listing.UnitPrice, listing.Auction = 0, w.drawAuctionTerms(price)
+	}
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateListing{CreateListing: listing}}, func(response *sunreachv1.WriteResponse) {
+		w.listings = append(w.listings, knownListing{response.Id, actor, listing.Currency, listing.Auction != nil, &price})
+	})
+}
+
+// issueOffer buys from or bids on a listing.
+func (w *workload) issueOffer(actor *player) {
+	if len(w.listings) == 0 {
+		w.issueListing(actor)
+		return
+	}
+	target, request := drawRecent(w.random, w.listings), new(sunreachv1.WriteRequest)
+	price := max(1, *target.price-2+w.drawQuantity(6))
+	if target.isAuction {
+		*target.price = price
+		request.Operation = &sunreachv1.WriteRequest_Bid{Bid: &sunreachv1.Bid{ListingId: target.id, Currency: target.currency, Amount: price}}
+	} else {
+		request.Operation = &sunreachv1.WriteRequest_Buy{Buy: &sunreachv1.Buy{
+			ListingId: target.id, Currency: target.currency, Quantity: w.drawQuantity(2), MaxUnitPrice: price,
+		}}
+	}
+	w.issueWrite(actor, request, nil)
+}
+
+func (w *workload) issueCancellation(*player) {
+	if len(w.listings) == 0 {
+		return
+	}
+	if target := drawRecent(w.random, w.listings); target.seller == nil || w.random.drawBool(0.3) {
+		w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_RemoveListing{RemoveListing: &sunreachv1.RemoveListing{ListingId: target.id}}}, nil)
+	} else {
+		w.issueWrite(target.seller, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CancelListing{CancelListing: &sunreachv1.CancelListing{ListingId: target.id}}}, nil)
+	}
+}
+
+func (w *workload) issueDrop(actor *player) {
+	terms := &sunreachv1.CreateDrop{
+		Item: "mount", Currency: "gold", Price: w.drawQuantity(100), StockCount: uint32(w.drawQuantity(10)), PlayerLimit: uint32(w.drawQuantity(3)),
+		OpensAt: int64(w.getWallTime().Add(w.random.drawDuration(0, 600*time.Millisecond))), BucketsPerRegion: uint32(w.drawQuantity(2)),
+	}
+	for _, region := range w.world.Regions {
+		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: drawElement(w.random, []uint32{1, 1, 10})})
+	}
+	if w.random.drawBool(0.5) {
+		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, w.drawAuctionTerms(terms.Price), w.drawMilliseconds(time.Second, 4*time.Second)
+	}
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}, func(response *sunreachv1.WriteResponse) {
+		w.drops = append(w.drops, response.Id)
+		query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: response.Id}}
+		w.startRead(nil, &sunreachv1.ReadRequest{Query: query}, func(response *sunreachv1.ReadResponse) {
+			for _, id := range response.GetDrop().GetAuctionListingIds() {
+				w.listings = append(w.listings, knownListing{id: id, currency: terms.Currency, isAuction: true, price: new(terms.Price)})
+			}
+		})
+	})
+}
+
+func (w *workload) issueDropPurchase(actor *player) {
+	if len(w.drops) > 0 {
+		w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: drawRecent(w.random, w.drops)}}}, nil)
+	}
+}
+
+func (w *workload) issueDropControl(*player) {
+	if len(w.drops) == 0 {
+		return
+	}
+	control := &sunreachv1.ControlDrop{DropId: drawRecent(w.random, w.drops), Action: sunreachv1.DropAction(w.drawQuantity(int64(sunreachv1.DropAction_DROP_ACTION_CANCEL)))}
+	if control.Action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE {
+		control.OpensAt = int64(w.getWallTime().Add(w.random.drawDuration(0, time.Second)))
+	}
+	w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}, nil)
+}
+
+func (w *workload) issueTrade(actor *player) {
+	counterparty := w.drawPlayer()
+	opening := &sunreachv1.OpenTrade{
+		Counterparty: counterparty.id, Amounts: []*sunreachv1.Amount{w.drawAmount(actor)}, DurationMs: w.drawMilliseconds(time.Second, 10*time.Second),
+	}
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_OpenTrade{OpenTrade: opening}}, func(response *sunreachv1.WriteResponse) {
+		w.trades = append(w.trades, &knownTrade{response.Id, 1, [2]*player{actor, counterparty}})
+	})
+}
+
+func (w *workload) issueTradeStep(actor *player) {
+	if len(w.trades) == 0 {
+		w.issueTrade(actor)
+		return
+	}
+	target, request := drawRecent(w.random, w.trades), new(sunreachv1.WriteRequest)
+	party := drawElement(w.random, target.parties[:])
+	switch choice := w.random.IntN(10); {
+	case choice < 4:
+		request.Operation = &sunreachv1.WriteRequest_OfferTrade{OfferTrade: &sunreachv1.OfferTrade{TradeId: target.id, Amounts: []*sunreachv1.Amount{w.drawAmount(party)}}}
+	case choice < 9:
+		request.Operation = &sunreachv1.WriteRequest_ConfirmTrade{ConfirmTrade: &sunreachv1.ConfirmTrade{TradeId: target.id, OfferVersion: target.offerVersion}}
+	default:
+		request.Operation = &sunreachv1.WriteRequest_CancelTrade{CancelTrade: &sunreachv1.CancelTrade{TradeId: target.id}}
+	}
+	w.issueWrite(party, request, func(response *sunreachv1.WriteResponse) {
+		target.offerVersion = max(target.offerVersion, response.OfferVersion)
+	})
+}
+
+// issueLease hands a player over. Its exchanges use the previous epoch for a while longer.
+func (w *workload) issueLease(actor *player) {
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_AcquireLease{AcquireLease: &sunreachv1.AcquireLease{}}}, func(response *sunreachv1.WriteResponse) {
+		w.scheduleAfter(w.network.drawLongDelay(), func() { actor.leaseEpoch = max(actor.leaseEpoch, response.LeaseEpoch) })
+	})
+}
+
+// issueToggle sends the request that imposes a restriction and, once that has
+// succeeded, the one that lifts it.
+func (w *workload) issueToggle(actor *player, build func(isRestricted bool) *sunreachv1.WriteRequest) {
+	w.issueWrite(actor, build(true), func(*sunreachv1.WriteResponse) {
+		w.unfinishedCount++
+		w.scheduleAfter(w.random.drawDuration(0, 300*time.Millisecond), func() {
+			w.unfinishedCount--
+			w.startWrite(write{request: w.newRequest(actor, build(false))})
+		})
+	})
+}
+
+func (w *workload) issueFreeze(actor *player) {
+	w.issueToggle(actor, func(isRestricted bool) *sunreachv1.WriteRequest {
+		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: isRestricted}}}
+	})
+}
+
+// issueSetting changes the catalog or a switch.
+func (w *workload) issueSetting(*player) {
+	if w.random.drawBool(0.3) {
+		update := &sunreachv1.UpdateCatalog{CatalogToml: fmt.Sprintf(catalogFormat, 3+w.random.IntN(5))}
+		w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}}, nil)
+		return
+	}
+	feature := drawElement(w.random, []sunreachv1.Feature{sunreachv1.Feature_FEATURE_TRADING, sunreachv1.Feature_FEATURE_TRANSFERS})
+	w.issueToggle(nil, func(isRestricted bool) *sunreachv1.WriteRequest {
+		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: &sunreachv1.SetSwitch{Feature: feature, Enabled: !isRestricted}}}
+	})
+}

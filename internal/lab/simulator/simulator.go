@@ -1,0 +1,220 @@
+// Package simulator runs a whole world in one goroutine, on a seeded clock,
+// network and disk.
+//
+// The nodes are the production shard.Engine, with its replication, write-ahead
+// log and economy. Only the sockets, the file system, the checkpoint store and
+// the goroutines are replaced. A seed chooses the topology, the tuning, the
+// workload and the faults, and always gives the same run.
+//
+// A run injects faults under load, stops them, and requires the world to
+// recover. Replicas are compared while they apply; the clients' history and
+// the final state go to the same audit and checker as those of real processes.
+package simulator
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/replication"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// startTime is the wall time at which every run starts: 2030-01-01 UTC.
+	startTime hlc.Timestamp = 1_893_456_000_000_000
+	// recoveryTimeout is the promise of G7, which also bounds all other recovery.
+	recoveryTimeout = 30 * time.Second
+	pollInterval    = 100 * time.Millisecond
+)
+
+// Options selects a run.
+type Options struct {
+	Seed uint64
+	// Log, if set, receives the faults, the clients' calls and the nodes' logs.
+	// It does not change the run.
+	Log io.Writer
+}
+
+// Result is the outcome of one run.
+type Result struct {
+	Seed uint64
+	// Failures is empty if every safety and liveness check held.
+	Failures    []string
+	FaultCounts map[string]int
+	// EventCounts counts what the faults led to, such as elections and result codes.
+	EventCounts map[string]int
+	// RecoveryTime runs from the last fault until all requests are decided, all
+	// messages are delivered and all replicas are ready.
+	RecoveryTime time.Duration
+	// TraceHash covers the time and contents of every frame and answer.
+	TraceHash uint32
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	scheduler
+	random source
+	logger *slog.Logger
+	result *Result
+
+	// world is the latest topology that the operator has published.
+	world            *topology.World
+	catalogFile      []byte
+	catalog          *catalog.Catalog
+	tuning           replication.Tuning
+	segmentSizeBytes int
+	// machines is indexed by node ID minus one, and includes replaced machines.
+	machines []*machine
+	network  *network
+	// digests has what the first replica to apply each entry computed.
+	digests map[entryID]uint64
+
+	historyBuffer bytes.Buffer
+	recorder      *history.Recorder
+	writer        *history.Writer
+	// unfinishedCount is the number of writes that clients are still retrying.
+	unfinishedCount int
+}
+
+// Run simulates one seed. A panic of a node is a failure of the run.
+func Run(options Options) *Result {
+	return runScript(options, func(s *simulation) {
+		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
+		workload, faults := newWorkload(s), newFaultInjector(s)
+		workload.start(duration)
+		faults.start(duration)
+		s.runFor(duration)
+		faults.healAll()
+		s.awaitRecovery()
+		workload.replayKeys()
+	})
+}
+
+// runScript starts a world, runs script and checks the result.
+func runScript(options Options, script func(*simulation)) (result *Result) {
+	result = &Result{Seed: options.Seed, FaultCounts: map[string]int{}, EventCounts: map[string]int{}}
+	s := &simulation{random: source{rand.New(rand.NewPCG(options.Seed, 0))}, result: result, digests: map[entryID]uint64{}}
+	defer func() {
+		if cause := recover(); cause != nil && cause != errRunFailed { //nolint:errorlint // The value is never wrapped.
+			result.Failures = append(result.Failures, fmt.Sprintf("at %v: panic: %v\n%s", s.now, cause, debug.Stack()))
+		}
+	}()
+	s.logger = s.newLogger(options.Log)
+	s.buildWorld()
+	s.requireWithin(recoveryTimeout, "the first start", s.findUnreadyShard)
+	script(s)
+	s.awaitRecovery()
+	s.checkHistory()
+	return result
+}
+
+var errRunFailed = errors.New("the run has failed")
+
+// failRun records a failure and ends the run.
+func (s *simulation) failRun(format string, arguments ...any) {
+	s.result.Failures = append(s.result.Failures, fmt.Sprintf("at %v: ", s.now)+fmt.Sprintf(format, arguments...))
+	panic(errRunFailed)
+}
+
+func (s *simulation) requireNoError(err error) {
+	if err != nil {
+		s.failRun("%v", err)
+	}
+}
+
+func (s *simulation) newLogger(output io.Writer) *slog.Logger {
+	if output == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.String(slog.TimeKey, fmt.Sprintf("%.6f", s.now.Seconds()))
+		}
+		return attribute
+	}}))
+}
+
+// getWallTime returns the true time, which clients see.
+func (s *simulation) getWallTime() hlc.Timestamp { return startTime.Add(s.now) }
+
+func (s *simulation) runFor(duration time.Duration) {
+	s.runUntil(s.now+duration, func() bool { return false })
+}
+
+func (s *simulation) traceEvent(subject uint64, data []byte) {
+	var header [16]byte
+	binary.LittleEndian.PutUint64(header[:], uint64(s.now))
+	binary.LittleEndian.PutUint64(header[8:], subject)
+	s.result.TraceHash = crc32.Update(crc32.Update(s.result.TraceHash, crc32.IEEETable, header[:]), crc32.IEEETable, data)
+}
+
+const catalogFormat = `assets = [
+  { id = 1, name = "gold", kind = "currency" },
+  { id = 2, name = "gems", kind = "currency", balance_limit = 300 },
+  { id = 10, name = "ore", kind = "stackable" },
+  { id = 11, name = "wood", kind = "stackable", balance_limit = 60 },
+  { id = 20, name = "sword", kind = "unique" },
+  { id = 21, name = "mount", kind = "unique" },
+]
+[market]
+listing_deposit_basis_points = 300
+sale_fee_basis_points = 700
+[inventory]
+capacity_slots = %d
+`
+
+func (s *simulation) buildWorld() {
+	var regions []topology.RegionSpecification
+	for _, name := range topology.DefaultRegionNames()[:drawElement(s.random, []int{1, 2, 2, 2, 3})] {
+		region := topology.RegionSpecification{Name: name, ReplicaCount: 3, ShardCount: 1 + s.random.IntN(2)}
+		machineCount := 3
+		if len(regions) == 0 {
+			// The first region may have a cell of five, or two cells to move shards between.
+			switch machineCount = drawElement(s.random, []int{3, 3, 5, 6}); machineCount {
+			case 5:
+				region.ReplicaCount = 5
+			case 6:
+				region.ShardCount = 3
+			}
+		}
+		for index := range machineCount {
+			region.Machines = append(region.Machines, topology.Machine{Host: fmt.Sprintf("%s-%d.invalid", name, index)})
+		}
+		regions = append(regions, region)
+	}
+	var err error
+	s.world, err = topology.BuildWorld(regions)
+	s.requireNoError(err)
+	s.world.Epoch = 1
+	s.catalogFile = fmt.Appendf(nil, catalogFormat, drawElement(s.random, []int{4, 100}))
+	s.catalog, err = catalog.Parse(s.catalogFile)
+	s.requireNoError(err)
+	s.segmentSizeBytes = drawElement(s.random, []int{4 << 10, 32 << 10})
+	s.tuning = replication.Tuning{
+		CheckpointInterval: drawElement(s.random, []time.Duration{200 * time.Millisecond, time.Second, 10 * time.Second}),
+		CheckpointLogBytes: drawElement(s.random, []int{8 << 10, 1 << 20}),
+		RetainedLogBytes:   drawElement(s.random, []int{1, 2 << 10, 1 << 20}),
+		SnapshotChunkBytes: drawElement(s.random, []int{1 << 10, 256 << 10}),
+	}
+	s.logger.Info("world", "regions", s.world.Regions, "cell_count", len(s.world.Cells), "tuning", s.tuning)
+
+	s.recorder = history.NewRecorder(&s.historyBuffer)
+	s.recorder.RecordSetup(history.Setup{Layout: s.world.Regions, Catalog: s.catalogFile})
+	s.writer, s.network = s.recorder.NewWriter(), newNetwork(s)
+	for _, node := range s.world.ListNodes() {
+		added := s.addMachine(node.ID)
+		added.bootstrapDisk()
+		s.scheduleAfter(s.random.drawDuration(0, 50*time.Millisecond), added.startProcess)
+	}
+}
