@@ -29,15 +29,15 @@ func (f *catalogFlag) loadCatalog() (*catalog.Catalog, error) {
 	return catalog.LoadFile(f.Catalog)
 }
 
-// layoutFlags describe the machines of a new world.
-type layoutFlags struct {
+// machineFlags describe the machines of a new world.
+type machineFlags struct {
 	Machines     string   `type:"existingfile" xor:"machines" placeholder:"FILE" help:"TOML file that lists the regions and their machines."`
 	Regions      []string `name:"region" sep:"none" xor:"machines" placeholder:"NAME=MACHINE,..." help:"A region and its machines, each HOST[:PORT][@FAILURE_DOMAIN]. Repeat for each region."`
 	ReplicaCount int      `placeholder:"N" help:"Nodes per cell, 3 or 5, unless the file sets it (default: 3)."`
-	ShardCount   int      `placeholder:"N" help:"Shards per region, unless the file sets it. It cannot change later (default: 6 per cell)."`
 }
 
-func (f *layoutFlags) buildWorld() (*topology.World, error) {
+// listRegions returns nothing if no flag is set.
+func (f *machineFlags) listRegions() ([]topology.RegionSpecification, error) {
 	var file struct {
 		Regions []topology.RegionSpecification `toml:"regions"`
 	}
@@ -53,15 +53,30 @@ func (f *layoutFlags) buildWorld() (*topology.World, error) {
 		}
 		file.Regions = append(file.Regions, region)
 	}
-	if len(file.Regions) == 0 {
+	for index := range file.Regions {
+		file.Regions[index].ReplicaCount = cmp.Or(file.Regions[index].ReplicaCount, f.ReplicaCount)
+	}
+	return file.Regions, nil
+}
+
+// layoutFlags describe the machines and shards of a new world.
+type layoutFlags struct {
+	machineFlags
+	ShardCount int `placeholder:"N" help:"Shards per region, unless the file sets it. It cannot change later (default: 6 per cell)."`
+}
+
+func (f *layoutFlags) buildWorld() (*topology.World, error) {
+	regions, err := f.listRegions()
+	if err != nil {
+		return nil, err
+	}
+	if len(regions) == 0 {
 		return nil, errors.New("no regions: pass --region or --machines, or use `sunreach dev` for a local world")
 	}
-	for index := range file.Regions {
-		region := &file.Regions[index]
-		region.ReplicaCount = cmp.Or(region.ReplicaCount, f.ReplicaCount)
-		region.ShardCount = cmp.Or(region.ShardCount, f.ShardCount)
+	for index := range regions {
+		regions[index].ShardCount = cmp.Or(regions[index].ShardCount, f.ShardCount)
 	}
-	return topology.BuildWorld(file.Regions)
+	return topology.BuildWorld(regions)
 }
 
 func parseRegion(text string) (topology.RegionSpecification, error) {

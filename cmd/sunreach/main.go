@@ -31,6 +31,8 @@ type commandLine struct {
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show health, leaders, links and backlog."`
 	Audit    auditCommand    `cmd:"" group:"Operate" help:"Verify conservation and replica equality on a running world."`
 	Override overrideCommand `cmd:"" group:"Operate" help:"Release a replica that safety blocks."`
+	Backup   backupCommand   `cmd:"" group:"Operate" help:"Write a consistent copy of the running world to a directory."`
+	Restore  restoreCommand  `cmd:"" group:"Operate" help:"Create a new world from a backup."`
 
 	Player  playerCommand  `cmd:"" group:"Economy" help:"Inspect, grant to, freeze or compensate a player."`
 	Ledger  ledgerCommand  `cmd:"" group:"Economy" help:"Show a player's ledger or an item's history, follow events, or export the ledger."`

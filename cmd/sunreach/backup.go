@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/backup"
+	"github.com/sulvane/sunreach/internal/node"
+	"github.com/sulvane/sunreach/internal/provision"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+type backupCommand struct {
+	connectionFlags
+	Output string `arg:"" help:"Directory to create for the backup."`
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	adminClient, world, err := c.connectAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	defer adminClient.Close()
+	created, err := backup.Create(ctx, adminClient, world, c.Output, func(file backup.ShardFile) {
+		fmt.Fprintf(os.Stderr, "shard %s: %d records, %d bytes\n", world.Regions.FormatShard(file.Shard), file.RecordCount, file.SizeBytes)
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s to %s.\n", describeBackup(created), c.Output)
+	return nil
+}
+
+func describeBackup(described *backup.Backup) string {
+	return fmt.Sprintf("the backup of %d shards as of %s (%d bytes)",
+		len(described.Shards), described.Cut.Format(time.RFC3339Nano), described.GetSizeBytes())
+}
+
+type restoreCommand struct {
+	Backup string `arg:"" type:"existingdir" help:"Directory written by backup."`
+	directoryFlag
+	machineFlags
+	VerifyOnly bool `help:"Compare the backup with its checksums, and write nothing."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	source, err := backup.Open(c.Backup)
+	if err != nil {
+		return err
+	}
+	if c.VerifyOnly {
+		if err := source.Verify(); err != nil {
+			return err
+		}
+		fmt.Printf("Verified %s.\n", describeBackup(source))
+		return nil
+	}
+	world, err := c.selectWorld(source)
+	if err != nil {
+		return err
+	}
+	err = c.Directory.Initialize(world, provision.Options{BootstrapNode: func(config node.Config) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return source.BootstrapNode(config)
+	}})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Restored %s as a new world of epoch %d. Stop the original world first.\n", describeBackup(source), world.Epoch)
+	printNodeDirectories(c.Directory, world.ListNodes())
+	return nil
+}
+
+// selectWorld returns a world on the machines that the flags name, or on the backup's.
+func (c *restoreCommand) selectWorld(source *backup.Backup) (*topology.World, error) {
+	regions, err := c.listRegions()
+	if err != nil || len(regions) == 0 {
+		return source.NewWorld(), err
+	}
+	for index := range regions {
+		if id, found := source.World.Regions.FindRegion(regions[index].Name); found && regions[index].ShardCount == 0 {
+			regions[index].ShardCount = source.World.Regions[id].ShardCount
+		}
+	}
+	world, err := topology.BuildWorld(regions)
+	if err != nil {
+		return nil, err
+	}
+	return world, source.CheckWorld(world)
+}

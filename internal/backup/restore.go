@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/node"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// restoreBatchSizeBytes bounds the memory that restoring one shard takes.
+const restoreBatchSizeBytes = 8 << 20
+
+// Verify reads every shard file and compares it with its checksum.
+func (b *Backup) Verify() error {
+	for _, file := range b.Shards {
+		if err := file.read(b.directory, func(_, _ []byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NewWorld returns the backup's topology under a new epoch, so that its nodes
+// cannot exchange messages with those of the original world.
+func (b *Backup) NewWorld() *topology.World {
+	world := b.World.Clone()
+	world.Epoch, world.Version = topology.NewEpoch(), 1
+	return world
+}
+
+// CheckWorld returns an error unless the backup can be restored into world.
+// Cells and machines may differ, but every ID names a region and a shard.
+func (b *Backup) CheckWorld(world *topology.World) error {
+	if !slices.Equal(world.Regions, b.World.Regions) {
+		return fmt.Errorf("the regions and shard counts are %v, but must be those of the backup, in order: %v", world.Regions, b.World.Regions)
+	}
+	if world.Epoch == b.World.Epoch {
+		return fmt.Errorf("epoch=%d is that of the original world", world.Epoch)
+	}
+	return nil
+}
+
+// BootstrapNode writes the data directory of one node of the restored world.
+// It fits provision.Options.
+func (b *Backup) BootstrapNode(config node.Config) error {
+	world, err := config.LoadWorld()
+	if err != nil {
+		return err
+	}
+	if err := b.CheckWorld(world); err != nil {
+		return err
+	}
+	return node.BootstrapFrom(config, world, b.readShard)
+}
+
+// readShard is a replication.ShardSource.
+func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
+	file := b.Shards[slices.IndexFunc(b.Shards, func(file ShardFile) bool { return file.Shard == shard })]
+	batch := &kv.Batch{}
+	err := file.read(b.directory, func(key, value []byte) error {
+		if batch.Set(key, value); batch.SizeBytes() < restoreBatchSizeBytes {
+			return nil
+		}
+		full := batch
+		batch = &kv.Batch{}
+		return write(full)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return file.AppliedIndex, write(batch)
+}
