@@ -50,7 +50,12 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.printf("Auditing the final state and checking every answer")
-	return report, r.checkHistory(ctx, report)
+	if err := r.checkHistory(ctx, report); err != nil {
+		// The timings are still worth having, but nothing vouches for the answers.
+		report.Valid, report.InvalidReasons = false, append(report.InvalidReasons, err.Error())
+		return report, err
+	}
+	return report, nil
 }
 
 // settleWorld waits until the drops' auctions have closed and no message is in transit.
@@ -69,7 +74,26 @@ func (r *run) settleWorld(ctx context.Context) (auctionWinCounts []uint64, err e
 	})
 }
 
+// recordTimings adds the figures that a guarantee limits to the history.
+func (r *run) recordTimings(report *Report) {
+	record := func(guarantee checker.Guarantee, name string, value *float64, limit float64) {
+		if value != nil {
+			r.recorder.RecordMeasurement(history.Measurement{Guarantee: string(guarantee), Name: name, Value: *value, Limit: limit})
+		}
+	}
+	// An invalid run's timings measure the generator.
+	if !report.Valid {
+		return
+	}
+	record(checker.SteadyLatency, "bystander_p99_ms", report.BystanderP99, 150)
+	record(checker.Delivery, "leaderboard_lag_max_ms", report.LeaderboardLagMax, 60_000)
+	if report.BacklogReport != nil {
+		record(checker.Delivery, "drain_seconds", &report.DrainSeconds, 30)
+	}
+}
+
 func (r *run) checkHistory(ctx context.Context, report *Report) error {
+	r.recordTimings(report)
 	if err := r.recordState(ctx, history.PhaseFinal); err != nil {
 		return fmt.Errorf("export the final state: %w", err)
 	}
@@ -80,7 +104,7 @@ func (r *run) checkHistory(ctx context.Context, report *Report) error {
 	if err != nil {
 		return fmt.Errorf("check the history: %w", err)
 	}
-	report.ViolationCount += verdict.ViolationCount
+	report.ViolationCount, report.Coverage = report.ViolationCount+verdict.ViolationCount, verdict.Coverage
 	for _, violation := range verdict.Violations {
 		report.Violations = append(report.Violations, violation.String())
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/lab/checker"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -32,6 +33,8 @@ type Report struct {
 	SendLagP99     float64  `json:"send_lag_p99_ms"`
 	ViolationCount int      `json:"violation_count"`
 	Violations     []string `json:"violations,omitempty"`
+	// Coverage says how much the checker saw.
+	Coverage checker.Coverage `json:"checked"`
 
 	WritesPerSecond    float64  `json:"writes_per_second"`
 	ReadsPerSecond     float64  `json:"reads_per_second"`

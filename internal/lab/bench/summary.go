@@ -11,7 +11,9 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-func formatCount[T int | uint64 | float64](count T) string { return humanize.Comma(int64(count)) }
+func formatCount[T int | int64 | uint64 | float64](count T) string {
+	return humanize.Comma(int64(count))
+}
 
 func formatMilliseconds(milliseconds float64) string {
 	if milliseconds == Infinite {
@@ -81,7 +83,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	addRow("Results", "%s", formatCounts(r.sumResults()))
 	addRow("Generator", "send lag p99 %s, valid: %t", formatMilliseconds(r.SendLagP99), r.Valid)
-	addRow("Safety", "%d violations", r.ViolationCount)
+	addRow("Safety", "%d violations in %s writes, %s reads, %s players and %d replicas", r.ViolationCount,
+		formatCount(r.Coverage.WriteCount), formatCount(r.Coverage.ReadCount), formatCount(r.Coverage.PlayerCount), r.Coverage.ReplicaCount)
 	return table.Flush()
 }
 

@@ -152,6 +152,7 @@ func (g *Generator) Close() {
 		}
 		w.mutex.Lock()
 		w.history.Flush()
+		w.isClosed = true
 		w.mutex.Unlock()
 	}
 }

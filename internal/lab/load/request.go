@@ -151,6 +151,9 @@ func (c *call) complete(*client.Call) {
 	now := w.clock.Now()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.isClosed {
+		return
+	}
 	w.callCount--
 	if c.role == roleFirst {
 		r.route.Node = topology.NodeID(c.FirstNode)
@@ -187,7 +190,8 @@ func (w *worker) completeWrite(c *call, now time.Duration) {
 	w.recordWrite(c, now)
 	outcome := response.GetOutcome()
 	isFinal := outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED
-	if isFinal && c.role == roleFirst && r.class < classSetup && w.drawChance(w.scenario.Client.LostResponseShare) {
+	canLoseResponse := isFinal && c.role == roleFirst && r.class < classSetup && !w.isCrashing
+	if canLoseResponse && w.drawChance(w.scenario.Client.LostResponseShare) {
 		w.addTimer(c.invoked+c.AttemptTimeout, func() { w.sendCall(r, &call{role: roleRetry}) })
 		return
 	}

@@ -61,6 +61,8 @@ type worker struct {
 	// created collects the objects of a set-up phase.
 	created Fixtures
 	err     error
+	// isClosed discards the calls that complete after an interrupted run.
+	isClosed bool
 }
 
 // run emits the worker's share of traffics, and returns once every request is decided.

@@ -1,0 +1,165 @@
+package bench_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/lab/bench"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+	"github.com/sulvane/sunreach/internal/lab/load"
+	"github.com/sulvane/sunreach/internal/lab/scenario"
+)
+
+func loadScenario(t *testing.T, reference string, overrides ...string) *scenario.Scenario {
+	t.Helper()
+	loaded, err := scenario.Load(reference, overrides...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return loaded
+}
+
+func startWorld(t *testing.T) *cluster.Cluster {
+	return clustertest.Start(t, cluster.Config{Regions: []cluster.Region{{Name: "oceania", ShardCount: 2}, {Name: "europe", ShardCount: 2}}})
+}
+
+// requireSafe accepts an invalid run, because a loaded machine delays the generator.
+func requireSafe(t *testing.T, report *bench.Report, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.ViolationCount > 0 {
+		t.Fatal(report.Err())
+	}
+}
+
+func sumResults(report *bench.Report, operation string) (count uint64) {
+	for _, codeCount := range report.Results[operation] {
+		count += codeCount
+	}
+	return count
+}
+
+func TestEveryKindOfTrafficIsSafeUnderFaults(t *testing.T) {
+	report, err := bench.Run(t.Context(), bench.Options{
+		Scenario: loadScenario(t, "testdata/everything.toml"), Local: cluster.Config{Executable: clustertest.BuildExecutable(t)},
+	})
+	requireSafe(t, report, err)
+	if report.DropSoldCount != 20 || report.DropRequestCount <= 400 {
+		t.Errorf("sold %d copies to %d requests, expected 20 to more than 400", report.DropSoldCount, report.DropRequestCount)
+	}
+	for operation, expected := range map[string]uint64{"backlog_transfer": 1000, "event": 500, "hot_bid": 200, "hot_buy": 200, "hot_transfer_out": 100} {
+		if count := sumResults(report, operation); count != expected {
+			t.Errorf("%d requests of operation %s, expected %d", count, operation, expected)
+		}
+	}
+	if report.FaultCount != 2 || report.DrainSeconds == bench.Infinite || report.DuplicateAttemptCount < 250 {
+		t.Errorf("fault_count=%d, drain_seconds=%g and duplicate_attempt_count=%d, expected 2, a finite time and every replayed event",
+			report.FaultCount, report.DrainSeconds, report.DuplicateAttemptCount)
+	}
+	encoded, err := json.Marshal(report)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range []string{
+		"valid", "violation_count", "writes_per_second", "reads_per_second", "writes_per_cpu_second", "write_p99_ms", "bystander_p99_ms",
+		"remote_excess_p99_ms", "delivery_excess_p99_ms", "drop_request_count", "drop_stock_count", "drop_sold_count", "drop_result_p99_ms",
+		"hot_requests_per_second", "hot_owner_requests_per_second", "duplicate_attempt_count", "backlog_transfer_count", "drain_seconds",
+		"fault_count", "failover_max_ms", "peak_rss_bytes",
+	} {
+		if !strings.Contains(string(encoded), `"`+key+`":`) {
+			t.Errorf("the report lacks key %s", key)
+		}
+	}
+}
+
+func TestUnrecordedWriteIsAViolation(t *testing.T) {
+	report, err := bench.Run(t.Context(), bench.Options{
+		Scenario: loadScenario(t, "testdata/small.toml"), Cluster: startWorld(t),
+		Action: func(ctx context.Context, environment *bench.Environment) error {
+			worldProfile := environment.Cluster.GetProfile()
+			connection, err := client.Connect(ctx, client.Options{
+				Addresses: worldProfile.Addresses, Token: worldProfile.Token, TLS: worldProfile.GetTLSConfig(), Timeout: time.Minute,
+			})
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			_, err = connection.Write(ctx, &sunreachv1.WriteRequest{Player: "europe:7", Operation: &sunreachv1.WriteRequest_Mint{
+				Mint: &sunreachv1.Mint{Reason: "loot", Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 1}}},
+			}})
+			return err
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.ViolationCount == 0 || !strings.Contains(report.Err().Error(), "europe:7") {
+		t.Errorf("result = %v, expected a violation that names europe:7", report.Err())
+	}
+}
+
+func findFreeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// runParts runs one part for each of options, and returns the report of part 0.
+func runParts(t *testing.T, options ...bench.Options) (*bench.Report, error) {
+	address := findFreeAddress(t)
+	reports, errs := make([]*bench.Report, len(options)), make([]error, len(options))
+	var parts sync.WaitGroup
+	for index, own := range options {
+		own.Part, own.CoordinatorAddress = load.Part{Index: index, Count: len(options)}, address
+		parts.Go(func() { reports[index], errs[index] = bench.Run(t.Context(), own) })
+	}
+	parts.Wait()
+	return reports[0], errors.Join(errs...)
+}
+
+func TestPartsShareRunsOnOneWorld(t *testing.T) {
+	world := startWorld(t)
+	drop := "drops=[{participant_count=300, stock_count=10, curve=[{duration='1s', relative_rate=1}]}]"
+	options := bench.Options{Scenario: loadScenario(t, "testdata/small.toml", drop, "client.timeout=2m"), Profile: world.GetProfile()}
+	report, err := runParts(t, options, options, options)
+	requireSafe(t, report, err)
+	if report.DropRequestCount != 300 || report.DropSoldCount != 10 {
+		t.Errorf("sold %d copies to %d requests, expected 10 to 300", report.DropSoldCount, report.DropRequestCount)
+	}
+
+	options.Seed, options.ReusesPlayers = 1, true
+	options.Scenario = loadScenario(t, "testdata/small.toml", "duration=4s",
+		"faults=[{kind='kill', node='europe-1-a', at='2s', duration='1s', external=true}]")
+	injecting := options
+	injecting.Action = func(ctx context.Context, environment *bench.Environment) error {
+		environment.Clock.SleepUntil(ctx, 2*time.Second)
+		err := world.InjectFault(ctx, cluster.Fault{Kind: cluster.FaultKill, Target: "europe-1-a"})
+		environment.Clock.SleepUntil(ctx, environment.Clock.Now()+time.Second)
+		return errors.Join(err, world.InjectFault(ctx, cluster.Fault{Kind: cluster.FaultRestart, Target: "europe-1-a"}))
+	}
+	report, err = runParts(t, injecting, options)
+	requireSafe(t, report, err)
+	if report.FaultCount != 1 || report.Results["vendor"]["ok"] == 0 {
+		t.Errorf("fault_count=%d and results=%v, expected one fault and vendor sales by the reused players", report.FaultCount, report.Results)
+	}
+
+	other := options
+	other.Seed++
+	if _, err = runParts(t, options, other); err == nil || !strings.Contains(err.Error(), "part 1 has another scenario, seed") {
+		t.Errorf("parts with different seeds ended with %v, expected an error that names part 1", err)
+	}
+}
