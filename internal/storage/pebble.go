@@ -122,16 +122,23 @@ func (s *pebbleStore) NewSnapshot() kv.Snapshot { return pebbleReader{s.database
 // pebbleReader adapts a database or one of its snapshots.
 type pebbleReader struct{ reader pebble.Reader }
 
-// Get implements kv.Reader.
+// Get implements kv.Reader. Most calls are for a new idempotency key, which is
+// absent. Pebble's own Get skips the last level's Bloom filters, and would read
+// a data block for each; an iterator can use them.
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
-	value, closer, err := r.reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, classifyPebbleError(err)
 	}
-	return bytes.Clone(value), closer.Close()
+	var value []byte
+	// With the default comparer, a key's prefix is the whole key.
+	if iterator.SeekPrefixGE(key) {
+		value = bytes.Clone(iterator.Value())
+	}
+	if err := iterator.Close(); err != nil {
+		return nil, classifyPebbleError(err)
+	}
+	return value, nil
 }
 
 // Scan implements kv.Reader.
