@@ -12,7 +12,7 @@ import (
 type LatencyKind int
 
 const (
-	// BystanderWrite, BystanderRead, Search and DropResult are indexed by region.
+	// BystanderWrite is indexed by region, as the next three are.
 	BystanderWrite LatencyKind = iota
 	// BystanderRead includes searches.
 	BystanderRead
