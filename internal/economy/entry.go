@@ -102,36 +102,59 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.pruneArchive()
 	s.fireTimers()
 
-	decoder := wire.NewDecoder(entry[entryHeaderSizeBytes:])
-	for decoder.Len() > 0 {
-		s.applyPart(&decoder)
-	}
-	if err := decoder.Err(); err != nil {
+	if err := s.decodeParts(entry[entryHeaderSizeBytes:]); err != nil {
 		panic(fmt.Sprintf("economy: shard %s: entry at index=%d: %v", s.shard, index, err))
+	}
+	s.planPrefetch()
+	for partIndex := range s.parts {
+		s.applyPart(&s.parts[partIndex])
 	}
 	s.publishDropChanges()
 	s.deliverLocalMessages()
 }
 
-func (s *State) applyPart(decoder *wire.Decoder) {
-	switch decoder.ReadUint8() {
-	case partCommand:
-		s.output.Results = append(s.output.Results, s.applyCommand(decoder.ReadBytes(), nil))
-	case partCommandWithEvidence:
-		s.output.Results = append(s.output.Results, s.applyCommand(decoder.ReadBytes(), decoder.ReadBytes()))
-	case partMessages:
-		var batch outbox.Batch
-		if batch.Decode(decoder); decoder.Err() == nil {
-			s.inbox.Accept(batch, func(encoded []byte) {
-				s.applyMessage(batch.Source, encoded)
-				s.deliverLocalMessages()
-			})
+// entryPart is a decoded part. A command with evidence has the kind partCommand.
+type entryPart struct {
+	kind              uint8
+	command, evidence []byte
+	// An acknowledgement uses Destination, Lane and, for its sequence, FirstSequence.
+	batch outbox.Batch
+}
+
+func (s *State) decodeParts(encoded []byte) error {
+	decoder := wire.NewDecoder(encoded)
+	for s.parts = s.parts[:0]; decoder.Len() > 0; {
+		s.parts = append(s.parts, entryPart{kind: decoder.ReadUint8()})
+		switch part := &s.parts[len(s.parts)-1]; part.kind {
+		case partCommand:
+			part.command = decoder.ReadBytes()
+		case partCommandWithEvidence:
+			part.kind, part.command, part.evidence = partCommand, decoder.ReadBytes(), decoder.ReadBytes()
+		case partMessages:
+			part.batch.Decode(&decoder)
+		case partAcknowledgement:
+			part.batch.Lane, part.batch.Destination = outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint())
+			part.batch.FirstSequence = decoder.ReadUvarint()
+		default:
+			decoder.Fail()
 		}
+	}
+	return decoder.Err()
+}
+
+func (s *State) applyPart(part *entryPart) {
+	switch part.kind {
+	case partCommand:
+		s.advancePrefetch()
+		s.output.Results = append(s.output.Results, s.applyCommand(part.command, part.evidence))
+	case partMessages:
+		s.inbox.Accept(part.batch, func(encoded []byte) {
+			s.advancePrefetch()
+			s.applyMessage(part.batch.Source, encoded)
+			s.deliverLocalMessages()
+		})
 	case partAcknowledgement:
-		lane, destination := outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint())
-		s.outbox.Acknowledge(destination, lane, decoder.ReadUvarint())
-	default:
-		decoder.Fail()
+		s.outbox.Acknowledge(part.batch.Destination, part.batch.Lane, part.batch.FirstSequence)
 	}
 }
 

@@ -72,11 +72,15 @@ func (m *message) append(buffer []byte) []byte {
 	return wire.AppendBytes(buffer, m.payload)
 }
 
+func (m *message) decodeHeader(decoder *wire.Decoder) {
+	m.kind, m.ledgerKind, m.player = messageKind(decoder.ReadUint8()), ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(decoder)
+	m.counterparty, m.target = command.ReadPlayer(decoder), decoder.ReadUvarint()
+}
+
 // decode overwrites the fields that the encoded kind has, and empties goods.
 func (m *message) decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
-	m.kind, m.ledgerKind, m.player = messageKind(decoder.ReadUint8()), ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(&decoder)
-	m.counterparty, m.target = command.ReadPlayer(&decoder), decoder.ReadUvarint()
+	m.decodeHeader(&decoder)
 	m.amounts, m.goods = command.ReadAmounts(&decoder, m.amounts[:0]), m.goods[:0]
 	if m.kind != messageCredit {
 		m.operation = command.Operation(decoder.ReadUint8())

@@ -102,6 +102,8 @@ type applyContext struct {
 	// caller is the current command's Caller, and nil while a message is applied.
 	caller      []byte
 	incoming    message
+	parts       []entryPart
+	prefetch    prefetcher
 	ledgerEntry ledger.Entry
 	// localMessages queues the length-prefixed messages that the shard sends to itself.
 	localMessages []byte

@@ -80,6 +80,17 @@ func (m *Map[K, V]) Get(key K) (V, bool) {
 	return found.value, found.hash != 0
 }
 
+// Prefetch loads the memory that a lookup of key starts at, without a branch on
+// it, so that the loads of consecutive calls overlap. The caller must use the
+// meaningless result, or the compiler removes the load.
+func (m *Map[K, V]) Prefetch(key K) uint64 {
+	if m.length == 0 {
+		return 0
+	}
+	hash := hashKey(key)
+	return uint64(m.getSegment(hash).slots[hash&segmentMask].hash)
+}
+
 // Set stores value under key.
 func (m *Map[K, V]) Set(key K, value V) {
 	if m.directory == nil {

@@ -144,6 +144,14 @@ func (p *Pool[K, V]) Get(vector Vector, key K) *V {
 	return nil
 }
 
+// Prefetch is like Map.Prefetch, for the first entry of a small vector.
+func (p *Pool[K, V]) Prefetch(vector Vector) (key K) {
+	if vector.length > 0 && !vector.isLarge() {
+		key = p.getBlock(vector)[0].key
+	}
+	return key
+}
+
 // Put returns the value of key in vector, after inserting a zero value if key
 // is absent.
 func (p *Pool[K, V]) Put(vector *Vector, key K) *V {

@@ -237,6 +237,18 @@ func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
 	return interpretValue(evidence[length:])
 }
 
+// Prefetch is like flat.Map.Prefetch, for a Check of key.
+func (t *Table) Prefetch(key command.KeyID) uint64 {
+	if !t.isInGeneration(key) {
+		return 0
+	}
+	generation, _ := t.findGeneration(getGeneration(key))
+	if generation == nil || generation.keyCount == 0 {
+		return 0
+	}
+	return generation.slots[generation.getHomeIndex(getTag(key.Hash()))]
+}
+
 // interpretValue decodes a record. An empty value means that there is none.
 func interpretValue(value []byte) (Record, Status) {
 	if len(value) == 0 {
