@@ -158,6 +158,31 @@ func TestRoutingFollowsLeaderHints(t *testing.T) {
 	}
 }
 
+func TestNodeThatReachesNoLeaderIsAvoided(t *testing.T) {
+	var isolatedNode atomic.Uint32
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+		if isolated := topology.NodeID(isolatedNode.Load()); isolated == 0 {
+			call.Leader = 2
+		} else if node == isolated {
+			return servertest.AnswerCode(command.CodeUnavailable)(node, call)
+		}
+		return servertest.AnswerOK(node, call)
+	}})
+	connected := connect(t, world, client.Options{})
+	countFirstAttempts := func() (count int) {
+		for account := range 40 {
+			call := &client.Call{Write: servertest.NewTransfer(fmt.Sprint([]string{"europe:", "oceania:"}[account%2], account), "")}
+			if <-startCall(connected, call); call.FirstNode == 2 {
+				count++
+			}
+		}
+		return count
+	}
+	servertest.WaitUntil(t, "node 2 is the known leader", func() bool { return countFirstAttempts() >= 20 })
+	isolatedNode.Store(2)
+	servertest.WaitUntil(t, "no request goes to node 2", func() bool { return countFirstAttempts() == 0 })
+}
+
 func TestFailover(t *testing.T) {
 	for name, injectFault := range map[string]func(*testing.T, *servertest.Node){
 		"reset": func(_ *testing.T, node *servertest.Node) { node.Kill() },

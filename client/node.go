@@ -13,6 +13,7 @@ const (
 	connectTimeout    = 5 * time.Second
 	minReconnectDelay = 20 * time.Millisecond
 	maxReconnectDelay = 500 * time.Millisecond
+	suspicionDuration = time.Second
 )
 
 // node keeps one stream open to one server. Requests go only to an established
@@ -28,6 +29,9 @@ type node struct {
 	stream atomic.Pointer[stream]
 	// failure is the error of the last connection attempt, or nil after a success.
 	failure atomic.Pointer[error]
+	// suspectedUntil is a time on the client's clock. Until then, requests that
+	// any node can take prefer other nodes.
+	suspectedUntil atomic.Int64
 }
 
 func newNode(client *Client, route *sunreachv1.NodeRoute) *node {
@@ -57,6 +61,15 @@ func (n *node) getStream() *stream {
 		return current
 	}
 	return nil
+}
+
+// isSuspected reports whether the node has recently failed to reach a leader.
+func (n *node) isSuspected() bool {
+	until := n.suspectedUntil.Load()
+	if until != 0 && int64(n.client.getTime()) >= until {
+		n.suspectedUntil.CompareAndSwap(until, 0)
+	}
+	return until != 0
 }
 
 func (n *node) isFirstConnectionPending() bool {

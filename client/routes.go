@@ -172,16 +172,26 @@ func (t *routeTable) selectStream(call *Call) *stream {
 	return t.findStream(t.offset+int(call.shard)+call.AttemptCount, call.avoidedNode)
 }
 
-// findStream returns the first usable stream from startIndex on, and that of
-// avoidedNode only if there is no other.
+// suspectNode records that member answered call without reaching the shard's
+// leader. A node that is cut off from its cell, but not from clients, does so.
+func (t *routeTable) suspectNode(member *node, call *Call, now time.Duration) {
+	member.suspectedUntil.Store(int64(now + suspicionDuration))
+	if call.hasShard && call.shard.Region() == t.region {
+		t.leaders[call.shard.Index()].CompareAndSwap(member, nil)
+	}
+}
+
+// findStream returns the first usable stream from startIndex on. It falls back
+// on a suspected node, and last on avoidedNode.
 func (t *routeTable) findStream(startIndex int, avoidedNode *node) *stream {
 	var fallback *stream
 	for count := range t.localNodes {
 		candidate := t.localNodes[(startIndex+count)%len(t.localNodes)]
-		if target := candidate.getStream(); target != nil {
-			if candidate != avoidedNode {
-				return target
-			}
+		switch target := candidate.getStream(); {
+		case target == nil:
+		case candidate != avoidedNode && !candidate.isSuspected():
+			return target
+		case fallback == nil || fallback.node == avoidedNode:
 			fallback = target
 		}
 	}

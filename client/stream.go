@@ -217,6 +217,9 @@ func (s *stream) runReceiver() error {
 				// The call is nil if its attempt has timed out or moved to another node.
 				if call := calls[index]; call != nil {
 					call.decodeResponse(element)
+					if _, detail := call.getOutcome(); detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown {
+						s.client.routes.Load().suspectNode(s.node, call, now)
+					}
 					s.client.finishAttempt(call, s, now)
 				}
 				index++
