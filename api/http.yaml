@@ -12,6 +12,7 @@ http:
     - {selector: sunreach.v1.EconomyService.GetDrop, get: "/v1/drops/{drop_id}"}
     - {selector: sunreach.v1.EconomyService.GetTrade, get: "/v1/trades/{trade_id}"}
     - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
+    - {selector: sunreach.v1.EconomyService.IssuePlayerToken, post: "/v1/players/{player}/tokens", body: "*"}
     - {selector: sunreach.v1.AdminService.GetNodeStatus, get: /v1/admin/status}
     - {selector: sunreach.v1.AdminService.GetWorld, get: /v1/admin/world}
     - {selector: sunreach.v1.HistoryService.ListLedgerEntries, get: "/v1/players/{player}/ledger"}

@@ -26,6 +26,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 func connect(t *testing.T, world *servertest.World, options client.Options) *client.Client {
 	t.Helper()
 	options.Addresses, options.Timeout = []string{world.Nodes[0].GRPCAddress}, servertest.Timeout
+	options.Token = world.Token
 	for _, timeout := range []*time.Duration{&options.AttemptTimeout, &options.SilenceTimeout} {
 		if *timeout == 0 {
 			*timeout = servertest.Timeout
@@ -346,9 +347,31 @@ func TestInvalidRequestFailsAlone(t *testing.T) {
 
 func TestConnectNamesUnknownRegion(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
-	_, err := client.Connect(t.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Region: "mars"})
+	_, err := client.Connect(t.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Token: world.Token, Region: "mars"})
 	if err == nil || !strings.Contains(err.Error(), `region="mars"`) {
 		t.Fatalf("error = %v, expected one that names the region", err)
+	}
+}
+
+func TestInvalidatedTokenIsReplacedOrReported(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3})
+	var currentToken atomic.Value
+	currentToken.Store(world.Token)
+	renewing := connect(t, world, client.Options{GetToken: func(context.Context) (string, error) { return currentToken.Load().(string), nil }})
+	static := connect(t, world, client.Options{})
+	currentToken.Store(world.RevokeTokens(t))
+	if _, err := renewing.Write(t.Context(), servertest.NewTransfer("europe:1", "")); err != nil {
+		t.Errorf("write with GetToken: %v", err)
+	}
+	response, err := static.Write(t.Context(), servertest.NewTransfer("europe:1", ""))
+	if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_ERROR || response.GetError().GetCode() != "unauthenticated" {
+		t.Errorf("write with the revoked token: %v, expected unauthenticated", err)
+	}
+}
+
+func TestDialDoesNotSendTokenInPlaintext(t *testing.T) {
+	if _, err := client.Dial("node.invalid:7000", client.Options{Token: "secret"}); err == nil || !strings.Contains(err.Error(), "requires TLS") {
+		t.Fatalf("error = %v, expected one that requires TLS", err)
 	}
 }
 

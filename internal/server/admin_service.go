@@ -26,14 +26,13 @@ type adminService struct {
 }
 
 func (a *adminService) GetNodeStatus(ctx context.Context, _ *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	nodeStatus, err := a.backend.GetStatus(ctx)
-	return nodeStatus, convertError(err)
+	return a.backend.GetStatus(ctx)
 }
 
 func (a *adminService) GetWorld(context.Context, *sunreachv1.GetWorldRequest) (*sunreachv1.WorldDocument, error) {
 	data, err := topology.EncodeWorld(a.backend.GetWorld())
 	if err != nil {
-		return nil, convertError(err)
+		return nil, err
 	}
 	return &sunreachv1.WorldDocument{WorldToml: string(data)}, nil
 }
@@ -44,7 +43,7 @@ func (a *adminService) UpdateWorld(_ context.Context, document *sunreachv1.World
 		err = a.backend.UpdateWorld(world)
 	}
 	if err != nil {
-		return nil, convertError(protocol.NewErrorf(command.CodeInvalidArgument, "world_toml: %v", err))
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "world_toml: %v", err)
 	}
 	return document, nil
 }
@@ -52,7 +51,7 @@ func (a *adminService) UpdateWorld(_ context.Context, document *sunreachv1.World
 func (a *adminService) GetCatalog(context.Context, *sunreachv1.GetCatalogRequest) (*sunreachv1.GetCatalogResponse, error) {
 	assets := a.backend.GetCatalog()
 	if assets == nil {
-		return nil, convertError(errNoCatalog)
+		return nil, errNoCatalog
 	}
 	return &sunreachv1.GetCatalogResponse{Catalog: assets.Append(nil)}, nil
 }
@@ -63,14 +62,14 @@ func (a *adminService) OverrideQuarantine(ctx context.Context, request *sunreach
 		return nil, err
 	}
 	if err := a.backend.OverrideQuarantine(ctx, id); err != nil {
-		return nil, convertError(protocol.NewErrorf(command.CodeInvalidArgument, "override the quarantine of shard %v: %v", id, err))
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "override the quarantine of shard %v: %v", id, err)
 	}
 	return &sunreachv1.OverrideQuarantineResponse{}, nil
 }
 
 func (a *adminService) parseShard(value uint32) (topology.ShardID, error) {
 	if value > math.MaxUint16 || !a.backend.GetWorld().Regions.HasShard(topology.ShardID(value)) {
-		return 0, convertError(protocol.NewErrorf(command.CodeInvalidArgument, "shard=%d is not a shard of this world", value))
+		return 0, protocol.NewErrorf(command.CodeInvalidArgument, "shard=%d is not a shard of this world", value)
 	}
 	return topology.ShardID(value), nil
 }

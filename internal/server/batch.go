@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -39,6 +40,8 @@ type batchStream struct {
 	rpc    grpc.ServerStream
 	// writerSignal reports completed calls, and readerSignal reports capacity.
 	writerSignal, readerSignal chan struct{}
+	// isDraining is set when the server stops or the token is no longer valid.
+	isDraining atomic.Bool
 
 	mutex sync.Mutex
 	// completed are the calls that wait for the writer.

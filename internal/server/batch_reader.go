@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/grpccodec"
 	"github.com/sulvane/sunreach/internal/protocol"
@@ -26,7 +27,7 @@ type batchReader struct {
 }
 
 func (s *batchStream) runReader() {
-	reader := &batchReader{batchStream: s, builder: callBuilder{server: s.server}}
+	reader := &batchReader{batchStream: s, builder: callBuilder{server: s.server, principal: auth.FromContext(s.rpc.Context())}}
 	var err error
 	for err == nil {
 		err = reader.readMessage()
@@ -50,7 +51,9 @@ func (r *batchReader) readMessage() error {
 	if err := r.batch.Decode(r.frame.Data, grpccodec.MaxBatchRequestCount); err != nil {
 		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
-	r.builder.loadConfiguration()
+	if r.builder.beginRequests(); r.builder.failure != nil && r.builder.failure.Code == command.CodeUnauthenticated {
+		r.isDraining.Store(true)
+	}
 	r.calls = r.acquireCalls(r.calls[:0], &r.batch)
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
 	calls, sizeBytes := r.calls, 0

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -41,9 +42,17 @@ func dial(t *testing.T, world *servertest.World) *grpc.ClientConn {
 	return connection
 }
 
+// withToken returns a context whose RPCs carry token, unless it is empty.
+func withToken(t *testing.T, token string) context.Context {
+	if token == "" {
+		return t.Context()
+	}
+	return metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+token)
+}
+
 func openBatch(t *testing.T, world *servertest.World) sunreachv1.EconomyService_BatchClient {
 	t.Helper()
-	stream, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Batch(t.Context())
+	stream, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Batch(withToken(t, world.Token))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -178,7 +187,7 @@ func TestReadHandlerServesBatchAndUnaryReads(t *testing.T) {
 	if err != nil || reads[1].GetPlayer().GetVersion() != 9 || reads[2].GetError().GetCode() != "player_not_found" {
 		t.Errorf("batched reads = %v, %v", reads, err)
 	}
-	_, err = sunreachv1.NewEconomyServiceClient(dial(t, world)).GetPlayer(t.Context(), &sunreachv1.GetPlayerRequest{Player: "europe:2"})
+	_, err = sunreachv1.NewEconomyServiceClient(dial(t, world)).GetPlayer(withToken(t, world.Token), &sunreachv1.GetPlayerRequest{Player: "europe:2"})
 	if status.Code(err) != codes.NotFound || len(status.Convert(err).Details()) != 1 {
 		t.Errorf("unary error = %v, expected NotFound with a detail", err)
 	}
@@ -191,7 +200,7 @@ func TestExportShardStreamsRecordsInOrder(t *testing.T) {
 	}
 	admin := sunreachv1.NewAdminServiceClient(dial(t, world))
 	for includeHistory, expected := range map[bool]string{false: "|s1s2|s3|", true: "|h1s1|s2s3|"} {
-		stream, err := admin.ExportShard(t.Context(), &sunreachv1.ExportShardRequest{CutTimestamp: 5, IncludeHistory: includeHistory})
+		stream, err := admin.ExportShard(withToken(t, world.Token), &sunreachv1.ExportShardRequest{CutTimestamp: 5, IncludeHistory: includeHistory})
 		var keys []byte
 		for err == nil {
 			var response *sunreachv1.ExportShardResponse

@@ -66,7 +66,8 @@ func (s *batchStream) runWriter() error {
 		case <-heartbeat.C:
 			isMessageDue = true
 		case <-drainSignal:
-			writer.control.Draining, isMessageDue, drainSignal = true, true, nil
+			s.isDraining.Store(true)
+			isMessageDue, drainSignal = true, nil
 		case <-ctx.Done():
 			return convertError(ctx.Err())
 		}
@@ -98,6 +99,7 @@ func (w *batchWriter) sendResponses(calls []*shard.Call) error {
 
 func (w *batchWriter) sendMessage() error {
 	w.control.TopologyVersion, w.control.Leaders = w.server.config.Backend.GetWorld().Version, w.control.GetLeaders()[:0]
+	w.control.Draining = w.isDraining.Load()
 	for id, leader := range w.leaders {
 		w.control.Leaders = append(w.control.Leaders, newShardRoute(id, leader))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/shard"
@@ -14,7 +15,10 @@ var errNoCatalog = protocol.NewErrorf(command.CodeUnavailable, "the node has not
 // callBuilder turns one caller's requests into calls. Every interface uses it.
 type callBuilder struct {
 	server     *Server
+	principal  *auth.Principal
 	translator protocol.Translator
+	// failure, if set, is the answer to every request until the next beginRequests.
+	failure *protocol.Error
 }
 
 // loadConfiguration picks up the current layout and catalog.
@@ -23,15 +27,27 @@ func (b *callBuilder) loadConfiguration() {
 	b.translator.Layout, b.translator.Catalog = backend.GetWorld().Regions, backend.GetCatalog()
 }
 
+// beginRequests does the checks that the requests of one message share.
+func (b *callBuilder) beginRequests() {
+	b.loadConfiguration()
+	if b.failure = checkValidity(b.principal); b.failure == nil && b.translator.Catalog == nil {
+		b.failure = errNoCatalog
+	}
+}
+
 // buildWrite fills in call, appending to its Command, or returns why it cannot.
 func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequest) *protocol.Error {
-	if b.translator.Catalog == nil {
-		return errNoCatalog
+	if b.failure != nil {
+		return b.failure
 	}
 	translated, failure := b.translator.TranslateWrite(request)
 	if failure != nil {
 		return failure
 	}
+	if role := b.principal.Role; !role.CanWrite(translated.Operation) {
+		return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot %v", role, translated.Operation)
+	}
+	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.Command = translated.Append(call.Command)
 	return nil
@@ -40,8 +56,8 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 // buildRead fills in call from its Query. It returns the query's handler, or
 // nil if the Backend answers it.
 func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error) {
-	if b.translator.Catalog == nil {
-		return nil, errNoCatalog
+	if b.failure != nil {
+		return nil, b.failure
 	}
 	id, hasShard, failure := b.translator.ValidateRead(call.Query)
 	if failure != nil {
@@ -96,11 +112,11 @@ func (s *Server) executeCall(ctx context.Context, call *shard.Call) error {
 	}
 }
 
-// Write executes one write for the caller of ctx. Every outcome is a response;
-// the error is for a context that ends first.
+// Write executes one write for the auth.Principal of ctx. Every outcome is a
+// response; the error is for a context that ends first.
 func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
-	builder, call := callBuilder{server: s}, &shard.Call{}
-	builder.loadConfiguration()
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{}
+	builder.beginRequests()
 	if failure := builder.buildWrite(call, request); failure != nil {
 		failCall(call, failure)
 	} else if err := s.executeCall(ctx, call); err != nil {
@@ -111,11 +127,11 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 	return response, nil
 }
 
-// Read executes one read for the caller of ctx. It returns a failure as a gRPC
-// error with a sunreachv1.Error detail, so a unary RPC can return it as it is.
+// Read executes one read for the auth.Principal of ctx. It returns a failure as
+// a gRPC error with a sunreachv1.Error detail, which a unary RPC can return.
 func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	builder, call := callBuilder{server: s}, &shard.Call{Query: request}
-	builder.loadConfiguration()
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{Query: request}
+	builder.beginRequests()
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:
 		failCall(call, failure)

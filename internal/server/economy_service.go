@@ -1,12 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -60,6 +64,11 @@ func (e *economyService) GetRequestStatus(ctx context.Context, request *sunreach
 
 func (e *economyService) GetTrade(ctx context.Context, request *sunreachv1.GetTradeRequest) (*sunreachv1.Trade, error) {
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetTrade{GetTrade: request}})
+	principal := auth.FromContext(ctx)
+	isParty := func(side *sunreachv1.TradeSide) bool { return side.GetPlayer() == principal.Subject }
+	if err == nil && principal.Role == auth.RolePlayer && !slices.ContainsFunc(response.GetTrade().GetSides(), isParty) {
+		return nil, protocol.NewErrorf(command.CodePermissionDenied, "player=%q is not a party to trade_id=%d", principal.Subject, request.GetTradeId())
+	}
 	return response.GetTrade(), err
 }
 
@@ -71,6 +80,20 @@ func (e *economyService) ListPlayerListings(ctx context.Context, request *sunrea
 func (e *economyService) ListPlayerBids(ctx context.Context, request *sunreachv1.ListPlayerBidsRequest) (*sunreachv1.BidPage, error) {
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListPlayerBids{ListPlayerBids: request}})
 	return response.GetBidPage(), err
+}
+
+func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreachv1.IssuePlayerTokenRequest) (*sunreachv1.PlayerToken, error) {
+	layout := e.server.config.Backend.GetWorld().Regions
+	player, err := layout.ParsePlayer(request.GetPlayer())
+	if err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "player=%.400v", err)
+	}
+	lifetime := cmp.Or(time.Duration(request.GetLifetimeSeconds())*time.Second, time.Hour)
+	token, expiresAt, err := auth.FromContext(ctx).IssuePlayerToken(layout.FormatPlayer(player), lifetime)
+	if err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "lifetime_seconds=%d: %v", request.GetLifetimeSeconds(), err)
+	}
+	return &sunreachv1.PlayerToken{Token: token, ExpiresAt: expiresAt.UnixMicro()}, nil
 }
 
 func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {

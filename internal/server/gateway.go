@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/rs/cors"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -62,7 +63,11 @@ func (s *Server) registerHTTPRoutes() {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(w, api.OpenAPIDocument)
 	})
-	s.httpRoutes.HandleFunc("/v1/", s.serveGateway)
+	// Any origin may call, because browsers never attach a bearer token by themselves.
+	s.httpRoutes.Handle("/v1/", cors.New(cors.Options{
+		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader},
+		ExposedHeaders: []string{"Retry-After"}, MaxAge: int(time.Hour.Seconds()),
+	}).Handler(http.HandlerFunc(s.serveGateway)))
 }
 
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {

@@ -36,6 +36,7 @@ func sendHTTP(t *testing.T, world *servertest.World, path, body string, headers 
 	if err != nil {
 		t.Fatal(err)
 	}
+	request.Header.Set("Authorization", "Bearer "+world.Token)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
@@ -47,7 +48,7 @@ func sendHTTP(t *testing.T, world *servertest.World, path, body string, headers 
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
 	result := httpResult{status: response.StatusCode, header: response.Header, body: string(data)}
-	if err != nil || json.NewDecoder(strings.NewReader(result.body)).Decode(&result) != nil {
+	if err != nil || len(data) > 0 && json.NewDecoder(strings.NewReader(result.body)).Decode(&result) != nil {
 		t.Fatalf("%s %s: body %q is not a JSON object: %v", method, path, data, err)
 	}
 	return result

@@ -78,7 +78,7 @@ func (l *localConnection) NewStream(ctx context.Context, _ *grpc.StreamDesc, nam
 		info := &grpc.StreamServerInfo{FullMethod: name, IsServerStream: true}
 		stream.err = l.interceptStream(method.service, localServerStream{stream}, info, method.streamHandler)
 	}()
-	return localClientStream{stream}, nil
+	return &localClientStream{localStream: stream}, nil
 }
 
 // localStream carries one request and any number of responses, without metadata.
@@ -92,22 +92,38 @@ type localStream struct {
 
 func (l *localStream) Context() context.Context { return l.ctx }
 
-type localClientStream struct{ *localStream }
+type localClientStream struct {
+	*localStream
+	// first is the response that Header waited for, until RecvMsg returns it.
+	first proto.Message
+}
 
-func (localClientStream) Header() (metadata.MD, error) { return nil, nil }
-func (localClientStream) Trailer() metadata.MD         { return nil }
-func (localClientStream) CloseSend() error             { return nil }
+func (*localClientStream) Trailer() metadata.MD { return nil }
+func (*localClientStream) CloseSend() error     { return nil }
 
-func (l localClientStream) SendMsg(message any) error {
+// Header waits for the first response, so that a stream that fails at once has
+// the HTTP status and body of any other error.
+func (l *localClientStream) Header() (metadata.MD, error) {
+	if l.first = <-l.responses; l.first == nil {
+		return nil, l.err
+	}
+	return nil, nil
+}
+
+func (l *localClientStream) SendMsg(message any) error {
 	l.requests <- message
 	return nil
 }
 
-func (l localClientStream) RecvMsg(message any) error {
-	if response, isOpen := <-l.responses; isOpen {
-		return copyMessage(message, response)
+func (l *localClientStream) RecvMsg(message any) error {
+	response := l.first
+	if l.first = nil; response == nil {
+		response = <-l.responses
 	}
-	return cmp.Or(l.err, io.EOF)
+	if response == nil {
+		return cmp.Or(l.err, io.EOF)
+	}
+	return copyMessage(message, response)
 }
 
 type localServerStream struct{ *localStream }

@@ -4,7 +4,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,8 +16,8 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -23,6 +25,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/grpccodec"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -43,6 +46,8 @@ const (
 	handshakeTimeout      = 10 * time.Second
 	httpReadTimeout       = 30 * time.Second
 	idleTimeout           = 2 * time.Minute
+
+	defaultPlayerRequestsPerSecond = 20
 )
 
 // Backend is the node behind the API. It is safe for concurrent use.
@@ -66,6 +71,12 @@ type Config struct {
 	Node    topology.NodeID
 	Backend Backend
 	Logger  *slog.Logger
+	// Verifier authenticates every request. Serve keeps its keys up to date.
+	Verifier *auth.Verifier
+	// TLS has the node's certificate. Without it, only loopback clients can connect.
+	TLS *tls.Config
+	// PlayerRequestsPerSecond limits the requests with each player's tokens. The default is 20.
+	PlayerRequestsPerSecond int
 }
 
 // Server serves one node's API.
@@ -80,7 +91,9 @@ type Server struct {
 	localConnection *localConnection
 	readHandlers    map[reflect.Type]*ReadHandler
 	// handlerSlots has one element for each running ReadHandler.Read.
-	handlerSlots chan struct{}
+	handlerSlots                          chan struct{}
+	playerLimiter                         *auth.PlayerLimiter
+	serviceStreamSlots, playerStreamSlots *semaphore.Weighted
 	// serving is cancelled when Shutdown begins.
 	serving    context.Context
 	beginDrain context.CancelFunc
@@ -91,10 +104,13 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
 		readHandlers: map[reflect.Type]*ReadHandler{}, handlerSlots: make(chan struct{}, maxRunningHandlerCount),
+		playerLimiter:      auth.NewPlayerLimiter(cmp.Or(config.PlayerRequestsPerSecond, defaultPlayerRequestsPerSecond)),
+		serviceStreamSlots: semaphore.NewWeighted(maxServiceStreamCount), playerStreamSlots: semaphore.NewWeighted(maxPlayerStreamCount),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
+		grpc.UnaryInterceptor(s.interceptUnary),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxRecvMsgSize(grpccodec.MaxMessageSizeBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -105,7 +121,7 @@ func New(config Config) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 	)
-	s.localConnection = &localConnection{methods: map[string]localMethod{}, interceptStream: s.interceptStream}
+	s.localConnection = &localConnection{methods: map[string]localMethod{}, interceptUnary: s.interceptUnary, interceptStream: s.interceptStream}
 	s.gateway = newGateway()
 	s.registerHTTPRoutes()
 	s.httpServer = &http.Server{
@@ -129,22 +145,27 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation a
 	s.localConnection.addService(description, implementation)
 }
 
-// HandleHTTP adds a plain HTTP route, with a pattern of http.ServeMux.
+// HandleHTTP adds a plain HTTP route, with a pattern of http.ServeMux. The
+// handler does its own authorization; see AuthenticateHTTP.
 func (s *Server) HandleHTTP(pattern string, handler http.Handler) {
 	s.httpRoutes.Handle(pattern, handler)
 }
 
 // Serve accepts connections until Shutdown, or until a listener fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(s.serving)
 	group.Go(func() error {
-		if err := s.grpcServer.Serve(netutil.LimitListener(grpcListener, maxConnectionCount)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+		s.config.Verifier.WatchFile(ctx, s.config.Logger)
+		return nil
+	})
+	group.Go(func() error {
+		if err := s.grpcServer.Serve(newSecureListener(grpcListener, s.config.TLS, "h2")); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			return errors.Join(fmt.Errorf("serve gRPC: %w", err), s.httpServer.Close())
 		}
 		return nil
 	})
 	group.Go(func() error {
-		if err := s.httpServer.Serve(netutil.LimitListener(httpListener, maxConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.httpServer.Serve(newSecureListener(httpListener, s.config.TLS, "http/1.1")); !errors.Is(err, http.ErrServerClosed) {
 			s.grpcServer.Stop()
 			return fmt.Errorf("serve HTTP: %w", err)
 		}
@@ -167,37 +188,5 @@ func (s *Server) Shutdown(ctx context.Context) {
 	group.Go(func() error { return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close()) })
 	if err := group.Wait(); err != nil {
 		s.config.Logger.Warn("closed client connections that did not drain in time", "error", err)
-	}
-}
-
-// contextStream is a grpc.ServerStream with a derived context.
-type contextStream struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (c contextStream) Context() context.Context { return c.ctx }
-
-// interceptStream ends a stream when the server drains. Batch drains by itself.
-func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName {
-		return handler(service, stream)
-	}
-	ctx, cancel := s.cancelOnDrain(stream.Context())
-	defer cancel()
-	err := handler(service, contextStream{stream, ctx})
-	if ctx.Err() != nil && s.serving.Err() != nil {
-		return errDraining
-	}
-	return convertError(err)
-}
-
-// cancelOnDrain derives a context that also ends when Shutdown begins.
-func (s *Server) cancelOnDrain(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(parent)
-	stop := context.AfterFunc(s.serving, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
 	}
 }

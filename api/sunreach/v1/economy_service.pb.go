@@ -480,6 +480,114 @@ func (x *ShardRoute) GetNodeId() uint32 {
 	return 0
 }
 
+// IssuePlayerTokenRequest names a player whom the caller has authenticated.
+type IssuePlayerTokenRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
+	// The default is 3600 and the limit is 86400. The token never outlives the caller's.
+	LifetimeSeconds uint32 `protobuf:"varint,2,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *IssuePlayerTokenRequest) Reset() {
+	*x = IssuePlayerTokenRequest{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuePlayerTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuePlayerTokenRequest) ProtoMessage() {}
+
+func (x *IssuePlayerTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuePlayerTokenRequest.ProtoReflect.Descriptor instead.
+func (*IssuePlayerTokenRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IssuePlayerTokenRequest) GetPlayer() string {
+	if x != nil {
+		return x.Player
+	}
+	return ""
+}
+
+func (x *IssuePlayerTokenRequest) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
+// PlayerToken is a bearer token that acts only as one player.
+type PlayerToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Microseconds since the Unix epoch.
+	ExpiresAt     int64 `protobuf:"varint,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlayerToken) Reset() {
+	*x = PlayerToken{}
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlayerToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlayerToken) ProtoMessage() {}
+
+func (x *PlayerToken) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_economy_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlayerToken.ProtoReflect.Descriptor instead.
+func (*PlayerToken) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_economy_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PlayerToken) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *PlayerToken) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 var File_sunreach_v1_economy_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_economy_service_proto_rawDesc = "" +
@@ -517,7 +625,14 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\n" +
 	"ShardRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId2\xcd\x05\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\\\n" +
+	"\x17IssuePlayerTokenRequest\x12\x16\n" +
+	"\x06player\x18\x01 \x01(\tR\x06player\x12)\n" +
+	"\x10lifetime_seconds\x18\x02 \x01(\rR\x0flifetimeSeconds\"B\n" +
+	"\vPlayerToken\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xa1\x06\n" +
 	"\x0eEconomyService\x12B\n" +
 	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12>\n" +
 	"\x05Write\x12\x19.sunreach.v1.WriteRequest\x1a\x1a.sunreach.v1.WriteResponse\x12?\n" +
@@ -529,7 +644,8 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\bGetTrade\x12\x1c.sunreach.v1.GetTradeRequest\x1a\x12.sunreach.v1.Trade\x12V\n" +
 	"\x12ListPlayerListings\x12&.sunreach.v1.ListPlayerListingsRequest\x1a\x18.sunreach.v1.ListingPage\x12J\n" +
 	"\x0eListPlayerBids\x12\".sunreach.v1.ListPlayerBidsRequest\x1a\x14.sunreach.v1.BidPage\x12?\n" +
-	"\tGetRoutes\x12\x1d.sunreach.v1.GetRoutesRequest\x1a\x13.sunreach.v1.RoutesB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
+	"\tGetRoutes\x12\x1d.sunreach.v1.GetRoutesRequest\x1a\x13.sunreach.v1.Routes\x12R\n" +
+	"\x10IssuePlayerToken\x12$.sunreach.v1.IssuePlayerTokenRequest\x1a\x18.sunreach.v1.PlayerTokenB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
 	file_sunreach_v1_economy_service_proto_rawDescOnce sync.Once
@@ -543,7 +659,7 @@ func file_sunreach_v1_economy_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_economy_service_proto_rawDescData
 }
 
-var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*BatchRequest)(nil),              // 0: sunreach.v1.BatchRequest
 	(*BatchResponse)(nil),             // 1: sunreach.v1.BatchResponse
@@ -552,55 +668,59 @@ var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*RegionRoute)(nil),               // 4: sunreach.v1.RegionRoute
 	(*NodeRoute)(nil),                 // 5: sunreach.v1.NodeRoute
 	(*ShardRoute)(nil),                // 6: sunreach.v1.ShardRoute
-	(*WriteRequest)(nil),              // 7: sunreach.v1.WriteRequest
-	(*ReadRequest)(nil),               // 8: sunreach.v1.ReadRequest
-	(*WriteResponse)(nil),             // 9: sunreach.v1.WriteResponse
-	(*ReadResponse)(nil),              // 10: sunreach.v1.ReadResponse
-	(*GetPlayerRequest)(nil),          // 11: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),         // 12: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),            // 13: sunreach.v1.GetDropRequest
-	(*GetRequestStatusRequest)(nil),   // 14: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 15: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil), // 16: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),     // 17: sunreach.v1.ListPlayerBidsRequest
-	(*Player)(nil),                    // 18: sunreach.v1.Player
-	(*Listing)(nil),                   // 19: sunreach.v1.Listing
-	(*Drop)(nil),                      // 20: sunreach.v1.Drop
-	(*Trade)(nil),                     // 21: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 22: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 23: sunreach.v1.BidPage
+	(*IssuePlayerTokenRequest)(nil),   // 7: sunreach.v1.IssuePlayerTokenRequest
+	(*PlayerToken)(nil),               // 8: sunreach.v1.PlayerToken
+	(*WriteRequest)(nil),              // 9: sunreach.v1.WriteRequest
+	(*ReadRequest)(nil),               // 10: sunreach.v1.ReadRequest
+	(*WriteResponse)(nil),             // 11: sunreach.v1.WriteResponse
+	(*ReadResponse)(nil),              // 12: sunreach.v1.ReadResponse
+	(*GetPlayerRequest)(nil),          // 13: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),         // 14: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),            // 15: sunreach.v1.GetDropRequest
+	(*GetRequestStatusRequest)(nil),   // 16: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),           // 17: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil), // 18: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),     // 19: sunreach.v1.ListPlayerBidsRequest
+	(*Player)(nil),                    // 20: sunreach.v1.Player
+	(*Listing)(nil),                   // 21: sunreach.v1.Listing
+	(*Drop)(nil),                      // 22: sunreach.v1.Drop
+	(*Trade)(nil),                     // 23: sunreach.v1.Trade
+	(*ListingPage)(nil),               // 24: sunreach.v1.ListingPage
+	(*BidPage)(nil),                   // 25: sunreach.v1.BidPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
-	7,  // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
-	8,  // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
-	9,  // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
-	10, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
+	9,  // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
+	10, // 1: sunreach.v1.BatchRequest.reads:type_name -> sunreach.v1.ReadRequest
+	11, // 2: sunreach.v1.BatchResponse.writes:type_name -> sunreach.v1.WriteResponse
+	12, // 3: sunreach.v1.BatchResponse.reads:type_name -> sunreach.v1.ReadResponse
 	6,  // 4: sunreach.v1.BatchResponse.leaders:type_name -> sunreach.v1.ShardRoute
 	4,  // 5: sunreach.v1.Routes.regions:type_name -> sunreach.v1.RegionRoute
 	6,  // 6: sunreach.v1.Routes.leaders:type_name -> sunreach.v1.ShardRoute
 	5,  // 7: sunreach.v1.RegionRoute.nodes:type_name -> sunreach.v1.NodeRoute
 	0,  // 8: sunreach.v1.EconomyService.Batch:input_type -> sunreach.v1.BatchRequest
-	7,  // 9: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
-	11, // 10: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
-	12, // 11: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
-	13, // 12: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
-	14, // 13: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
-	15, // 14: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
-	16, // 15: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
-	17, // 16: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
+	9,  // 9: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
+	13, // 10: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
+	14, // 11: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
+	15, // 12: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
+	16, // 13: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
+	17, // 14: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
+	18, // 15: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
+	19, // 16: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
 	2,  // 17: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	1,  // 18: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	9,  // 19: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	18, // 20: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	19, // 21: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	20, // 22: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	9,  // 23: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	21, // 24: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	22, // 25: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	23, // 26: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	3,  // 27: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
+	7,  // 18: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 19: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	11, // 20: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	20, // 21: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	21, // 22: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	22, // 23: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	11, // 24: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	23, // 25: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	24, // 26: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	25, // 27: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	3,  // 28: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	8,  // 29: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	19, // [19:30] is the sub-list for method output_type
+	8,  // [8:19] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -620,7 +740,7 @@ func file_sunreach_v1_economy_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_economy_service_proto_rawDesc), len(file_sunreach_v1_economy_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	EconomyService_ListPlayerListings_FullMethodName = "/sunreach.v1.EconomyService/ListPlayerListings"
 	EconomyService_ListPlayerBids_FullMethodName     = "/sunreach.v1.EconomyService/ListPlayerBids"
 	EconomyService_GetRoutes_FullMethodName          = "/sunreach.v1.EconomyService/GetRoutes"
+	EconomyService_IssuePlayerToken_FullMethodName   = "/sunreach.v1.EconomyService/IssuePlayerToken"
 )
 
 // EconomyServiceClient is the client API for EconomyService service.
@@ -58,6 +59,8 @@ type EconomyServiceClient interface {
 	ListPlayerBids(ctx context.Context, in *ListPlayerBidsRequest, opts ...grpc.CallOption) (*BidPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error)
+	// IssuePlayerToken returns a token with which a player's own client can trade.
+	IssuePlayerToken(ctx context.Context, in *IssuePlayerTokenRequest, opts ...grpc.CallOption) (*PlayerToken, error)
 }
 
 type economyServiceClient struct {
@@ -171,6 +174,16 @@ func (c *economyServiceClient) GetRoutes(ctx context.Context, in *GetRoutesReque
 	return out, nil
 }
 
+func (c *economyServiceClient) IssuePlayerToken(ctx context.Context, in *IssuePlayerTokenRequest, opts ...grpc.CallOption) (*PlayerToken, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PlayerToken)
+	err := c.cc.Invoke(ctx, EconomyService_IssuePlayerToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // EconomyServiceServer is the server API for EconomyService service.
 // All implementations must embed UnimplementedEconomyServiceServer
 // for forward compatibility.
@@ -198,6 +211,8 @@ type EconomyServiceServer interface {
 	ListPlayerBids(context.Context, *ListPlayerBidsRequest) (*BidPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error)
+	// IssuePlayerToken returns a token with which a player's own client can trade.
+	IssuePlayerToken(context.Context, *IssuePlayerTokenRequest) (*PlayerToken, error)
 	mustEmbedUnimplementedEconomyServiceServer()
 }
 
@@ -237,6 +252,9 @@ func (UnimplementedEconomyServiceServer) ListPlayerBids(context.Context, *ListPl
 }
 func (UnimplementedEconomyServiceServer) GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
+}
+func (UnimplementedEconomyServiceServer) IssuePlayerToken(context.Context, *IssuePlayerTokenRequest) (*PlayerToken, error) {
+	return nil, status.Error(codes.Unimplemented, "method IssuePlayerToken not implemented")
 }
 func (UnimplementedEconomyServiceServer) mustEmbedUnimplementedEconomyServiceServer() {}
 func (UnimplementedEconomyServiceServer) testEmbeddedByValue()                        {}
@@ -428,6 +446,24 @@ func _EconomyService_GetRoutes_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EconomyService_IssuePlayerToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IssuePlayerTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).IssuePlayerToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_IssuePlayerToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).IssuePlayerToken(ctx, req.(*IssuePlayerTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // EconomyService_ServiceDesc is the grpc.ServiceDesc for EconomyService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -470,6 +506,10 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRoutes",
 			Handler:    _EconomyService_GetRoutes_Handler,
+		},
+		{
+			MethodName: "IssuePlayerToken",
+			Handler:    _EconomyService_IssuePlayerToken_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

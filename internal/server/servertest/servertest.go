@@ -6,12 +6,15 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -68,6 +71,10 @@ type World struct {
 	Nodes []*Node
 	// Records is the content of every shard's export.
 	Records *kv.Memory
+	// Keys is the key ring in the file KeyRingPath, and Token is an operator's token.
+	Keys        *auth.KeyRing
+	KeyRingPath string
+	Token       string
 
 	topology atomic.Pointer[topology.World]
 	script   atomic.Pointer[Script]
@@ -86,7 +93,15 @@ type Node struct {
 // Start starts the servers, and stops them when the test ends.
 func Start(t testing.TB, options Options) *World {
 	t.Helper()
-	world := &World{Records: kv.NewMemory()}
+	world := &World{Records: kv.NewMemory(), Keys: auth.NewKeyRing(), KeyRingPath: filepath.Join(t.TempDir(), "keys.toml")}
+	world.Token = world.IssueToken(t, auth.RoleOperator, "tester")
+	if err := world.Keys.Save(world.KeyRingPath); err != nil {
+		t.Fatal(err)
+	}
+	verifier, err := auth.NewVerifier(world.KeyRingPath)
+	if err != nil {
+		t.Fatal(err)
+	}
 	world.SetScript(options.Script)
 	layout := topology.Layout{{Name: "europe", ShardCount: 6}, {Name: "oceania", ShardCount: 6}}
 	cell := topology.Cell{Name: "europe-1", Shards: layout.ListShards()[:6]}
@@ -96,7 +111,7 @@ func Start(t testing.TB, options Options) *World {
 		node := &Node{world: world, Node: topology.Node{
 			ID: topology.NodeID(index + 1), GRPCAddress: grpcListener.Addr().String(), HTTPAddress: httpListener.Addr().String(),
 		}}
-		config := server.Config{Node: node.ID, Backend: node, Logger: slog.New(slog.DiscardHandler)}
+		config := server.Config{Node: node.ID, Backend: node, Verifier: verifier, Logger: slog.New(slog.DiscardHandler)}
 		if options.Configure != nil {
 			options.Configure(&config)
 		}
@@ -130,6 +145,30 @@ func listen(t testing.TB) net.Listener {
 		t.Fatal(err)
 	}
 	return listener
+}
+
+// IssueToken returns a token that is valid for an hour.
+func (w *World) IssueToken(t testing.TB, role auth.Role, subject string) string {
+	token, err := w.Keys.Issue(auth.Claims{Role: role, Subject: subject}, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return token
+}
+
+// RevokeTokens replaces the key ring, and returns once the servers reject Token.
+// It returns an operator's token of the new ring.
+func (w *World) RevokeTokens(t testing.TB) string {
+	w.Keys = auth.NewKeyRing()
+	if err := w.Keys.Save(w.KeyRingPath); err != nil {
+		t.Fatal(err)
+	}
+	request := &http.Request{Header: http.Header{"Authorization": {"Bearer " + w.Token}}}
+	WaitUntil(t, "the old key is rejected", func() bool {
+		_, err := w.Nodes[0].Server.AuthenticateHTTP(request)
+		return err != nil
+	})
+	return w.IssueToken(t, auth.RoleOperator, "tester")
 }
 
 // SetScript replaces the Script. nil means AnswerOK.

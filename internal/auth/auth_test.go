@@ -1,0 +1,164 @@
+package auth
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+var gameServer = Claims{Role: RoleGameServer, Subject: "zone-7"}
+
+func checkNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newVerifier(t testing.TB) (*KeyRing, *Verifier) {
+	ring, path := NewKeyRing(), filepath.Join(t.TempDir(), "keys.toml")
+	checkNoError(t, ring.Save(path))
+	verifier, err := NewVerifier(path)
+	checkNoError(t, err)
+	return ring, verifier
+}
+
+func issueToken(t testing.TB, ring *KeyRing) string {
+	token, err := ring.Issue(gameServer, time.Hour)
+	checkNoError(t, err)
+	return token
+}
+
+func TestCachedTokenAndItsPlayerTokensExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ring, verifier := newVerifier(t)
+		token := issueToken(t, ring)
+		principal, err := verifier.Verify(token)
+		checkNoError(t, err)
+		playerToken, expiresAt, err := principal.IssuePlayerToken("europe:1", 2*time.Hour)
+		if err != nil || principal.Claims != gameServer || !expiresAt.Equal(principal.ExpiresAt) {
+			t.Fatalf("principal = %+v, player token expires at %v (%v); expected the issuer's expiry", principal.Claims, expiresAt, err)
+		}
+		for _, step := range []struct {
+			elapsed time.Duration
+			isValid bool
+		}{{time.Hour - time.Second, true}, {time.Second, false}} {
+			time.Sleep(step.elapsed)
+			for _, candidate := range []string{token, playerToken} {
+				if _, err := verifier.Verify(candidate); (err == nil) != step.isValid {
+					t.Errorf("Verify at %v = %v, expected valid=%v", time.Now(), err, step.isValid)
+				}
+			}
+		}
+	})
+}
+
+func TestKeyRotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ring, verifier := newVerifier(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go verifier.WatchFile(ctx, slog.New(slog.DiscardHandler))
+		oldKeyID, oldToken := ring.ActiveKeyID, issueToken(t, ring)
+		if ring.Remove(oldKeyID) == nil {
+			t.Error("Remove accepted the active key")
+		}
+		checkNoError(t, ring.Activate(ring.Add()))
+		checkNoError(t, ring.Save(verifier.path))
+		newToken := issueToken(t, ring)
+		checkValidity := func(stage string, isOldTokenValid bool) {
+			_, oldError := verifier.Verify(oldToken)
+			if _, newError := verifier.Verify(newToken); newError != nil || (oldError == nil) != isOldTokenValid {
+				t.Errorf("%s: old token: %v, new token: %v; expected old token valid=%v", stage, oldError, newError, isOldTokenValid)
+			}
+		}
+		checkValidity("at once after adding a key", true)
+
+		checkNoError(t, os.WriteFile(verifier.path, []byte("damaged"), 0o600))
+		time.Sleep(2 * reloadInterval)
+		checkValidity("with a damaged file", true)
+
+		checkNoError(t, ring.Remove(oldKeyID))
+		checkNoError(t, ring.Save(verifier.path))
+		time.Sleep(2 * reloadInterval)
+		checkValidity("after removing the old key", false)
+	})
+}
+
+func TestVerifyRejectsInvalidTokens(t *testing.T) {
+	ring, verifier := newVerifier(t)
+	secret := []byte(ring.Keys[0].Secret)
+	sign := func(method jwt.SigningMethod, key any, claim string, value any) string {
+		claims := jwt.MapClaims{"aud": audience, "sub": "zone-7", "role": "operator", "exp": time.Now().Add(time.Hour).Unix()}
+		if claims[claim] = value; value == nil {
+			delete(claims, claim)
+		}
+		token := jwt.NewWithClaims(method, claims)
+		token.Header["kid"] = ring.ActiveKeyID
+		text, err := token.SignedString(key)
+		checkNoError(t, err)
+		return text
+	}
+	_, err := verifier.Verify(sign(jwt.SigningMethodHS256, secret, "", nil))
+	checkNoError(t, err)
+	for name, token := range map[string]string{
+		"empty":           "",
+		"another world":   issueToken(t, NewKeyRing()),
+		"another secret":  sign(jwt.SigningMethodHS256, []byte("another"), "", nil),
+		"unsigned":        sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, "", nil),
+		"no expiry":       sign(jwt.SigningMethodHS256, secret, "exp", nil),
+		"other audience":  sign(jwt.SigningMethodHS256, secret, "aud", "other"),
+		"unknown role":    sign(jwt.SigningMethodHS256, secret, "role", "root"),
+		"missing subject": sign(jwt.SigningMethodHS256, secret, "sub", nil),
+	} {
+		if principal, err := verifier.Verify(token); err == nil {
+			t.Errorf("%s: accepted as %+v", name, principal.Claims)
+		}
+	}
+}
+
+func TestLoadKeyRingDoesNotRepeatSecrets(t *testing.T) {
+	ring, verifier := newVerifier(t)
+	data, err := os.ReadFile(verifier.path)
+	checkNoError(t, err)
+	checkNoError(t, os.WriteFile(verifier.path, append(data, "= syntax error"...), 0o600))
+	if _, err := LoadKeyRing(verifier.path); err == nil || strings.Contains(err.Error(), ring.Keys[0].Secret) {
+		t.Fatalf("error = %v, expected one without the secret", err)
+	}
+}
+
+func TestPlayerLimiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewPlayerLimiter(10)
+		countAdmitted := func(player string, shouldRelease bool) (count int) {
+			for ; limiter.Acquire(player) == nil; count++ {
+				if shouldRelease {
+					limiter.Release(player)
+				}
+			}
+			return count
+		}
+		burstCount, concurrentCount := countAdmitted("europe:1", true), countAdmitted("europe:2", false)
+		time.Sleep(time.Second)
+		if steadyCount := countAdmitted("europe:1", true); burstCount != 20 || steadyCount != 10 || concurrentCount != maxConcurrentRequestsPerPlayer {
+			t.Fatalf("admitted %d in a burst, %d after 1 s and %d concurrently; expected 20, 10 and 16", burstCount, steadyCount, concurrentCount)
+		}
+	})
+}
+
+func FuzzVerify(f *testing.F) {
+	ring, verifier := newVerifier(f)
+	f.Add(issueToken(f, ring))
+	f.Fuzz(func(t *testing.T, token string) {
+		if principal, err := verifier.Verify(token); err == nil && principal.Claims != gameServer {
+			t.Fatalf("accepted claims %+v, which were never issued", principal.Claims)
+		}
+	})
+}

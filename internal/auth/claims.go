@@ -1,0 +1,99 @@
+// Package auth issues and verifies the bearer tokens of the client API, and
+// says what each role may do.
+//
+// A token is a JWT signed with HMAC-SHA256 by a key of the world's key ring.
+// Every node has the ring, because nodes sign player tokens.
+package auth
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	// audience names the product and the version of the token format.
+	audience = "sunreach.v1"
+	// MaxServiceTokenLifetime and MaxPlayerTokenLifetime bound a token's lifetime.
+	MaxServiceTokenLifetime = 366 * 24 * time.Hour
+	MaxPlayerTokenLifetime  = 24 * time.Hour
+)
+
+// Role is the scope of a token.
+type Role string
+
+// The roles.
+const (
+	// RoleOperator may do everything.
+	RoleOperator Role = "operator"
+	// RoleGameServer reads and writes for any player.
+	RoleGameServer Role = "game_server"
+	// RoleReadOnly reads everything and changes nothing.
+	RoleReadOnly Role = "read_only"
+	// RolePlayer trades as one player, and never mints or sinks.
+	RolePlayer Role = "player"
+)
+
+// ListRoles returns every role.
+func ListRoles() []Role { return []Role{RoleOperator, RoleGameServer, RoleReadOnly, RolePlayer} }
+
+var (
+	serviceNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+	// playerPattern admits only the canonical form, so that one player has one rate limit.
+	playerPattern = regexp.MustCompile(`^[^:\s]{1,100}:(0|[1-9][0-9]{0,19})$`)
+)
+
+// Claims is what a token asserts.
+type Claims struct {
+	Role Role
+	// Subject is the player ID for RolePlayer. For the other roles it is the name
+	// of a service or person, which the ledger records.
+	Subject string
+}
+
+func (c Claims) validate() error {
+	switch {
+	case !slices.Contains(ListRoles(), c.Role):
+		return fmt.Errorf("role=%q must be one of %v", c.Role, ListRoles())
+	case c.Role == RolePlayer && !playerPattern.MatchString(c.Subject):
+		return fmt.Errorf("subject=%q must be a player ID such as \"europe:42\"", c.Subject)
+	case c.Role != RolePlayer && !serviceNamePattern.MatchString(c.Subject):
+		return fmt.Errorf("subject=%q must be 1 to 64 letters, digits and the characters ._@-", c.Subject)
+	case strings.EqualFold(c.Subject, playerCaller):
+		return fmt.Errorf("subject=%q is reserved for writes made with player tokens", c.Subject)
+	}
+	return nil
+}
+
+// checkLifetime returns an error unless a token with these claims may live for lifetime.
+func (c Claims) checkLifetime(lifetime time.Duration) error {
+	limit := MaxServiceTokenLifetime
+	if c.Role == RolePlayer {
+		limit = MaxPlayerTokenLifetime
+	}
+	if lifetime < time.Second || lifetime > limit {
+		return fmt.Errorf("lifetime=%v must be from 1s to %v for role %s", lifetime, limit, c.Role)
+	}
+	return nil
+}
+
+// payload is the JSON form of Claims.
+type payload struct {
+	jwt.RegisteredClaims
+	Role Role `json:"role"`
+}
+
+func signToken(key Key, claims Claims, expiresAt time.Time) (string, error) {
+	if err := claims.validate(); err != nil {
+		return "", err
+	}
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{Role: claims.Role, RegisteredClaims: jwt.RegisteredClaims{
+		Subject: claims.Subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expiresAt),
+	}})
+	token.Header["kid"] = key.ID
+	return token.SignedString([]byte(key.Secret))
+}

@@ -1,0 +1,81 @@
+package auth
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+var (
+	everyRole    = ListRoles()
+	serviceRoles = []Role{RoleOperator, RoleGameServer, RoleReadOnly}
+	auditRoles   = []Role{RoleOperator, RoleReadOnly}
+	operatorRole = []Role{RoleOperator}
+)
+
+// methodRoles lists who may call each RPC of the package sunreach.v1. An RPC
+// that is absent is denied to all. The server also confines a player token to
+// requests about its own player.
+var methodRoles = map[string][]Role{
+	"EconomyService/Batch":              serviceRoles,
+	"EconomyService/Write":              {RoleOperator, RoleGameServer, RolePlayer},
+	"EconomyService/GetPlayer":          everyRole,
+	"EconomyService/GetListing":         everyRole,
+	"EconomyService/GetDrop":            everyRole,
+	"EconomyService/GetRequestStatus":   everyRole,
+	"EconomyService/GetTrade":           everyRole,
+	"EconomyService/ListPlayerListings": everyRole,
+	"EconomyService/ListPlayerBids":     everyRole,
+	"EconomyService/GetRoutes":          serviceRoles,
+	"EconomyService/IssuePlayerToken":   {RoleOperator, RoleGameServer},
+
+	"MarketService/SearchListings":  everyRole,
+	"MarketService/GetPriceHistory": everyRole,
+	"MarketService/GetLeaderboard":  everyRole,
+	"MarketService/WatchListing":    everyRole,
+	"MarketService/WatchDrop":       everyRole,
+
+	"HistoryService/ListLedgerEntries": everyRole,
+	"HistoryService/StreamEvents":      everyRole,
+	"HistoryService/GetItemHistory":    serviceRoles,
+	"HistoryService/ExportLedger":      auditRoles,
+
+	"AdminService/GetCatalog":         serviceRoles,
+	"AdminService/GetNodeStatus":      auditRoles,
+	"AdminService/GetWorld":           auditRoles,
+	"AdminService/ExportShard":        auditRoles,
+	"AdminService/UpdateWorld":        operatorRole,
+	"AdminService/OverrideQuarantine": operatorRole,
+}
+
+// IsPublicMethod reports whether an RPC needs no token. Health checks and
+// reflection reveal no more than the published schema.
+func IsPublicMethod(fullMethod string) bool {
+	return strings.HasPrefix(fullMethod, "/grpc.health.") || strings.HasPrefix(fullMethod, "/grpc.reflection.")
+}
+
+// CanCall reports whether the role may call an RPC, such as "/sunreach.v1.EconomyService/Write".
+func (r Role) CanCall(fullMethod string) bool {
+	return slices.Contains(methodRoles[strings.TrimPrefix(fullMethod, "/sunreach.v1.")], r)
+}
+
+// CanWrite reports whether the role may execute operation.
+func (r Role) CanWrite(operation command.Operation) bool {
+	switch r {
+	case RoleOperator:
+		return true
+	case RoleGameServer:
+		return !operation.IsOperator()
+	case RolePlayer:
+		return slices.Contains(playerOperations, operation)
+	default:
+		return false
+	}
+}
+
+var playerOperations = []command.Operation{
+	command.OperationTransfer, command.OperationClaimDeliveries,
+	command.OperationCreateListing, command.OperationCancelListing, command.OperationBuy, command.OperationBid, command.OperationBuyDrop,
+	command.OperationOpenTrade, command.OperationOfferTrade, command.OperationConfirmTrade, command.OperationCancelTrade,
+}

@@ -1,0 +1,180 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+)
+
+const (
+	maxTokenSizeBytes = 2048
+	cachedTokenCount  = 1 << 16
+	reloadInterval    = time.Second
+	// maxEarlyReloadsPerSecond limits the reloads that tokens of unknown keys cause.
+	maxEarlyReloadsPerSecond = 10
+)
+
+var parser = jwt.NewParser(
+	jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience), jwt.WithExpirationRequired())
+
+// Verifier checks tokens against a key ring file. It is safe for concurrent use.
+type Verifier struct {
+	path  string
+	ring  atomic.Pointer[KeyRing]
+	cache *lru.Cache[string, *Principal]
+	// reloadMutex keeps a slow reload from replacing a newer ring.
+	reloadMutex  sync.Mutex
+	earlyReloads *rate.Limiter
+}
+
+// NewVerifier loads the key ring at path.
+func NewVerifier(path string) (*Verifier, error) {
+	cache, err := lru.New[string, *Principal](cachedTokenCount)
+	if err != nil {
+		return nil, err
+	}
+	verifier := &Verifier{path: path, cache: cache, earlyReloads: rate.NewLimiter(maxEarlyReloadsPerSecond, 1)}
+	if err := verifier.reload(); err != nil {
+		return nil, err
+	}
+	return verifier, nil
+}
+
+func (v *Verifier) reload() error {
+	v.reloadMutex.Lock()
+	defer v.reloadMutex.Unlock()
+	ring, err := LoadKeyRing(v.path)
+	if err == nil {
+		v.ring.Store(ring)
+	}
+	return err
+}
+
+// WatchFile rereads the key ring every second until ctx ends. While the file is
+// unreadable or invalid, the previous keys stay in force.
+func (v *Verifier) WatchFile(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	for hasFailed := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		err := v.reload()
+		if err != nil && !hasFailed {
+			logger.Error("cannot reload the token keys; the previous keys stay in force", "error", err)
+		}
+		hasFailed = err != nil
+	}
+}
+
+// Verify returns the holder of a valid token.
+func (v *Verifier) Verify(token string) (*Principal, error) {
+	if len(token) > maxTokenSizeBytes {
+		return nil, fmt.Errorf("the token has %d bytes; the limit is %d", len(token), maxTokenSizeBytes)
+	}
+	principal, isCached := v.cache.Get(token)
+	if !isCached {
+		var err error
+		if principal, err = v.parseToken(token); err != nil {
+			return nil, err
+		}
+		v.cache.Add(token, principal)
+	}
+	if err := principal.CheckValidity(); err != nil {
+		return nil, err
+	}
+	return principal, nil
+}
+
+func (v *Verifier) parseToken(token string) (*Principal, error) {
+	principal := &Principal{verifier: v}
+	var claims payload
+	_, err := parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
+		id, _ := parsed.Header["kid"].(string)
+		if v.ring.Load().findKey(id) == nil && v.earlyReloads.Allow() {
+			// The key may have been added just now. WatchFile reports a failure.
+			_ = v.reload()
+		}
+		key := v.ring.Load().findKey(id)
+		if key == nil {
+			return nil, fmt.Errorf("key id=%.32q is not in the node's key ring", id)
+		}
+		principal.key = *key
+		return []byte(key.Secret), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	principal.Claims, principal.ExpiresAt = Claims{Role: claims.Role, Subject: claims.Subject}, claims.ExpiresAt.Time
+	if principal.caller = []byte(claims.Subject); claims.Role == RolePlayer {
+		principal.caller = []byte(playerCaller)
+	}
+	return principal, principal.validate()
+}
+
+// playerCaller is the calling service of a write made with a player token.
+const playerCaller = "player"
+
+// Principal is the holder of a verified token. It is immutable.
+type Principal struct {
+	Claims
+	ExpiresAt time.Time
+
+	verifier *Verifier
+	key      Key
+	caller   []byte
+}
+
+// GetCaller returns the name that the ledger records for the principal's writes.
+func (p *Principal) GetCaller() []byte { return p.caller }
+
+// CheckValidity returns an error once the token has expired or its key has been
+// removed. It is cheap enough to call for each message of a stream.
+func (p *Principal) CheckValidity() error {
+	if !time.Now().Before(p.ExpiresAt) {
+		return fmt.Errorf("the token expired at %s", p.ExpiresAt.UTC().Format(time.RFC3339))
+	}
+	if !slices.Contains(p.verifier.ring.Load().Keys, p.key) {
+		return errors.New("the token's key has been removed")
+	}
+	return nil
+}
+
+// IssuePlayerToken returns a token for player, and its expiry. It has the key of
+// the principal's own token and expires no later, so revoking that revokes both.
+func (p *Principal) IssuePlayerToken(player string, lifetime time.Duration) (string, time.Time, error) {
+	claims := Claims{Role: RolePlayer, Subject: player}
+	if err := claims.checkLifetime(lifetime); err != nil {
+		return "", time.Time{}, err
+	}
+	expiresAt := time.Now().Add(lifetime).Truncate(jwt.TimePrecision)
+	if expiresAt.After(p.ExpiresAt) {
+		expiresAt = p.ExpiresAt
+	}
+	token, err := signToken(p.key, claims, expiresAt)
+	return token, expiresAt, err
+}
+
+type principalKey struct{}
+
+// NewContext returns a context that carries principal.
+func NewContext(parent context.Context, principal *Principal) context.Context {
+	return context.WithValue(parent, principalKey{}, principal)
+}
+
+// FromContext returns the principal of ctx, or nil.
+func FromContext(ctx context.Context) *Principal {
+	principal, _ := ctx.Value(principalKey{}).(*Principal)
+	return principal
+}

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"golang.org/x/net/netutil"
+)
+
+// tlsHandshakeRecord is the first byte of every TLS connection, and of no HTTP request.
+const tlsHandshakeRecord = 0x16
+
+// secureListener accepts TLS from anywhere, and plaintext only on loopback.
+type secureListener struct {
+	net.Listener
+	// config is nil if the node has no certificate.
+	config *tls.Config
+}
+
+// newSecureListener negotiates protocol with ALPN, and bounds the connection count.
+func newSecureListener(listener net.Listener, config *tls.Config, protocol string) net.Listener {
+	if config = config.Clone(); config != nil {
+		config.NextProtos = []string{protocol}
+	}
+	return secureListener{netutil.LimitListener(listener, maxConnectionCount), config}
+}
+
+func (l secureListener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	// Detection waits for the client, so it runs on the connection's own goroutine.
+	return &secureConnection{Conn: raw, getTransport: sync.OnceValues(func() (net.Conn, error) { return l.detectTransport(raw) })}, nil
+}
+
+func (l secureListener) detectTransport(raw net.Conn) (net.Conn, error) {
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(raw, first); err != nil {
+		return nil, err
+	}
+	replayed := &replayedConnection{Conn: raw, reader: io.MultiReader(bytes.NewReader(first), raw)}
+	address, _ := raw.LocalAddr().(*net.TCPAddr)
+	switch {
+	case first[0] == tlsHandshakeRecord && l.config != nil:
+		return tls.Server(replayed, l.config), nil
+	case address != nil && address.IP.IsLoopback():
+		return replayed, nil
+	default:
+		return nil, fmt.Errorf("a connection to %v must use TLS", raw.LocalAddr())
+	}
+}
+
+// secureConnection reads and writes through the detected transport. Deadlines
+// and Close apply to the socket.
+type secureConnection struct {
+	net.Conn
+	getTransport func() (net.Conn, error)
+}
+
+func (c *secureConnection) Read(buffer []byte) (int, error) {
+	transport, err := c.getTransport()
+	if err != nil {
+		return 0, err
+	}
+	return transport.Read(buffer)
+}
+
+func (c *secureConnection) Write(data []byte) (int, error) {
+	transport, err := c.getTransport()
+	if err != nil {
+		return 0, err
+	}
+	return transport.Write(data)
+}
+
+// replayedConnection yields the byte that detection consumed before the rest.
+type replayedConnection struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c *replayedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
