@@ -26,9 +26,9 @@ func getTransportStatus(code command.Code) (codes.Code, int) {
 	case command.CodeOverloaded, command.CodeRateLimited:
 		return codes.ResourceExhausted, http.StatusTooManyRequests
 	case command.CodeKeyNotFound, command.CodePlayerNotFound, command.CodeListingNotFound,
-		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound:
+		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound:
 		return codes.NotFound, http.StatusNotFound
-	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease:
+	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease, command.CodeCursorExpired:
 		return codes.FailedPrecondition, http.StatusUnprocessableEntity
 	case command.CodeInternal:
 		return codes.Internal, http.StatusInternalServerError
