@@ -3,11 +3,22 @@ BUF := go tool -modfile=$(CURDIR)/tools/generate/go.mod buf
 GOLANGCI_LINT := go tool -modfile=tools/lint/go.mod golangci-lint
 PACKAGES ?= ./...
 GENERATED_FILES := find api -name '*.pb.go' -o -name '*.pb.gw.go' -o -name '*.swagger.json'
+VERSION ?=
+BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/version.release=$(VERSION)"
+RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 
-.PHONY: build test simulate lint lint-go lint-api generate
+.PHONY: build release test simulate lint lint-go lint-api generate
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/sunreach ./cmd/sunreach
+	$(BUILD) -o bin/sunreach ./cmd/sunreach
+
+release:
+	@[ -n "$(VERSION)" ] || { echo "usage: make release VERSION=v1.2.3"; exit 1; }
+	for platform in $(RELEASE_PLATFORMS); do \
+	  export GOOS=$${platform%/*} GOARCH=$${platform#*/}; \
+	  $(BUILD) -o dist/sunreach-$(VERSION)-$$GOOS-$$GOARCH ./cmd/sunreach || exit 1; \
+	done
+	cd dist && sha256sum sunreach-$(VERSION)-* > SHA256SUMS
 
 test:
 	go test -race $(PACKAGES)

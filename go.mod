@@ -8,7 +8,7 @@ require (
 	github.com/cespare/xxhash/v2 v2.3.0
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/dustin/go-humanize v1.1.0
-	github.com/golang-jwt/jwt/v5 v5.5.0
+	github.com/golang-jwt/jwt/v5 v5.3.1
 	github.com/google/btree v1.1.3
 	github.com/google/go-cmp v0.7.0
 	github.com/google/renameio/v2 v2.0.2
@@ -19,7 +19,7 @@ require (
 	github.com/planetscale/vtprotobuf v0.6.1-0.20240319094008-0393e58bdf10
 	github.com/prometheus/client_golang v1.16.0
 	github.com/prometheus/procfs v0.23.0
-	github.com/rs/cors v1.12.0
+	github.com/rs/cors v1.11.1
 	github.com/shirou/gopsutil/v4 v4.26.12
 	go.etcd.io/raft/v3 v3.7.0
 	go.uber.org/goleak v1.3.0

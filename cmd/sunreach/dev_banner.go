@@ -7,17 +7,19 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (
-	sampleFunds     = 10_000
-	sampleQuantity  = 100
-	sampleUnitPrice = 25
-	sampleDuration  = 24 * time.Hour
-	sampleTimeout   = time.Minute
+	sampleFunds      = 10_000
+	sampleQuantity   = 100
+	sampleUnitPrice  = 25
+	sampleDuration   = 24 * time.Hour
+	devTokenLifetime = 30 * 24 * time.Hour
+	sampleTimeout    = time.Minute
 )
 
 // sampleMarket is a funded buyer and a listing in another region.
@@ -79,7 +81,12 @@ func printBanner(ctx context.Context, running *cluster.Cluster) error {
 		endpoints.addRow(region.Name, "http://"+first.HTTPAddress, first.GRPCAddress)
 	}
 	endpoints.print()
-	if err := printSamplePurchase(ctx, running); err != nil {
+	token, err := directory.IssueToken(auth.Claims{Role: auth.RoleGameServer, Subject: "dev"}, devTokenLifetime)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Game server token: %s\nOperator token:    %s\n\n", token, running.GetProfile().Token)
+	if err := printSamplePurchase(ctx, running, token); err != nil {
 		fmt.Printf("No sample purchase: %v\n\n", err)
 	}
 	suffix := ""
@@ -92,7 +99,7 @@ func printBanner(ctx context.Context, running *cluster.Cluster) error {
 	return ctx.Err()
 }
 
-func printSamplePurchase(ctx context.Context, running *cluster.Cluster) error {
+func printSamplePurchase(ctx context.Context, running *cluster.Cluster, token string) error {
 	world := running.GetWorld()
 	assets, err := running.GetAdmin().GetCatalog(ctx)
 	if err != nil {
@@ -105,12 +112,11 @@ func printSamplePurchase(ctx context.Context, running *cluster.Cluster) error {
 	if err := createSampleMarket(ctx, running, &market, min(sampleDuration, assets.GetRules().MaxListingDuration)); err != nil {
 		return err
 	}
-	fmt.Printf(`Buy one %[1]s from %[2]s. Repeat it: the same key returns the same result and charges once.
-
-  curl -s http://%[3]s/v1/write -H 'Idempotency-Key: purchase-%[8]d' -d '{"player":"%[4]s","buy":{"listing_id":"%[5]d","quantity":1,"currency":"%[6]s","max_unit_price":%[7]d}}'
-  curl -s http://%[3]s/v1/players/%[4]s
-
-`, market.item, market.seller, world.ListRegionNodes(0)[0].HTTPAddress, market.buyer, market.listingID, market.currency,
-		sampleUnitPrice, market.listingID)
+	baseURL, authorization := "http://"+world.ListRegionNodes(0)[0].HTTPAddress, "-H 'Authorization: Bearer "+token+"'"
+	purchase := fmt.Sprintf(`{"player":%q,"buy":{"listing_id":"%d","quantity":1,"currency":%q,"max_unit_price":%d}}`,
+		market.buyer, market.listingID, market.currency, sampleUnitPrice)
+	fmt.Printf("Buy one %s from %s. Repeat it: the same key returns the same result and charges once.\n\n", market.item, market.seller)
+	fmt.Printf("  curl -s %s/v1/write %s -H 'Idempotency-Key: purchase-%d' -d '%s'\n\n", baseURL, authorization, market.listingID, purchase)
+	fmt.Printf("  curl -s %s/v1/players/%s %s\n\n", baseURL, market.buyer, authorization)
 	return nil
 }

@@ -93,12 +93,12 @@ func TestInitRejectsInvalidInputAndWritesNothing(t *testing.T) {
 	sunreach := newShell(t)
 	sunreach.writeFile("typo.toml", "[[regions]]\nname = \"europe\"\nshards = 3\n")
 	for flags, expected := range map[string]string{
-		"":                                        "no regions",
-		"--machines typo.toml":                    `line 3: unknown key "regions.shards"`,
-		"--region europe":                         "expected NAME=MACHINE",
-		"--region europe=a,b":                     "machine count 2",
-		"--region europe=a,b,c:port":              `machine "c:port"`,
-		"--region europe=a@one,b@one,c@two":       `failure_domain="one"`,
+		"":                                  "no regions",
+		"--machines typo.toml":              `line 3: unknown key "regions.shards"`,
+		"--region europe":                   "expected NAME=MACHINE",
+		"--region europe=a,b":               "machine count 2",
+		"--region europe=a,b,c:port":        `machine "c:port"`,
+		"--region europe=a@one,b@one,c@two": `failure_domain="one"`,
 		"--region europe=a,b,c --replica-count 1": "replica_count=1",
 		"--region europe=a,b,c --shard-count=-1":  "shard_count=-1",
 	} {

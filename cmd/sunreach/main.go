@@ -26,6 +26,7 @@ type commandLine struct {
 	Init     initCommand     `cmd:"" group:"Deploy" help:"Create a world: its topology, credentials and node directories."`
 	Node     nodeCommand     `cmd:"" group:"Deploy" help:"Run one node."`
 	Topology topologyCommand `cmd:"" group:"Deploy" help:"Add, drain and remove cells, and replace machines."`
+	Token    tokenCommand    `cmd:"" group:"Deploy" help:"Issue tokens and rotate their keys."`
 	Restart  restartCommand  `cmd:"" group:"Deploy" help:"Restart or upgrade all nodes, one at a time."`
 
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show health, leaders, links and backlog."`

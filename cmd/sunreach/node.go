@@ -24,6 +24,9 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if _, err := config.LoadCredentials(); err != nil {
+		return err
+	}
 	self, _ := world.FindNode(config.NodeID)
 	addresses := config.ResolveListenAddresses(world)
 	fmt.Printf("The configuration of node %s is valid: peer %s, gRPC %s, HTTP %s.\n",

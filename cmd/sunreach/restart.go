@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -38,13 +37,9 @@ func (c *restartCommand) Run(ctx context.Context) error {
 
 // restartNode substitutes values that World.Validate limits to shell-safe characters.
 func (c *restartCommand) restartNode(ctx context.Context, node topology.Node) error {
-	host, _, err := net.SplitHostPort(node.PeerAddress)
-	if err != nil {
-		return err
-	}
 	var arguments []string
 	for _, argument := range c.Command {
-		arguments = append(arguments, strings.NewReplacer("{host}", host, "{node}", node.Name).Replace(argument))
+		arguments = append(arguments, strings.NewReplacer("{host}", node.GetHost(), "{node}", node.Name).Replace(argument))
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr

@@ -34,8 +34,9 @@ func (f *Files) ListPaths() []*string {
 	return []*string{&f.AuthorityFile, &f.PeerCertificateFile, &f.PeerKeyFile, &f.APICertificateFile, &f.APIKeyFile}
 }
 
-// LoadPeerConfig returns the mutual TLS configuration for both ends of peer connections.
-func (f *Files) LoadPeerConfig() (*tls.Config, error) {
+// LoadPeerConfig returns the mutual TLS configuration for both ends of peer
+// connections. It checks that the authority signed the certificate for peerName.
+func (f *Files) LoadPeerConfig(peerName string) (*tls.Config, error) {
 	config, err := loadConfig(f.PeerCertificateFile, f.PeerKeyFile)
 	if err != nil {
 		return nil, err
@@ -47,6 +48,9 @@ func (f *Files) LoadPeerConfig() (*tls.Config, error) {
 	config.RootCAs = x509.NewCertPool()
 	if !config.RootCAs.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("tls.authority_file=%q does not contain a PEM certificate", f.AuthorityFile)
+	}
+	if _, err := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, DNSName: peerName}); err != nil {
+		return nil, fmt.Errorf("tls.peer_certificate_file=%q: %w", f.PeerCertificateFile, err)
 	}
 	config.ClientCAs, config.MinVersion = config.RootCAs, tls.VersionTLS13
 	return config, nil

@@ -7,13 +7,18 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/sulvane/sunreach/internal/credentials"
 	"github.com/sulvane/sunreach/internal/tomlfile"
 	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/transport"
 )
 
-// ConfigFormatVersion is the format_version of node.toml.
-const ConfigFormatVersion = 1
+const (
+	// ConfigFormatVersion is the format_version of node.toml.
+	ConfigFormatVersion = 1
+	// TokenKeysFileName is the default of AuthConfig.TokenKeysFile.
+	TokenKeysFileName = "token-keys.toml"
+)
 
 // Config is the content of node.toml. Paths in the file are relative to its
 // directory, so that a node's directory can be copied to another machine.
@@ -24,11 +29,21 @@ type Config struct {
 	// it rebuilds it from its cell.
 	DataDirectory string `toml:"data_directory"`
 	// WorldFile is the topology. The node rewrites it when it learns a higher version.
-	WorldFile string       `toml:"world_file"`
-	LogLevel  slog.Level   `toml:"log_level"`
-	Listen    ListenConfig `toml:"listen"`
+	WorldFile string            `toml:"world_file"`
+	LogLevel  slog.Level        `toml:"log_level"`
+	Listen    ListenConfig      `toml:"listen"`
+	TLS       credentials.Files `toml:"tls"`
+	Auth      AuthConfig        `toml:"auth"`
 	// PeerProxy, if it has an address, carries connections to other nodes.
 	PeerProxy transport.Proxy `toml:"peer_proxy,omitempty"`
+}
+
+// AuthConfig configures the authentication of clients.
+type AuthConfig struct {
+	// TokenKeysFile has the keys whose tokens are accepted. The node rereads it.
+	TokenKeysFile string `toml:"token_keys_file"`
+	// PlayerRequestsPerSecond limits each player's tokens. Zero means the server's default.
+	PlayerRequestsPerSecond int `toml:"player_requests_per_second,omitempty"`
 }
 
 // ListenConfig has the addresses to bind. An empty peer, gRPC or HTTP address
@@ -44,7 +59,10 @@ type ListenConfig struct {
 
 // NewConfig returns the default configuration of the node with the given ID.
 func NewConfig(id topology.NodeID) Config {
-	return Config{FormatVersion: ConfigFormatVersion, NodeID: id, DataDirectory: "data", WorldFile: "world.toml"}
+	return Config{
+		FormatVersion: ConfigFormatVersion, NodeID: id, DataDirectory: "data", WorldFile: "world.toml",
+		TLS: credentials.NewFiles("tls"), Auth: AuthConfig{TokenKeysFile: TokenKeysFileName},
+	}
 }
 
 // LoadConfig reads and validates the file at path, and resolves its relative paths.
@@ -56,7 +74,7 @@ func LoadConfig(path string) (Config, error) {
 	if err := config.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, field := range []*string{&config.DataDirectory, &config.WorldFile} {
+	for _, field := range append(config.TLS.ListPaths(), &config.DataDirectory, &config.WorldFile, &config.Auth.TokenKeysFile) {
 		if !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
@@ -70,6 +88,9 @@ func (c *Config) validate() error {
 	}
 	if c.DataDirectory == "" || c.WorldFile == "" {
 		return fmt.Errorf("data_directory=%q and world_file=%q must not be empty", c.DataDirectory, c.WorldFile)
+	}
+	if c.Auth.PlayerRequestsPerSecond < 0 {
+		return fmt.Errorf("auth.player_requests_per_second=%d must not be negative", c.Auth.PlayerRequestsPerSecond)
 	}
 	for _, entry := range []struct{ field, address string }{
 		{"listen.peer_address", c.Listen.PeerAddress},

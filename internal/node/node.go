@@ -76,6 +76,10 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	credentials, err := config.LoadCredentials()
+	if err != nil {
+		return err
+	}
 	loopContext, stopLoop := context.WithCancelCause(context.Background())
 	defer stopLoop(nil)
 	disk, err := storage.Open(config.DataDirectory, storage.Options{Logger: logger, OnFailure: stopLoop})
@@ -95,11 +99,15 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 
 	n := newNode(config, world, logger)
 	n.transport = transport.New(transport.Config{
-		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, Handler: n.loop, Logger: logger,
+		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
+		Handler: n.loop, Logger: logger,
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()
-	apiServer := server.New(server.Config{Node: config.NodeID, Backend: n, Logger: logger})
+	apiServer := server.New(server.Config{
+		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
+		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond,
+	})
 	n.registerHistory(apiServer)
 	if n.loop.engine, err = n.newEngine(disk, stopLoop, nil); err != nil {
 		n.workers.close()

@@ -3,7 +3,8 @@
 //
 //	world.toml            the topology as of the last command run on this directory
 //	client.toml           the operator's client profile
-//	nodes/NAME/node.toml  with the node's copy of the topology and its data directory
+//	authority/            the certificate authority and the token keys
+//	nodes/NAME/node.toml  with the node's topology, credentials and data directory
 package provision
 
 import (
@@ -17,11 +18,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/credentials"
 	"github.com/sulvane/sunreach/internal/node"
 	"github.com/sulvane/sunreach/internal/profile"
 	"github.com/sulvane/sunreach/internal/tomlfile"
 	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/transport"
 )
 
 const maxConcurrentNodeCount = 8
@@ -78,10 +82,21 @@ func (d Directory) Initialize(world *topology.World, options Options) error {
 }
 
 func (d Directory) writeWorld(world *topology.World, options Options) error {
+	authority, err := credentials.CreateAuthority(d.getAuthorityPath())
+	if err != nil {
+		return err
+	}
+	if err := auth.NewKeyRing().Save(d.getKeyRingPath()); err != nil {
+		return err
+	}
 	if err := d.writeNodes(world, world.ListNodes(), options); err != nil {
 		return err
 	}
-	return d.saveWorld(world, &profile.Profile{})
+	token, err := d.issueProfileToken()
+	if err != nil {
+		return err
+	}
+	return d.saveWorld(world, &profile.Profile{Token: token, AuthorityCertificate: string(authority.GetCertificatePEM())})
 }
 
 // updateWorld records a new version of the topology, and its addresses in the profile.
@@ -136,10 +151,30 @@ func (d Directory) writeNode(world *topology.World, member topology.Node, option
 	if err != nil {
 		return err
 	}
+	if err := d.writeCredentials(member, config); err != nil {
+		return err
+	}
 	if err := topology.SaveWorld(config.WorldFile, world); err != nil || options.BootstrapNode == nil {
 		return err
 	}
 	return options.BootstrapNode(config)
+}
+
+func (d Directory) writeCredentials(member topology.Node, config node.Config) error {
+	authority, err := credentials.LoadAuthority(d.getAuthorityPath())
+	if err != nil {
+		return err
+	}
+	ring, err := auth.LoadKeyRing(d.getKeyRingPath())
+	if err != nil {
+		return err
+	}
+	// Loopback names let a tool on the node's own machine, or behind a tunnel, verify it.
+	hosts := []string{"localhost", "127.0.0.1", "::1", member.GetHost()}
+	if err := authority.IssueNodeFiles(config.TLS, transport.GetCertificateName(member.ID), hosts); err != nil {
+		return err
+	}
+	return ring.Save(config.Auth.TokenKeysFile)
 }
 
 // BootstrapEmpty returns the Options.BootstrapNode of a world without players.

@@ -125,6 +125,12 @@ func (w *World) allocateNode(name string, machine Machine) Node {
 	}
 }
 
+// GetHost returns the host of the node's peer address.
+func (n *Node) GetHost() string {
+	host, _, _ := net.SplitHostPort(n.PeerAddress)
+	return host
+}
+
 // GetFirstPort returns the port of the node's peer address, which starts its port range.
 func (n *Node) GetFirstPort() int {
 	_, portText, _ := net.SplitHostPort(n.PeerAddress)

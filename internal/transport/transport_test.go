@@ -277,10 +277,11 @@ func (n *network) enableTLS(t *testing.T) {
 	}
 	for index := range n.configs {
 		files := credentials.NewFiles(t.TempDir())
-		if err := authority.IssueNodeFiles(files, transport.GetCertificateName(topology.NodeID(index+1)), nil); err != nil {
+		name := transport.GetCertificateName(topology.NodeID(index + 1))
+		if err := authority.IssueNodeFiles(files, name, nil); err != nil {
 			t.Fatal(err)
 		}
-		if n.configs[index].TLS, err = files.LoadPeerConfig(); err != nil {
+		if n.configs[index].TLS, err = files.LoadPeerConfig(name); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -109,7 +109,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.world, err = topology.LoadWorld(c.directory.GetWorldPath()); errors.Is(err, fs.ErrNotExist) {
 		err = c.initializeWorld()
 	} else if err == nil {
-		err = c.ports.reserveNodes(c.world.ListNodes())
+		err = c.reopenWorld()
 	}
 	if err != nil {
 		return err
@@ -123,6 +123,13 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	return c.WaitUntilHealthy(ctx)
+}
+
+func (c *Cluster) reopenWorld() error {
+	if err := c.ports.reserveNodes(c.world.ListNodes()); err != nil {
+		return err
+	}
+	return c.directory.RenewProfile()
 }
 
 func (c *Cluster) initializeWorld() (err error) {
