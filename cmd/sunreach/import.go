@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/importer"
@@ -21,12 +19,11 @@ const (
 
 type importCommand struct {
 	connectionFlags
-	File      string `arg:"" type:"existingfile" help:"CSV file with the columns player, asset, quantity and, optionally, attributes. A player's rows are adjacent."`
-	Name      string `default:"initial" help:"Name of the import. A player is imported once for each name."`
-	Delimiter string `default:"," help:"Field separator: one character, or 'tab'."`
-	FromLine  int    `placeholder:"N" help:"Skip the players that start before this line, to resume faster."`
-	Window    int    `default:"8192" help:"Outstanding requests. Lower it to leave capacity for live traffic."`
-	DryRun    bool   `help:"Check the file and change nothing."`
+	File     string `arg:"" type:"existingfile" help:"CSV file with the columns player, asset, quantity and, optionally, attributes. A player's rows are adjacent."`
+	Name     string `default:"initial" help:"Name of the import. A player is imported once for each name."`
+	FromLine int    `placeholder:"N" help:"Skip the players that start before this line, to resume faster."`
+	Window   int    `default:"8192" help:"Outstanding requests. Lower it to leave capacity for live traffic."`
+	DryRun   bool   `help:"Check the file and change nothing."`
 }
 
 func (c *importCommand) Help() string {
@@ -34,10 +31,7 @@ func (c *importCommand) Help() string {
 }
 
 func (c *importCommand) Validate() error {
-	c.Delimiter = strings.Replace(c.Delimiter, "tab", "\t", 1)
 	switch {
-	case utf8.RuneCountInString(c.Delimiter) != 1:
-		return fmt.Errorf("--delimiter=%q must be one character or 'tab'", c.Delimiter)
 	case c.Window < 1 || c.Window > maxImportWindowSize:
 		return fmt.Errorf("--window=%d must be from 1 to %d", c.Window, maxImportWindowSize)
 	case c.Name == "" || len(c.Name) > maxImportNameSizeBytes:
@@ -53,7 +47,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	defer adminClient.Close()
 	job := importer.Importer{
-		Layout: world.Regions, Delimiter: []rune(c.Delimiter)[0], Name: c.Name, FromLine: c.FromLine, WindowSize: c.Window,
+		Layout: world.Regions, Name: c.Name, FromLine: c.FromLine, WindowSize: c.Window,
 	}
 	if job.Catalog, err = adminClient.GetCatalog(ctx); err != nil {
 		return err
@@ -92,7 +86,8 @@ func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, 
 	}
 	progress, err := job.ImportFile(ctx, file)
 	if err != nil {
-		return fmt.Errorf("%s: %w; repeat the command with --from-line=%d to continue", c.File, err, progress.ResumeLine)
+		return fmt.Errorf("%s: %w; --from-line=%d resumes at the first unfinished player, and --from-line=%d skips that player",
+			c.File, err, progress.ResumeLine, progress.ResumeLine+1)
 	}
 	fmt.Printf("Imported %d players.\n", progress.PlayerCount)
 	return nil

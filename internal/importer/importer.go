@@ -26,9 +26,8 @@ const (
 
 // Importer imports one file.
 type Importer struct {
-	Layout    topology.Layout
-	Catalog   *catalog.Catalog
-	Delimiter rune
+	Layout  topology.Layout
+	Catalog *catalog.Catalog
 	// Name scopes the idempotency keys. A player is imported once for each name.
 	Name string
 	// FromLine skips the players that start before this line.

@@ -22,7 +22,7 @@ type recorder struct {
 func newRecorder() *recorder {
 	r := &recorder{Importer: Importer{
 		Layout:  topology.Layout{{Name: "europe", ShardCount: 2}, {Name: "oceania", ShardCount: 2}},
-		Catalog: catalog.GetDefault(), Delimiter: ',', Name: "test", WindowSize: 2, ReportProgress: func(Progress) {},
+		Catalog: catalog.GetDefault(), Name: "test", WindowSize: 2, ReportProgress: func(Progress) {},
 	}}
 	r.Submit = func(_ topology.RegionID, call *client.Call) {
 		description := call.Write.Player + " " + call.Write.IdempotencyKey
@@ -58,6 +58,7 @@ func TestEquivalentFilesSendTheSameRequests(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":            cleanFile,
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
+		"semicolons":       strings.Replace(strings.ReplaceAll(cleanFile, ",", ";"), "+1;", "+1,", 1),
 		"blank rows":       "\n,,,\n" + strings.ReplaceAll(cleanFile, "\n", ",\n ,,\n"),
 		"case and spaces":  strings.NewReplacer("player", " Player ", "europe", "Europe", "gold", " GOLD").Replace(cleanFile),
 		"reordered, split": "quantity,attributes,asset,player\n1,\"+1,fire\",sunblade,europe:1\n60,,gold,europe:1\n40,,gold,europe:1\n5,,copper_ore,oceania:2\n0,,gems,europe:3",
@@ -72,7 +73,7 @@ func TestEquivalentFilesSendTheSameRequests(t *testing.T) {
 func TestInvalidFileSendsNothing(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                     "the file is empty",
-		"player;asset;quantity\n":              "--delimiter",
+		"player|asset|quantity\n":              `heading "player|asset|quantity"`,
 		"player,asset\n":                       `no column "quantity"`,
 		"player,asset,quantity,asset\n":        "unknown or repeated",
 		cleanFile + "mars:1,gold,1":            `line 6: player "mars:1" names unknown region`,

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -27,6 +29,8 @@ const (
 	columnCount
 )
 
+const readBufferSizeBytes = 64 << 10
+
 var columnNames = [columnCount]string{"player", "asset", "quantity", "attributes"}
 
 // row is one valid line of the file.
@@ -46,8 +50,14 @@ type rowReader struct {
 }
 
 func (i *Importer) newRowReader(source io.Reader) (*rowReader, error) {
-	records := csv.NewReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
-	records.Comma, records.FieldsPerRecord, records.ReuseRecord = i.Delimiter, -1, true
+	text := bufio.NewReaderSize(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), readBufferSizeBytes)
+	records := csv.NewReader(text)
+	records.FieldsPerRecord, records.ReuseRecord = -1, true
+	// No heading contains a separator, so the first one in the file is the file's.
+	prefix, _ := text.Peek(readBufferSizeBytes)
+	if index := bytes.IndexAny(prefix, ",;\t"); index >= 0 {
+		records.Comma = rune(prefix[index])
+	}
 	reader := &rowReader{records: records, layout: i.Layout, assets: i.Catalog}
 	header, line, err := reader.readRecord()
 	if errors.Is(err, io.EOF) {
@@ -59,8 +69,8 @@ func (i *Importer) newRowReader(source io.Reader) (*rowReader, error) {
 	for _, heading := range header {
 		column := slices.Index(columnNames[:], strings.ToLower(strings.TrimSpace(heading)))
 		if column < 0 && !isBlank(heading) || column >= 0 && slices.Contains(reader.columns, column) {
-			return nil, fmt.Errorf("line %d: heading %.80q is unknown or repeated; expected %s, separated by %q (see --delimiter)",
-				line, heading, strings.Join(columnNames[:], ", "), i.Delimiter)
+			return nil, fmt.Errorf("line %d: heading %.80q is unknown or repeated; expected %s",
+				line, heading, strings.Join(columnNames[:], ", "))
 		}
 		reader.columns = append(reader.columns, column)
 	}
