@@ -41,6 +41,8 @@ type keySet struct {
 	// slots is a hash table with linear probing. A slot has a key's tag in its
 	// high half and the row's chunk index and offset in its low half.
 	slots []uint64
+	// expectedCount lets the index skip most of its doublings.
+	expectedCount int
 
 	// The rows before storedChunk and storedOffset are in a checkpoint.
 	storedChunk, storedOffset int
@@ -122,16 +124,25 @@ func (s *keySet) insertSlot(slot uint64) {
 	s.slots[index] = slot
 }
 
+func (s *keySet) growIndex() {
+	previous := s.slots
+	slotCount := max(2*len(previous), minSlotCount)
+	// A generation that only has a few misdated keys stays small.
+	if s.keyCount > minSlotCount {
+		slotCount = max(slotCount, 1<<bits.Len(uint(s.expectedCount*8/5)))
+	}
+	s.slots = make([]uint64, slotCount)
+	for _, slot := range previous {
+		if slot != 0 {
+			s.insertSlot(slot)
+		}
+	}
+}
+
 // reserveRow indexes a new row, and returns the chunk to append that row to.
 func (s *keySet) reserveRow(hash uint64) *[]byte {
 	if 8*s.keyCount >= 5*len(s.slots) {
-		previous := s.slots
-		s.slots = make([]uint64, max(2*len(previous), minSlotCount))
-		for _, slot := range previous {
-			if slot != 0 {
-				s.insertSlot(slot)
-			}
-		}
+		s.growIndex()
 	}
 	last := len(s.chunks) - 1
 	if last < 0 || cap(s.chunks[last])-len(s.chunks[last]) < maxRowSizeBytes {

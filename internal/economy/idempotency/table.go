@@ -200,6 +200,9 @@ func (t *Table) getOrCreateGeneration(number uint64) *keySet {
 	generation, index := t.findGeneration(number)
 	if generation == nil {
 		generation = newGenerationSet(number)
+		if index > 0 && t.generations[index-1].number == number-1 {
+			generation.expectedCount = t.generations[index-1].keyCount
+		}
 		t.generations = slices.Insert(t.generations, index, generation)
 	}
 	return generation
