@@ -26,6 +26,16 @@ type archiveGeneration struct {
 	data    []byte
 }
 
+// reset keeps the memory, unless a burst made it far larger than usual.
+func (g *archiveGeneration) reset() {
+	const maxRetainedSizeBytes = 4 << 20
+	if cap(g.data) > maxRetainedSizeBytes {
+		*g = archiveGeneration{}
+	}
+	clear(g.offsets)
+	g.data = g.data[:0]
+}
+
 // archiveMark has the last IDs that were assigned at some time.
 type archiveMark struct {
 	timestamp                      hlc.Timestamp

@@ -166,7 +166,7 @@ func (s *State) loadHeader(header []byte) error {
 func (s *State) BeginCheckpoint() {
 	batch := s.checkpoint.next
 	s.checkpoint.next, s.checkpoint.running = new(kv.Batch), batch
-	s.archive.next, s.archive.running = archiveGeneration{}, s.archive.next
+	s.archive.next, s.archive.running = s.archive.running, s.archive.next
 	batch.Set(headerKey, s.appendHeader(nil))
 	if s.facts.isDirty {
 		s.facts.isDirty = false
@@ -207,7 +207,8 @@ func (s *State) ContinueCheckpoint() *kv.Batch {
 // FinishCheckpoint says that the batch is readable in the store, so that what
 // was kept in memory only for reads can be released.
 func (s *State) FinishCheckpoint() {
-	s.checkpoint.running, s.archive.running = nil, archiveGeneration{}
+	s.checkpoint.running = nil
+	s.archive.running.reset()
 	s.keys.FinishCheckpoint()
 	s.ledger.FinishCheckpoint()
 }

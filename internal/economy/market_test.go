@@ -192,10 +192,10 @@ func TestCloseBelowReserveRefundsBidder(t *testing.T) {
 func TestExtensionIsCapped(t *testing.T) {
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
 		id := w.listOre(seller, 1, "auction {starting_bid: 1 extension_ms: 10000 max_extension_ms: 15000}")
-		for index, step := range []struct{ waitSeconds, closesAtSeconds time.Duration }{{10, 60}, {49, 69}, {9, 75}, {6, 75}} {
-			w.advanceTime(step.waitSeconds * time.Second)
+		for index, step := range []struct{ waitSeconds, closesAtSeconds int }{{10, 60}, {49, 69}, {9, 75}, {6, 75}} {
+			w.advanceTime(time.Duration(step.waitSeconds) * time.Second)
 			w.requireWrite("ok", bidder, bidFormat, id, index+1)
-			requireEqual(t, "closes_at", w.getListing(id).GetClosesAt(), int64(startTime.Add(step.closesAtSeconds*time.Second)))
+			requireEqual(t, "closes_at", w.getListing(id).GetClosesAt(), int64(startTime.Add(time.Duration(step.closesAtSeconds)*time.Second)))
 			w.restartLeaders()
 		}
 		w.advanceTime(time.Second)

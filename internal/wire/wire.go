@@ -82,6 +82,9 @@ func (d *Decoder) ReadUint64() uint64 {
 
 // ReadUvarint reads an unsigned variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {
+	if len(d.data) > 0 && d.data[0] < 0x80 {
+		return uint64(d.ReadUint8())
+	}
 	value, length := binary.Uvarint(d.data)
 	if length <= 0 {
 		d.Fail()

@@ -15,7 +15,9 @@ const (
 
 // Array is a growable array whose elements never move.
 type Array[T any] struct {
-	chunks []*[chunkLength]T
+	// chunks are slices, because the nil check of a pointer to an array loads
+	// its first byte, which is a second cache miss for every element.
+	chunks [][]T
 	length int
 }
 
@@ -30,7 +32,7 @@ func (a *Array[T]) Get(index int) *T {
 // Append adds value at the end.
 func (a *Array[T]) Append(value T) {
 	if a.length>>chunkBits == len(a.chunks) {
-		a.chunks = append(a.chunks, new([chunkLength]T))
+		a.chunks = append(a.chunks, make([]T, chunkLength))
 	}
 	*a.Get(a.length) = value
 	a.length++

@@ -26,7 +26,8 @@ type Map[K comparable, V any] struct {
 }
 
 type segment[K comparable, V any] struct {
-	slots  *[segmentLength]slot[K, V]
+	// slots has segmentLength elements. Array.chunks says why it is a slice.
+	slots  []slot[K, V]
 	header *segmentHeader
 }
 
@@ -48,7 +49,7 @@ func hashKey[K comparable](key K) uint32 {
 }
 
 func newSegment[K comparable, V any](depth uint8) segment[K, V] {
-	return segment[K, V]{slots: new([segmentLength]slot[K, V]), header: &segmentHeader{depth: depth}}
+	return segment[K, V]{slots: make([]slot[K, V], segmentLength), header: &segmentHeader{depth: depth}}
 }
 
 // findSlot returns the index of the slot that holds key, or of the empty slot
@@ -151,8 +152,8 @@ func (m *Map[K, V]) splitSegment(hash uint32) {
 	for index := range span {
 		m.directory[upperStart+index] = upper
 	}
-	previous := *lower.slots
-	clear(lower.slots[:])
+	previous := [segmentLength]slot[K, V](lower.slots)
+	clear(lower.slots)
 	*lower.header = segmentHeader{depth: depth}
 	for index := range previous {
 		if moved := &previous[index]; moved.hash != 0 {
