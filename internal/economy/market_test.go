@@ -320,3 +320,17 @@ func TestMassExpiryIsSpreadOverEntries(t *testing.T) {
 	w.runUntilIdle()
 	w.requireAssets(seller, "ore=1000")
 }
+
+func TestListingKeepsItsLatestEvents(t *testing.T) {
+	w := newCheckedWorld(t)
+	seller, bidder := w.addPlayer(0, 0), w.addPlayer(westShard, 1000)
+	id, expected := w.listOre(seller, 1, "auction {starting_bid: 1}"), "created:1@1"
+	for amount := 1; amount <= 40; amount++ {
+		if w.requireWrite("ok", bidder, bidFormat, id, amount); amount > 40-16 {
+			expected = fmt.Sprintf("bid:1@%d %s", amount, expected)
+		}
+	}
+	w.requireHistory(id, expected)
+	w.restartLeaders()
+	w.requireHistory(id, expected)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/topology"
 )
 
 func (w *world) getLastLedgerEntry() (last ledger.Entry) {
@@ -91,4 +92,26 @@ func TestCatalogUpdateKeepsListingTerms(t *testing.T) {
 		w.requireWrite("ok", buyer, buyFormat, w.listOre(seller, 1, "unit_price: 80"), 1, 80)
 		w.requireAssets(seller, "gold=1116 silk=1")
 	})
+}
+
+func TestTransferOvertakesCatalogUpdate(t *testing.T) {
+	w := newCheckedWorld(t)
+	ana, kai := w.addPlayer(1, 0), w.addPlayer(westShard, 0)
+	w.getDelay = func(source, destination topology.ShardID) time.Duration {
+		if source == w.layout.GetPlayerShard(topology.PlayerID{}) && destination == westShard {
+			return time.Second
+		}
+		return 0
+	}
+	updated := strings.Replace(testCatalog, "assets = [", `assets = [{ id = 4, name = "tokens", kind = "currency" },`, 1)
+	key := w.queueWrite(operator, w.newKey(), "update_catalog {catalog_toml: %q}", updated)
+	w.runUntilIdle()
+	w.mintAsset(ana, "tokens", 5)
+	w.requireWrite("ok", ana, "transfer {recipient: %q amounts {asset: 'tokens' quantity: 5}}", kai)
+	w.requireCode(key, "pending")
+	w.requireAssets(kai, "#4=5")
+	w.advanceTime(time.Second)
+	w.advanceTime(time.Second)
+	w.requireCode(key, "ok")
+	w.requireAssets(kai, "tokens=5")
 }
