@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	cacheSizeBytes    = 64 << 20
+	// Pebble counts its memtables, of which it keeps two or three, against the
+	// cache. Only reads fill the rest.
+	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
 	memTableSizeBytes = 32 << 20
 	// backgroundRetryDelay keeps Pebble from retrying a failed flush or
 	// compaction in a busy loop while the node shuts down.
