@@ -1,0 +1,186 @@
+package feed
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// busyFlushInterval batches local changes. It bounds the wake-ups that the
+	// feeds cause, and adds to the wait of a search with a fresh remote token.
+	busyFlushInterval = 25 * time.Millisecond
+	// idleFlushInterval applies once only watermarks have advanced for idleThreshold.
+	idleFlushInterval = 100 * time.Millisecond
+	idleThreshold     = time.Second
+	// minBatchInterval merges the flushes of a node with many sources.
+	minBatchInterval = 10 * time.Millisecond
+)
+
+// Config connects a Mirror to the rest of the world.
+type Config struct {
+	Node                  topology.NodeID
+	GetWorld              func() *topology.World
+	GetUnreachableRegions func() topology.RegionSet
+	// Dial opens an authenticated stream that the Listener of node accepts.
+	Dial     func(ctx context.Context, node topology.NodeID) (net.Conn, error)
+	Listener net.Listener
+	Logger   *slog.Logger
+}
+
+type service struct {
+	Config
+	mirror *Mirror
+	group  sync.WaitGroup
+}
+
+// Run keeps mirror and its View up to date and serves subscribers until ctx
+// ends. It closes config.Listener.
+func Run(ctx context.Context, mirror *Mirror, config Config) {
+	running := &service{Config: config, mirror: mirror}
+	defer running.group.Wait()
+	defer config.Listener.Close()
+	running.group.Go(func() { running.acceptSubscribers(ctx) })
+	for region := range mirror.regions {
+		running.group.Go(func() { running.applyRegion(ctx, topology.RegionID(region)) })
+	}
+	if _, cell := config.GetWorld().FindNode(config.Node); cell != nil {
+		running.group.Go(func() { running.flushLocalChanges(ctx, cell.Region) })
+	}
+	running.superviseRoutes(ctx)
+}
+
+// sleep returns false if ctx ends before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// waitForSignal returns false if ctx ends before signal is ready.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// applyRegion runs once per region, so that a remote snapshot delays no other region.
+func (s *service) applyRegion(ctx context.Context, region topology.RegionID) {
+	for waitForSignal(ctx, s.mirror.regions[region].applyRequests) {
+		if err := s.mirror.ApplyRegion(region, time.Now()); err != nil {
+			s.Logger.Error("discarded a malformed feed", "error", err)
+		}
+	}
+}
+
+func (s *service) flushLocalChanges(ctx context.Context, home topology.RegionID) {
+	var changedAt time.Time
+	for waitForSignal(ctx, s.mirror.published) {
+		if s.mirror.hasNewChanges.Swap(false) {
+			changedAt = time.Now()
+		}
+		s.mirror.regions[home].flush()
+		if time.Since(changedAt) < idleThreshold {
+			sleep(ctx, busyFlushInterval)
+		} else {
+			sleep(ctx, idleFlushInterval)
+		}
+	}
+}
+
+func (s *service) superviseRoutes(ctx context.Context) {
+	var world *topology.World
+	var supervisors []*routeSupervisor
+	for {
+		if current := s.GetWorld(); current != world {
+			world = current
+			supervisors = s.replaceRoutes(ctx, supervisors, ComputeRoutes(world, s.Node))
+		}
+		if !sleep(ctx, healthCheckInterval) {
+			return
+		}
+		unreachable := s.GetUnreachableRegions()
+		for _, supervisor := range supervisors {
+			supervisor.checkHealth(ctx, unreachable)
+		}
+	}
+}
+
+// replaceRoutes returns a supervisor for each route. It keeps those whose route is unchanged.
+func (s *service) replaceRoutes(ctx context.Context, previous []*routeSupervisor, routes []Route) []*routeSupervisor {
+	supervisors := make([]*routeSupervisor, len(routes))
+	for index, route := range routes {
+		if match := slices.IndexFunc(previous, func(r *routeSupervisor) bool { return r.hasRoute(route) }); match >= 0 {
+			supervisors[index] = previous[match]
+			previous = slices.Delete(previous, match, match+1)
+		} else {
+			supervisors[index] = s.startSupervisor(ctx, route)
+		}
+	}
+	for _, supervisor := range previous {
+		supervisor.stop()
+	}
+	return supervisors
+}
+
+func (s *service) acceptSubscribers(ctx context.Context) {
+	for {
+		stream, err := s.Listener.Accept()
+		if err != nil {
+			return
+		}
+		s.group.Go(func() {
+			defer stream.Close()
+			defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+			s.Logger.Debug("feed subscriber disconnected", "error", s.serveSubscriber(ctx, newConnection(stream)))
+		})
+	}
+}
+
+// serveSubscriber holds only cursors, so a slow subscriber costs no queue.
+func (s *service) serveSubscriber(ctx context.Context, link *connection) error {
+	message, err := link.readMessage(nil)
+	if err != nil {
+		return err
+	}
+	cursors, err := decodeSubscription(message, s.mirror.layout)
+	if err != nil {
+		return err
+	}
+	region := &s.mirror.regions[cursors[0].Shard.Region()]
+	var updates []Update
+	var header []byte
+	for ctx.Err() == nil {
+		flushed, startedAt := *region.flushed.Load(), time.Now()
+		for index := range cursors {
+			updates = s.mirror.AppendUpdates(updates[:0], &cursors[index])
+			for _, update := range updates {
+				header = update.appendHeader(header[:0])
+				link.writeMessage(header, update.Data)
+			}
+			clear(updates)
+		}
+		link.writeMessage(nil, nil)
+		if err := link.writer.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+			time.Sleep(minBatchInterval - time.Since(startedAt))
+		case <-time.After(heartbeatInterval):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,77 @@
+package leaderboard
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// floorRank is the regional rank below which a shard leaves entries out of its
+// summary. It keeps a region's summaries small however many shards it has. The
+// margin over MaxEntryCount covers leaders that fall between two summaries.
+const floorRank = 2 * MaxEntryCount
+
+// Rankings has the entries of each board, in rank order.
+type Rankings map[Board][]Entry
+
+func (r Rankings) getFloor(board Board) Entry {
+	if entries := r[board]; len(entries) >= floorRank {
+		return entries[floorRank-1]
+	}
+	return lowestEntry
+}
+
+// EncodeSummary encodes the shard's entries that can matter, given the merged
+// summaries of its region. It returns false if the Tracker has lost track of
+// the top entries, until it is replaced after a rescan.
+func (t *Tracker) EncodeSummary(regional Rankings) ([]byte, bool) {
+	var summary []byte
+	for index := range t.sets {
+		set := &t.sets[index]
+		if set.hasFewerThan(MaxEntryCount) {
+			return nil, false
+		}
+		entries := set.listEntries(regional.getFloor(set.board))
+		entries = entries[:min(len(entries), floorRank)]
+		summary = binary.AppendUvarint(append(summary, byte(set.board.Metric)), uint64(set.board.Currency))
+		summary = binary.AppendUvarint(summary, uint64(len(entries)))
+		for _, entry := range entries {
+			summary = binary.AppendUvarint(command.AppendPlayer(summary, entry.Player), uint64(entry.Score))
+		}
+	}
+	return summary, true
+}
+
+// DecodeSummary parses a summary written by EncodeSummary.
+func DecodeSummary(summary []byte) (Rankings, error) {
+	rankings := Rankings{}
+	decoder := wire.NewDecoder(summary)
+	for decoder.Len() > 0 {
+		board := Board{Metric: Metric(decoder.ReadUint8()), Currency: catalog.AssetID(decoder.ReadUvarint())}
+		entries := make([]Entry, decoder.ReadCount())
+		for index := range entries {
+			entries[index] = Entry{Player: command.ReadPlayer(&decoder), Score: int64(decoder.ReadUvarint())}
+		}
+		rankings[board] = entries
+	}
+	return rankings, decoder.Err()
+}
+
+// Merge combines the rankings of disjoint sets of players. Only the first
+// MaxEntryCount entries of each board are a leaderboard.
+func Merge(parts []Rankings) Rankings {
+	merged := Rankings{}
+	for _, part := range parts {
+		for board, entries := range part {
+			merged[board] = append(merged[board], entries...)
+		}
+	}
+	for board, entries := range merged {
+		slices.SortFunc(entries, compareEntries)
+		merged[board] = entries[:min(len(entries), floorRank)]
+	}
+	return merged
+}

@@ -1,0 +1,87 @@
+package search
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// BenchmarkFullSizeIndex uses 3M listings of 5,000 item types. Item type 1 has
+// 200,000 listings, and the rest follow a Zipf distribution.
+func BenchmarkFullSizeIndex(b *testing.B) {
+	const listingCount, assetCount, priceCount = 3_000_000, 5000, 1_000_000
+	random := rand.New(rand.NewPCG(1, 2))
+	zipf := rand.NewZipf(random, 1.1, 10, assetCount-2)
+	shards := testLayout.ListShards()
+	getListingID := func(sequence int) uint64 { return topology.NewObjectID(shards[sequence%len(shards)], uint64(sequence)) }
+	appendListing := func(payload []byte, sequence int) []byte {
+		asset := catalog.AssetID(2 + zipf.Uint64())
+		if sequence%(listingCount/200_000) == 0 {
+			asset = 1
+		}
+		listing := generateListing(random, getListingID(sequence), asset, priceCount)
+		return AppendListing(payload, &listing)
+	}
+	index := newTestIndex()
+	var loadDuration time.Duration
+	for shardIndex, shard := range shards {
+		var snapshot []byte
+		for sequence := shardIndex; sequence < listingCount; sequence += len(shards) {
+			snapshot = appendListing(snapshot, sequence)
+		}
+		startedAt := time.Now()
+		if err := index.ApplySnapshot(shard, snapshot); err != nil {
+			b.Fatal(err)
+		}
+		loadDuration += time.Since(startedAt)
+	}
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.Logf("loaded in %v, %d bytes per listing", loadDuration, memory.HeapAlloc/listingCount)
+
+	var category []catalog.AssetID
+	for asset := range catalog.AssetID(200) {
+		category = append(category, 1+asset)
+	}
+	for _, benchmark := range []struct {
+		name       string
+		query      Query
+		priceWidth int64
+	}{
+		{"small_item", Query{Assets: []catalog.AssetID{4000}}, 0},
+		{"large_item", Query{Assets: category[:1]}, priceCount},
+		{"large_item_by_closing_in_price_range", Query{Assets: category[:1], IsSortedByClosing: true}, priceCount / 100},
+		{"category", Query{Assets: category}, priceCount},
+		{"everything", Query{MatchesAllAssets: true}, 0},
+		{"everything_by_closing_in_price_range", Query{MatchesAllAssets: true, IsSortedByClosing: true}, 100},
+	} {
+		b.Run(benchmark.name, func(b *testing.B) {
+			query := benchmark.query
+			query.Limit, query.MaxPrice = 20, math.MaxInt64
+			for b.Loop() {
+				if benchmark.priceWidth > 0 {
+					query.MinPrice = random.Int64N(priceCount / 2)
+					query.MaxPrice = query.MinPrice + benchmark.priceWidth
+				}
+				index.Search(&query)
+			}
+		})
+	}
+	b.Run("remove_and_add", func(b *testing.B) {
+		var payload []byte
+		for b.Loop() {
+			sequence := random.IntN(listingCount)
+			payload = appendListing(AppendRemoval(payload[:0], getListingID(sequence)), sequence)
+			if err := index.ApplyChanges(shards[sequence%len(shards)], slices.Values([][]byte{payload})); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}

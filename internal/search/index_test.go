@@ -1,0 +1,170 @@
+package search
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/prices"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+var testLayout = topology.Layout{{Name: "east", ShardCount: 2}, {Name: "west", ShardCount: 2}}
+
+func newTestIndex() *Index { return NewIndex(testLayout, func(uint64) {}) }
+
+func applyChanges(t testing.TB, index *Index, shard topology.ShardID, payload []byte) {
+	t.Helper()
+	if err := index.ApplyChanges(shard, slices.Values([][]byte{payload})); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func generateListing(random *rand.Rand, listingID uint64, asset catalog.AssetID, priceCount int64) Listing {
+	listing := Listing{
+		ID: listingID, Version: random.Uint64N(100), Asset: asset, Currency: 1 + catalog.AssetID(random.IntN(10)/9),
+		Quantity: 1 + random.Int64N(5), UnitPrice: 1 + random.Int64N(priceCount),
+		ClosesAt: hlc.Timestamp(1_800_000_000_000_000 + random.Int64N(priceCount)),
+		Seller:   topology.PlayerID{Account: random.Uint64N(40_000_000), Region: topology.GetObjectShard(listingID).Region()},
+	}
+	if random.IntN(3) == 0 {
+		listing.Auction = command.AuctionTerms{StartingBid: listing.UnitPrice, MinIncrement: 1}
+		listing.UnitPrice, listing.HighestBid = 0, random.Int64N(priceCount)
+	}
+	return listing
+}
+
+// searchByFullScan is the reference implementation, without pagination.
+func searchByFullScan(listings map[uint64]Listing, query *Query) []Listing {
+	matches := slices.DeleteFunc(slices.Collect(maps.Values(listings)), func(l Listing) bool {
+		return !query.MatchesAllAssets && !slices.Contains(query.Assets, l.Asset) ||
+			query.Currency != 0 && query.Currency != l.Currency ||
+			l.IsAuction() && query.ExcludesAuctions || !l.IsAuction() && query.ExcludesFixedPrice ||
+			l.GetSortPrice() < query.MinPrice || l.GetSortPrice() > query.MaxPrice ||
+			query.IsShardExcluded != nil && query.IsShardExcluded(topology.GetObjectShard(l.ID))
+	})
+	slices.SortFunc(matches, func(a, b Listing) int {
+		if query.IsSortedByClosing {
+			return cmp.Or(cmp.Compare(a.ClosesAt, b.ClosesAt), cmp.Compare(a.ID, b.ID))
+		}
+		return cmp.Or(cmp.Compare(a.GetSortPrice(), b.GetSortPrice()), cmp.Compare(a.ID, b.ID))
+	})
+	if query.IsDescending {
+		slices.Reverse(matches)
+	}
+	return matches
+}
+
+func generateQuery(random *rand.Rand) *Query {
+	query := &Query{
+		Assets: []catalog.AssetID{1, 2, 3, 4}[random.IntN(3):][:1+random.IntN(2)], MatchesAllAssets: random.IntN(4) == 0,
+		Currency: catalog.AssetID(random.IntN(3)), ExcludesAuctions: random.IntN(4) == 0, ExcludesFixedPrice: random.IntN(4) == 0,
+		MaxPrice: math.MaxInt64, IsSortedByClosing: random.IntN(2) == 0, IsDescending: random.IntN(2) == 0, Limit: 1 + random.IntN(150),
+	}
+	if random.IntN(2) == 0 {
+		query.MinPrice = random.Int64N(300)
+		query.MaxPrice = query.MinPrice + random.Int64N(1<<random.IntN(9))
+	}
+	if random.IntN(4) == 0 {
+		query.IsShardExcluded = func(shard topology.ShardID) bool { return shard.Index() == 1 }
+	}
+	return query
+}
+
+func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings map[uint64]Listing) {
+	t.Helper()
+	for range 25 {
+		query := generateQuery(random)
+		var actual []Listing
+		for {
+			page, next := index.Search(query)
+			if next != nil && len(page) != query.Limit {
+				t.Fatalf("query %+v returned %d listings and a next page", query, len(page))
+			}
+			if actual, query.Start = append(actual, page...), next; next == nil {
+				break
+			}
+		}
+		if expected := searchByFullScan(listings, query); len(actual)+len(expected) > 0 && !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("query %+v returned %d listings that differ from the %d expected", query, len(actual), len(expected))
+		}
+	}
+}
+
+func TestSearchMatchesFullScan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	shards := testLayout.ListShards()
+	index, lagging, listings := newTestIndex(), newTestIndex(), map[uint64]Listing{}
+	// The index grows, churns, shrinks until leaves merge, and grows again.
+	for _, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
+		for range 8000 {
+			shard := shards[random.IntN(len(shards))]
+			listingID := topology.NewObjectID(shard, 1+random.Uint64N(1200))
+			if random.IntN(100) < removalPercent {
+				delete(listings, listingID)
+				applyChanges(t, index, shard, AppendRemoval(nil, listingID))
+				continue
+			}
+			listing := generateListing(random, listingID, catalog.AssetID(1+random.IntN(1+random.IntN(4))), 400)
+			if random.IntN(10) == 0 {
+				listing.Attributes = make([]byte, 1+random.IntN(command.MaxAttributesSizeBytes))
+			}
+			listings[listingID] = listing
+			applyChanges(t, index, shard, AppendListing(nil, &listing))
+		}
+		checkRandomQueries(t, random, index, listings)
+		for _, shard := range shards {
+			if err := lagging.ApplySnapshot(shard, index.EncodeSnapshot(shard)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		checkRandomQueries(t, random, lagging, listings)
+	}
+}
+
+func TestPriceHistorySumsShardsOnce(t *testing.T) {
+	index, market := newTestIndex(), prices.Market{Asset: 100, Currency: 1}
+	put := func(shard topology.ShardID, hour prices.Hour, statistics prices.Statistics) {
+		applyChanges(t, index, shard, AppendPriceRow(nil, &prices.Row{Hour: hour, Market: market, Statistics: statistics}))
+	}
+	twoSales := prices.NewSale(2, 20)
+	put(0, 240, twoSales)
+	twoSales.Add(prices.NewSale(1, 4))
+	put(0, 240, twoSales)
+	put(1, 240, prices.NewSale(1, 30))
+	put(1, 241, prices.NewSale(5, 5))
+	if err := index.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil {
+		t.Fatal(err)
+	}
+	expected := prices.Statistics{SaleCount: 4, Quantity: 9, Turnover: 59, MinUnitPrice: 1, MaxUnitPrice: 30}
+	if rows := index.GetPriceHistory(market, 0, 24); len(rows) != 1 || rows[0].Hour != 240 || rows[0].Statistics != expected {
+		t.Errorf("daily rows = %+v, expected %+v in hour 240", rows, expected)
+	}
+	put(1, 240+prices.RetentionHourCount, prices.NewSale(1, 1))
+	if rows := index.GetPriceHistory(market, 0, 1); len(rows) != 2 || rows[0].Hour != 241 {
+		t.Errorf("hourly rows = %+v, expected hour 240 to have expired", rows)
+	}
+}
+
+func FuzzApplySnapshot(f *testing.F) {
+	listing := generateListing(rand.New(rand.NewPCG(1, 1)), 1, 1, 100)
+	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		index := newTestIndex()
+		if index.ApplySnapshot(0, payload) != nil {
+			return
+		}
+		index.Search(&Query{MatchesAllAssets: true, MaxPrice: math.MaxInt64, Limit: 10})
+		restored := newTestIndex()
+		if err := restored.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil || restored.CountListings() != index.CountListings() {
+			t.Fatalf("snapshot of %d listings restored %d: err=%v", index.CountListings(), restored.CountListings(), err)
+		}
+	})
+}

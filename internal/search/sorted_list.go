@@ -1,0 +1,127 @@
+package search
+
+import "slices"
+
+const leafCapacity = 64
+
+// Key is a listing's position in a sort order: a price or a closing time, with
+// the listing's ID to break ties.
+type Key struct {
+	Value     int64
+	ListingID uint64
+}
+
+func (k Key) isLess(other Key) bool {
+	return k.Value < other.Value || k.Value == other.Value && k.ListingID < other.ListingID
+}
+
+// entry carries the value of the other sort order too, so that a scan can
+// filter on it without visiting the listing.
+type entry struct {
+	Key
+	otherValue int64
+}
+
+type leaf struct {
+	// lowerBound is above every key of the previous leaf, and at most every key
+	// of this one. It is unused in the first leaf.
+	lowerBound Key
+	entries    []entry
+}
+
+// sortedList is a B+ tree of two levels. A list of 200,000 entries has about
+// 4,500 leaves, so the directory stays in cache and a split moves little.
+type sortedList struct {
+	leaves []leaf
+	length int
+}
+
+// findLeaf returns the index of the leaf that key belongs in. The list must not be empty.
+func (s *sortedList) findLeaf(key Key) int {
+	low, high := 1, len(s.leaves)
+	for low < high {
+		if middle := int(uint(low+high) >> 1); key.isLess(s.leaves[middle].lowerBound) {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return low - 1
+}
+
+// findEntry returns the index of the first of entries that is not less than
+// key. A linear scan lets the processor prefetch, unlike a binary search.
+func findEntry(entries []entry, key Key) int {
+	for index := range entries {
+		if !entries[index].isLess(key) {
+			return index
+		}
+	}
+	return len(entries)
+}
+
+func (s *sortedList) insert(added entry) {
+	if len(s.leaves) == 0 {
+		s.leaves = []leaf{{}}
+	}
+	leafIndex := s.findLeaf(added.Key)
+	if full := s.leaves[leafIndex].entries; len(full) == leafCapacity {
+		upper := append(make([]entry, 0, leafCapacity), full[leafCapacity/2:]...)
+		s.leaves[leafIndex].entries = full[:leafCapacity/2]
+		s.leaves = slices.Insert(s.leaves, leafIndex+1, leaf{upper[0].Key, upper})
+		if !added.isLess(upper[0].Key) {
+			leafIndex++
+		}
+	}
+	entries := &s.leaves[leafIndex].entries
+	*entries = slices.Insert(*entries, findEntry(*entries, added.Key), added)
+	s.length++
+}
+
+// remove deletes the entry with key, which must be present.
+func (s *sortedList) remove(key Key) {
+	leafIndex := s.findLeaf(key)
+	entries := &s.leaves[leafIndex].entries
+	index := findEntry(*entries, key)
+	*entries = slices.Delete(*entries, index, index+1)
+	s.length--
+	switch {
+	case len(*entries) == 0:
+		s.leaves = slices.Delete(s.leaves, leafIndex, leafIndex+1)
+	case leafIndex > 0 && len(s.leaves[leafIndex-1].entries)+len(*entries) <= leafCapacity/2:
+		s.leaves[leafIndex-1].entries = append(s.leaves[leafIndex-1].entries, *entries...)
+		s.leaves = slices.Delete(s.leaves, leafIndex, leafIndex+1)
+	}
+}
+
+// estimateCount estimates the number of entries with keys in [lower, upper].
+func (s *sortedList) estimateCount(lower, upper Key) int {
+	return max(0, s.estimateRank(upper)-s.estimateRank(lower))
+}
+
+func (s *sortedList) estimateRank(key Key) int {
+	leafIndex := s.findLeaf(key)
+	return leafIndex*s.length/len(s.leaves) + findEntry(s.leaves[leafIndex].entries, key)
+}
+
+// scan calls visit for the entries with keys in [lower, upper], in ascending or
+// descending order, until it returns false. The list must not be empty.
+func (s *sortedList) scan(lower, upper Key, isDescending bool, visit func(entry) bool) {
+	if isDescending {
+		for leafIndex := s.findLeaf(upper); leafIndex >= 0; leafIndex-- {
+			for _, current := range slices.Backward(s.leaves[leafIndex].entries) {
+				if !upper.isLess(current.Key) && (current.isLess(lower) || !visit(current)) {
+					return
+				}
+			}
+		}
+		return
+	}
+	for leafIndex := s.findLeaf(lower); leafIndex < len(s.leaves); leafIndex++ {
+		for _, current := range s.leaves[leafIndex].entries {
+			if !current.isLess(lower) && (upper.isLess(current.Key) || !visit(current)) {
+				return
+			}
+		}
+	}
+}
