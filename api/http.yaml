@@ -13,6 +13,11 @@ http:
     - {selector: sunreach.v1.EconomyService.GetTrade, get: "/v1/trades/{trade_id}"}
     - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
     - {selector: sunreach.v1.EconomyService.IssuePlayerToken, post: "/v1/players/{player}/tokens", body: "*"}
+    - {selector: sunreach.v1.MarketService.SearchListings, get: /v1/listings}
+    - {selector: sunreach.v1.MarketService.GetPriceHistory, get: "/v1/assets/{asset}/prices"}
+    - {selector: sunreach.v1.MarketService.GetLeaderboard, get: "/v1/leaderboards/{kind}"}
+    - {selector: sunreach.v1.MarketService.WatchListing, get: "/v1/listings/{id}/watch"}
+    - {selector: sunreach.v1.MarketService.WatchDrop, get: "/v1/drops/{id}/watch"}
     - {selector: sunreach.v1.AdminService.GetNodeStatus, get: /v1/admin/status}
     - {selector: sunreach.v1.AdminService.GetWorld, get: /v1/admin/world}
     - {selector: sunreach.v1.HistoryService.ListLedgerEntries, get: "/v1/players/{player}/ledger"}

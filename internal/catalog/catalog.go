@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -96,6 +97,9 @@ type Catalog struct {
 	byDenseID  []*Asset
 	bySparseID map[AssetID]*Asset
 	byName     map[string]*Asset
+	// byCategory and searchTexts are in lower case. searchTexts is parallel to assets.
+	byCategory  map[string][]AssetID
+	searchTexts []string
 }
 
 // New validates rules and a copy of assets and returns their Catalog.
@@ -111,11 +115,15 @@ func New(rules Rules, assets []Asset) (*Catalog, error) {
 		assets:     slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) }),
 		bySparseID: map[AssetID]*Asset{},
 		byName:     make(map[string]*Asset, len(assets)),
+		byCategory: map[string][]AssetID{},
 	}
 	catalog.byDenseID = make([]*Asset, min(catalog.assets[len(assets)-1].ID, denseIDCount-1)+1)
 	for index := range catalog.assets {
 		asset := &catalog.assets[index]
 		catalog.byName[asset.Name] = asset
+		category := strings.ToLower(asset.Category)
+		catalog.byCategory[category] = append(catalog.byCategory[category], asset.ID)
+		catalog.searchTexts = append(catalog.searchTexts, strings.ToLower(asset.Name+"\n"+asset.DisplayName))
 		if asset.ID < denseIDCount {
 			catalog.byDenseID[asset.ID] = asset
 		} else {
@@ -153,6 +161,24 @@ func (c *Catalog) GetAssetName(id AssetID) string {
 
 // ListAssets returns all assets in ascending order of ID.
 func (c *Catalog) ListAssets() []Asset { return c.assets }
+
+// ListCategory returns the IDs of a category's assets in ascending order. It ignores letter case.
+func (c *Catalog) ListCategory(category string) []AssetID {
+	return c.byCategory[strings.ToLower(category)]
+}
+
+// SearchNames returns, in ascending order, the IDs of the assets whose name or
+// display name contains text. It ignores letter case.
+func (c *Catalog) SearchNames(text string) []AssetID {
+	text = strings.ToLower(text)
+	var ids []AssetID
+	for index, searchText := range c.searchTexts {
+		if strings.Contains(searchText, text) {
+			ids = append(ids, c.assets[index].ID)
+		}
+	}
+	return ids
+}
 
 // CheckUpdate returns an error unless next can replace c. Stored balances,
 // listings and ledger entries refer to assets by ID, so an update cannot

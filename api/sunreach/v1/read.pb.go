@@ -36,6 +36,11 @@ type ReadRequest struct {
 	//	*ReadRequest_ListLedgerEntries
 	//	*ReadRequest_GetItemHistory
 	//	*ReadRequest_ReadShardLedger
+	//	*ReadRequest_SearchListings
+	//	*ReadRequest_GetPriceHistory
+	//	*ReadRequest_GetLeaderboard
+	//	*ReadRequest_WatchListing
+	//	*ReadRequest_WatchDrop
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,6 +173,51 @@ func (x *ReadRequest) GetReadShardLedger() *ReadShardLedgerRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetSearchListings() *SearchListingsRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_SearchListings); ok {
+			return x.SearchListings
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetGetPriceHistory() *GetPriceHistoryRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_GetPriceHistory); ok {
+			return x.GetPriceHistory
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetGetLeaderboard() *GetLeaderboardRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_GetLeaderboard); ok {
+			return x.GetLeaderboard
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetWatchListing() *WatchRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_WatchListing); ok {
+			return x.WatchListing
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetWatchDrop() *WatchRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_WatchDrop); ok {
+			return x.WatchDrop
+		}
+	}
+	return nil
+}
+
 type isReadRequest_Query interface {
 	isReadRequest_Query()
 }
@@ -212,6 +262,26 @@ type ReadRequest_ReadShardLedger struct {
 	ReadShardLedger *ReadShardLedgerRequest `protobuf:"bytes,14,opt,name=read_shard_ledger,json=readShardLedger,proto3,oneof"`
 }
 
+type ReadRequest_SearchListings struct {
+	SearchListings *SearchListingsRequest `protobuf:"bytes,8,opt,name=search_listings,json=searchListings,proto3,oneof"`
+}
+
+type ReadRequest_GetPriceHistory struct {
+	GetPriceHistory *GetPriceHistoryRequest `protobuf:"bytes,9,opt,name=get_price_history,json=getPriceHistory,proto3,oneof"`
+}
+
+type ReadRequest_GetLeaderboard struct {
+	GetLeaderboard *GetLeaderboardRequest `protobuf:"bytes,10,opt,name=get_leaderboard,json=getLeaderboard,proto3,oneof"`
+}
+
+type ReadRequest_WatchListing struct {
+	WatchListing *WatchRequest `protobuf:"bytes,11,opt,name=watch_listing,json=watchListing,proto3,oneof"`
+}
+
+type ReadRequest_WatchDrop struct {
+	WatchDrop *WatchRequest `protobuf:"bytes,20,opt,name=watch_drop,json=watchDrop,proto3,oneof"`
+}
+
 func (*ReadRequest_GetPlayer) isReadRequest_Query() {}
 
 func (*ReadRequest_GetListing) isReadRequest_Query() {}
@@ -232,6 +302,16 @@ func (*ReadRequest_GetItemHistory) isReadRequest_Query() {}
 
 func (*ReadRequest_ReadShardLedger) isReadRequest_Query() {}
 
+func (*ReadRequest_SearchListings) isReadRequest_Query() {}
+
+func (*ReadRequest_GetPriceHistory) isReadRequest_Query() {}
+
+func (*ReadRequest_GetLeaderboard) isReadRequest_Query() {}
+
+func (*ReadRequest_WatchListing) isReadRequest_Query() {}
+
+func (*ReadRequest_WatchDrop) isReadRequest_Query() {}
+
 // ReadResponse has either an error or the result that matches the query.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -250,6 +330,8 @@ type ReadResponse struct {
 	//	*ReadResponse_LedgerEntryPage
 	//	*ReadResponse_ItemHistory
 	//	*ReadResponse_ShardLedger
+	//	*ReadResponse_PriceHistory
+	//	*ReadResponse_Leaderboard
 	Result        isReadResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -396,6 +478,24 @@ func (x *ReadResponse) GetShardLedger() *ShardLedger {
 	return nil
 }
 
+func (x *ReadResponse) GetPriceHistory() *PriceHistory {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_PriceHistory); ok {
+			return x.PriceHistory
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetLeaderboard() *Leaderboard {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_Leaderboard); ok {
+			return x.Leaderboard
+		}
+	}
+	return nil
+}
+
 type isReadResponse_Result interface {
 	isReadResponse_Result()
 }
@@ -440,6 +540,14 @@ type ReadResponse_ShardLedger struct {
 	ShardLedger *ShardLedger `protobuf:"bytes,14,opt,name=shard_ledger,json=shardLedger,proto3,oneof"`
 }
 
+type ReadResponse_PriceHistory struct {
+	PriceHistory *PriceHistory `protobuf:"bytes,20,opt,name=price_history,json=priceHistory,proto3,oneof"`
+}
+
+type ReadResponse_Leaderboard struct {
+	Leaderboard *Leaderboard `protobuf:"bytes,21,opt,name=leaderboard,proto3,oneof"`
+}
+
 func (*ReadResponse_Player) isReadResponse_Result() {}
 
 func (*ReadResponse_Listing) isReadResponse_Result() {}
@@ -460,11 +568,15 @@ func (*ReadResponse_ItemHistory) isReadResponse_Result() {}
 
 func (*ReadResponse_ShardLedger) isReadResponse_Result() {}
 
+func (*ReadResponse_PriceHistory) isReadResponse_Result() {}
+
+func (*ReadResponse_Leaderboard) isReadResponse_Result() {}
+
 var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\x8e\x06\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xfd\b\n" +
 	"\vReadRequest\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
@@ -477,8 +589,15 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\x10list_player_bids\x18\a \x01(\v2\".sunreach.v1.ListPlayerBidsRequestH\x00R\x0elistPlayerBids\x12W\n" +
 	"\x13list_ledger_entries\x18\f \x01(\v2%.sunreach.v1.ListLedgerEntriesRequestH\x00R\x11listLedgerEntries\x12N\n" +
 	"\x10get_item_history\x18\r \x01(\v2\".sunreach.v1.GetItemHistoryRequestH\x00R\x0egetItemHistory\x12Q\n" +
-	"\x11read_shard_ledger\x18\x0e \x01(\v2#.sunreach.v1.ReadShardLedgerRequestH\x00R\x0freadShardLedgerB\a\n" +
-	"\x05query\"\xa6\x05\n" +
+	"\x11read_shard_ledger\x18\x0e \x01(\v2#.sunreach.v1.ReadShardLedgerRequestH\x00R\x0freadShardLedger\x12M\n" +
+	"\x0fsearch_listings\x18\b \x01(\v2\".sunreach.v1.SearchListingsRequestH\x00R\x0esearchListings\x12Q\n" +
+	"\x11get_price_history\x18\t \x01(\v2#.sunreach.v1.GetPriceHistoryRequestH\x00R\x0fgetPriceHistory\x12M\n" +
+	"\x0fget_leaderboard\x18\n" +
+	" \x01(\v2\".sunreach.v1.GetLeaderboardRequestH\x00R\x0egetLeaderboard\x12@\n" +
+	"\rwatch_listing\x18\v \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\fwatchListing\x12:\n" +
+	"\n" +
+	"watch_drop\x18\x14 \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\twatchDropB\a\n" +
+	"\x05query\"\xa6\x06\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -491,7 +610,9 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\bbid_page\x18\t \x01(\v2\x14.sunreach.v1.BidPageH\x00R\abidPage\x12J\n" +
 	"\x11ledger_entry_page\x18\f \x01(\v2\x1c.sunreach.v1.LedgerEntryPageH\x00R\x0fledgerEntryPage\x12=\n" +
 	"\fitem_history\x18\r \x01(\v2\x18.sunreach.v1.ItemHistoryH\x00R\vitemHistory\x12=\n" +
-	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedgerB\b\n" +
+	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedger\x12@\n" +
+	"\rprice_history\x18\x14 \x01(\v2\x19.sunreach.v1.PriceHistoryH\x00R\fpriceHistory\x12<\n" +
+	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboardB\b\n" +
 	"\x06resultB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
@@ -520,17 +641,23 @@ var file_sunreach_v1_read_proto_goTypes = []any{
 	(*ListLedgerEntriesRequest)(nil),  // 9: sunreach.v1.ListLedgerEntriesRequest
 	(*GetItemHistoryRequest)(nil),     // 10: sunreach.v1.GetItemHistoryRequest
 	(*ReadShardLedgerRequest)(nil),    // 11: sunreach.v1.ReadShardLedgerRequest
-	(*Error)(nil),                     // 12: sunreach.v1.Error
-	(*Player)(nil),                    // 13: sunreach.v1.Player
-	(*Listing)(nil),                   // 14: sunreach.v1.Listing
-	(*Drop)(nil),                      // 15: sunreach.v1.Drop
-	(*WriteResponse)(nil),             // 16: sunreach.v1.WriteResponse
-	(*Trade)(nil),                     // 17: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 18: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 19: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),           // 20: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),               // 21: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),               // 22: sunreach.v1.ShardLedger
+	(*SearchListingsRequest)(nil),     // 12: sunreach.v1.SearchListingsRequest
+	(*GetPriceHistoryRequest)(nil),    // 13: sunreach.v1.GetPriceHistoryRequest
+	(*GetLeaderboardRequest)(nil),     // 14: sunreach.v1.GetLeaderboardRequest
+	(*WatchRequest)(nil),              // 15: sunreach.v1.WatchRequest
+	(*Error)(nil),                     // 16: sunreach.v1.Error
+	(*Player)(nil),                    // 17: sunreach.v1.Player
+	(*Listing)(nil),                   // 18: sunreach.v1.Listing
+	(*Drop)(nil),                      // 19: sunreach.v1.Drop
+	(*WriteResponse)(nil),             // 20: sunreach.v1.WriteResponse
+	(*Trade)(nil),                     // 21: sunreach.v1.Trade
+	(*ListingPage)(nil),               // 22: sunreach.v1.ListingPage
+	(*BidPage)(nil),                   // 23: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),           // 24: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),               // 25: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),               // 26: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),              // 27: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),               // 28: sunreach.v1.Leaderboard
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	2,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -543,22 +670,29 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	9,  // 7: sunreach.v1.ReadRequest.list_ledger_entries:type_name -> sunreach.v1.ListLedgerEntriesRequest
 	10, // 8: sunreach.v1.ReadRequest.get_item_history:type_name -> sunreach.v1.GetItemHistoryRequest
 	11, // 9: sunreach.v1.ReadRequest.read_shard_ledger:type_name -> sunreach.v1.ReadShardLedgerRequest
-	12, // 10: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	13, // 11: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	14, // 12: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	15, // 13: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	16, // 14: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	17, // 15: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	18, // 16: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	19, // 17: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	20, // 18: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	21, // 19: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	22, // 20: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 10: sunreach.v1.ReadRequest.search_listings:type_name -> sunreach.v1.SearchListingsRequest
+	13, // 11: sunreach.v1.ReadRequest.get_price_history:type_name -> sunreach.v1.GetPriceHistoryRequest
+	14, // 12: sunreach.v1.ReadRequest.get_leaderboard:type_name -> sunreach.v1.GetLeaderboardRequest
+	15, // 13: sunreach.v1.ReadRequest.watch_listing:type_name -> sunreach.v1.WatchRequest
+	15, // 14: sunreach.v1.ReadRequest.watch_drop:type_name -> sunreach.v1.WatchRequest
+	16, // 15: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	17, // 16: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	18, // 17: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	19, // 18: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	20, // 19: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	21, // 20: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	22, // 21: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	23, // 22: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	24, // 23: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	25, // 24: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	26, // 25: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	27, // 26: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	28, // 27: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -568,6 +702,7 @@ func file_sunreach_v1_read_proto_init() {
 	}
 	file_sunreach_v1_common_proto_init()
 	file_sunreach_v1_history_proto_init()
+	file_sunreach_v1_search_proto_init()
 	file_sunreach_v1_state_proto_init()
 	file_sunreach_v1_write_proto_init()
 	file_sunreach_v1_read_proto_msgTypes[0].OneofWrappers = []any{
@@ -581,6 +716,11 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_ListLedgerEntries)(nil),
 		(*ReadRequest_GetItemHistory)(nil),
 		(*ReadRequest_ReadShardLedger)(nil),
+		(*ReadRequest_SearchListings)(nil),
+		(*ReadRequest_GetPriceHistory)(nil),
+		(*ReadRequest_GetLeaderboard)(nil),
+		(*ReadRequest_WatchListing)(nil),
+		(*ReadRequest_WatchDrop)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReadResponse_Player)(nil),
@@ -593,6 +733,8 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_LedgerEntryPage)(nil),
 		(*ReadResponse_ItemHistory)(nil),
 		(*ReadResponse_ShardLedger)(nil),
+		(*ReadResponse_PriceHistory)(nil),
+		(*ReadResponse_Leaderboard)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

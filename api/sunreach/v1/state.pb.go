@@ -1166,8 +1166,11 @@ type ListingPage struct {
 	// Regions whose listings are left out because the index is behind the request's token.
 	MissingRegions   []string `protobuf:"bytes,3,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
 	ConsistencyToken string   `protobuf:"bytes,4,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In search results, by region ID: the time up to which the index has all of
+	// the region's changes, in microseconds since the Unix epoch.
+	Watermarks    []int64 `protobuf:"varint,5,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListingPage) Reset() {
@@ -1226,6 +1229,13 @@ func (x *ListingPage) GetConsistencyToken() string {
 		return x.ConsistencyToken
 	}
 	return ""
+}
+
+func (x *ListingPage) GetWatermarks() []int64 {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
 }
 
 // ListPlayerBidsRequest reads the auctions that a player leads.
@@ -1494,12 +1504,15 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xbd\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xdd\x01\n" +
 	"\vListingPage\x120\n" +
 	"\blistings\x18\x01 \x03(\v2\x14.sunreach.v1.ListingR\blistings\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
 	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\x12+\n" +
-	"\x11consistency_token\x18\x04 \x01(\tR\x10consistencyToken\"k\n" +
+	"\x11consistency_token\x18\x04 \x01(\tR\x10consistencyToken\x12\x1e\n" +
+	"\n" +
+	"watermarks\x18\x05 \x03(\x03R\n" +
+	"watermarks\"k\n" +
 	"\x15ListPlayerBidsRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
