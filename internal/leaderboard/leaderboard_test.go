@@ -76,7 +76,7 @@ func TestMergedSummariesMatchFullSort(t *testing.T) {
 			for _, shard := range shards {
 				summary, isComplete := shard.tracker.EncodeSummary(regional)
 				var err error
-				if shard.published, err = DecodeSummary(summary); err != nil || !isComplete {
+				if shard.published, err = DecodeSummary(summary, 0); err != nil || !isComplete {
 					t.Fatalf("round %d: is_complete=%v err=%v", round, isComplete, err)
 				}
 			}
@@ -108,7 +108,7 @@ func FuzzDecodeSummary(f *testing.F) {
 	summary, _ := tracker.EncodeSummary(nil)
 	f.Add(summary)
 	f.Fuzz(func(t *testing.T, summary []byte) {
-		rankings, _ := DecodeSummary(summary)
+		rankings, _ := DecodeSummary(summary, 0)
 		for board, entries := range Merge([]Rankings{rankings}) {
 			if !slices.IsSortedFunc(entries, compareEntries) {
 				t.Fatalf("board %v is not sorted", board)

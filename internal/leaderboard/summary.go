@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -39,21 +39,21 @@ func (t *Tracker) EncodeSummary(regional Rankings) ([]byte, bool) {
 		summary = binary.AppendUvarint(append(summary, byte(set.board.Metric)), uint64(set.board.Currency))
 		summary = binary.AppendUvarint(summary, uint64(len(entries)))
 		for _, entry := range entries {
-			summary = binary.AppendUvarint(command.AppendPlayer(summary, entry.Player), uint64(entry.Score))
+			summary = binary.AppendUvarint(binary.AppendUvarint(summary, entry.Player.Account), uint64(entry.Score))
 		}
 	}
 	return summary, true
 }
 
-// DecodeSummary parses a summary written by EncodeSummary.
-func DecodeSummary(summary []byte) (Rankings, error) {
+// DecodeSummary parses a summary that EncodeSummary wrote for a shard of region.
+func DecodeSummary(summary []byte, region topology.RegionID) (Rankings, error) {
 	rankings := Rankings{}
 	decoder := wire.NewDecoder(summary)
 	for decoder.Len() > 0 {
 		board := Board{Metric: Metric(decoder.ReadUint8()), Currency: catalog.AssetID(decoder.ReadUvarint())}
 		entries := make([]Entry, decoder.ReadCount())
 		for index := range entries {
-			entries[index] = Entry{Player: command.ReadPlayer(&decoder), Score: int64(decoder.ReadUvarint())}
+			entries[index] = Entry{Player: topology.PlayerID{Region: region, Account: decoder.ReadUvarint()}, Score: int64(decoder.ReadUvarint())}
 		}
 		rankings[board] = entries
 	}

@@ -78,7 +78,7 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 		var payload []byte
 		for b.Loop() {
 			sequence := random.IntN(listingCount)
-			payload = appendListing(AppendRemoval(payload[:0], getListingID(sequence)), sequence)
+			payload = appendListing(appendRemoval(payload[:0], getListingID(sequence)), sequence)
 			if err := index.ApplyChanges(shards[sequence%len(shards)], slices.Values([][]byte{payload})); err != nil {
 				b.Fatal(err)
 			}

@@ -156,7 +156,7 @@ func (w *writer) applyPayload(payload []byte) error {
 
 func (w *writer) putListing(body []byte) error {
 	var listing, previous Listing
-	if err := listing.decode(body); err != nil {
+	if err := decodeListing(body, &listing); err != nil {
 		return err
 	}
 	if topology.GetObjectShard(listing.ID) != w.shard ||
@@ -171,7 +171,7 @@ func (w *writer) putListing(body []byte) error {
 			contents.listings[listing.ID] = storedListing{stored.location, contents.generation}
 			return nil
 		}
-		_ = previous.decode(previousBody) // It was validated when it was stored.
+		_ = decodeListing(previousBody, &previous) // It was validated when it was stored.
 		contents.arena.free(stored.location)
 	}
 	if !exists || !hasSameEntries(&previous, &listing) {
@@ -191,7 +191,7 @@ func (w *writer) removeListing(listingID uint64) {
 		return
 	}
 	var listing Listing
-	_ = listing.decode(w.contents.arena.get(stored.location)) // It was validated when it was stored.
+	_ = decodeListing(w.contents.arena.get(stored.location), &listing) // It was validated when it was stored.
 	w.removeEntries(&listing)
 	w.contents.arena.free(stored.location)
 	delete(w.contents.listings, listingID)
@@ -200,7 +200,7 @@ func (w *writer) removeListing(listingID uint64) {
 
 func hasSameEntries(a, b *Listing) bool {
 	return a.Asset == b.Asset && a.Currency == b.Currency && a.IsAuction() == b.IsAuction() &&
-		a.GetSortPrice() == b.GetSortPrice() && a.ClosesAt == b.ClosesAt
+		getSortPrice(a) == getSortPrice(b) && a.ClosesAt == b.ClosesAt
 }
 
 func findBook(books []*book, listing *Listing) int {
@@ -216,7 +216,7 @@ func (x *Index) insertEntries(listing *Listing) {
 		bookIndex, books = len(books), append(books, &book{currency: listing.Currency, isAuction: listing.IsAuction()})
 		x.books[listing.Asset] = books
 	}
-	price, closesAt := listing.GetSortPrice(), int64(listing.ClosesAt)
+	price, closesAt := getSortPrice(listing), int64(listing.ClosesAt)
 	books[bookIndex].byPrice.insert(entry{Key{price, listing.ID}, closesAt})
 	books[bookIndex].byClosing.insert(entry{Key{closesAt, listing.ID}, price})
 }
@@ -224,7 +224,7 @@ func (x *Index) insertEntries(listing *Listing) {
 func (x *Index) removeEntries(listing *Listing) {
 	books := x.books[listing.Asset]
 	bookIndex := findBook(books, listing)
-	books[bookIndex].byPrice.remove(Key{listing.GetSortPrice(), listing.ID})
+	books[bookIndex].byPrice.remove(Key{getSortPrice(listing), listing.ID})
 	books[bookIndex].byClosing.remove(Key{int64(listing.ClosesAt), listing.ID})
 	if books[bookIndex].byPrice.length == 0 {
 		x.books[listing.Asset] = slices.Delete(books, bookIndex, bookIndex+1)
@@ -248,7 +248,7 @@ func (x *Index) loadListing(listingID uint64, listing *Listing) bool {
 	contents := x.getShard(topology.GetObjectShard(listingID))
 	stored, exists := contents.listings[listingID]
 	if exists {
-		_ = listing.decode(contents.arena.get(stored.location)) // It was validated when it was stored.
+		_ = decodeListing(contents.arena.get(stored.location), listing) // It was validated when it was stored.
 		listing.Attributes = append([]byte(nil), listing.Attributes...)
 	}
 	return exists

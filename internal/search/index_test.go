@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -28,12 +29,13 @@ func applyChanges(t testing.TB, index *Index, shard topology.ShardID, payload []
 }
 
 func generateListing(random *rand.Rand, listingID uint64, asset catalog.AssetID, priceCount int64) Listing {
-	listing := Listing{
+	listing := Listing{Listing: economy.Listing{
+		State: economy.ListingOpen, CreatedAt: 1_800_000_000_000_000,
 		ID: listingID, Version: random.Uint64N(100), Asset: asset, Currency: 1 + catalog.AssetID(random.IntN(10)/9),
 		Quantity: 1 + random.Int64N(5), UnitPrice: 1 + random.Int64N(priceCount),
 		ClosesAt: hlc.Timestamp(1_800_000_000_000_000 + random.Int64N(priceCount)),
 		Seller:   topology.PlayerID{Account: random.Uint64N(40_000_000), Region: topology.GetObjectShard(listingID).Region()},
-	}
+	}}
 	if random.IntN(3) == 0 {
 		listing.Auction = command.AuctionTerms{StartingBid: listing.UnitPrice, MinIncrement: 1}
 		listing.UnitPrice, listing.HighestBid = 0, random.Int64N(priceCount)
@@ -47,14 +49,14 @@ func searchByFullScan(listings map[uint64]Listing, query *Query) []Listing {
 		return !query.MatchesAllAssets && !slices.Contains(query.Assets, l.Asset) ||
 			query.Currency != 0 && query.Currency != l.Currency ||
 			l.IsAuction() && query.ExcludesAuctions || !l.IsAuction() && query.ExcludesFixedPrice ||
-			l.GetSortPrice() < query.MinPrice || l.GetSortPrice() > query.MaxPrice ||
+			getSortPrice(&l) < query.MinPrice || getSortPrice(&l) > query.MaxPrice ||
 			query.IsShardExcluded != nil && query.IsShardExcluded(topology.GetObjectShard(l.ID))
 	})
 	slices.SortFunc(matches, func(a, b Listing) int {
 		if query.IsSortedByClosing {
 			return cmp.Or(cmp.Compare(a.ClosesAt, b.ClosesAt), cmp.Compare(a.ID, b.ID))
 		}
-		return cmp.Or(cmp.Compare(a.GetSortPrice(), b.GetSortPrice()), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(getSortPrice(&a), getSortPrice(&b)), cmp.Compare(a.ID, b.ID))
 	})
 	if query.IsDescending {
 		slices.Reverse(matches)
@@ -109,7 +111,7 @@ func TestSearchMatchesFullScan(t *testing.T) {
 			listingID := topology.NewObjectID(shard, 1+random.Uint64N(1200))
 			if random.IntN(100) < removalPercent {
 				delete(listings, listingID)
-				applyChanges(t, index, shard, AppendRemoval(nil, listingID))
+				applyChanges(t, index, shard, appendRemoval(nil, listingID))
 				continue
 			}
 			listing := generateListing(random, listingID, catalog.AssetID(1+random.IntN(1+random.IntN(4))), 400)
@@ -155,7 +157,7 @@ func TestPriceHistorySumsShardsOnce(t *testing.T) {
 
 func FuzzApplySnapshot(f *testing.F) {
 	listing := generateListing(rand.New(rand.NewPCG(1, 1)), 1, 1, 100)
-	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
+	f.Add(AppendPriceRow(appendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		index := newTestIndex()
 		if index.ApplySnapshot(0, payload) != nil {

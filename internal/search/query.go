@@ -17,7 +17,7 @@ type Query struct {
 	// Currency is zero to match all currencies.
 	Currency                             catalog.AssetID
 	ExcludesAuctions, ExcludesFixedPrice bool
-	// MinPrice and MaxPrice are inclusive bounds on Listing.GetSortPrice.
+	// MinPrice and MaxPrice are inclusive bounds on getSortPrice.
 	MinPrice, MaxPrice int64
 	// IsSortedByClosing selects the closing time instead of the price as the sort key.
 	IsSortedByClosing bool

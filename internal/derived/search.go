@@ -1,0 +1,109 @@
+package derived
+
+import (
+	"context"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/economy/prices"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// maxTokenWait bounds the wait for the index to reach a consistency token. It
+// covers an idle shard's watermark interval plus one feed interval.
+const maxTokenWait = 400 * time.Millisecond
+
+// indexRead is what a query knows about the index before it reads it.
+type indexRead struct {
+	regions topology.RegionSet
+	token   token.Token
+	// watermarks is indexed by region, then by shard index.
+	watermarks [topology.MaxRegionCount][]hlc.Timestamp
+	// regionWatermarks has the least watermark of each region.
+	regionWatermarks []int64
+	missingRegions   []string
+}
+
+// beginIndexRead waits briefly for the index to reach required in regions.
+func (s *Service) beginIndexRead(ctx context.Context, regions topology.RegionSet, required token.Token) *indexRead {
+	read := &indexRead{regions: regions, token: required, regionWatermarks: make([]int64, len(s.layout))}
+	deadline := time.Now().Add(maxTokenWait)
+	for region := range topology.RegionID(len(s.layout)) {
+		status := s.mirror.GetStatus(region)
+		if regions.Contains(region) {
+			status = s.mirror.WaitForTimestamp(ctx, region, hlc.Timestamp(required[region]), deadline)
+			if read.isBehind(region, status.Watermark) {
+				read.missingRegions = append(read.missingRegions, s.layout[region].Name)
+			}
+		}
+		read.watermarks[region], read.regionWatermarks[region] = status.Watermarks, int64(status.Watermark)
+	}
+	return read
+}
+
+// isBehind reports whether a source of region is not loaded or is older than the token.
+func (r *indexRead) isBehind(region topology.RegionID, watermark hlc.Timestamp) bool {
+	return watermark == 0 || int64(watermark) < r.token[region]
+}
+
+func (r *indexRead) isShardExcluded(shard topology.ShardID) bool {
+	return !r.regions.Contains(shard.Region()) || r.isBehind(shard.Region(), r.watermarks[shard.Region()][shard.Index()])
+}
+
+// finishIndexRead returns a token that covers everything that the query has
+// seen, the absence of closed listings included.
+func (s *Service) finishIndexRead(read *indexRead) string {
+	for region := range topology.RegionID(len(s.layout)) {
+		if read.regions.Contains(region) {
+			read.token.Observe(uint8(region), int64(s.mirror.GetChangeTimestamp(region)))
+		}
+	}
+	return read.token.String()
+}
+
+// SearchListings answers a search from the local index.
+func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
+	translator := s.newTranslator()
+	query, failure := translator.TranslateSearch(request)
+	if failure != nil {
+		return buildFailure(failure)
+	}
+	read := s.beginIndexRead(ctx, query.Regions, query.Token)
+	query.IsShardExcluded = read.isShardExcluded
+	listings, next := s.index.Search(&query.Query)
+	page := &sunreachv1.ListingPage{
+		Listings:         make([]*sunreachv1.Listing, len(listings)),
+		NextPageToken:    query.FormatPageToken(next),
+		MissingRegions:   read.missingRegions,
+		Watermarks:       read.regionWatermarks,
+		ConsistencyToken: s.finishIndexRead(read),
+	}
+	// The catalog is read again, because a listing may be newer than the translator's.
+	currentCatalog, staleRegions := s.backend.GetCatalog(), s.getStaleRegions(time.Now())
+	for index := range listings {
+		page.Listings[index] = listings[index].BuildMessage(s.layout, currentCatalog)
+		page.Listings[index].Unreachable = staleRegions.Contains(topology.GetObjectShard(listings[index].ID).Region())
+	}
+	return &sunreachv1.ReadResponse{ConsistencyToken: page.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: page}}
+}
+
+// GetPriceHistory answers a price history query from the local index.
+func (s *Service) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse {
+	query, failure := s.newTranslator().TranslatePriceQuery(request)
+	if failure != nil {
+		return buildFailure(failure)
+	}
+	read := s.beginIndexRead(ctx, ^topology.RegionSet(0), query.Token)
+	firstHour := prices.GetHour(hlc.FromTime(time.Now())) - prices.RetentionHourCount + 1
+	history := &sunreachv1.PriceHistory{MissingRegions: read.missingRegions}
+	for _, row := range s.index.GetPriceHistory(query.Market, firstHour, query.IntervalHourCount) {
+		history.Points = append(history.Points, &sunreachv1.PricePoint{
+			StartsAt: int64(row.Hour.GetStart()), SaleCount: row.SaleCount, Quantity: row.Quantity, Turnover: row.Turnover,
+			MinUnitPrice: row.MinUnitPrice, MaxUnitPrice: row.MaxUnitPrice, AverageUnitPrice: row.Turnover / max(row.Quantity, 1),
+		})
+	}
+	history.ConsistencyToken = s.finishIndexRead(read)
+	return &sunreachv1.ReadResponse{ConsistencyToken: history.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_PriceHistory{PriceHistory: history}}
+}

@@ -1,0 +1,101 @@
+// Package derived serves the data that a node can recompute from the shards:
+// listing search, price history, leaderboards and watches. It publishes what
+// the local replicas apply, mirrors the other shards through package feed, and
+// answers queries from memory. No write waits for it.
+package derived
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/feed"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/search"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	// feedLogSizeBytes keeps about 10 s of changes at full load, enough to
+	// resume after a failover. A longer gap is cheaper as a snapshot.
+	feedLogSizeBytes = 32 << 20
+	// silenceThreshold is how long a region's feed may stand still before its
+	// data is marked like that of an unreachable region.
+	silenceThreshold = 2 * time.Second
+)
+
+// Backend is the node that a Service runs in.
+type Backend interface {
+	GetCatalog() *catalog.Catalog
+	GetUnreachableRegions() topology.RegionSet
+	// InspectShard calls inspect on the event loop with the local replica's state.
+	InspectShard(ctx context.Context, shard topology.ShardID, inspect func(*economy.State)) error
+	// ReadFromOwner executes a linearizable read on shard's leader. The response is never nil.
+	ReadFromOwner(ctx context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+}
+
+// Service is a node's derived data. It is a shard.Observer, and is safe for concurrent use.
+type Service struct {
+	layout  topology.Layout
+	backend Backend
+	logger  *slog.Logger
+	index   *search.Index
+	mirror  *feed.Mirror
+	// publishers has an element for each shard of the world, and is never modified.
+	publishers    map[topology.ShardID]*publisher
+	rankings      rankingCache
+	listingSignal changeSignal
+	ownerReads    readCoalescer
+}
+
+// New returns an empty Service. It uses backend only in Run and in queries.
+func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
+	s := &Service{layout: layout, backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
+	s.index = search.NewIndex(layout, s.listingSignal.notify)
+	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
+	s.ownerReads.readFromOwner = s.readFromOwner
+	for _, shard := range layout.ListShards() {
+		s.publishers[shard] = &publisher{}
+	}
+	return s
+}
+
+// Run exchanges feeds with the other nodes and publishes leaderboards until ctx ends.
+func (s *Service) Run(ctx context.Context, config feed.Config) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { feed.Run(ctx, s.mirror, config) })
+	ticker := time.NewTicker(summaryInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.publishSummaries(ctx, &group)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) newTranslator() *protocol.Translator {
+	return &protocol.Translator{Layout: s.layout, Catalog: s.backend.GetCatalog()}
+}
+
+// getStaleRegions returns the regions that are unreachable or whose feed is silent.
+func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
+	stale := s.backend.GetUnreachableRegions()
+	for region := range topology.RegionID(len(s.layout)) {
+		if now.Sub(s.mirror.GetStatus(region).AdvancedAt) > silenceThreshold {
+			stale = stale.With(region)
+		}
+	}
+	return stale
+}
+
+func buildFailure(failure *protocol.Error) *sunreachv1.ReadResponse {
+	return &sunreachv1.ReadResponse{Error: failure.BuildDetail()}
+}

@@ -1,0 +1,87 @@
+package derived
+
+import (
+	"context"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// ownerReadTimeout bounds a shared read, which no one viewer's context may cancel.
+const ownerReadTimeout = 3 * time.Second
+
+func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
+	if target.isDrop {
+		request.Query = &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)
+	defer cancel()
+	response := s.backend.ReadFromOwner(ctx, topology.GetObjectShard(target.id), request)
+	if listing := response.GetListing(); listing != nil {
+		listing.History = nil // The index has none, and a watch has one format.
+	}
+	return response
+}
+
+// WatchDrop waits for a drop to pass a version. All of the node's viewers share
+// one read of the owner per watchInterval.
+func (s *Service) WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
+	watch, failure := s.newTranslator().TranslateWatch(request)
+	if failure != nil {
+		return buildFailure(failure)
+	}
+	for deadline := time.Now().Add(watch.Wait); ; {
+		response := s.ownerReads.read(ctx, watchTarget{id: watch.ID, isDrop: true})
+		if response.GetError() != nil || watch.IsSatisfiedBy(response.GetDrop().GetVersion()) || !time.Now().Before(deadline) {
+			return response
+		}
+	}
+}
+
+// WatchListing waits for a listing to pass a version. An open listing comes
+// from the index, and costs its owner nothing.
+func (s *Service) WatchListing(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
+	watch, failure := s.newTranslator().TranslateWatch(request)
+	if failure != nil {
+		return buildFailure(failure)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, watch.Wait)
+	defer cancel()
+	if watch.AfterVersion != 0 {
+		select {
+		case <-time.After(watchInterval):
+		case <-waitContext.Done():
+		}
+	}
+	for {
+		changed, unsubscribe := s.listingSignal.subscribe(watch.ID)
+		response := s.readListing(ctx, watch)
+		isFinished := response.GetError() != nil || watch.IsSatisfiedBy(response.GetListing().GetVersion()) || waitContext.Err() != nil
+		if !isFinished {
+			select {
+			case <-changed:
+			case <-waitContext.Done():
+			}
+		}
+		if unsubscribe(); isFinished {
+			return response
+		}
+	}
+}
+
+// readListing asks the owner only if the listing is closed, or if the index is
+// behind what the viewer has seen.
+func (s *Service) readListing(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
+	shard := topology.GetObjectShard(watch.ID)
+	read := s.beginIndexRead(ctx, topology.RegionSet(0).With(shard.Region()), watch.Token)
+	listing, exists := s.index.FindListing(watch.ID)
+	if !exists || listing.Version < watch.AfterVersion || read.isShardExcluded(shard) {
+		return s.ownerReads.read(ctx, watchTarget{id: watch.ID})
+	}
+	message := listing.BuildMessage(s.layout, s.backend.GetCatalog())
+	message.Unreachable = s.getStaleRegions(time.Now()).Contains(shard.Region())
+	return &sunreachv1.ReadResponse{ConsistencyToken: s.finishIndexRead(read), Result: &sunreachv1.ReadResponse_Listing{Listing: message}}
+}
