@@ -1,0 +1,68 @@
+// Turns the nodes' cumulative counters into rates and percentiles per sample.
+
+import { sumBy } from "./format.js";
+
+const MAX_SAMPLE_COUNT = 60;
+
+/** Returns the upper bound of the bucket with the 99th percentile. Bucket i ends at 2^(i/4) microseconds. */
+function computeP99Milliseconds(histograms) {
+  const counts = [];
+  for (const histogram of histograms) {
+    histogram.forEach((count, index) => (counts[index] = (counts[index] ?? 0) + count));
+  }
+  let remaining = 0.99 * sumBy(counts, (count) => count);
+  if (remaining === 0) {
+    return undefined;
+  }
+  return 2 ** (counts.findIndex((count) => (remaining -= count) <= 0) / 4) / 1000;
+}
+
+/** Returns undefined if the node was down or has restarted between the two reports. */
+function computeNodeRates(previous, current) {
+  const seconds = (current.timestamp - previous?.timestamp) / 1e6;
+  if (!previous?.is_up || !current.is_up || seconds <= 0 || current.cpu_seconds < previous.cpu_seconds) {
+    return undefined;
+  }
+  const computeRate = (field) => Math.max(0, current[field] - previous[field]) / seconds;
+  return {
+    writeRate: computeRate("write_count"),
+    readRate: computeRate("read_count"),
+    coreCount: computeRate("cpu_seconds"),
+    histogram: current.latency_buckets.map((count, index) => Math.max(0, count - (previous.latency_buckets[index] ?? 0))),
+  };
+}
+
+function combineRates(rates) {
+  return {
+    writeRate: sumBy(rates, (rate) => rate.writeRate),
+    readRate: sumBy(rates, (rate) => rate.readRate),
+    p99: computeP99Milliseconds(rates.map((rate) => rate.histogram)),
+  };
+}
+
+export class History {
+  /** The latest response of api/overview. */
+  overview;
+  /** Oldest first. Each has world, regions and nodes, the last two by name. */
+  samples = [];
+
+  addOverview(overview) {
+    if (this.overview) {
+      const previousNodes = new Map(this.overview.nodes.map((node) => [node.name, node]));
+      const nodes = new Map(overview.nodes.map((node) => [node.name, computeNodeRates(previousNodes.get(node.name), node)]));
+      const combineNodes = (selected) => combineRates(selected.map((node) => nodes.get(node.name)).filter(Boolean));
+      this.samples.push({
+        nodes,
+        world: combineNodes(overview.nodes),
+        regions: new Map(overview.regions.map((name) => [name, combineNodes(overview.nodes.filter((node) => node.region === name))])),
+        undeliveredCount: sumBy(overview.links, (link) => link.unacknowledged_count),
+      });
+      this.samples = this.samples.slice(-MAX_SAMPLE_COUNT);
+    }
+    this.overview = overview;
+  }
+
+  getRegionRates(name) {
+    return this.samples.at(-1)?.regions.get(name) ?? {};
+  }
+}

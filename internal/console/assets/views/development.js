@@ -1,0 +1,44 @@
+// The controls that only the console of `sunreach dev` has.
+
+import { callApi } from "../api.js";
+import { createBadge, createButton, createNote } from "../components.js";
+import { createElement } from "../dom.js";
+
+const FAULT_MESSAGES = { cut: "Cut", heal: "Healed", kill: "Killed", restart: "Restarted" };
+
+async function injectFault(fault) {
+  await callApi("development/fault", fault);
+  return `${FAULT_MESSAGES[fault.kind]} ${[fault.target, fault.peer].filter(Boolean).join(" ↔ ") || "all links"}.`;
+}
+
+function toggleNode(node) {
+  return injectFault({ kind: node.is_up ? "kill" : "restart", target: node.name });
+}
+
+/** Returns the fault actions, or undefined outside a development world. */
+export function getDevelopmentActions(overview) {
+  return overview.development && { injectFault, toggleNode };
+}
+
+export function createDevelopmentToolbar(overview) {
+  const isRunning = overview.development.is_traffic_running;
+  const lastRegion = overview.regions.at(-1);
+  const repairAll = async () => {
+    await Promise.all([injectFault({ kind: "heal" }), ...overview.nodes.filter((node) => !node.is_up).map(toggleNode)]);
+    return "Healed all links and restarted all stopped nodes.";
+  };
+  const startDrop = async () => {
+    await callApi("development/drop", {});
+    return "The drop opens in a moment, and buyers arrive from every region.";
+  };
+  return createElement(
+    "section",
+    { class: "panel toolbar span-12", "aria-label": "Development controls" },
+    createBadge("warning", "Development world"),
+    createNote("Click a link to cut it, or a node to kill it."),
+    createButton(isRunning ? "Stop traffic" : "Start traffic", () => callApi("development/traffic", { is_running: !isRunning })),
+    createButton(`Isolate ${lastRegion}`, () => injectFault({ kind: "cut", target: lastRegion })),
+    createButton("Repair everything", repairAll),
+    createButton("Start a drop", startDrop, true),
+  );
+}

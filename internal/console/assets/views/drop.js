@@ -1,0 +1,55 @@
+import { executeRead } from "../api.js";
+import { createBadge, createBar, createIdentifier, createNote, createPanel, createPlaceholder, createTable } from "../components.js";
+import { createElement } from "../dom.js";
+import { formatInteger, formatTimeUntil } from "../format.js";
+
+const STATE_TONES = { scheduled: "info", open: "ok", paused: "warning", sold_out: "warning", cancelled: "error" };
+
+function describeDrop(drop, assets) {
+  const { item, price, currency, stock_count: stockCount = 0, opens_at: opensAt } = drop.terms;
+  const getCount = (bucket, name) => bucket[`${name}_count`] ?? 0;
+  const getCopyCount = (bucket) => getCount(bucket, "sold") + getCount(bucket, "available");
+  return [
+    createElement(
+      "p",
+      {},
+      createElement("span", { class: "figure" }, formatInteger(drop.sold_count)),
+      createElement("span", { class: "muted" }, ` of ${formatInteger(stockCount)} sold`),
+    ),
+    createBar("warning", drop.sold_count ?? 0, stockCount),
+    createNote(
+      `${assets.get(item)?.display_name ?? item} for ${formatInteger(price)} ${currency}`,
+      drop.state === "scheduled" && `, opens in ${formatTimeUntil(opensAt)}`,
+      " · ",
+      createIdentifier(drop.drop_id),
+    ),
+    createTable(
+      [
+        { title: "Bucket", render: (bucket) => bucket.region },
+        { title: "", render: (bucket) => createBar("warning", getCount(bucket, "sold"), getCopyCount(bucket)) },
+        ...["Sold", "Available", "Waiting"].map((title) => ({
+          title,
+          isNumeric: true,
+          render: (bucket) => formatInteger(getCount(bucket, title.toLowerCase())),
+        })),
+      ],
+      drop.buckets,
+      "All copies are auctioned",
+    ),
+  ];
+}
+
+/** Returns the panel of the drop with dropId, which may be undefined. */
+export async function loadDropPanel(dropId, assets) {
+  const options = { title: "Latest drop", span: 4 };
+  if (dropId === undefined) {
+    return createPanel(options, createPlaceholder("No drop has been created."));
+  }
+  try {
+    const { drop } = await executeRead({ watch_drop: { id: dropId } });
+    const aside = createBadge(STATE_TONES[drop.state] ?? "muted", drop.state.replace("_", " "));
+    return createPanel({ ...options, aside }, describeDrop(drop, assets));
+  } catch (error) {
+    return createPanel(options, createPlaceholder(error.message));
+  }
+}

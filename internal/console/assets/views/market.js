@@ -1,0 +1,140 @@
+import { executeRead, executeWrite } from "../api.js";
+import {
+  createAsyncRegion,
+  createBadge,
+  createButton,
+  createField,
+  createForm,
+  createNote,
+  createPanel,
+  createPlaceholder,
+  createPlayerLink,
+  createTable,
+  loadPages,
+} from "../components.js";
+import { createElement } from "../dom.js";
+import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
+
+const LEADERBOARD_LENGTH = 10;
+const ORDERS = [
+  ["price", "Lowest price"],
+  ["price_descending", "Highest price"],
+  ["closing", "Closing soonest"],
+];
+
+/** Cancels a listing with refunds, after a confirmation. */
+export async function removeListing(listingId) {
+  if (!confirm(`Cancel listing ${listingId} and refund its bidder?`)) {
+    return undefined;
+  }
+  await executeWrite({ remove_listing: { listing_id: listingId } });
+  return `Cancelled listing ${listingId}.`;
+}
+
+function describePrice(listing) {
+  const amount = listing.auction ? (listing.highest_bid ?? listing.auction.starting_bid) : listing.unit_price;
+  return [formatInteger(amount), createElement("span", { class: "muted" }, ` ${listing.currency} ${listing.auction ? "bid" : "each"}`)];
+}
+
+function createListingTable(listings, assets, showPrices, reload) {
+  const createItemLink = ({ item, currency }) => {
+    const click = (event) => {
+      event.preventDefault();
+      showPrices(item.asset, currency);
+    };
+    return createElement("a", { href: "#market", click }, assets.get(item.asset)?.display_name ?? item.asset);
+  };
+  const cancel = async (listing) => {
+    const message = await removeListing(listing.listing_id);
+    reload();
+    return message;
+  };
+  return createTable(
+    [
+      { title: "Item", render: (listing) => [createItemLink(listing), listing.item.attributes && createNote(listing.item.attributes)] },
+      { title: "Seller", render: (listing) => [createPlayerLink(listing.seller), " ", listing.unreachable && createBadge("error", "unreachable")] },
+      { title: "Type", render: (listing) => (listing.auction ? createBadge("warning", "auction") : createBadge("muted", "fixed price")) },
+      { title: "Quantity", isNumeric: true, render: (listing) => formatInteger(listing.item.quantity) },
+      { title: "Price", isNumeric: true, render: describePrice },
+      { title: "Closes in", isNumeric: true, render: (listing) => formatTimeUntil(listing.closes_at) },
+      { title: "", isNumeric: true, render: (listing) => createButton("Cancel", () => cancel(listing)) },
+    ],
+    listings,
+    "No open listing matches.",
+  );
+}
+
+async function renderPrices(asset, currency) {
+  const { price_history: history } = await executeRead({ get_price_history: { asset, currency } });
+  const createColumn = (title, field) => ({ title, isNumeric: true, render: (point) => formatInteger(point[field]) });
+  return [
+    createNote(`${asset} in ${currency}, by hour`),
+    createTable(
+      [
+        { title: "From", render: (point) => formatTimestamp(point.starts_at) },
+        createColumn("Units", "quantity"),
+        createColumn("Low", "min_unit_price"),
+        createColumn("Mean", "average_unit_price"),
+        createColumn("High", "max_unit_price"),
+      ],
+      history.points?.toReversed(),
+      "No sale in the last 7 days.",
+    ),
+  ];
+}
+
+function createLeaderboardPanel(currencies, regions) {
+  const entries = createAsyncRegion();
+  const show = (query) =>
+    entries.load(async () => {
+      const { leaderboard } = await executeRead({ get_leaderboard: { ...query, limit: LEADERBOARD_LENGTH } });
+      return createTable(
+        [
+          { title: "#", render: (entry) => entry.rank },
+          { title: "Player", render: (entry) => [createPlayerLink(entry.player), " ", entry.stale && createBadge("warning", "stale")] },
+          { title: query.currency, isNumeric: true, render: (entry) => formatInteger(entry.score) },
+        ],
+        leaderboard.entries,
+        "Nobody is ranked yet.",
+      );
+    });
+  show({ kind: "richest", currency: currencies[0] });
+  const fields = [
+    createField("Ranking", "kind", { options: [["richest", "Richest"], ["top_sellers", "Top sellers"]] }),
+    createField("Currency", "currency", { options: currencies }),
+    createField("Region", "region", { options: [["", "World"], ...regions] }),
+  ];
+  return createPanel({ title: "Leaderboard" }, createForm(fields, "Show", show), entries.element);
+}
+
+export function createMarketView({ history, assets }) {
+  const { regions } = history.overview;
+  const isCurrency = (asset) => asset.kind === "currency";
+  const currencies = [...assets.values()].filter(isCurrency).map((asset) => asset.name);
+  const categories = new Set([...assets.values()].filter((asset) => !isCurrency(asset)).map((asset) => asset.category));
+  const [results, prices] = [createAsyncRegion(), createAsyncRegion()];
+  const showPrices = (asset, currency) => prices.load(() => renderPrices(asset, currency));
+  const search = ({ viewpoint, ...filters }) =>
+    loadPages(results, async (pageToken) => {
+      const { listing_page: page } = await executeRead({ search_listings: { ...filters, page_token: pageToken } }, viewpoint);
+      const warning = page.missing_regions && createNote(`Incomplete: the index is behind for ${page.missing_regions.join(", ")}.`);
+      const table = createListingTable(page.listings, assets, showPrices, () => search({ viewpoint, ...filters }));
+      return { content: [warning, table], nextPageToken: page.next_page_token };
+    });
+  const fields = [
+    createField("Item name", "name", { placeholder: "ore" }),
+    createField("Category", "category", { options: [["", "Any"], ...[...categories].sort()] }),
+    createField("Type", "type", { options: [["", "Any"], ["fixed_price", "Fixed price"], ["auction", "Auction"]] }),
+    createField("Highest unit price", "max_unit_price", { inputmode: "numeric", pattern: "[0-9]*" }),
+    createField("Order", "order", { options: ORDERS }),
+    createField("As seen from", "viewpoint", { options: regions }),
+  ];
+  search({ viewpoint: regions[0] });
+  prices.element.append(createPlaceholder("Select an item to see its sales."));
+  return {
+    content: [
+      createPanel({ title: "Auction house", span: 8 }, createForm(fields, "Search", search), results.element),
+      createElement("div", { class: "stack span-4" }, createLeaderboardPanel(currencies, regions), createPanel({ title: "Price history" }, prices.element)),
+    ],
+  };
+}

@@ -1,0 +1,74 @@
+import { createBadge, createButton, createPanel, createTable } from "../components.js";
+import { createElement, setChildren } from "../dom.js";
+import { formatCompact, formatInteger, formatMilliseconds } from "../format.js";
+import { getDevelopmentActions } from "./development.js";
+
+const BYTES_PER_MEBIBYTE = 1 << 20;
+
+function createNodesPanel({ overview, samples }) {
+  const getRates = (node) => samples.at(-1)?.nodes.get(node.name) ?? {};
+  const development = getDevelopmentActions(overview);
+  const createNumericColumn = (title, render) => ({ title, isNumeric: true, render: (node) => (node.is_up ? render(node) : "") });
+  const columns = [
+    { title: "Node", render: (node) => node.name },
+    { title: "State", render: (node) => (node.is_up ? createBadge("ok", "up") : createBadge("error", "no answer")) },
+    createNumericColumn("Leads", (node) => overview.shards.filter((shard) => shard.leader === node.name).length),
+    createNumericColumn("Writes/s", (node) => formatCompact(getRates(node).writeRate)),
+    createNumericColumn("Reads/s", (node) => formatCompact(getRates(node).readRate)),
+    createNumericColumn("Cores", (node) => (getRates(node).coreCount ?? 0).toFixed(2)),
+    createNumericColumn("MiB", (node) => formatInteger(node.rss_bytes / BYTES_PER_MEBIBYTE)),
+  ];
+  if (development) {
+    columns.push({ title: "", isNumeric: true, render: (node) => createButton(node.is_up ? "Kill" : "Restart", () => development.toggleNode(node)) });
+  }
+  return createPanel({ title: "Nodes" }, createTable(columns, overview.nodes));
+}
+
+function createReplicaBadge({ node, state, lag_entry_count: lag }) {
+  if (state === "leader") {
+    return createBadge("ok", node);
+  }
+  return state === "follower" ? createBadge("muted", `${node} · lag ${formatCompact(lag)}`) : createBadge("warning", `${node} · ${state}`);
+}
+
+function createShardsPanel({ shards }) {
+  return createPanel(
+    { title: "Shards", span: 7, aside: createBadge("ok", "leader") },
+    createTable(
+      [
+        { title: "Shard", render: (shard) => [shard.name, !shard.leader && createBadge("error", "no leader")] },
+        { title: "Replicas, with their lag in log entries", render: (shard) => createElement("div", { class: "row" }, shard.replicas.map(createReplicaBadge)) },
+        { title: "Term", isNumeric: true, render: (shard) => shard.term },
+        { title: "Outbox", isNumeric: true, render: (shard) => formatCompact(shard.unacknowledged_count) },
+      ],
+      shards,
+    ),
+  );
+}
+
+function createLinksPanel({ links }) {
+  return createPanel(
+    { title: "Links" },
+    createTable(
+      [
+        { title: "Direction", render: (link) => `${link.from} → ${link.to}` },
+        { title: "Round trip", render: (link) => (link.reachable ? `${formatMilliseconds(link.round_trip_ms)} ms` : createBadge("error", "unreachable")) },
+        { title: "Outbox", isNumeric: true, render: (link) => formatInteger(link.unacknowledged_count) },
+        { title: "Backlog", isNumeric: true, render: (link) => formatInteger(link.backlog_count) },
+      ],
+      links,
+      "The world has one region.",
+    ),
+  );
+}
+
+export function createNodesView({ history }) {
+  const content = createElement("div", { class: "contents" });
+  const update = () =>
+    setChildren(
+      content,
+      createElement("div", { class: "stack span-5" }, createNodesPanel(history), createLinksPanel(history.overview)),
+      createShardsPanel(history.overview),
+    );
+  return { content, update };
+}

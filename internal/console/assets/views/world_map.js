@@ -1,0 +1,133 @@
+import { runAction } from "../components.js";
+import { createSvg } from "../dom.js";
+import { formatCompact, formatMilliseconds } from "../format.js";
+import { LAND_OUTLINES } from "./land.js";
+
+const WIDTH = 1000;
+const HEIGHT = 420;
+const MAX_NODE_DOT_COUNT = 9;
+
+// Longitude and latitude of the default regions. Any other world is drawn as a ring.
+const LOCATIONS = new Map([
+  ["americas-west", [-128, 44]],
+  ["americas-east", [-76, 16]],
+  ["europe", [14, 54]],
+  ["southeast-asia", [108, 20]],
+  ["oceania", [144, -32]],
+]);
+
+// How far each link bends from a straight line, so that no label covers another.
+const BENDS = new Map([
+  ["americas-east americas-west", 34],
+  ["americas-east europe", 6],
+  ["americas-east oceania", -30],
+  ["americas-west europe", 26],
+  ["americas-west oceania", -134],
+  ["americas-west southeast-asia", -14],
+  ["americas-east southeast-asia", -36],
+  ["europe oceania", -52],
+  ["europe southeast-asia", 26],
+  ["oceania southeast-asia", -34],
+]);
+
+function projectLocation([longitude, latitude]) {
+  return { x: ((longitude + 168) * WIDTH) / 348, y: ((74 - latitude) * HEIGHT) / 128 };
+}
+
+function createLand() {
+  const projectOutline = (outline) =>
+    outline.split(" ").map((pair) => Object.values(projectLocation(pair.split(",").map(Number))).join(","));
+  return [
+    createSvg("pattern", { id: "land-dots", width: 7, height: 7, patternUnits: "userSpaceOnUse" }, createSvg("circle", { cx: 3.5, cy: 3.5, r: 1.5 })),
+    LAND_OUTLINES.map((outline) => createSvg("polygon", { class: "land", points: projectOutline(outline).join(" ") })),
+  ];
+}
+
+function computeRingPosition(index, count) {
+  const angle = (2 * Math.PI * index) / count + Math.PI;
+  return { x: WIDTH * (0.5 + 0.38 * Math.cos(angle)), y: HEIGHT * (0.5 + 0.38 * Math.sin(angle)) };
+}
+
+/** Returns the attributes and tooltip that make an element run action, or nothing outside a development world. */
+function describeAction(development, text, action) {
+  return development ? [{ role: "button", "aria-label": text, click: () => runAction(action) }, createSvg("title", {}, text)] : [{}];
+}
+
+function createLink(names, [from, to], directions, development) {
+  const isCut = directions.some((link) => !link.reachable);
+  const bend = BENDS.get(names.join(" ")) ?? 20;
+  const length = Math.hypot(to.x - from.x, to.y - from.y);
+  const offsetMidpoint = (distance) => ({
+    x: (from.x + to.x) / 2 + (distance * (to.y - from.y)) / length,
+    y: (from.y + to.y) / 2 - (distance * (to.x - from.x)) / length,
+  });
+  const [control, label] = [offsetMidpoint(2 * bend), offsetMidpoint(bend)];
+  const path = `M${from.x},${from.y} Q${control.x},${control.y} ${to.x},${to.y}`;
+  const queuedCount = directions.reduce((sum, link) => sum + link.unacknowledged_count, 0);
+  const text = isCut
+    ? `cut · ${formatCompact(queuedCount)} queued`
+    : `${formatMilliseconds(Math.max(0, ...directions.map((link) => link.round_trip_ms)))} ms`;
+  const width = 18 + 5.8 * text.length;
+  const [attributes, tooltip] = describeAction(development, `${isCut ? "Heal" : "Cut"} the link between ${names.join(" and ")}`, () =>
+    development.injectFault({ kind: isCut ? "heal" : "cut", target: names[0], peer: names[1] }),
+  );
+  const tone = isCut ? "tone-error" : "tone-info";
+  return {
+    line: createSvg("g", { class: tone }, createSvg("path", { class: "link", d: path }), !isCut && createSvg("path", { class: "flow", d: path })),
+    label: createSvg(
+      "g",
+      { class: `link-label ${tone}`, transform: `translate(${label.x} ${label.y})`, ...attributes },
+      tooltip,
+      createSvg("rect", { x: -width / 2, y: -10, width, height: 20, rx: 10 }),
+      createSvg("text", { y: 4 }, text),
+    ),
+  };
+}
+
+function createNodeDots(nodes, development) {
+  if (nodes.length > MAX_NODE_DOT_COUNT) {
+    return createSvg("text", { class: "muted", y: 23 }, `${nodes.filter((node) => node.is_up).length} of ${nodes.length} nodes up`);
+  }
+  return nodes.map((node, index) => {
+    const [attributes, tooltip] = describeAction(development, `${node.is_up ? "Kill" : "Restart"} ${node.name}`, () => development.toggleNode(node));
+    return createSvg(
+      "circle",
+      { class: `node tone-${node.is_up ? "ok" : "error"}`, cx: 15 * (index - (nodes.length - 1) / 2), cy: 19, r: 4.6, ...attributes },
+      tooltip ?? createSvg("title", {}, node.name),
+    );
+  });
+}
+
+function createRegion(name, { x, y }, history, development) {
+  const nodes = history.overview.nodes.filter((node) => node.region === name);
+  const { writeRate, p99 } = history.getRegionRates(name);
+  return createSvg(
+    "g",
+    { class: `region tone-${nodes.every((node) => node.is_up) ? "ok" : "warning"}`, transform: `translate(${x} ${y})` },
+    createSvg("rect", { x: -72, y: -33, width: 144, height: 66, rx: 11 }),
+    createSvg("text", { class: "region-name", y: -13 }, name),
+    createSvg("text", { class: "muted", y: 4 }, `${formatCompact(writeRate)}/s · p99 ${formatMilliseconds(p99)} ms`),
+    createNodeDots(nodes, development),
+  );
+}
+
+export function createWorldMap(history, development) {
+  const { regions, links } = history.overview;
+  const isGeographic = regions.every((name) => LOCATIONS.has(name));
+  const positions = new Map(
+    regions.map((name, index) => [name, isGeographic ? projectLocation(LOCATIONS.get(name)) : computeRingPosition(index, regions.length)]),
+  );
+  const pairs = regions.flatMap((first) => regions.filter((second) => first < second).map((second) => [first, second]));
+  const drawnLinks = pairs.map((names) => {
+    const directions = links.filter((link) => names.includes(link.from) && names.includes(link.to));
+    return createLink(names, names.map((name) => positions.get(name)), directions, development);
+  });
+  return createSvg(
+    "svg",
+    { class: "world", viewBox: `0 0 ${WIDTH} ${HEIGHT}` },
+    isGeographic && createLand(),
+    drawnLinks.map((link) => link.line),
+    drawnLinks.map((link) => link.label),
+    regions.map((name) => createRegion(name, positions.get(name), history, development)),
+  );
+}
