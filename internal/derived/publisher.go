@@ -42,11 +42,11 @@ func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change 
 // whole shard delays no write.
 func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) {
 	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}}
-	for listing := range state.Listings() {
+	state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
 		snapshot.Data = search.AppendListing(snapshot.Data, &listing)
-	}
+	})
 	for row := range state.PriceRows() {
-		snapshot.Data = search.AppendPriceRow(snapshot.Data, row)
+		snapshot.Data = search.AppendPriceRow(snapshot.Data, &row)
 	}
 	if err := s.mirror.Receive(snapshot); err != nil {
 		s.logger.Error("cannot publish a loaded shard", "shard", shard, "error", err)

@@ -81,9 +81,9 @@ func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.Search
 		ConsistencyToken: s.finishIndexRead(read),
 	}
 	// The catalog is read again, because a listing may be newer than the translator's.
-	currentCatalog, staleRegions := s.backend.GetCatalog(), s.getStaleRegions(time.Now())
+	formatter, staleRegions := s.getFormatter(), s.getStaleRegions(time.Now())
 	for index := range listings {
-		page.Listings[index] = listings[index].BuildMessage(s.layout, currentCatalog)
+		page.Listings[index] = formatter.BuildListing(&listings[index])
 		page.Listings[index].Unreachable = staleRegions.Contains(topology.GetObjectShard(listings[index].ID).Region())
 	}
 	return &sunreachv1.ReadResponse{ConsistencyToken: page.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: page}}

@@ -81,7 +81,7 @@ func (s *Service) readListing(ctx context.Context, watch protocol.Watch) *sunrea
 	if !exists || listing.Version < watch.AfterVersion || read.isShardExcluded(shard) {
 		return s.ownerReads.read(ctx, watchTarget{id: watch.ID})
 	}
-	message := listing.BuildMessage(s.layout, s.backend.GetCatalog())
+	message := s.getFormatter().BuildListing(&listing)
 	message.Unreachable = s.getStaleRegions(time.Now()).Contains(shard.Region())
 	return &sunreachv1.ReadResponse{ConsistencyToken: s.finishIndexRead(read), Result: &sunreachv1.ReadResponse_Listing{Listing: message}}
 }

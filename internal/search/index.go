@@ -217,15 +217,15 @@ func (x *Index) insertEntries(listing *Listing) {
 		x.books[listing.Asset] = books
 	}
 	price, closesAt := getSortPrice(listing), int64(listing.ClosesAt)
-	books[bookIndex].byPrice.insert(entry{Key{price, listing.ID}, closesAt})
-	books[bookIndex].byClosing.insert(entry{Key{closesAt, listing.ID}, price})
+	books[bookIndex].byPrice.insert(entry{Key{Value: price, ListingID: listing.ID}, closesAt})
+	books[bookIndex].byClosing.insert(entry{Key{Value: closesAt, ListingID: listing.ID}, price})
 }
 
 func (x *Index) removeEntries(listing *Listing) {
 	books := x.books[listing.Asset]
 	bookIndex := findBook(books, listing)
-	books[bookIndex].byPrice.remove(Key{getSortPrice(listing), listing.ID})
-	books[bookIndex].byClosing.remove(Key{int64(listing.ClosesAt), listing.ID})
+	books[bookIndex].byPrice.remove(Key{Value: getSortPrice(listing), ListingID: listing.ID})
+	books[bookIndex].byClosing.remove(Key{Value: int64(listing.ClosesAt), ListingID: listing.ID})
 	if books[bookIndex].byPrice.length == 0 {
 		x.books[listing.Asset] = slices.Delete(books, bookIndex, bookIndex+1)
 	}

@@ -5,30 +5,12 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/search/selection"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // Query selects one page of listings.
-type Query struct {
-	// Assets are distinct item types. They are ignored if MatchesAllAssets is set.
-	Assets           []catalog.AssetID
-	MatchesAllAssets bool
-	// Currency is zero to match all currencies.
-	Currency                             catalog.AssetID
-	ExcludesAuctions, ExcludesFixedPrice bool
-	// MinPrice and MaxPrice are inclusive bounds on getSortPrice.
-	MinPrice, MaxPrice int64
-	// IsSortedByClosing selects the closing time instead of the price as the sort key.
-	IsSortedByClosing bool
-	IsDescending      bool
-	// Start, if not nil, is the key of the page's first listing, as returned by Search.
-	Start *Key
-	// Limit is the page size. It must be positive.
-	Limit int
-	// IsShardExcluded, if not nil, selects shards whose listings are left out.
-	IsShardExcluded func(topology.ShardID) bool
-}
+type Query = selection.Query
 
 // Search returns a page of listings, and the start of the next page or nil.
 func (x *Index) Search(query *Query) ([]Listing, *Key) {
@@ -69,18 +51,18 @@ func newPageBuilder(query *Query) *pageBuilder {
 	page := &pageBuilder{
 		Query:      query,
 		keys:       make([]Key, 0, query.Limit+2),
-		priceLower: Key{query.MinPrice, 0},
-		priceUpper: Key{query.MaxPrice, math.MaxUint64},
+		priceLower: Key{Value: query.MinPrice, ListingID: 0},
+		priceUpper: Key{Value: query.MaxPrice, ListingID: math.MaxUint64},
 	}
 	page.lower, page.upper = page.priceLower, page.priceUpper
 	if query.IsSortedByClosing {
-		page.lower, page.upper = Key{math.MinInt64, 0}, Key{math.MaxInt64, math.MaxUint64}
+		page.lower, page.upper = Key{Value: math.MinInt64, ListingID: 0}, Key{Value: math.MaxInt64, ListingID: math.MaxUint64}
 	}
 	switch start := query.Start; {
 	case start == nil:
-	case query.IsDescending && start.isLess(page.upper):
+	case query.IsDescending && start.IsLess(page.upper):
 		page.upper = *start
-	case !query.IsDescending && page.lower.isLess(*start):
+	case !query.IsDescending && page.lower.IsLess(*start):
 		page.lower = *start
 	}
 	return page
@@ -95,7 +77,7 @@ func (p *pageBuilder) scanBooks(books []*book) {
 			current.byPrice.scan(p.lower, p.upper, p.IsDescending, func(e entry) bool { return p.offerKey(e.Key) })
 		case p.isPriceRangeSelective(current):
 			current.byPrice.scan(p.priceLower, p.priceUpper, false, func(e entry) bool {
-				p.offerKey(Key{e.otherValue, e.ListingID})
+				p.offerKey(Key{Value: e.otherValue, ListingID: e.ListingID})
 				return true
 			})
 		default:
@@ -120,7 +102,7 @@ func (p *pageBuilder) isPriceRangeSelective(current *book) bool {
 	return matchCount*matchCount < p.Limit*current.byPrice.length
 }
 
-func (p *pageBuilder) isInRange(key Key) bool { return !key.isLess(p.lower) && !p.upper.isLess(key) }
+func (p *pageBuilder) isInRange(key Key) bool { return !key.IsLess(p.lower) && !p.upper.IsLess(key) }
 
 // offerKey adds key to the page if it belongs there. It returns false if key is out of range.
 func (p *pageBuilder) offerKey(key Key) bool {
@@ -130,7 +112,7 @@ func (p *pageBuilder) offerKey(key Key) bool {
 	if p.IsShardExcluded != nil && p.IsShardExcluded(topology.GetObjectShard(key.ListingID)) {
 		return true
 	}
-	index := sort.Search(len(p.keys), func(i int) bool { return key.isLess(p.keys[i]) != p.IsDescending })
+	index := sort.Search(len(p.keys), func(i int) bool { return key.IsLess(p.keys[i]) != p.IsDescending })
 	if p.keys = slices.Insert(p.keys, index, key); len(p.keys) <= p.Limit {
 		return true
 	}

@@ -1,19 +1,15 @@
 package search
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/search/selection"
+)
 
 const leafCapacity = 64
 
-// Key is a listing's position in a sort order: a price or a closing time, with
-// the listing's ID to break ties.
-type Key struct {
-	Value     int64
-	ListingID uint64
-}
-
-func (k Key) isLess(other Key) bool {
-	return k.Value < other.Value || k.Value == other.Value && k.ListingID < other.ListingID
-}
+// Key is a listing's position in a sort order.
+type Key = selection.Key
 
 // entry carries the value of the other sort order too, so that a scan can
 // filter on it without visiting the listing.
@@ -40,7 +36,7 @@ type sortedList struct {
 func (s *sortedList) findLeaf(key Key) int {
 	low, high := 1, len(s.leaves)
 	for low < high {
-		if middle := int(uint(low+high) >> 1); key.isLess(s.leaves[middle].lowerBound) {
+		if middle := int(uint(low+high) >> 1); key.IsLess(s.leaves[middle].lowerBound) {
 			high = middle
 		} else {
 			low = middle + 1
@@ -53,7 +49,7 @@ func (s *sortedList) findLeaf(key Key) int {
 // key. A linear scan lets the processor prefetch, unlike a binary search.
 func findEntry(entries []entry, key Key) int {
 	for index := range entries {
-		if !entries[index].isLess(key) {
+		if !entries[index].IsLess(key) {
 			return index
 		}
 	}
@@ -69,7 +65,7 @@ func (s *sortedList) insert(added entry) {
 		upper := append(make([]entry, 0, leafCapacity), full[leafCapacity/2:]...)
 		s.leaves[leafIndex].entries = full[:leafCapacity/2]
 		s.leaves = slices.Insert(s.leaves, leafIndex+1, leaf{upper[0].Key, upper})
-		if !added.isLess(upper[0].Key) {
+		if !added.IsLess(upper[0].Key) {
 			leafIndex++
 		}
 	}
@@ -110,7 +106,7 @@ func (s *sortedList) scan(lower, upper Key, isDescending bool, visit func(entry)
 	if isDescending {
 		for leafIndex := s.findLeaf(upper); leafIndex >= 0; leafIndex-- {
 			for _, current := range slices.Backward(s.leaves[leafIndex].entries) {
-				if !upper.isLess(current.Key) && (current.isLess(lower) || !visit(current)) {
+				if !upper.IsLess(current.Key) && (current.IsLess(lower) || !visit(current)) {
 					return
 				}
 			}
@@ -119,7 +115,7 @@ func (s *sortedList) scan(lower, upper Key, isDescending bool, visit func(entry)
 	}
 	for leafIndex := s.findLeaf(lower); leafIndex < len(s.leaves); leafIndex++ {
 		for _, current := range s.leaves[leafIndex].entries {
-			if !current.isLess(lower) && (upper.isLess(current.Key) || !visit(current)) {
+			if !current.IsLess(lower) && (upper.IsLess(current.Key) || !visit(current)) {
 				return
 			}
 		}
