@@ -59,11 +59,13 @@ function showSignIn(message) {
 }
 
 async function refresh() {
-  const overview = await callApi("overview");
+  const assets = context.assets ?? new Map((await callApi("assets")).map((asset) => [asset.name, asset]));
+  const currencies = [...assets.values()].filter((asset) => asset.kind === "currency");
+  const overview = await callApi(`overview?${new URLSearchParams(currencies.map((asset) => ["currency", asset.name]))}`);
   context.history.addOverview(overview);
   setChildren(getElement("health"), createBadge(...HEALTH_BADGES[overview.health]));
   if (!context.assets) {
-    context.assets = new Map((await callApi("assets")).map((asset) => [asset.name, asset]));
+    context.assets = assets;
     getElement("sign-out").hidden = false;
     showView();
   } else if (!isPointerDown) {

@@ -1,0 +1,162 @@
+// Package playground gives the console of a development world its controls:
+// faults, light sample traffic, and a drop with buyers. It measures nothing;
+// package bench does.
+package playground
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/console"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// requestTimeout keeps requests to a cut region from piling up.
+	requestTimeout = 3 * time.Second
+
+	dropStockCount    = 200
+	dropPrice         = 500
+	dropOpeningDelay  = 2 * time.Second
+	firstBuyerAccount = 2_000_000
+	// Buyers arrive slowly enough to watch the buckets empty, one per
+	// buyerInterval, and there are several for each copy.
+	buyerCount    = 2 * dropStockCount
+	buyerInterval = 50 * time.Millisecond
+)
+
+// Playground implements console.Development. It is safe for concurrent use.
+type Playground struct {
+	faults           cluster.FaultInjector
+	economy          *client.Client
+	layout           topology.Layout
+	currency         string
+	items, uniques   []string
+	listingDuration  time.Duration
+	isTrafficRunning atomic.Bool
+	// listings has recently created listings, for buyers to pick from.
+	listings [recentListingCount]atomic.Pointer[sampleListing]
+
+	lifetime context.Context
+	stop     context.CancelFunc
+	group    sync.WaitGroup
+}
+
+// Start returns the Playground of a running world, with its traffic stopped.
+func Start(ctx context.Context, running *cluster.Cluster) (*Playground, error) {
+	assets, err := running.GetAdmin().GetCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	names := map[catalog.Kind][]string{}
+	for _, asset := range assets.ListAssets() {
+		if !asset.IsSoulbound {
+			names[asset.Kind] = append(names[asset.Kind], asset.Name)
+		}
+	}
+	options := running.GetProfile().GetClientOptions()
+	options.Timeout = requestTimeout
+	economy, err := client.Connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	p := &Playground{
+		faults: running, economy: economy, layout: running.GetWorld().Regions,
+		items: names[catalog.KindStackable], uniques: names[catalog.KindUnique],
+		listingDuration: min(time.Hour, assets.GetRules().MaxListingDuration),
+	}
+	if currencies := names[catalog.KindCurrency]; len(currencies) > 0 {
+		p.currency = currencies[0]
+	}
+	p.lifetime, p.stop = context.WithCancel(ctx)
+	p.group.Go(p.sendTraffic)
+	return p, nil
+}
+
+// Close stops all requests.
+func (p *Playground) Close() {
+	p.stop()
+	p.group.Wait()
+	p.economy.Close()
+}
+
+// InjectFault applies a fault to the world.
+func (p *Playground) InjectFault(ctx context.Context, fault console.Fault) error {
+	return p.faults.InjectFault(ctx, cluster.Fault{Kind: cluster.FaultKind(fault.Kind), Target: fault.Target, Peer: fault.Peer})
+}
+
+// SetTrafficRunning starts or stops the sample traffic.
+func (p *Playground) SetTrafficRunning(isRunning bool) error {
+	if p.currency == "" || len(p.items) == 0 {
+		return errors.New("sample traffic needs a currency and a stackable item type that are not soulbound")
+	}
+	p.isTrafficRunning.Store(isRunning)
+	return nil
+}
+
+// IsTrafficRunning reports whether the sample traffic runs.
+func (p *Playground) IsTrafficRunning() bool { return p.isTrafficRunning.Load() }
+
+// StartDrop creates a drop and sends its buyers in the background.
+func (p *Playground) StartDrop(ctx context.Context) error {
+	if p.currency == "" || len(p.uniques) == 0 {
+		return errors.New("a sample drop needs a currency and a unique item type that are not soulbound")
+	}
+	opensAt := time.Now().Add(dropOpeningDelay)
+	drop, err := p.economy.Write(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: &sunreachv1.CreateDrop{
+		Item: p.uniques[rand.IntN(len(p.uniques))], Currency: p.currency, Price: dropPrice, StockCount: dropStockCount, OpensAt: opensAt.UnixMicro(),
+	}}})
+	if err != nil {
+		return fmt.Errorf("create the drop: %w", err)
+	}
+	p.group.Go(func() {
+		time.Sleep(time.Until(opensAt))
+		for buyer := 0; buyer < buyerCount && p.lifetime.Err() == nil; buyer++ {
+			player := p.formatPlayer(p.pickRegion(), firstBuyerAccount+buyer)
+			p.submitWrite(newMint(player, "drop_funds", p.newFunds(dropPrice)), func(*sunreachv1.WriteResponse) {
+				p.submitWrite(&sunreachv1.WriteRequest{
+					Player: player, Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: drop.GetId()}},
+				}, nil)
+			})
+			time.Sleep(buyerInterval)
+		}
+	})
+	return nil
+}
+
+// submitWrite calls onSuccess, which may be nil, if request commits. Rejections
+// and refusals are part of the sample, and show in the console's figures.
+func (p *Playground) submitWrite(request *sunreachv1.WriteRequest, onSuccess func(*sunreachv1.WriteResponse)) {
+	p.economy.Submit(&client.Call{Write: request, Done: func(call *client.Call) {
+		if onSuccess != nil && call.WriteResponse.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK {
+			onSuccess(&call.WriteResponse)
+		}
+	}})
+}
+
+// pickRegion makes the regions uneven: each has more players than the next.
+func (p *Playground) pickRegion() topology.RegionID {
+	return topology.RegionID(min(rand.IntN(len(p.layout)), rand.IntN(len(p.layout)+2)))
+}
+
+func (p *Playground) formatPlayer(region topology.RegionID, account int) string {
+	return p.layout.FormatPlayer(topology.PlayerID{Region: region, Account: uint64(account)})
+}
+
+func (p *Playground) newFunds(quantity int64) *sunreachv1.Amount {
+	return &sunreachv1.Amount{Asset: p.currency, Quantity: quantity}
+}
+
+func newMint(player, reason string, amounts ...*sunreachv1.Amount) *sunreachv1.WriteRequest {
+	return &sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: amounts, Reason: reason}}}
+}
