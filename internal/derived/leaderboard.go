@@ -71,6 +71,7 @@ func (s *Service) mergeRegion(region topology.RegionID) regionRankings {
 
 // GetLeaderboard answers a leaderboard query from the shards' latest summaries.
 func (s *Service) GetLeaderboard(_ context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse {
+	s.queryCount.Add(1)
 	query, failure := s.newTranslator().TranslateLeaderboardQuery(request)
 	if failure != nil {
 		return buildFailure(failure)

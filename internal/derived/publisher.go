@@ -127,7 +127,7 @@ func (s *Service) publishSummaries(ctx context.Context, group *sync.WaitGroup) {
 func (s *Service) rescanScores(ctx context.Context, shard topology.ShardID, next *leaderboard.Tracker) {
 	p := s.publishers[shard]
 	for cursor, isRunning := 0, true; isRunning; time.Sleep(rescanStepInterval) {
-		err := s.backend.InspectShard(ctx, shard, func(state *economy.State) {
+		err := s.backend.InspectShard(ctx, shard, func(state *economy.State, _ uint64) {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			if isRunning = p.nextTracker == next; !isRunning {

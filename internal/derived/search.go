@@ -8,12 +8,16 @@ import (
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // maxTokenWait bounds the wait for the index to reach a consistency token. It
 // covers an idle shard's watermark interval plus one feed interval.
 const maxTokenWait = 400 * time.Millisecond
+
+// maxInlineAssetCount bounds a search that runs between the other requests of its batch.
+const maxInlineAssetCount = 64
 
 // indexRead is what a query knows about the index before it reads it.
 type indexRead struct {
@@ -65,11 +69,29 @@ func (s *Service) finishIndexRead(read *indexRead) string {
 
 // SearchListings answers a search from the local index.
 func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
-	translator := s.newTranslator()
-	query, failure := translator.TranslateSearch(request)
+	query, failure := s.newTranslator().TranslateSearch(request)
 	if failure != nil {
 		return buildFailure(failure)
 	}
+	return s.executeSearch(ctx, query)
+}
+
+// TrySearchListings is SearchListings for a search that takes microseconds, and returns nil for any other.
+func (s *Service) TrySearchListings(request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
+	query, failure := s.newTranslator().TranslateSearch(request)
+	if failure != nil || query.MatchesAllAssets || len(query.Assets) > maxInlineAssetCount {
+		return nil
+	}
+	for region := range topology.RegionID(len(s.layout)) {
+		if query.Regions.Contains(region) && !s.mirror.GetStatus(region).HasReached(hlc.Timestamp(query.Token[region])) {
+			return nil
+		}
+	}
+	return s.executeSearch(context.Background(), query)
+}
+
+func (s *Service) executeSearch(ctx context.Context, query *protocol.Search) *sunreachv1.ReadResponse {
+	s.queryCount.Add(1)
 	read := s.beginIndexRead(ctx, query.Regions, query.Token)
 	query.IsShardExcluded = read.isShardExcluded
 	listings, next := s.index.Search(&query.Query)
@@ -91,6 +113,7 @@ func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.Search
 
 // GetPriceHistory answers a price history query from the local index.
 func (s *Service) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse {
+	s.queryCount.Add(1)
 	query, failure := s.newTranslator().TranslatePriceQuery(request)
 	if failure != nil {
 		return buildFailure(failure)

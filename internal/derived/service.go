@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -16,6 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/feed"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/search"
+	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -33,9 +35,8 @@ type Backend interface {
 	GetCatalog() *catalog.Catalog
 	GetUnreachableRegions() topology.RegionSet
 	// InspectShard calls inspect on the event loop with the local replica's state.
-	InspectShard(ctx context.Context, shard topology.ShardID, inspect func(*economy.State)) error
-	// ReadFromOwner executes a linearizable read on shard's leader. The response is never nil.
-	ReadFromOwner(ctx context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	InspectShard(ctx context.Context, shard topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error
+	Submit(calls []*shard.Call)
 }
 
 // Service is a node's derived data. It is a shard.Observer, and is safe for concurrent use.
@@ -50,6 +51,7 @@ type Service struct {
 	rankings      rankingCache
 	listingSignal changeSignal
 	ownerReads    readCoalescer
+	queryCount atomic.Uint64
 }
 
 // New returns an empty Service. It uses backend only in Run and in queries.

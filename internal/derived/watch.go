@@ -5,30 +5,46 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // ownerReadTimeout bounds a shared read, which no one viewer's context may cancel.
 const ownerReadTimeout = 3 * time.Second
 
+// completionSignal is the shard.Receiver of one call.
+type completionSignal chan struct{}
+
+func (c completionSignal) Complete([]*shard.Call) { close(c) }
+
 func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
 	if target.isDrop {
 		request.Query = &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)
-	defer cancel()
-	response := s.backend.ReadFromOwner(ctx, topology.GetObjectShard(target.id), request)
-	if listing := response.GetListing(); listing != nil {
+	done := make(completionSignal)
+	call := &shard.Call{Shard: topology.GetObjectShard(target.id), Query: request, Receiver: done}
+	s.backend.Submit([]*shard.Call{call})
+	select {
+	case <-done:
+	case <-time.After(ownerReadTimeout):
+		return protocol.BuildReadError(command.CodeUnavailable, "the owner of id=%d did not answer within %v", target.id, ownerReadTimeout)
+	}
+	if call.Response == nil {
+		return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, s.layout, s.backend.GetCatalog())}
+	}
+	if listing := call.Response.GetListing(); listing != nil {
 		listing.History = nil // The index has none, and a watch has one format.
 	}
-	return response
+	return call.Response
 }
 
 // WatchDrop waits for a drop to pass a version. All of the node's viewers share
 // one read of the owner per watchInterval.
 func (s *Service) WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
+	s.queryCount.Add(1)
 	watch, failure := s.newTranslator().TranslateWatch(request)
 	if failure != nil {
 		return buildFailure(failure)
@@ -44,6 +60,7 @@ func (s *Service) WatchDrop(ctx context.Context, request *sunreachv1.WatchReques
 // WatchListing waits for a listing to pass a version. An open listing comes
 // from the index, and costs its owner nothing.
 func (s *Service) WatchListing(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
+	s.queryCount.Add(1)
 	watch, failure := s.newTranslator().TranslateWatch(request)
 	if failure != nil {
 		return buildFailure(failure)
@@ -75,13 +92,14 @@ func (s *Service) WatchListing(ctx context.Context, request *sunreachv1.WatchReq
 // readListing asks the owner only if the listing is closed, or if the index is
 // behind what the viewer has seen.
 func (s *Service) readListing(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
-	shard := topology.GetObjectShard(watch.ID)
-	read := s.beginIndexRead(ctx, topology.RegionSet(0).With(shard.Region()), watch.Token)
+	owner := topology.GetObjectShard(watch.ID)
+	read := s.beginIndexRead(ctx, topology.RegionSet(0).With(owner.Region()), watch.Token)
 	listing, exists := s.index.FindListing(watch.ID)
-	if !exists || listing.Version < watch.AfterVersion || read.isShardExcluded(shard) {
+	if !exists || listing.Version < watch.AfterVersion || read.isShardExcluded(owner) {
 		return s.ownerReads.read(ctx, watchTarget{id: watch.ID})
 	}
 	message := s.getFormatter().BuildListing(&listing)
-	message.Unreachable = s.getStaleRegions(time.Now()).Contains(shard.Region())
-	return &sunreachv1.ReadResponse{ConsistencyToken: s.finishIndexRead(read), Result: &sunreachv1.ReadResponse_Listing{Listing: message}}
+	message.Unreachable = s.getStaleRegions(time.Now()).Contains(owner.Region())
+	message.ConsistencyToken = s.finishIndexRead(read)
+	return &sunreachv1.ReadResponse{ConsistencyToken: message.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: message}}
 }

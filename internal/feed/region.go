@@ -31,6 +31,9 @@ type RegionStatus struct {
 	replaced chan struct{}
 }
 
+// HasReached reports whether every shard that has not stalled is applied up to timestamp.
+func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool { return max(s.cut, s.Watermark) >= timestamp }
+
 type regionFeed struct {
 	shards []shardFeed
 	status atomic.Pointer[RegionStatus]
@@ -163,13 +166,13 @@ func (m *Mirror) applyShard(shard topology.ShardID, cut hlc.Timestamp) (hlc.Time
 func (m *Mirror) WaitForTimestamp(ctx context.Context, regionID topology.RegionID, timestamp hlc.Timestamp, deadline time.Time) *RegionStatus {
 	region := &m.regions[regionID]
 	status := region.status.Load()
-	if status.cut >= timestamp || status.Watermark >= timestamp {
+	if status.HasReached(timestamp) {
 		return status
 	}
 	region.waiterCount.Add(1)
 	defer region.waiterCount.Add(-1)
 	trySend(region.applyRequests)
-	for status.cut < timestamp {
+	for !status.HasReached(timestamp) {
 		timeout := min(time.Until(deadline), time.Until(status.AdvancedAt.Add(stallThreshold)))
 		if timeout <= 0 || ctx.Err() != nil {
 			break

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/grpccodec"
+)
+
+const (
+	// defaultWatchWait is what a node applies to a watch without wait_ms.
+	defaultWatchWait = time.Second
+	// watchWaitMilliseconds is the length of each long poll of an iterator.
+	watchWaitMilliseconds = 5000
+)
+
+// getWatchWait returns how long a node may hold request, which is zero unless it is a watch.
+func getWatchWait(request *sunreachv1.ReadRequest) time.Duration {
+	for _, watch := range [...]*sunreachv1.WatchRequest{request.GetWatchListing(), request.GetWatchDrop()} {
+		if watch != nil {
+			return max(time.Duration(watch.GetWaitMs())*time.Millisecond, defaultWatchWait)
+		}
+	}
+	return 0
+}
+
+// appendSessionToken adds the session's consistency token to an encoded query
+// on derived data that has none. Protobuf merges concatenated messages, so the
+// caller's request stays unmodified.
+func (call *Call) appendSessionToken() {
+	if call.Session == nil {
+		return
+	}
+	var addition sunreachv1.ReadRequest
+	switch query := call.Read.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_SearchListings:
+		addition.Query = &sunreachv1.ReadRequest_SearchListings{
+			SearchListings: &sunreachv1.SearchListingsRequest{ConsistencyToken: call.Session.getMergedToken(query.SearchListings.GetConsistencyToken())},
+		}
+	case *sunreachv1.ReadRequest_GetPriceHistory:
+		addition.Query = &sunreachv1.ReadRequest_GetPriceHistory{
+			GetPriceHistory: &sunreachv1.GetPriceHistoryRequest{ConsistencyToken: call.Session.getMergedToken(query.GetPriceHistory.GetConsistencyToken())},
+		}
+	case *sunreachv1.ReadRequest_WatchListing:
+		addition.Query = &sunreachv1.ReadRequest_WatchListing{
+			WatchListing: &sunreachv1.WatchRequest{ConsistencyToken: call.Session.getMergedToken(query.WatchListing.GetConsistencyToken())},
+		}
+	default:
+		return
+	}
+	call.encoded = grpccodec.AppendMessage(call.encoded, &addition)
+}
+
+// getMergedToken merges a request's own token into the session and returns the
+// result. It returns a malformed token as it is, for the node to reject.
+func (s *Session) getMergedToken(requestToken string) string {
+	if requestToken != "" && s.MergeToken(requestToken) != nil {
+		return requestToken
+	}
+	return s.GetToken()
+}
+
+// SearchListings returns one page of open listings. It is at least as recent as
+// everything that the session has written or read, except in the page's MissingRegions.
+func (s *Session) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) (*sunreachv1.ListingPage, error) {
+	response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: request}})
+	return response.GetListingPage(), err
+}
+
+// GetPriceHistory returns an item type's recent sale prices.
+func (s *Session) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) (*sunreachv1.PriceHistory, error) {
+	response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPriceHistory{GetPriceHistory: request}})
+	return response.GetPriceHistory(), err
+}
+
+// GetLeaderboard returns the top players of a region or of the world.
+func (s *Session) GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) (*sunreachv1.Leaderboard, error) {
+	response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: request}})
+	return response.GetLeaderboard(), err
+}
+
+// WatchListing yields a listing's current state and then later ones, at most
+// five a second. It ends after a closed listing or an error, such as ctx's.
+func (s *Session) WatchListing(ctx context.Context, listingID uint64) iter.Seq2[*sunreachv1.Listing, error] {
+	return watchVersions(listingID, func(request *sunreachv1.WatchRequest) (*sunreachv1.Listing, bool, error) {
+		response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchListing{WatchListing: request}})
+		return response.GetListing(), response.GetListing().GetState() != sunreachv1.ListingState_LISTING_STATE_OPEN, err
+	})
+}
+
+// WatchDrop is WatchListing for a drop. It ends once the drop is sold out or cancelled.
+func (s *Session) WatchDrop(ctx context.Context, dropID uint64) iter.Seq2[*sunreachv1.Drop, error] {
+	return watchVersions(dropID, func(request *sunreachv1.WatchRequest) (*sunreachv1.Drop, bool, error) {
+		response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
+		state := response.GetDrop().GetState()
+		return response.GetDrop(), state == "sold_out" || state == "cancelled", err
+	})
+}
+
+func watchVersions[State interface{ GetVersion() uint64 }](id uint64,
+	poll func(*sunreachv1.WatchRequest) (state State, isFinal bool, err error),
+) iter.Seq2[State, error] {
+	return func(yield func(State, error) bool) {
+		for version := uint64(0); ; {
+			state, isFinal, err := poll(&sunreachv1.WatchRequest{Id: id, AfterVersion: version, WaitMs: watchWaitMilliseconds})
+			if err == nil && state.GetVersion() == version {
+				continue
+			}
+			if version = state.GetVersion(); !yield(state, err) || err != nil || isFinal {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+
+	"github.com/sulvane/sunreach/internal/feed"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// GetUnreachableRegions returns the regions that the node could not reach in its last cycle.
+func (n *Node) GetUnreachableRegions() topology.RegionSet {
+	return topology.RegionSet(n.loop.unreachable.Load())
+}
+
+// startFeeds runs the derived data's feeds, and returns a function that stops them.
+func (n *Node) startFeeds() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		n.derived.Run(ctx, feed.Config{
+			Node: n.config.NodeID, GetWorld: n.GetWorld, GetUnreachableRegions: n.GetUnreachableRegions,
+			Dial: n.transport.DialStream, Listener: n.transport.StreamListener(), Logger: n.logger,
+		})
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// Market answers the queries on derived data. Failures are in ReadResponse.Error.
+type Market interface {
+	// TrySearchListings returns nil if the search would wait or take long.
+	TrySearchListings(request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse
+	SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse
+	GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse
+	GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse
+	WatchListing(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse
+	WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse
+}
+
+// RegisterMarket serves market's queries on every interface.
+func (s *Server) RegisterMarket(market Market) {
+	search := newMarketHandler((*sunreachv1.ReadRequest).GetSearchListings, market.SearchListings)
+	search.TryRead = func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+		return market.TrySearchListings(request.GetSearchListings())
+	}
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_SearchListings)(nil), search)
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetPriceHistory)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetGetPriceHistory, market.GetPriceHistory))
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetLeaderboard)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetGetLeaderboard, market.GetLeaderboard))
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_WatchListing)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetWatchListing, market.WatchListing))
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_WatchDrop)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetWatchDrop, market.WatchDrop))
+	sunreachv1.RegisterMarketServiceServer(s, &marketService{server: s})
+	RegisterHTTPRoutes(s, sunreachv1.RegisterMarketServiceHandlerClient, sunreachv1.NewMarketServiceClient)
+}
+
+func newMarketHandler[Query any](getQuery func(*sunreachv1.ReadRequest) Query, answer func(context.Context, Query) *sunreachv1.ReadResponse) ReadHandler {
+	return ReadHandler{Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		response := answer(ctx, getQuery(request))
+		// A wait that was cut short, as by a drain, is retried instead of answered partially.
+		return response, ctx.Err()
+	}}
+}
+
+// marketService adapts the unary RPCs to Server.Read.
+type marketService struct {
+	sunreachv1.UnsafeMarketServiceServer
+	server *Server
+}
+
+func (m *marketService) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) (*sunreachv1.ListingPage, error) {
+	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: request}})
+	return response.GetListingPage(), err
+}
+
+func (m *marketService) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) (*sunreachv1.PriceHistory, error) {
+	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPriceHistory{GetPriceHistory: request}})
+	return response.GetPriceHistory(), err
+}
+
+func (m *marketService) GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) (*sunreachv1.Leaderboard, error) {
+	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: request}})
+	return response.GetLeaderboard(), err
+}
+
+func (m *marketService) WatchListing(ctx context.Context, request *sunreachv1.WatchRequest) (*sunreachv1.Listing, error) {
+	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchListing{WatchListing: request}})
+	return response.GetListing(), err
+}
+
+func (m *marketService) WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) (*sunreachv1.Drop, error) {
+	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
+	return response.GetDrop(), err
+}
