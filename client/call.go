@@ -107,6 +107,9 @@ func (c *Client) Submit(call *Call) {
 	} else {
 		key = routing.GetReadKey(call.Read)
 		call.encodeRead()
+		call.appendSessionToken()
+		serverWait = getWatchWait(call.Read)
+		call.deadline += serverWait
 	}
 	call.shard, call.hasShard = key.FindShard(table.layout)
 	call.attemptTimeout = cmp.Or(call.AttemptTimeout, c.options.AttemptTimeout, serverWait+attemptTimeoutMargin)

@@ -45,7 +45,12 @@ func (c *devStartCommand) Run(ctx context.Context) (err error) {
 	if err := running.ServeFaults(); err != nil {
 		return err
 	}
-	if err := printBanner(ctx, running); err != nil {
+	consoleURL, stopConsole, err := startDevelopmentConsole(ctx, running)
+	if err != nil {
+		return fmt.Errorf("start the console: %w", err)
+	}
+	defer stopConsole()
+	if err := printBanner(ctx, running, consoleURL); err != nil {
 		return err
 	}
 	<-ctx.Done()

@@ -73,7 +73,7 @@ func createSampleMarket(ctx context.Context, running *cluster.Cluster, market *s
 	return nil
 }
 
-func printBanner(ctx context.Context, running *cluster.Cluster) error {
+func printBanner(ctx context.Context, running *cluster.Cluster, consoleURL string) error {
 	world, directory := running.GetWorld(), running.GetDirectory()
 	endpoints := newTable("REGION", "HTTP", "GRPC")
 	for index, region := range world.Regions {
@@ -95,6 +95,7 @@ func printBanner(ctx context.Context, running *cluster.Cluster) error {
 	}
 	fmt.Printf("Inspect and disturb the world:\n\n  sunreach status%s\n  sunreach dev fault kill %s%[1]s\n  sunreach dev fault cut %[3]s%[1]s\n\n",
 		suffix, world.ListNodes()[1].Name, world.Regions[len(world.Regions)-1].Name)
+	fmt.Printf("Or use the web console:\n\n  %s\n\n", consoleURL)
 	fmt.Printf("The world is ready: %d nodes, logs in %s/node.log. Ctrl-C stops it.\n", len(world.ListNodes()), directory.GetNodePath("*"))
 	return ctx.Err()
 }

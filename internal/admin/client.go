@@ -49,6 +49,15 @@ func (c *Client) Close() {
 
 // GetService returns the AdminService of the node with the given gRPC address.
 func (c *Client) GetService(address string) (sunreachv1.AdminServiceClient, error) {
+	connection, err := c.GetConnection(address)
+	if err != nil {
+		return nil, err
+	}
+	return sunreachv1.NewAdminServiceClient(connection), nil
+}
+
+// GetConnection returns the channel to the node with the given gRPC address. The Client closes it.
+func (c *Client) GetConnection(address string) (*grpc.ClientConn, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	connection := c.connections[address]
@@ -63,7 +72,7 @@ func (c *Client) GetService(address string) (sunreachv1.AdminServiceClient, erro
 	if connection.GetState() == connectivity.TransientFailure {
 		connection.ResetConnectBackoff()
 	}
-	return sunreachv1.NewAdminServiceClient(connection), nil
+	return connection, nil
 }
 
 // callNodes calls each address concurrently, with requestTimeout.

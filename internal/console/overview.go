@@ -114,7 +114,9 @@ func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 	replicas := slices.Collect(maps.Values(newestReplicas))
 	result.Conservation.CheckedShardCount = len(replicas)
 	result.Supply, result.LatestDropID = sumSupply(replicas, currencies), findLatestDrop(replicas)
-	slices.SortFunc(result.HotKeys, func(a, b *sunreachv1.HotKey) int { return cmp.Compare(b.GetRequestsPerSecond(), a.GetRequestsPerSecond()) })
+	slices.SortFunc(result.HotKeys, func(a, b *sunreachv1.HotKey) int {
+		return cmp.Compare(b.GetRequestsPerSecond(), a.GetRequestsPerSecond())
+	})
 	result.HotKeys = result.HotKeys[:min(len(result.HotKeys), maxHotKeyCount)]
 	return result
 }

@@ -51,7 +51,7 @@ type Service struct {
 	rankings      rankingCache
 	listingSignal changeSignal
 	ownerReads    readCoalescer
-	queryCount atomic.Uint64
+	queryCount    atomic.Uint64
 }
 
 // New returns an empty Service. It uses backend only in Run and in queries.

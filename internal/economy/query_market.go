@@ -58,6 +58,7 @@ func (s *State) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 		if err != nil {
 			return protocol.BuildReadError(command.CodeInternal, "listing_id=%d: %v", id, err)
 		}
+		response.ConsistencyToken = consistencyToken
 		return &sunreachv1.ReadResponse{ConsistencyToken: consistencyToken, Result: &sunreachv1.ReadResponse_Listing{Listing: response}}
 	}
 	if source := s.listings.find(id); source != nil {
@@ -157,7 +158,12 @@ func (s *State) buildDrop(source *drop) *sunreachv1.Drop {
 	for index, region := range s.layout {
 		response.Terms.RegionWeights = append(response.Terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: terms.RegionWeights[index]})
 	}
-	_, response.SoldCount = source.stock.SumReports()
+	admittedCount, soldCount := source.stock.SumReports()
+	// Every term only grows, so a watch sees opening, waiting and sales as new versions.
+	response.SoldCount, response.Version = soldCount, source.version+uint64(admittedCount)+uint64(soldCount)
+	if s.now >= terms.OpensAt {
+		response.Version++
+	}
 	isSoldOut := terms.StockCount > 0 && response.SoldCount == terms.StockCount
 	for index, bucket := range source.buckets {
 		report := source.stock.GetReport(index)

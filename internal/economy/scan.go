@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -222,6 +223,18 @@ func (s *State) ListDrops() (drops []*sunreachv1.Drop) {
 		}
 	}
 	return drops
+}
+
+// FindLatestDrop returns the last to open of the drops that this shard created
+// and that open by limit, or zeros.
+func (s *State) FindLatestDrop(limit hlc.Timestamp) (dropID uint64, opensAt hlc.Timestamp) {
+	for id, known := range s.drops.byID {
+		candidate := known.terms.OpensAt
+		if topology.GetObjectShard(id) == s.shard && candidate <= limit && (candidate > opensAt || candidate == opensAt && id > dropID) {
+			dropID, opensAt = id, candidate
+		}
+	}
+	return dropID, opensAt
 }
 
 // VisitListingsAndTrades visits the open listings and trades, and the closed ones

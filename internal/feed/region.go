@@ -32,7 +32,9 @@ type RegionStatus struct {
 }
 
 // HasReached reports whether every shard that has not stalled is applied up to timestamp.
-func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool { return max(s.cut, s.Watermark) >= timestamp }
+func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool {
+	return max(s.cut, s.Watermark) >= timestamp
+}
 
 type regionFeed struct {
 	shards []shardFeed

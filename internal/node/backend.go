@@ -40,6 +40,7 @@ func (n *Node) GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error) {
 	status.Version, status.StartedAt = version.Get(), n.startedAt.UnixMicro()
 	statistics := n.transport.GetStatistics()
 	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
+	n.derived.AddStatus(status)
 	return status, addProcessUsage(status)
 }
 

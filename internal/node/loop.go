@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -51,6 +52,8 @@ type eventLoop struct {
 	wake   chan struct{}
 	// stopped is closed by stop.
 	stopped chan struct{}
+	// unreachable is a topology.RegionSet, copied from the Engine in each cycle.
+	unreachable atomic.Uint32
 
 	mutex      sync.Mutex
 	hasSpace   sync.Cond
@@ -88,6 +91,7 @@ func (l *eventLoop) run(ctx context.Context) {
 		}
 		l.engine.Submit(current.calls)
 		l.engine.Flush()
+		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
 		current.reset()
 
 		if timeout := l.engine.GetNextDeadline() - time.Since(startedAt); timeout > 0 && l.beginSleep() {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/derived"
 	"github.com/sulvane/sunreach/internal/monitoring"
 	"github.com/sulvane/sunreach/internal/replication"
 	"github.com/sulvane/sunreach/internal/server"
@@ -36,6 +37,7 @@ type Node struct {
 	loop      *eventLoop
 	workers   *workerPool
 	transport *transport.Transport
+	derived   *derived.Service
 
 	// Copies of the Engine's state, for other goroutines.
 	world   atomic.Pointer[topology.World]
@@ -109,12 +111,14 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond,
 	})
 	n.registerHistory(apiServer)
-	if n.loop.engine, err = n.newEngine(disk, stopLoop, nil); err != nil {
+	apiServer.RegisterMarket(n.derived)
+	if n.loop.engine, err = n.newEngine(disk, stopLoop, []shard.Observer{n.derived}); err != nil {
 		n.workers.close()
 		return err
 	}
 	defer n.loop.engine.Host().Close()
 	defer n.workers.close()
+	defer n.startFeeds()()
 	if addresses.MonitoringAddress != "" {
 		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n)
 		if err != nil {
@@ -154,6 +158,7 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), loop: newEventLoop()}
 	n.workers = startWorkerPool(n.loop.post)
+	n.derived = derived.New(world.Regions, n, logger)
 	n.world.Store(world)
 	for _, region := range world.Regions {
 		n.leaders = append(n.leaders, make([]atomic.Uint32, region.ShardCount))

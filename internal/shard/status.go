@@ -121,6 +121,8 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	}
 	if state := e.GetState(source.Shard); state != nil {
 		status.Outbox, status.Totals = e.describeOutbox(state.Outbox()), describeTotals(state)
+		dropID, opensAt := state.FindLatestDrop(state.GetTimestamp().Add(time.Minute))
+		status.LatestDropId, status.LatestDropOpensAt = dropID, int64(opensAt)
 	}
 	if leader := e.getLocalLeader(source.Shard); leader != nil {
 		status.QueuedCommandCount, status.ShedCount = uint64(leader.queue.Len()), leader.shedCount

@@ -98,9 +98,12 @@ type NodeStatus struct {
 	// The version of the binary.
 	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	// When the process started, in microseconds since the Unix epoch.
-	StartedAt     int64 `protobuf:"varint,31,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartedAt int64 `protobuf:"varint,31,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// The open listings of the whole world in the node's search index.
+	IndexedListingCount uint64        `protobuf:"varint,40,opt,name=indexed_listing_count,json=indexedListingCount,proto3" json:"indexed_listing_count,omitempty"`
+	Feeds               []*FeedStatus `protobuf:"bytes,41,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -343,6 +346,82 @@ func (x *NodeStatus) GetStartedAt() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetIndexedListingCount() uint64 {
+	if x != nil {
+		return x.IndexedListingCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFeeds() []*FeedStatus {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+// FeedStatus says how much of one region the node's search index has.
+type FeedStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// The index has all of the region's shards.
+	Loaded        bool    `protobuf:"varint,2,opt,name=loaded,proto3" json:"loaded,omitempty"`
+	LagMs         float64 `protobuf:"fixed64,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedStatus) Reset() {
+	*x = FeedStatus{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedStatus) ProtoMessage() {}
+
+func (x *FeedStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
+func (*FeedStatus) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FeedStatus) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *FeedStatus) GetLoaded() bool {
+	if x != nil {
+		return x.Loaded
+	}
+	return false
+}
+
+func (x *FeedStatus) GetLagMs() float64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
 // CodeCount counts one result code.
 type CodeCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +433,7 @@ type CodeCount struct {
 
 func (x *CodeCount) Reset() {
 	*x = CodeCount{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +445,7 @@ func (x *CodeCount) String() string {
 func (*CodeCount) ProtoMessage() {}
 
 func (x *CodeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[2]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +458,7 @@ func (x *CodeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeCount.ProtoReflect.Descriptor instead.
 func (*CodeCount) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CodeCount) GetCode() string {
@@ -418,14 +497,17 @@ type ReplicaStatus struct {
 	// The replica is a caught-up voter with a leader, so another node of its cell may stop.
 	Ready bool `protobuf:"varint,15,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The Raft membership equals the topology's placement.
-	Placed        bool `protobuf:"varint,16,opt,name=placed,proto3" json:"placed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placed bool `protobuf:"varint,16,opt,name=placed,proto3" json:"placed,omitempty"`
+	// Of the shard's drops that have opened or open within a minute, the last to open.
+	LatestDropId      uint64 `protobuf:"varint,40,opt,name=latest_drop_id,json=latestDropId,proto3" json:"latest_drop_id,omitempty"`
+	LatestDropOpensAt int64  `protobuf:"varint,41,opt,name=latest_drop_opens_at,json=latestDropOpensAt,proto3" json:"latest_drop_opens_at,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +519,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[3]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +532,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -565,6 +647,20 @@ func (x *ReplicaStatus) GetPlaced() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetLatestDropId() uint64 {
+	if x != nil {
+		return x.LatestDropId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLatestDropOpensAt() int64 {
+	if x != nil {
+		return x.LatestDropOpensAt
+	}
+	return 0
+}
+
 // HotKey is a player, listing or drop with a high request rate.
 type HotKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -577,7 +673,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +685,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[4]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +698,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HotKey) GetKey() string {
@@ -632,7 +728,7 @@ type OutboxStatus struct {
 
 func (x *OutboxStatus) Reset() {
 	*x = OutboxStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +740,7 @@ func (x *OutboxStatus) String() string {
 func (*OutboxStatus) ProtoMessage() {}
 
 func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[5]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +753,7 @@ func (x *OutboxStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxStatus.ProtoReflect.Descriptor instead.
 func (*OutboxStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutboxStatus) GetRegion() string {
@@ -705,7 +801,7 @@ type AssetTotals struct {
 
 func (x *AssetTotals) Reset() {
 	*x = AssetTotals{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +813,7 @@ func (x *AssetTotals) String() string {
 func (*AssetTotals) ProtoMessage() {}
 
 func (x *AssetTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[6]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +826,7 @@ func (x *AssetTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetTotals.ProtoReflect.Descriptor instead.
 func (*AssetTotals) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AssetTotals) GetAsset() string {
@@ -787,7 +883,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +895,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[7]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +908,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkStatus) GetRegion() string {
@@ -850,7 +946,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +958,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[8]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +971,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExportShardRequest) GetShard() uint32 {
@@ -914,7 +1010,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1022,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1035,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportShardResponse) GetAppliedIndex() uint64 {
@@ -979,7 +1075,7 @@ type GetWorldRequest struct {
 
 func (x *GetWorldRequest) Reset() {
 	*x = GetWorldRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1087,7 @@ func (x *GetWorldRequest) String() string {
 func (*GetWorldRequest) ProtoMessage() {}
 
 func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1100,7 @@ func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorldRequest.ProtoReflect.Descriptor instead.
 func (*GetWorldRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
 }
 
 // WorldDocument is a topology file.
@@ -1017,7 +1113,7 @@ type WorldDocument struct {
 
 func (x *WorldDocument) Reset() {
 	*x = WorldDocument{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1125,7 @@ func (x *WorldDocument) String() string {
 func (*WorldDocument) ProtoMessage() {}
 
 func (x *WorldDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1138,7 @@ func (x *WorldDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorldDocument.ProtoReflect.Descriptor instead.
 func (*WorldDocument) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorldDocument) GetWorldToml() string {
@@ -1061,7 +1157,7 @@ type GetCatalogRequest struct {
 
 func (x *GetCatalogRequest) Reset() {
 	*x = GetCatalogRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1169,7 @@ func (x *GetCatalogRequest) String() string {
 func (*GetCatalogRequest) ProtoMessage() {}
 
 func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1182,7 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
 }
 
 // GetCatalogResponse has the catalog in its binary encoding.
@@ -1099,7 +1195,7 @@ type GetCatalogResponse struct {
 
 func (x *GetCatalogResponse) Reset() {
 	*x = GetCatalogResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1207,7 @@ func (x *GetCatalogResponse) String() string {
 func (*GetCatalogResponse) ProtoMessage() {}
 
 func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1220,7 @@ func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
 func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetCatalogResponse) GetCatalog() []byte {
@@ -1144,7 +1240,7 @@ type OverrideQuarantineRequest struct {
 
 func (x *OverrideQuarantineRequest) Reset() {
 	*x = OverrideQuarantineRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1252,7 @@ func (x *OverrideQuarantineRequest) String() string {
 func (*OverrideQuarantineRequest) ProtoMessage() {}
 
 func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1265,7 @@ func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OverrideQuarantineRequest) GetShard() uint32 {
@@ -1188,7 +1284,7 @@ type OverrideQuarantineResponse struct {
 
 func (x *OverrideQuarantineResponse) Reset() {
 	*x = OverrideQuarantineResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1296,7 @@ func (x *OverrideQuarantineResponse) String() string {
 func (*OverrideQuarantineResponse) ProtoMessage() {}
 
 func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1309,7 @@ func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
@@ -1221,7 +1317,7 @@ var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xd2\b\n" +
+	"\x14GetNodeStatusRequest\"\xb5\t\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1258,10 +1354,17 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13dropped_frame_count\x18\x1c \x01(\x04R\x11droppedFrameCount\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x1f \x01(\x03R\tstartedAt\"5\n" +
+	"started_at\x18\x1f \x01(\x03R\tstartedAt\x122\n" +
+	"\x15indexed_listing_count\x18( \x01(\x04R\x13indexedListingCount\x12-\n" +
+	"\x05feeds\x18) \x03(\v2\x17.sunreach.v1.FeedStatusR\x05feeds\"S\n" +
+	"\n" +
+	"FeedStatus\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
+	"\x06loaded\x18\x02 \x01(\bR\x06loaded\x12\x15\n" +
+	"\x06lag_ms\x18\x03 \x01(\x01R\x05lagMs\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc9\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa0\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -1280,7 +1383,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06outbox\x18\r \x03(\v2\x19.sunreach.v1.OutboxStatusR\x06outbox\x120\n" +
 	"\x06totals\x18\x0e \x03(\v2\x18.sunreach.v1.AssetTotalsR\x06totals\x12\x14\n" +
 	"\x05ready\x18\x0f \x01(\bR\x05ready\x12\x16\n" +
-	"\x06placed\x18\x10 \x01(\bR\x06placed\"J\n" +
+	"\x06placed\x18\x10 \x01(\bR\x06placed\x12$\n" +
+	"\x0elatest_drop_id\x18( \x01(\x04R\flatestDropId\x12/\n" +
+	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\"J\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\"\x95\x01\n" +
@@ -1341,49 +1446,51 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
-	(*CodeCount)(nil),                  // 2: sunreach.v1.CodeCount
-	(*ReplicaStatus)(nil),              // 3: sunreach.v1.ReplicaStatus
-	(*HotKey)(nil),                     // 4: sunreach.v1.HotKey
-	(*OutboxStatus)(nil),               // 5: sunreach.v1.OutboxStatus
-	(*AssetTotals)(nil),                // 6: sunreach.v1.AssetTotals
-	(*LinkStatus)(nil),                 // 7: sunreach.v1.LinkStatus
-	(*ExportShardRequest)(nil),         // 8: sunreach.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),        // 9: sunreach.v1.ExportShardResponse
-	(*GetWorldRequest)(nil),            // 10: sunreach.v1.GetWorldRequest
-	(*WorldDocument)(nil),              // 11: sunreach.v1.WorldDocument
-	(*GetCatalogRequest)(nil),          // 12: sunreach.v1.GetCatalogRequest
-	(*GetCatalogResponse)(nil),         // 13: sunreach.v1.GetCatalogResponse
-	(*OverrideQuarantineRequest)(nil),  // 14: sunreach.v1.OverrideQuarantineRequest
-	(*OverrideQuarantineResponse)(nil), // 15: sunreach.v1.OverrideQuarantineResponse
+	(*FeedStatus)(nil),                 // 2: sunreach.v1.FeedStatus
+	(*CodeCount)(nil),                  // 3: sunreach.v1.CodeCount
+	(*ReplicaStatus)(nil),              // 4: sunreach.v1.ReplicaStatus
+	(*HotKey)(nil),                     // 5: sunreach.v1.HotKey
+	(*OutboxStatus)(nil),               // 6: sunreach.v1.OutboxStatus
+	(*AssetTotals)(nil),                // 7: sunreach.v1.AssetTotals
+	(*LinkStatus)(nil),                 // 8: sunreach.v1.LinkStatus
+	(*ExportShardRequest)(nil),         // 9: sunreach.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 10: sunreach.v1.ExportShardResponse
+	(*GetWorldRequest)(nil),            // 11: sunreach.v1.GetWorldRequest
+	(*WorldDocument)(nil),              // 12: sunreach.v1.WorldDocument
+	(*GetCatalogRequest)(nil),          // 13: sunreach.v1.GetCatalogRequest
+	(*GetCatalogResponse)(nil),         // 14: sunreach.v1.GetCatalogResponse
+	(*OverrideQuarantineRequest)(nil),  // 15: sunreach.v1.OverrideQuarantineRequest
+	(*OverrideQuarantineResponse)(nil), // 16: sunreach.v1.OverrideQuarantineResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
-	3,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
-	7,  // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
-	2,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
-	4,  // 3: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
-	5,  // 4: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
-	6,  // 5: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
-	0,  // 6: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
-	8,  // 7: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
-	10, // 8: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
-	11, // 9: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	12, // 10: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
-	14, // 11: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	1,  // 12: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	9,  // 13: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	11, // 14: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	11, // 15: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	13, // 16: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	15, // 17: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	4,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
+	8,  // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
+	3,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
+	2,  // 3: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
+	5,  // 4: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
+	6,  // 5: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
+	7,  // 6: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
+	0,  // 7: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
+	9,  // 8: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
+	11, // 9: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
+	12, // 10: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
+	13, // 11: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	15, // 12: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	1,  // 13: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	10, // 14: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	12, // 15: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	12, // 16: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	14, // 17: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	16, // 18: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_admin_service_proto_init() }
@@ -1397,7 +1504,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -415,9 +415,11 @@ type Listing struct {
 	// The most recent events, newest first. Search results omit it.
 	History []*ListingEvent `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`
 	// In search results: the owning region is unreachable, so this may be stale.
-	Unreachable   bool `protobuf:"varint,14,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unreachable bool `protobuf:"varint,14,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Set when the listing is the whole result. Pass it to later searches.
+	ConsistencyToken string `protobuf:"bytes,20,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Listing) Reset() {
@@ -548,6 +550,13 @@ func (x *Listing) GetUnreachable() bool {
 	return false
 }
 
+func (x *Listing) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
+}
+
 // ListingEvent is one change to a listing.
 type ListingEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -673,9 +682,10 @@ func (x *GetDropRequest) GetDropId() uint64 {
 
 // Drop is the definition and progress of a limited drop.
 type Drop struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	DropId  uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
-	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	// Increases when the drop is changed or opens, and when a buyer is admitted or served.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// "scheduled", "open", "paused", "closed", "sold_out" or "cancelled".
 	State string      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Terms *CreateDrop `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -1437,7 +1447,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"ownerShard\"2\n" +
 	"\x11GetListingRequest\x12\x1d\n" +
 	"\n" +
-	"listing_id\x18\x01 \x01(\x04R\tlistingId\"\xf9\x03\n" +
+	"listing_id\x18\x01 \x01(\x04R\tlistingId\"\xa6\x04\n" +
 	"\aListing\x12\x1d\n" +
 	"\n" +
 	"listing_id\x18\x01 \x01(\x04R\tlistingId\x12\x18\n" +
@@ -1456,7 +1466,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\tcloses_at\x18\v \x01(\x03R\bclosesAt\x12\x17\n" +
 	"\adrop_id\x18\f \x01(\x04R\x06dropId\x123\n" +
 	"\ahistory\x18\r \x03(\v2\x19.sunreach.v1.ListingEventR\ahistory\x12 \n" +
-	"\vunreachable\x18\x0e \x01(\bR\vunreachable\"\x8a\x01\n" +
+	"\vunreachable\x18\x0e \x01(\bR\vunreachable\x12+\n" +
+	"\x11consistency_token\x18\x14 \x01(\tR\x10consistencyToken\"\x8a\x01\n" +
 	"\fListingEvent\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
