@@ -1,0 +1,275 @@
+package derived_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	testTimeout  = 3 * time.Minute
+	homeRegion   = "europe"
+	remoteRegion = "americas-east"
+)
+
+// testWorld has two cells in homeRegion, so that feeds also cross cells.
+type testWorld struct {
+	*testing.T
+	ctx     context.Context
+	cluster *cluster.Cluster
+	session *client.Session
+	nodes   []topology.Node
+}
+
+func (w *testWorld) requireNoError(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *testWorld) write(request *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+	w.Helper()
+	response, err := w.session.Write(w.ctx, request)
+	w.requireNoError(err)
+	return response
+}
+
+func (w *testWorld) mint(player, asset string, quantity int64) {
+	w.Helper()
+	amounts := []*sunreachv1.Amount{{Asset: asset, Quantity: quantity}}
+	w.write(&sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: amounts, Reason: "test"}}})
+}
+
+// createListing lists ten units. unitPrice is below 10, so the deposit is zero.
+func (w *testWorld) createListing(seller, asset string, unitPrice int64) uint64 {
+	w.Helper()
+	w.mint(seller, asset, 10)
+	return w.write(&sunreachv1.WriteRequest{Player: seller, Operation: &sunreachv1.WriteRequest_CreateListing{CreateListing: &sunreachv1.CreateListing{
+		Item: &sunreachv1.Amount{Asset: asset, Quantity: 10}, Currency: "gold", UnitPrice: unitPrice, DurationMs: 3_600_000,
+	}}}).GetId()
+}
+
+func (w *testWorld) buy(buyer string, listingID uint64, quantity int64) {
+	w.Helper()
+	w.write(&sunreachv1.WriteRequest{Player: buyer, Operation: &sunreachv1.WriteRequest_Buy{
+		Buy: &sunreachv1.Buy{ListingId: listingID, Quantity: quantity, Currency: "gold", MaxUnitPrice: 9},
+	}})
+}
+
+// waitOnNodes calls check with each node's MarketService until it returns nil.
+func (w *testWorld) waitOnNodes(nodes []topology.Node, check func(sunreachv1.MarketServiceClient) error) {
+	w.Helper()
+	for _, node := range nodes {
+		err := admin.PollUntil(w.ctx, func() error {
+			connection, err := w.cluster.GetAdmin().GetConnection(node.GRPCAddress)
+			if err != nil {
+				return err
+			}
+			return check(sunreachv1.NewMarketServiceClient(connection))
+		})
+		if err != nil {
+			w.Fatalf("node %s: %v", node.Name, err)
+		}
+	}
+}
+
+// requireListings fails at once on a page that claims to be complete and lacks
+// one of the session's writes. A page that names a missing region is retried.
+func (w *testWorld) requireListings(asset string, expectedIDs ...uint64) {
+	w.Helper()
+	w.waitOnNodes(w.nodes, func(market sunreachv1.MarketServiceClient) error {
+		page, err := market.SearchListings(w.ctx, &sunreachv1.SearchListingsRequest{Assets: []string{asset}, ConsistencyToken: w.session.GetToken()})
+		if err != nil || len(page.GetMissingRegions()) > 0 {
+			return fmt.Errorf("missing_regions=%v err=%w", page.GetMissingRegions(), err)
+		}
+		if actualIDs := listIDs(page); !slices.Equal(actualIDs, expectedIDs) {
+			w.Fatalf("listings = %v, expected %v", actualIDs, expectedIDs)
+		}
+		return nil
+	})
+}
+
+func listIDs(page *sunreachv1.ListingPage) (ids []uint64) {
+	for _, listing := range page.GetListings() {
+		ids = append(ids, listing.GetListingId())
+	}
+	return ids
+}
+
+func (w *testWorld) waitForLeaderboard(nodes []topology.Node, request *sunreachv1.GetLeaderboardRequest, expected ...string) {
+	w.Helper()
+	w.waitOnNodes(nodes, func(market sunreachv1.MarketServiceClient) error {
+		board, err := market.GetLeaderboard(w.ctx, request)
+		var actual []string
+		for _, entry := range board.GetEntries() {
+			actual = append(actual, fmt.Sprintf("%s %d stale=%v", entry.GetPlayer(), entry.GetScore(), entry.GetStale()))
+		}
+		if !slices.Equal(actual, expected) {
+			return fmt.Errorf("leaderboard = %q, expected %q: err=%w", actual, expected, err)
+		}
+		return nil
+	})
+}
+
+func TestDerivedDataOnCluster(t *testing.T) {
+	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{
+		{Name: homeRegion, CellCount: 2, ShardCount: 4}, {Name: remoteRegion, ShardCount: 2},
+	}})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	options := running.GetProfile().GetClientOptions()
+	options.Region = homeRegion
+	economy, err := client.Connect(ctx, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer economy.Close()
+	session := economy.NewSession()
+	for _, step := range []struct {
+		name string
+		run  func(*testWorld)
+	}{
+		{"SearchReadsOwnWritesOnEveryNode", checkReadYourWrites},
+		{"WatchesFollowChanges", checkWatches},
+		{"PartitionMarksDataAndHealCatchesUp", checkPartition},
+		{"RestartOfAllNodesRebuildsEverything", checkRebuild},
+	} {
+		t.Run(step.name, func(t *testing.T) {
+			step.run(&testWorld{T: t, ctx: ctx, cluster: running, session: session, nodes: running.GetWorld().ListNodes()})
+		})
+	}
+}
+
+func checkReadYourWrites(w *testWorld) {
+	var ids []uint64
+	for index := range 6 {
+		seller := fmt.Sprintf("%s:%d", []string{homeRegion, remoteRegion}[index%2], 100+index)
+		ids = append(ids, w.createListing(seller, "copper_ore", int64(1+index)))
+		w.requireListings("copper_ore", ids...)
+	}
+	w.write(&sunreachv1.WriteRequest{Player: remoteRegion + ":101", Operation: &sunreachv1.WriteRequest_CancelListing{
+		CancelListing: &sunreachv1.CancelListing{ListingId: ids[1]},
+	}})
+	ids = slices.Delete(ids, 1, 2)
+	w.requireListings("copper_ore", ids...)
+
+	var pagedIDs []uint64
+	for request := (&sunreachv1.SearchListingsRequest{Name: "COPPER o", Category: "ore", Order: "price_descending", PageSize: 2}); ; {
+		page, err := w.session.SearchListings(w.ctx, request)
+		w.requireNoError(err)
+		if len(page.GetMissingRegions()) > 0 {
+			continue
+		}
+		if pagedIDs, request.PageToken = append(pagedIDs, listIDs(page)...), page.GetNextPageToken(); request.GetPageToken() == "" {
+			break
+		}
+	}
+	if slices.Reverse(pagedIDs); !slices.Equal(pagedIDs, ids) {
+		w.Errorf("reversed pages = %v, expected %v", pagedIDs, ids)
+	}
+}
+
+func checkWatches(w *testWorld) {
+	const buyer = homeRegion + ":200"
+	w.mint(buyer, "gold", 200)
+	listingID := w.createListing(remoteRegion+":201", "tin_ore", 5)
+	var quantities []int64
+	for listing, err := range w.session.WatchListing(w.ctx, listingID) {
+		w.requireNoError(err)
+		if quantities = append(quantities, listing.GetItem().GetQuantity()); listing.GetItem().GetQuantity() > 0 {
+			w.buy(buyer, listingID, 5)
+		}
+	}
+	if !slices.Equal(quantities, []int64{10, 5, 0}) {
+		w.Errorf("watched quantities = %v, expected 10, 5, 0", quantities)
+	}
+
+	dropID := w.write(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: &sunreachv1.CreateDrop{
+		Item: "sunblade", Currency: "gold", Price: 25, StockCount: 2, PlayerLimit: 2,
+	}}}).GetId()
+	var last *sunreachv1.Drop
+	boughtCount := uint32(0)
+	for drop, err := range w.session.WatchDrop(w.ctx, dropID) {
+		w.requireNoError(err)
+		if last = drop; drop.GetState() == "open" && drop.GetSoldCount() == boughtCount {
+			w.write(&sunreachv1.WriteRequest{Player: buyer, Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: dropID}}})
+			boughtCount++
+		}
+	}
+	if last.GetState() != "sold_out" || last.GetSoldCount() != 2 {
+		w.Errorf("last watched drop = %v, expected 2 copies sold out", last)
+	}
+}
+
+func checkPartition(w *testWorld) {
+	homeNodes := w.cluster.GetWorld().ListRegionNodes(0)
+	richest := &sunreachv1.GetLeaderboardRequest{Kind: "richest", Currency: "gems"}
+	w.mint(homeRegion+":300", "gems", 5)
+	w.mint(remoteRegion+":301", "gems", 7)
+	homeID, remoteID := w.createListing(homeRegion+":300", "iron_ore", 1), w.createListing(remoteRegion+":301", "iron_ore", 2)
+	w.requireListings("iron_ore", homeID, remoteID)
+	w.waitForLeaderboard(w.nodes, richest, remoteRegion+":301 7 stale=false", homeRegion+":300 5 stale=false")
+
+	w.requireNoError(w.cluster.InjectFault(w.ctx, cluster.Fault{Kind: cluster.FaultCut, Target: remoteRegion}))
+	w.mint(homeRegion+":300", "gems", 5)
+	w.waitForLeaderboard(homeNodes, richest, homeRegion+":300 10 stale=false", remoteRegion+":301 7 stale=true")
+	// A restarted node gets the unreachable region's listings from its neighbors.
+	restarted := homeNodes[0].ID
+	w.requireNoError(w.cluster.Kill(restarted))
+	w.requireNoError(w.cluster.Restart(restarted))
+	w.waitOnNodes(homeNodes, func(market sunreachv1.MarketServiceClient) error {
+		page, err := market.SearchListings(w.ctx, &sunreachv1.SearchListingsRequest{Assets: []string{"iron_ore"}, ConsistencyToken: w.session.GetToken()})
+		if listings := page.GetListings(); len(listings) != 2 || listings[0].GetUnreachable() || !listings[1].GetUnreachable() {
+			return fmt.Errorf("page = %v, expected only the second of two listings to be unreachable: err=%w", page, err)
+		}
+		return nil
+	})
+
+	w.requireNoError(w.cluster.InjectFault(w.ctx, cluster.Fault{Kind: cluster.FaultHeal}))
+	w.requireNoError(w.cluster.WaitUntilHealthy(w.ctx))
+	w.requireListings("iron_ore", homeID, remoteID, w.createListing(homeRegion+":300", "iron_ore", 3))
+	w.waitForLeaderboard(w.nodes, richest, homeRegion+":300 10 stale=false", remoteRegion+":301 7 stale=false")
+}
+
+func checkRebuild(w *testWorld) {
+	const buyer, seller = homeRegion + ":400", homeRegion + ":401"
+	w.mint(buyer, "gold", 1000)
+	cheapID, expensiveID := w.createListing(seller, "silver_ore", 4), w.createListing(seller, "silver_ore", 9)
+	w.buy(buyer, cheapID, 10)
+	w.buy(buyer, expensiveID, 3)
+	for _, node := range w.nodes {
+		w.requireNoError(w.cluster.Kill(node.ID))
+	}
+	w.requireNoError(w.cluster.Wipe(w.nodes[0].ID))
+	for _, node := range w.nodes {
+		w.requireNoError(w.cluster.Restart(node.ID))
+	}
+	w.requireListings("silver_ore", expensiveID)
+	w.waitForLeaderboard(w.nodes, &sunreachv1.GetLeaderboardRequest{Kind: "top_sellers", Currency: "gold", Region: homeRegion}, seller+" 67 stale=false")
+	w.waitOnNodes(w.nodes, func(market sunreachv1.MarketServiceClient) error {
+		history, err := market.GetPriceHistory(w.ctx, &sunreachv1.GetPriceHistoryRequest{Asset: "silver_ore", Currency: "gold"})
+		// The two sales may fall in different hours.
+		actual := &sunreachv1.PricePoint{}
+		for _, point := range history.GetPoints() {
+			actual.SaleCount += point.GetSaleCount()
+			actual.Quantity += point.GetQuantity()
+			actual.Turnover += point.GetTurnover()
+		}
+		if expected := (&sunreachv1.PricePoint{SaleCount: 2, Quantity: 13, Turnover: 67}); !proto.Equal(actual, expected) {
+			return fmt.Errorf("price history totals = %v, expected %v: err=%w", actual, expected, err)
+		}
+		return nil
+	})
+}
