@@ -42,6 +42,7 @@ type nodeOverview struct {
 	WriteCount     uint64   `json:"write_count"`
 	ReadCount      uint64   `json:"read_count"`
 	LatencyBuckets []uint64 `json:"latency_buckets"`
+	Feeds []*sunreachv1.FeedStatus `json:"feeds"`
 }
 
 type shardOverview struct {
@@ -126,7 +127,7 @@ func describeNode(world *topology.World, node admin.NodeReport) nodeOverview {
 	described := nodeOverview{
 		Name: node.Name, Region: world.Regions[cell.Region].Name, IsUp: node.Status != nil,
 		Timestamp: node.Status.GetTimestamp(), CPUSeconds: node.Status.GetCpuSeconds(), RSSBytes: node.Status.GetRssBytes(),
-		ReadCount: node.Status.GetReadCount(), LatencyBuckets: node.Status.GetWriteLatencyBuckets(),
+		ReadCount: node.Status.GetReadCount(), LatencyBuckets: node.Status.GetWriteLatencyBuckets(), Feeds: node.Status.GetFeeds(),
 	}
 	for _, count := range node.Status.GetWriteCounts() {
 		if count.GetCode() == command.CodeOK.String() {

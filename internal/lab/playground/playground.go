@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,8 @@ const (
 // Playground implements console.Development. It is safe for concurrent use.
 type Playground struct {
 	faults           cluster.FaultInjector
-	economy          *client.Client
+	// clients has one client per region, like the region's game servers.
+	clients map[string]*client.Client
 	layout           topology.Layout
 	currency         string
 	items, uniques   []string
@@ -64,14 +66,8 @@ func Start(ctx context.Context, running *cluster.Cluster) (*Playground, error) {
 			names[asset.Kind] = append(names[asset.Kind], asset.Name)
 		}
 	}
-	options := running.GetProfile().GetClientOptions()
-	options.Timeout = requestTimeout
-	economy, err := client.Connect(ctx, options)
-	if err != nil {
-		return nil, err
-	}
 	p := &Playground{
-		faults: running, economy: economy, layout: running.GetWorld().Regions,
+		faults: running, clients: map[string]*client.Client{}, layout: running.GetWorld().Regions,
 		items: names[catalog.KindStackable], uniques: names[catalog.KindUnique],
 		listingDuration: min(time.Hour, assets.GetRules().MaxListingDuration),
 	}
@@ -79,6 +75,17 @@ func Start(ctx context.Context, running *cluster.Cluster) (*Playground, error) {
 		p.currency = currencies[0]
 	}
 	p.lifetime, p.stop = context.WithCancel(ctx)
+	options := running.GetProfile().GetClientOptions()
+	options.Timeout = requestTimeout
+	for _, region := range p.layout {
+		options.Region = region.Name
+		economy, err := client.Connect(ctx, options)
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		p.clients[region.Name] = economy
+	}
 	p.group.Go(p.sendTraffic)
 	return p, nil
 }
@@ -87,7 +94,14 @@ func Start(ctx context.Context, running *cluster.Cluster) (*Playground, error) {
 func (p *Playground) Close() {
 	p.stop()
 	p.group.Wait()
-	p.economy.Close()
+	for _, economy := range p.clients {
+		economy.Close()
+	}
+}
+
+func (p *Playground) getClient(player string) *client.Client {
+	region, _, _ := strings.Cut(player, ":")
+	return p.clients[region]
 }
 
 // InjectFault applies a fault to the world.
@@ -113,7 +127,7 @@ func (p *Playground) StartDrop(ctx context.Context) error {
 		return errors.New("a sample drop needs a currency and a unique item type that are not soulbound")
 	}
 	opensAt := time.Now().Add(dropOpeningDelay)
-	drop, err := p.economy.Write(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: &sunreachv1.CreateDrop{
+	drop, err := p.clients[p.layout[0].Name].Write(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: &sunreachv1.CreateDrop{
 		Item: p.uniques[rand.IntN(len(p.uniques))], Currency: p.currency, Price: dropPrice, StockCount: dropStockCount, OpensAt: opensAt.UnixMicro(),
 	}}})
 	if err != nil {
@@ -137,7 +151,7 @@ func (p *Playground) StartDrop(ctx context.Context) error {
 // submitWrite calls onSuccess, which may be nil, if request commits. Rejections
 // and refusals are part of the sample, and show in the console's figures.
 func (p *Playground) submitWrite(request *sunreachv1.WriteRequest, onSuccess func(*sunreachv1.WriteResponse)) {
-	p.economy.Submit(&client.Call{Write: request, Done: func(call *client.Call) {
+	p.getClient(request.GetPlayer()).Submit(&client.Call{Write: request, Done: func(call *client.Call) {
 		if onSuccess != nil && call.WriteResponse.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK {
 			onSuccess(&call.WriteResponse)
 		}

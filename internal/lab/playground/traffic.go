@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// actionsPerTick gives 500 actions a second, which two cores sustain.
+	// actionsPerTick gives 500 actions a second.
 	actionsPerTick     = 10
 	firstPlayerAccount = 1000
 	playersPerRegion   = 200
@@ -75,7 +75,7 @@ func (p *Playground) performAction() {
 		{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, Assets: []string{p.currency}}}},
 		{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Assets: []string{lot.GetAsset()}}}},
 	} {
-		p.economy.Submit(&client.Call{Read: read, Done: func(*client.Call) {}})
+		p.getClient(player).Submit(&client.Call{Read: read, Done: func(*client.Call) {}})
 	}
 }
 

@@ -125,9 +125,9 @@ export function createMarketView({ history, assets }) {
     createField("Item name", "name", { placeholder: "ore" }),
     createField("Category", "category", { options: [["", "Any"], ...[...categories].sort()] }),
     createField("Type", "type", { options: [["", "Any"], ["fixed_price", "Fixed price"], ["auction", "Auction"]] }),
-    createField("Highest unit price", "max_unit_price", { inputmode: "numeric", pattern: "[0-9]*" }),
+    createField("Max unit price", "max_unit_price", { inputmode: "numeric", pattern: "[0-9]*" }),
     createField("Order", "order", { options: ORDERS }),
-    createField("As seen from", "viewpoint", { options: regions }),
+    createField("As seen from", "viewpoint", { options: regions, class: "wide" }),
   ];
   search({ viewpoint: regions[0] });
   prices.element.append(createPlaceholder("Select an item to see its sales."));

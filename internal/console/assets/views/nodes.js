@@ -1,9 +1,13 @@
-import { createBadge, createButton, createPanel, createTable } from "../components.js";
+import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatCompact, formatInteger, formatMilliseconds } from "../format.js";
 import { getDevelopmentActions } from "./development.js";
 
 const BYTES_PER_MEBIBYTE = 1 << 20;
+
+function describeSearchLag({ feeds }) {
+  return feeds.every((feed) => feed.loaded) ? `${(Math.max(...feeds.map((feed) => feed.lag_ms ?? 0)) / 1000).toFixed(1)} s` : "loading";
+}
 
 function createNodesPanel({ overview, samples }) {
   const getRates = (node) => samples.at(-1)?.nodes.get(node.name) ?? {};
@@ -17,6 +21,7 @@ function createNodesPanel({ overview, samples }) {
     createNumericColumn("Reads/s", (node) => formatCompact(getRates(node).readRate)),
     createNumericColumn("Cores", (node) => (getRates(node).coreCount ?? 0).toFixed(2)),
     createNumericColumn("MiB", (node) => formatInteger(node.rss_bytes / BYTES_PER_MEBIBYTE)),
+    createNumericColumn("Search lag", describeSearchLag),
   ];
   if (development) {
     columns.push({ title: "", isNumeric: true, render: (node) => createButton(node.is_up ? "Kill" : "Restart", () => development.toggleNode(node)) });
@@ -28,12 +33,12 @@ function createReplicaBadge({ node, state, lag_entry_count: lag }) {
   if (state === "leader") {
     return createBadge("ok", node);
   }
-  return state === "follower" ? createBadge("muted", `${node} · lag ${formatCompact(lag)}`) : createBadge("warning", `${node} · ${state}`);
+  return state === "follower" ? createBadge("muted", `${node} · ${formatCompact(lag)}`) : createBadge("warning", `${node} · ${state}`);
 }
 
 function createShardsPanel({ shards }) {
   return createPanel(
-    { title: "Shards", span: 7, aside: createBadge("ok", "leader") },
+    { title: "Shards", span: 6, aside: createNote("Leaders are green") },
     createTable(
       [
         { title: "Shard", render: (shard) => [shard.name, !shard.leader && createBadge("error", "no leader")] },
@@ -67,7 +72,7 @@ export function createNodesView({ history }) {
   const update = () =>
     setChildren(
       content,
-      createElement("div", { class: "stack span-5" }, createNodesPanel(history), createLinksPanel(history.overview)),
+      createElement("div", { class: "stack span-6" }, createNodesPanel(history), createLinksPanel(history.overview)),
       createShardsPanel(history.overview),
     );
   return { content, update };

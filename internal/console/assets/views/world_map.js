@@ -9,25 +9,25 @@ const MAX_NODE_DOT_COUNT = 9;
 
 // Longitude and latitude of the default regions. Any other world is drawn as a ring.
 const LOCATIONS = new Map([
-  ["americas-west", [-128, 44]],
-  ["americas-east", [-76, 16]],
-  ["europe", [14, 54]],
-  ["southeast-asia", [108, 20]],
+  ["americas-west", [-134, 36]],
+  ["americas-east", [-68, 44]],
+  ["europe", [24, 56]],
+  ["southeast-asia", [114, 16]],
   ["oceania", [144, -32]],
 ]);
 
 // How far each link bends from a straight line, so that no label covers another.
 const BENDS = new Map([
-  ["americas-east americas-west", 34],
-  ["americas-east europe", 6],
-  ["americas-east oceania", -30],
-  ["americas-west europe", 26],
-  ["americas-west oceania", -134],
-  ["americas-west southeast-asia", -14],
-  ["americas-east southeast-asia", -36],
-  ["europe oceania", -52],
+  ["americas-east americas-west", 50],
+  ["americas-east europe", 4],
+  ["americas-east oceania", -40],
+  ["americas-west europe", 68],
+  ["americas-west oceania", -100],
+  ["americas-west southeast-asia", -66],
+  ["americas-east southeast-asia", 0],
+  ["europe oceania", -70],
   ["europe southeast-asia", 26],
-  ["oceania southeast-asia", -34],
+  ["oceania southeast-asia", 46],
 ]);
 
 function projectLocation([longitude, latitude]) {
