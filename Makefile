@@ -41,3 +41,18 @@ lint-api:
 
 generate:
 	cd api && $(BUF) format --write && $(BUF) generate
+
+# The console's checks need Node.js, and its browser tests need Chromium.
+.PHONY: lint-console test-console console-screenshot
+
+internal/console/node_modules: internal/console/package-lock.json
+	cd internal/console && npm ci
+
+lint-console: internal/console/node_modules
+	cd internal/console && npx biome ci --error-on-warnings
+
+test-console: build internal/console/node_modules
+	cd internal/console && node --test --test-timeout=600000 browser/console.test.js
+
+console-screenshot: build internal/console/node_modules
+	node internal/console/browser/screenshot.js docs/images/console.png

@@ -41,11 +41,25 @@ export function createTable(columns, rows = [], placeholder = "None") {
   return createElement(
     "table",
     {},
-    createElement("thead", {}, createElement("tr", {}, columns.map((column) => createCell("th", column, column.title)))),
+    createElement(
+      "thead",
+      {},
+      createElement(
+        "tr",
+        {},
+        columns.map((column) => createCell("th", column, column.title)),
+      ),
+    ),
     createElement(
       "tbody",
       {},
-      rows.map((row) => createElement("tr", {}, columns.map((column) => createCell("td", column, column.render(row))))),
+      rows.map((row) =>
+        createElement(
+          "tr",
+          {},
+          columns.map((column) => createCell("td", column, column.render(row))),
+        ),
+      ),
     ),
   );
 }

@@ -6,15 +6,16 @@ const MAX_SAMPLE_COUNT = 60;
 
 /** Returns the upper bound of the bucket with the 99th percentile. Bucket i ends at 2^(i/4) microseconds. */
 function computeP99Milliseconds(histograms) {
-  const counts = [];
-  for (const histogram of histograms) {
-    histogram.forEach((count, index) => (counts[index] = (counts[index] ?? 0) + count));
-  }
-  let remaining = 0.99 * sumBy(counts, (count) => count);
-  if (remaining === 0) {
+  let remainingCount = 0.99 * sumBy(histograms.flat(), (count) => count);
+  if (remainingCount === 0) {
     return undefined;
   }
-  return 2 ** (counts.findIndex((count) => (remaining -= count) <= 0) / 4) / 1000;
+  for (let index = 0; ; index++) {
+    remainingCount -= sumBy(histograms, (histogram) => histogram[index] ?? 0);
+    if (remainingCount <= 0) {
+      return 2 ** (index / 4) / 1000;
+    }
+  }
 }
 
 /** Returns undefined if the node was down or has restarted between the two reports. */

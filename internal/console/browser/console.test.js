@@ -86,7 +86,10 @@ test("incident controls take effect", async () => {
   await openView("Controls");
   await submitForm("Feature switches", { feature: "mint_reason", reason: "exploit" }, "Apply");
   await page.getByText("Done: Disable").waitFor();
-  await assert.rejects(executeWrite({ player: SELLER, mint: { amounts: [{ asset: "gold", quantity: 1 }], reason: "exploit" } }), /disabled/);
+  await assert.rejects(
+    executeWrite({ player: SELLER, mint: { amounts: [{ asset: "gold", quantity: 1 }], reason: "exploit" } }),
+    /disabled/,
+  );
 
   await openView("Player");
   await submitForm("Look up", { subject: SELLER }, "Open");

@@ -27,8 +27,12 @@ function createControlPanel(title, note, fields, submitText, action) {
 
 function createFreezePanel() {
   const fields = [createPlayerField(), createField("Action", "action", { options: ["Freeze", "Unfreeze"] })];
-  return createControlPanel("Freeze a player", "A frozen player's writes are rejected. Deliveries still arrive.", fields, "Apply", ({ player, action }) =>
-    confirmWrite(`${action} ${player}`, { player, freeze_player: { frozen: action === "Freeze" } }),
+  return createControlPanel(
+    "Freeze a player",
+    "A frozen player's writes are rejected. Deliveries still arrive.",
+    fields,
+    "Apply",
+    ({ player, action }) => confirmWrite(`${action} ${player}`, { player, freeze_player: { frozen: action === "Freeze" } }),
   );
 }
 
@@ -47,8 +51,12 @@ function createSwitchPanel() {
 
 function createListingPanel() {
   const field = createField("Listing ID", "listingId", { required: true, ...DIGITS });
-  return createControlPanel("Cancel a listing", "The seller gets the items back, and the bidder a refund.", field, "Cancel listing", ({ listingId }) =>
-    removeListing(listingId),
+  return createControlPanel(
+    "Cancel a listing",
+    "The seller gets the items back, and the bidder a refund.",
+    field,
+    "Cancel listing",
+    ({ listingId }) => removeListing(listingId),
   );
 }
 
@@ -96,7 +104,9 @@ function createNewDropPanel(assets) {
   ];
   const note = "The copies are split evenly over the regions. Without a time it opens now.";
   return createControlPanel("Create a drop", note, fields, "Create", (terms) =>
-    confirmWrite(`Offer ${terms.stock_count} copies of ${terms.item}`, { create_drop: { ...terms, opens_at: parseOpeningTime(terms.opens_at) } }),
+    confirmWrite(`Offer ${terms.stock_count} copies of ${terms.item}`, {
+      create_drop: { ...terms, opens_at: parseOpeningTime(terms.opens_at) },
+    }),
   );
 }
 

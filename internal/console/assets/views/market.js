@@ -52,7 +52,10 @@ function createListingTable(listings, assets, showPrices, reload) {
   return createTable(
     [
       { title: "Item", render: (listing) => [createItemLink(listing), listing.item.attributes && createNote(listing.item.attributes)] },
-      { title: "Seller", render: (listing) => [createPlayerLink(listing.seller), " ", listing.unreachable && createBadge("error", "unreachable")] },
+      {
+        title: "Seller",
+        render: (listing) => [createPlayerLink(listing.seller), " ", listing.unreachable && createBadge("error", "unreachable")],
+      },
       { title: "Type", render: (listing) => (listing.auction ? createBadge("warning", "auction") : createBadge("muted", "fixed price")) },
       { title: "Quantity", isNumeric: true, render: (listing) => formatInteger(listing.item.quantity) },
       { title: "Price", isNumeric: true, render: describePrice },
@@ -100,7 +103,12 @@ function createLeaderboardPanel(currencies, regions) {
     });
   show({ kind: "richest", currency: currencies[0] });
   const fields = [
-    createField("Ranking", "kind", { options: [["richest", "Richest"], ["top_sellers", "Top sellers"]] }),
+    createField("Ranking", "kind", {
+      options: [
+        ["richest", "Richest"],
+        ["top_sellers", "Top sellers"],
+      ],
+    }),
     createField("Currency", "currency", { options: currencies }),
     createField("Region", "region", { options: [["", "World"], ...regions] }),
   ];
@@ -124,7 +132,13 @@ export function createMarketView({ history, assets }) {
   const fields = [
     createField("Item name", "name", { placeholder: "ore" }),
     createField("Category", "category", { options: [["", "Any"], ...[...categories].sort()] }),
-    createField("Type", "type", { options: [["", "Any"], ["fixed_price", "Fixed price"], ["auction", "Auction"]] }),
+    createField("Type", "type", {
+      options: [
+        ["", "Any"],
+        ["fixed_price", "Fixed price"],
+        ["auction", "Auction"],
+      ],
+    }),
     createField("Max unit price", "max_unit_price", { inputmode: "numeric", pattern: "[0-9]*" }),
     createField("Order", "order", { options: ORDERS }),
     createField("As seen from", "viewpoint", { options: regions, class: "wide" }),
@@ -134,7 +148,12 @@ export function createMarketView({ history, assets }) {
   return {
     content: [
       createPanel({ title: "Auction house", span: 8 }, createForm(fields, "Search", search), results.element),
-      createElement("div", { class: "stack span-4" }, createLeaderboardPanel(currencies, regions), createPanel({ title: "Price history" }, prices.element)),
+      createElement(
+        "div",
+        { class: "stack span-4" },
+        createLeaderboardPanel(currencies, regions),
+        createPanel({ title: "Price history" }, prices.element),
+      ),
     ],
   };
 }

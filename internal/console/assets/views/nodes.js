@@ -24,7 +24,11 @@ function createNodesPanel({ overview, samples }) {
     createNumericColumn("Search lag", describeSearchLag),
   ];
   if (development) {
-    columns.push({ title: "", isNumeric: true, render: (node) => createButton(node.is_up ? "Kill" : "Restart", () => development.toggleNode(node)) });
+    columns.push({
+      title: "",
+      isNumeric: true,
+      render: (node) => createButton(node.is_up ? "Kill" : "Restart", () => development.toggleNode(node)),
+    });
   }
   return createPanel({ title: "Nodes" }, createTable(columns, overview.nodes));
 }
@@ -42,7 +46,10 @@ function createShardsPanel({ shards }) {
     createTable(
       [
         { title: "Shard", render: (shard) => [shard.name, !shard.leader && createBadge("error", "no leader")] },
-        { title: "Replicas, with their lag in log entries", render: (shard) => createElement("div", { class: "row" }, shard.replicas.map(createReplicaBadge)) },
+        {
+          title: "Replicas, with their lag in log entries",
+          render: (shard) => createElement("div", { class: "row" }, shard.replicas.map(createReplicaBadge)),
+        },
         { title: "Term", isNumeric: true, render: (shard) => shard.term },
         { title: "Outbox", isNumeric: true, render: (shard) => formatCompact(shard.unacknowledged_count) },
       ],
@@ -57,7 +64,10 @@ function createLinksPanel({ links }) {
     createTable(
       [
         { title: "Direction", render: (link) => `${link.from} → ${link.to}` },
-        { title: "Round trip", render: (link) => (link.reachable ? `${formatMilliseconds(link.round_trip_ms)} ms` : createBadge("error", "unreachable")) },
+        {
+          title: "Round trip",
+          render: (link) => (link.reachable ? `${formatMilliseconds(link.round_trip_ms)} ms` : createBadge("error", "unreachable")),
+        },
         { title: "Outbox", isNumeric: true, render: (link) => formatInteger(link.unacknowledged_count) },
         { title: "Backlog", isNumeric: true, render: (link) => formatInteger(link.backlog_count) },
       ],

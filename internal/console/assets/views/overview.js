@@ -1,4 +1,13 @@
-import { createBadge, createBar, createIdentifier, createNote, createPanel, createPlayerLink, createSparkline, createTable } from "../components.js";
+import {
+  createBadge,
+  createBar,
+  createIdentifier,
+  createNote,
+  createPanel,
+  createPlayerLink,
+  createSparkline,
+  createTable,
+} from "../components.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatCompact, formatInteger, formatMilliseconds } from "../format.js";
 import { createDevelopmentToolbar, getDevelopmentActions } from "./development.js";
@@ -14,7 +23,10 @@ function createMetric(title, tone, values, formatValue, unit) {
     { class: "panel metric span-3", "aria-label": title },
     createNote(title),
     createElement("strong", {}, formatValue(values.at(-1)), createElement("small", {}, unit)),
-    createSparkline(tone, values.map((value) => value ?? 0)),
+    createSparkline(
+      tone,
+      values.map((value) => value ?? 0),
+    ),
   );
 }
 
@@ -22,10 +34,28 @@ function createMetrics({ samples, overview }) {
   const findWorstP99 = (sample) => Math.max(0, ...[...sample.regions.values()].map((region) => region.p99 ?? 0)) || undefined;
   const backlogTone = overview.links.every((link) => link.reachable) ? "info" : "error";
   return [
-    createMetric("Committed writes", "warning", samples.map((sample) => sample.world.writeRate), formatCompact, "per second"),
-    createMetric("Reads", "info", samples.map((sample) => sample.world.readRate), formatCompact, "per second"),
+    createMetric(
+      "Committed writes",
+      "warning",
+      samples.map((sample) => sample.world.writeRate),
+      formatCompact,
+      "per second",
+    ),
+    createMetric(
+      "Reads",
+      "info",
+      samples.map((sample) => sample.world.readRate),
+      formatCompact,
+      "per second",
+    ),
     createMetric("Write p99, worst region", "ok", samples.map(findWorstP99), formatMilliseconds, "ms"),
-    createMetric("Outbox between regions", backlogTone, samples.map((sample) => sample.undeliveredCount), formatCompact, "messages"),
+    createMetric(
+      "Outbox between regions",
+      backlogTone,
+      samples.map((sample) => sample.undeliveredCount),
+      formatCompact,
+      "messages",
+    ),
   ];
 }
 
@@ -52,7 +82,10 @@ function createSupplyPanel({ supply, conservation }) {
   const aside =
     violationCount > 0
       ? createBadge("error", `${violationCount} violations`)
-      : createBadge(isComplete ? "ok" : "warning", `Conserved on ${conservation.checked_shard_count} of ${conservation.shard_count} shards`);
+      : createBadge(
+          isComplete ? "ok" : "warning",
+          `Conserved on ${conservation.checked_shard_count} of ${conservation.shard_count} shards`,
+        );
   const createColumn = (title, field) => ({ title, isNumeric: true, render: (currency) => formatInteger(currency[field]) });
   return createPanel(
     { title: "Money supply", span: 5, aside },
@@ -91,7 +124,11 @@ function createHotKeysPanel({ hot_keys: hotKeys }) {
 function createProblemList(problems) {
   const hiddenCount = problems.length - MAX_PROBLEM_COUNT;
   const lines = [...problems.slice(0, MAX_PROBLEM_COUNT), ...(hiddenCount > 0 ? [`${hiddenCount} more`] : [])];
-  return createElement("ul", { class: "problems" }, lines.map((line) => createElement("li", {}, line)));
+  return createElement(
+    "ul",
+    { class: "problems" },
+    lines.map((line) => createElement("li", {}, line)),
+  );
 }
 
 export function createOverviewView({ history, assets }) {
@@ -106,7 +143,9 @@ export function createOverviewView({ history, assets }) {
     const { overview } = history;
     const upCount = overview.nodes.filter((node) => node.is_up).length;
     const ledCount = overview.shards.filter((shard) => shard.leader).length;
-    const aside = createNote(`${upCount} of ${overview.nodes.length} nodes up · ${ledCount} of ${overview.shards.length} shards have a leader`);
+    const aside = createNote(
+      `${upCount} of ${overview.nodes.length} nodes up · ${ledCount} of ${overview.shards.length} shards have a leader`,
+    );
     setChildren(
       above,
       overview.development && createDevelopmentToolbar(overview),

@@ -54,7 +54,12 @@ function describeInventory(state, assets) {
   const describePending = (request) =>
     createNote(`Pending ${request.operation} on `, createIdentifier(request.target_id), `, waiting for ${request.owner_region}`);
   return [
-    createElement("div", { class: "row" }, createNote(`Version ${formatInteger(state.version)}`), state.frozen && createBadge("error", "frozen")),
+    createElement(
+      "div",
+      { class: "row" },
+      createNote(`Version ${formatInteger(state.version)}`),
+      state.frozen && createBadge("error", "frozen"),
+    ),
     state.pending_requests?.map(describePending),
     createTable(
       [
@@ -84,7 +89,11 @@ function createPlayerPanels(player, assets) {
   showLedger({});
   return [
     createPanel({ title: "Inventory", span: 4 }, inventory.element),
-    createPanel({ title: "Ledger", span: 8 }, createForm(createField("Asset", "asset", { placeholder: "gold" }), "Filter", showLedger), ledger.element),
+    createPanel(
+      { title: "Ledger", span: 8 },
+      createForm(createField("Asset", "asset", { placeholder: "gold" }), "Filter", showLedger),
+      ledger.element,
+    ),
   ];
 }
 
@@ -111,7 +120,11 @@ export function createPlayerView({ assets }, subject) {
       dispatchEvent(new HashChangeEvent("hashchange"));
     }
   };
-  const form = createPanel({ title: "Look up" }, createForm(field, "Open", open), !subject && createPlaceholder("Shows an inventory and ledger, or where an item is."));
+  const form = createPanel(
+    { title: "Look up" },
+    createForm(field, "Open", open),
+    !subject && createPlaceholder("Shows an inventory and ledger, or where an item is."),
+  );
   if (!subject) {
     return { content: form };
   }

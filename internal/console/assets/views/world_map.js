@@ -38,7 +38,11 @@ function createLand() {
   const projectOutline = (outline) =>
     outline.split(" ").map((pair) => Object.values(projectLocation(pair.split(",").map(Number))).join(","));
   return [
-    createSvg("pattern", { id: "land-dots", width: 7, height: 7, patternUnits: "userSpaceOnUse" }, createSvg("circle", { cx: 3.5, cy: 3.5, r: 1.5 })),
+    createSvg(
+      "pattern",
+      { id: "land-dots", width: 7, height: 7, patternUnits: "userSpaceOnUse" },
+      createSvg("circle", { cx: 3.5, cy: 3.5, r: 1.5 }),
+    ),
     LAND_OUTLINES.map((outline) => createSvg("polygon", { class: "land", points: projectOutline(outline).join(" ") })),
   ];
 }
@@ -73,7 +77,12 @@ function createLink(names, [from, to], directions, development) {
   );
   const tone = isCut ? "tone-error" : "tone-info";
   return {
-    line: createSvg("g", { class: tone }, createSvg("path", { class: "link", d: path }), !isCut && createSvg("path", { class: "flow", d: path })),
+    line: createSvg(
+      "g",
+      { class: tone },
+      createSvg("path", { class: "link", d: path }),
+      !isCut && createSvg("path", { class: "flow", d: path }),
+    ),
     label: createSvg(
       "g",
       { class: `link-label ${tone}`, transform: `translate(${label.x} ${label.y})`, ...attributes },
@@ -89,7 +98,9 @@ function createNodeDots(nodes, development) {
     return createSvg("text", { class: "muted", y: 23 }, `${nodes.filter((node) => node.is_up).length} of ${nodes.length} nodes up`);
   }
   return nodes.map((node, index) => {
-    const [attributes, tooltip] = describeAction(development, `${node.is_up ? "Kill" : "Restart"} ${node.name}`, () => development.toggleNode(node));
+    const [attributes, tooltip] = describeAction(development, `${node.is_up ? "Kill" : "Restart"} ${node.name}`, () =>
+      development.toggleNode(node),
+    );
     return createSvg(
       "circle",
       { class: `node tone-${node.is_up ? "ok" : "error"}`, cx: 15 * (index - (nodes.length - 1) / 2), cy: 19, r: 4.6, ...attributes },
@@ -120,7 +131,12 @@ export function createWorldMap(history, development) {
   const pairs = regions.flatMap((first) => regions.filter((second) => first < second).map((second) => [first, second]));
   const drawnLinks = pairs.map((names) => {
     const directions = links.filter((link) => names.includes(link.from) && names.includes(link.to));
-    return createLink(names, names.map((name) => positions.get(name)), directions, development);
+    return createLink(
+      names,
+      names.map((name) => positions.get(name)),
+      directions,
+      development,
+    );
   });
   return createSvg(
     "svg",
