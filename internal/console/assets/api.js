@@ -32,6 +32,19 @@ export async function callApi(path, body) {
   return response.json();
 }
 
+// One timestamp per region, in base 36. Searches send it, so that they show this tab's own writes.
+const observedTimestamps = [];
+
+function observeConsistencyToken(token = "") {
+  for (const [region, timestamp] of token.split(".").entries()) {
+    observedTimestamps[region] = Math.max(observedTimestamps[region] ?? 0, Number.parseInt(timestamp || "0", 36));
+  }
+}
+
+export function getConsistencyToken() {
+  return observedTimestamps.map((timestamp) => timestamp.toString(36)).join(".");
+}
+
 function formatError(error) {
   return `${error.code}: ${error.message}`;
 }
@@ -63,6 +76,7 @@ export async function executeWrite(request) {
     const response = await callApi(path, { ...request, idempotency_key: key });
     if (["OUTCOME_OK", "OUTCOME_REJECTED", "OUTCOME_ERROR"].includes(response.outcome)) {
       undecidedKeys.delete(identity);
+      observeConsistencyToken(response.consistency_token);
       if (response.error) {
         throw new Error(formatError(response.error));
       }

@@ -29,7 +29,7 @@ afterEach(() => assert.deepEqual(failures.splice(0), []));
 const openView = (name) => page.getByRole("navigation").getByRole("link", { name }).click();
 const waitForHealth = (text) => page.getByRole("status").getByText(text).waitFor();
 const waitForText = (panelTitle, text) => findPanel(page, panelTitle).getByText(text).first().waitFor();
-const executeWrite = (request) => page.evaluate(async (body) => (await import("./api.js")).executeWrite(body), request);
+const executeWrite = (request) => page.evaluate(async ([path, body]) => (await import(path)).executeWrite(body), ["./api.js", request]);
 
 async function submitForm(panelTitle, values, buttonName) {
   const panel = findPanel(page, panelTitle);
@@ -115,6 +115,7 @@ test("incident controls take effect", async () => {
 });
 
 test("a drop sells out while currency is conserved", async () => {
+  await openView("Overview");
   await clickButton(page, "Start a drop");
   await waitForText("Latest drop", "sold out");
   await waitForText("Latest drop", "200 of 200 sold");

@@ -9,7 +9,7 @@ import process from "node:process";
 import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
 
-const ACTION_TIMEOUT_MS = 90_000;
+const ACTION_TIMEOUT_MS = Number(process.env.ACTION_TIMEOUT_MS ?? 90_000);
 
 async function readConsoleUrl(child) {
   let consoleUrl;

@@ -1,4 +1,4 @@
-import { executeRead, executeWrite } from "../api.js";
+import { executeRead, executeWrite, getConsistencyToken } from "../api.js";
 import {
   createAsyncRegion,
   createBadge,
@@ -124,7 +124,10 @@ export function createMarketView({ history, assets }) {
   const showPrices = (asset, currency) => prices.load(() => renderPrices(asset, currency));
   const search = ({ viewpoint, ...filters }) =>
     loadPages(results, async (pageToken) => {
-      const { listing_page: page } = await executeRead({ search_listings: { ...filters, page_token: pageToken } }, viewpoint);
+      const { listing_page: page } = await executeRead(
+        { search_listings: { ...filters, page_token: pageToken, consistency_token: getConsistencyToken() } },
+        viewpoint,
+      );
       const warning = page.missing_regions && createNote(`Incomplete: the index is behind for ${page.missing_regions.join(", ")}.`);
       const table = createListingTable(page.listings, assets, showPrices, () => search({ viewpoint, ...filters }));
       return { content: [warning, table], nextPageToken: page.next_page_token };
