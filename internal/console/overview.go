@@ -33,16 +33,16 @@ type overview struct {
 }
 
 type nodeOverview struct {
-	Name           string   `json:"name"`
-	Region         string   `json:"region"`
-	IsUp           bool     `json:"is_up"`
-	Timestamp      int64    `json:"timestamp"`
-	CPUSeconds     float64  `json:"cpu_seconds"`
-	RSSBytes       uint64   `json:"rss_bytes"`
-	WriteCount     uint64   `json:"write_count"`
-	ReadCount      uint64   `json:"read_count"`
-	LatencyBuckets []uint64 `json:"latency_buckets"`
-	Feeds []*sunreachv1.FeedStatus `json:"feeds"`
+	Name           string                   `json:"name"`
+	Region         string                   `json:"region"`
+	IsUp           bool                     `json:"is_up"`
+	Timestamp      int64                    `json:"timestamp"`
+	CPUSeconds     float64                  `json:"cpu_seconds"`
+	RSSBytes       uint64                   `json:"rss_bytes"`
+	WriteCount     uint64                   `json:"write_count"`
+	ReadCount      uint64                   `json:"read_count"`
+	LatencyBuckets []uint64                 `json:"latency_buckets"`
+	Feeds          []*sunreachv1.FeedStatus `json:"feeds"`
 }
 
 type shardOverview struct {

@@ -36,7 +36,8 @@ func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 		return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, s.layout, s.backend.GetCatalog())}
 	}
 	if listing := call.Response.GetListing(); listing != nil {
-		listing.History = nil // The index has none, and a watch has one format.
+		// A watch has one format, and the index has no history.
+		listing.History, listing.ConsistencyToken = nil, call.Response.GetConsistencyToken()
 	}
 	return call.Response
 }

@@ -58,7 +58,6 @@ func (s *State) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 		if err != nil {
 			return protocol.BuildReadError(command.CodeInternal, "listing_id=%d: %v", id, err)
 		}
-		response.ConsistencyToken = consistencyToken
 		return &sunreachv1.ReadResponse{ConsistencyToken: consistencyToken, Result: &sunreachv1.ReadResponse_Listing{Listing: response}}
 	}
 	if source := s.listings.find(id); source != nil {

@@ -84,8 +84,8 @@ func (x *Index) beginWrite(shard topology.ShardID) *writer {
 
 func (w *writer) countItem() {
 	if w.itemCount++; w.itemCount%lockedItemCount == 0 {
-		w.mutex.Unlock()
-		w.mutex.Lock() //nolint:staticcheck // Unlock admits the searches that are waiting.
+		w.mutex.Unlock() // This admits the searches that are waiting.
+		w.mutex.Lock()
 	}
 }
 

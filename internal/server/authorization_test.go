@@ -132,6 +132,7 @@ func registerOtherServices(s *server.Server) {
 		s.RegisterService(description, nil)
 	}
 	server.RegisterHTTPRoutes(s, sunreachv1.RegisterHistoryServiceHandlerClient, sunreachv1.NewHistoryServiceClient)
+	server.RegisterHTTPRoutes(s, sunreachv1.RegisterMarketServiceHandlerClient, sunreachv1.NewMarketServiceClient)
 }
 
 // startAuthorizationWorld returns a server whose Backend reports each caller.

@@ -49,6 +49,9 @@ func (e *economyService) GetPlayer(ctx context.Context, request *sunreachv1.GetP
 
 func (e *economyService) GetListing(ctx context.Context, request *sunreachv1.GetListingRequest) (*sunreachv1.Listing, error) {
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: request}})
+	if listing := response.GetListing(); listing != nil {
+		listing.ConsistencyToken = response.GetConsistencyToken()
+	}
 	return response.GetListing(), err
 }
 

@@ -416,7 +416,7 @@ type Listing struct {
 	History []*ListingEvent `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`
 	// In search results: the owning region is unreachable, so this may be stale.
 	Unreachable bool `protobuf:"varint,14,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	// Set when the listing is the whole result. Pass it to later searches.
+	// Set by the unary GetListing and by watches. Pass it to later searches.
 	ConsistencyToken string `protobuf:"bytes,20,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

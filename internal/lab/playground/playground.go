@@ -38,9 +38,9 @@ const (
 
 // Playground implements console.Development. It is safe for concurrent use.
 type Playground struct {
-	faults           cluster.FaultInjector
+	faults cluster.FaultInjector
 	// clients has one client per region, like the region's game servers.
-	clients map[string]*client.Client
+	clients          map[string]*client.Client
 	layout           topology.Layout
 	currency         string
 	items, uniques   []string
