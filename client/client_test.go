@@ -230,6 +230,34 @@ func TestSilentNodeIsUsedAgainAfterRecovery(t *testing.T) {
 	servertest.WaitUntil(t, "the client uses the node again", func() bool { return writeToNode().FirstNode == 2 })
 }
 
+func TestRecoveredNodeIsNotAssumedToLead(t *testing.T) {
+	var leader atomic.Uint32
+	leader.Store(2)
+	world := servertest.Start(t, servertest.Options{NodeCount: 2, Script: func(node topology.NodeID, call *shard.Call) bool {
+		if uint32(node) != leader.Load() {
+			call.Leader = topology.NodeID(leader.Load())
+		}
+		return servertest.AnswerOK(node, call)
+	}})
+	connected := connect(t, world, client.Options{SilenceTimeout: time.Second})
+	getFirstNode := func(requestedNode uint32) uint32 {
+		call := &client.Call{Write: servertest.NewTransfer("europe:1", ""), Node: requestedNode}
+		<-startCall(connected, call)
+		return call.FirstNode
+	}
+	servertest.WaitUntil(t, "node 1 names the leader", func() bool { return getFirstNode(1) == 1 && getFirstNode(0) == 2 })
+	world.Nodes[1].Pause.Lock()
+	leader.Store(1)
+	servertest.WaitUntil(t, "the client avoids the silent node", func() bool { return getFirstNode(0) == 1 })
+	// From here on neither node sends a hint.
+	leader.Store(0)
+	world.Nodes[1].Pause.Unlock()
+	servertest.WaitUntil(t, "the node is usable again", func() bool { return getFirstNode(2) == 2 })
+	if node := getFirstNode(0); node != 1 {
+		t.Errorf("first node = %d, expected the new leader, 1", node)
+	}
+}
+
 func TestLateResponseDoesNotAnswerAnotherCall(t *testing.T) {
 	script, held := holdCalls(0)
 	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1, Script: script}), client.Options{})

@@ -162,14 +162,27 @@ func (t *routeTable) selectStream(call *Call) *stream {
 	if !call.hasShard {
 		return t.findStream(rand.IntN(len(t.localNodes)), call.avoidedNode)
 	}
-	if call.shard.Region() == t.region {
-		if leader := t.leaders[call.shard.Index()].Load(); leader != nil && leader != call.avoidedNode {
-			if target := leader.getStream(); target != nil {
-				return target
-			}
+	startIndex := t.offset + int(call.shard) + call.AttemptCount
+	if call.shard.Region() != t.region {
+		return t.findStream(startIndex, call.avoidedNode)
+	}
+	hint := &t.leaders[call.shard.Index()]
+	leader := hint.Load()
+	if leader != nil {
+		if target := leader.getStream(); target != nil && leader == call.avoidedNode {
+			return t.findStream(startIndex, call.avoidedNode)
+		} else if target != nil {
+			return target
 		}
 	}
-	return t.findStream(t.offset+int(call.shard)+call.AttemptCount, call.avoidedNode)
+	// The substitute becomes the hint. If it is the new leader it sends no hint
+	// itself, and the old one would direct requests to the failed node as soon as
+	// that is back, before it knows who leads.
+	target := t.findStream(startIndex, call.avoidedNode)
+	if target != nil {
+		hint.CompareAndSwap(leader, target.node)
+	}
+	return target
 }
 
 // suspectNode records that member answered call without reaching the shard's
