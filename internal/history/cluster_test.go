@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
@@ -133,6 +135,7 @@ func TestHistoryOnACluster(t *testing.T) {
 	checkHTTPStreams(c)
 	checkExportCommand(c)
 	checkEventsSurviveNodeFailures(c)
+	checkAuditAfterPruning(c)
 }
 
 func checkItemHistoryAcrossPartition(c *testCluster) {
@@ -175,7 +178,7 @@ func checkHTTPStreams(c *testCluster) {
 func checkExportCommand(c *testCluster) {
 	cursorPath := filepath.Join(c.t.TempDir(), "cursor")
 	for _, expectedCount := range []int{5, 1} {
-		if output := c.runCommand("ledger", "export", "--cursor-file", cursorPath); strings.Count(output, `{"id":`) != expectedCount {
+		if output := c.runCommand("ledger", "export", "--cursor-file", cursorPath); strings.Count(output, `"kind"`) != expectedCount {
 			c.t.Errorf("the export printed:\n%s\nexpected %d entries", output, expectedCount)
 		}
 		c.mintAsset("europe:4", "gold")
@@ -230,4 +233,17 @@ func checkEventsSurviveNodeFailures(c *testCluster) {
 	if err := <-finished; !errors.Is(err, errComplete) {
 		c.t.Errorf("the stream ended with err=%v before its last event", err)
 	}
+}
+
+func checkAuditAfterPruning(c *testCluster) {
+	catalogPath := filepath.Join(c.t.TempDir(), "catalog.toml")
+	shortRetention := strings.Replace(string(catalog.GetDefaultFile()), `ledger = "168h"`, `ledger = "1s"`, 1)
+	c.checkError(os.WriteFile(catalogPath, []byte(shortRetention), 0o600))
+	c.runCommand("catalog", "update", catalogPath)
+	c.waitForText(func() string {
+		c.mintAsset("europe:1", "gold")
+		return c.readHTTP("/v1/players/europe:1/ledger")
+	}, `"pruned":true`)
+	// The command fails if the audit finds a violation.
+	c.runCommand("audit")
 }

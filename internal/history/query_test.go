@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -198,5 +200,39 @@ func TestCompensationNamesTheEntryThatItCorrects(t *testing.T) {
 	}})
 	if entries, _, _ = listAllEntries(w, &sunreachv1.ListLedgerEntriesRequest{Player: "oceania:1"}); entries[0].GetCorrectedEntryId() != mintID {
 		t.Errorf("the latest entry is %v, expected corrected_entry_id=%d", entries[0], mintID)
+	}
+}
+
+func TestTransferStoresAtMost100BytesOfHistory(t *testing.T) {
+	const playerCount, transferCount = 500, 5000
+	w := newTestWorld(t)
+	formatPlayer := func(region string, index int) string {
+		return fmt.Sprintf("%s:%d", region, 4_000_000_000+index%playerCount)
+	}
+	measureHistory := func() (sizeBytes int) {
+		w.deliverMessages()
+		w.restartShards(0)
+		for _, store := range w.stores {
+			if err := kv.ScanPrefix(store, []byte{kv.SpaceHistory}, func(key, value []byte) error {
+				sizeBytes += len(key) + len(value)
+				return nil
+			}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return sizeBytes
+	}
+	for index := range playerCount {
+		w.mintAsset(formatPlayer("europe", index), "gold", 1_000_000_000)
+		w.mintAsset(formatPlayer("oceania", index), "gold", 1_000_000_000)
+	}
+	initialBytes := measureHistory()
+	for index := range transferCount {
+		w.transferAmount(formatPlayer("europe", index), formatPlayer("oceania", 7*index), &sunreachv1.Amount{Asset: "gold", Quantity: 5000})
+	}
+	if sizeBytes := (measureHistory() - initialBytes) / transferCount; sizeBytes > 100 {
+		t.Errorf("a transfer's key and two entries take %d bytes before compression, expected at most 100", sizeBytes)
+	} else {
+		t.Logf("a transfer takes %d bytes", sizeBytes)
 	}
 }

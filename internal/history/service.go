@@ -23,10 +23,10 @@ const (
 	// MaxPlayerCount bounds the players of one event stream.
 	MaxPlayerCount = 20_000
 
-	// These bound a node's concurrent streams and item queries.
-	maxEventStreamCount = 1024
-	maxExportCount      = 16
-	maxItemQueryCount   = 256
+	// These bound a node's concurrent exports and item queries. The server
+	// bounds event streams, separately for players and for services.
+	maxExportCount    = 16
+	maxItemQueryCount = 256
 )
 
 // Backend is the node that reads the shards. It is safe for concurrent use.
@@ -46,17 +46,16 @@ type Service struct {
 	read   ReadFunc
 	reader *shardReader
 
-	eventStreamSlots, exportSlots, itemQuerySlots *semaphore.Weighted
+	exportSlots, itemQuerySlots *semaphore.Weighted
 }
 
 // NewService returns the history service of a node.
 func NewService(backend Backend, read ReadFunc) *Service {
 	return &Service{
-		read:             read,
-		reader:           &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}},
-		eventStreamSlots: semaphore.NewWeighted(maxEventStreamCount),
-		exportSlots:      semaphore.NewWeighted(maxExportCount),
-		itemQuerySlots:   semaphore.NewWeighted(maxItemQueryCount),
+		read:           read,
+		reader:         &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}},
+		exportSlots:    semaphore.NewWeighted(maxExportCount),
+		itemQuerySlots: semaphore.NewWeighted(maxItemQueryCount),
 	}
 }
 
@@ -74,10 +73,6 @@ func (s *Service) GetItemHistory(ctx context.Context, request *sunreachv1.GetIte
 
 // StreamEvents streams the new entries of a set of players.
 func (s *Service) StreamEvents(request *sunreachv1.StreamEventsRequest, output grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
-	if !s.eventStreamSlots.TryAcquire(1) {
-		return newOverloadedError(maxEventStreamCount, "event streams")
-	}
-	defer s.eventStreamSlots.Release(1)
 	events, err := newEventStream(output.Context(), s.reader, request)
 	if err != nil {
 		return err
