@@ -30,6 +30,25 @@ func TestLaggingReplicaCatchesUp(t *testing.T) {
 	}
 }
 
+func TestSlowReplicaNeedsOnlyOneSnapshot(t *testing.T) {
+	c := newSingleShardCluster(t, 3)
+	c.tuning.CheckpointInterval, c.tuning.RetainedLogBytes = 20*time.Millisecond, 1
+	for _, n := range c.nodes {
+		n.kill()
+		n.start()
+	}
+	c.waitUntilHealthy()
+	c.diskLatency = 30 * time.Millisecond
+	wiped := c.getNode(3)
+	wiped.kill()
+	wiped.disk = newDisk()
+	wiped.start()
+	c.waitUntilHealthy()
+	if count := wiped.process.host.GetStatus().SnapshotCount; count != 1 {
+		c.failf("the replica installed %d snapshots; expected 1", count)
+	}
+}
+
 func TestReaderFailsAfterSnapshotReplacesItsData(t *testing.T) {
 	c := newSingleShardCluster(t, 3)
 	lagging := c.getNode(3)

@@ -40,7 +40,11 @@ type follower struct {
 	deferredAppend  *raftpb.Message
 	lastAppendIndex uint64
 	lastAppendAt    time.Duration
-	snapshotSender  *snapshotSender
+
+	snapshotSender *snapshotSender
+	// snapshotIndex is at most that of the follower's snapshot. It is set from
+	// the start of the transfer until the follower has caught up or gone silent.
+	snapshotIndex uint64
 }
 
 func (g *group) beginLeadership() {
@@ -193,6 +197,9 @@ func (g *group) tickLeadership() {
 	for _, follower := range g.leadership.followers {
 		if !g.isResponsive(follower.replica) && follower.isReplicating {
 			g.pauseReplication(follower)
+		}
+		if !g.hasRespondedWithin(follower.replica, snapshotTimeout) || follower.match >= g.data.checkpoint.applied.index {
+			follower.snapshotIndex = 0
 		}
 		// For a follower that has the entries, the heartbeat carries the commit index.
 		if deferred := follower.deferredAppend; deferred != nil && (follower.match < deferred.GetIndex() || !follower.isReplicating) {

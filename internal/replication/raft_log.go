@@ -9,9 +9,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// snapshotRetentionFactor multiplies Tuning.RetainedLogBytes while a snapshot
-// is being sent, so that its receiver can continue from the log.
-const snapshotRetentionFactor = 8
+// recoveryLogBytes replaces Tuning.RetainedLogBytes for a follower that is
+// recovering from a snapshot. If the log after that snapshot were dropped
+// before the follower has read it, it would need one snapshot after another.
+const recoveryLogBytes = 1 << 30
 
 // raftLog is the raft.Storage of one group: its recent entries, in memory.
 type raftLog struct {
@@ -50,22 +51,32 @@ func (l raftLog) getTerm(index uint64) uint64 {
 func (g *group) truncateLog() {
 	firstIndex, err := g.log.FirstIndex()
 	mustSucceed(err)
-	index := g.data.durableIndex
-	if index < firstIndex {
+	if g.data.durableIndex < firstIndex {
 		return
 	}
-	remainingBytes := g.host.config.Tuning.RetainedLogBytes
-	if g.isSendingSnapshot() {
-		remainingBytes *= snapshotRetentionFactor
-	}
-	entries, err := g.log.Entries(firstIndex, index+1, math.MaxUint64)
+	entries, err := g.log.Entries(firstIndex, g.data.durableIndex+1, math.MaxUint64)
 	mustSucceed(err)
-	for ; index >= firstIndex && index > g.replicatedIndex && remainingBytes > 0; index-- {
-		remainingBytes -= len(entries[index-firstIndex].GetData()) + entryOverheadBytes
+	droppedCount := countDroppable(entries, g.replicatedIndex, g.host.config.Tuning.RetainedLogBytes)
+	if g.leadership != nil {
+		for _, follower := range g.leadership.followers {
+			if follower.snapshotIndex != 0 {
+				droppedCount = min(droppedCount, countDroppable(entries, max(follower.snapshotIndex, follower.match), recoveryLogBytes))
+			}
+		}
 	}
-	if index >= firstIndex {
-		mustSucceed(g.log.Compact(index))
+	if droppedCount > 0 {
+		mustSucceed(g.log.Compact(entries[droppedCount-1].GetIndex()))
 	}
+}
+
+// countDroppable returns how many of the first entries can go if those after
+// index are kept, up to about limitBytes.
+func countDroppable(entries []*raftpb.Entry, index uint64, limitBytes int) int {
+	count := len(entries)
+	for ; count > 0 && entries[count-1].GetIndex() > index && limitBytes > 0; count-- {
+		limitBytes -= len(entries[count-1].GetData()) + entryOverheadBytes
+	}
+	return count
 }
 
 // entryOverheadBytes is the memory that an entry takes besides its data.

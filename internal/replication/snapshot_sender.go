@@ -82,12 +82,6 @@ func (g *group) startSnapshotSender(to replicaID) {
 	g.host.snapshotSenders = append(g.host.snapshotSenders, follower.snapshotSender)
 }
 
-func (g *group) isSendingSnapshot() bool {
-	return g.leadership != nil && slices.ContainsFunc(g.leadership.followers, func(follower *follower) bool {
-		return follower.snapshotSender != nil && follower.snapshotSender.isActive
-	})
-}
-
 // closeSnapshotSender stops the transfer. The next tick releases its snapshot.
 func (f *follower) closeSnapshotSender() {
 	if f.snapshotSender != nil {
@@ -132,7 +126,7 @@ func (s *snapshotSender) activate() bool {
 		g.isCheckpointDue = g.data.checkpointJob == nil
 		return false
 	}
-	s.isActive, s.acknowledgedAt = true, g.host.now
+	s.isActive, s.acknowledgedAt, s.follower.snapshotIndex = true, g.host.now, g.data.checkpoint.applied.index
 	return true
 }
 
@@ -140,7 +134,7 @@ func (s *snapshotSender) tick() {
 	now := s.group.host.now
 	if len(s.unacknowledged) == 0 {
 		s.acknowledgedAt = now
-	} else if now-s.acknowledgedAt >= snapshotTimeout || !s.group.isResponsive(s.follower.replica) {
+	} else if now-s.acknowledgedAt >= snapshotTimeout {
 		s.finish(raft.SnapshotFailure)
 		return
 	} else if now-s.transmittedAt >= snapshotRetransmitDelay {
