@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	requestTimeout   = 5 * time.Second
-	pollInterval     = 100 * time.Millisecond
-	progressInterval = 5 * time.Second
+	requestTimeout = 5 * time.Second
+	// lateAnswerTimeout is how long GetWorld waits for other nodes after the first answer.
+	lateAnswerTimeout = time.Second
+	pollInterval      = 100 * time.Millisecond
+	progressInterval  = 5 * time.Second
 )
 
 // Client calls the AdminService of a world's nodes. It is safe for concurrent use.
@@ -97,12 +99,16 @@ func callNodes[Response any](ctx context.Context, c *Client, addresses []string,
 
 // GetWorld returns the highest version of the topology among the profile's nodes.
 func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limitWait := sync.OnceFunc(func() { time.AfterFunc(lateAnswerTimeout, cancel) })
 	worlds, errs := callNodes(ctx, c, c.profile.Addresses,
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*topology.World, error) {
 			document, err := service.GetWorld(ctx, &sunreachv1.GetWorldRequest{})
 			if err != nil {
 				return nil, err
 			}
+			limitWait()
 			return topology.ParseWorld([]byte(document.WorldToml))
 		})
 	var newest *topology.World

@@ -126,3 +126,21 @@ func FuzzImport(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkImport reports the client's cost per player of 20 rows, for both passes.
+func BenchmarkImport(b *testing.B) {
+	r := newRecorder()
+	r.Submit = func(_ topology.RegionID, call *client.Call) {
+		call.WriteResponse.Outcome = sunreachv1.Outcome_OUTCOME_OK
+		call.Done(call)
+	}
+	stacks := slices.DeleteFunc(slices.Clone(r.Catalog.ListAssets()), func(asset catalog.Asset) bool { return asset.Kind != catalog.KindStackable })
+	text := []byte("player,asset,quantity\n")
+	for index := range 20 * b.N {
+		text = fmt.Appendf(text, "europe:%d,%s,5\n", index/20, stacks[index*7%len(stacks)].Name)
+	}
+	b.ResetTimer()
+	if _, err := r.importText(b, string(text)); err != nil {
+		b.Fatal(err)
+	}
+}

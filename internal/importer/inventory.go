@@ -49,7 +49,7 @@ func (i *Importer) readInventories(source io.Reader, visit func(*inventory) erro
 			return nil
 		}
 		current.player, current.firstLine = next.player, cmp.Or(current.firstLine, next.line)
-		if current.rowCount++; next.amount.Quantity > 0 {
+		if current.rowCount++; next.quantity > 0 {
 			current.rows = append(current.rows, next)
 		}
 	}
@@ -57,8 +57,10 @@ func (i *Importer) readInventories(source io.Reader, visit func(*inventory) erro
 
 func (v *inventory) normalizeRows(rules catalog.Rules) error {
 	slices.SortFunc(v.rows, func(a, b row) int {
-		return cmp.Or(cmp.Compare(a.asset.ID, b.asset.ID), cmp.Compare(a.amount.Attributes, b.amount.Attributes),
-			cmp.Compare(a.amount.Quantity, b.amount.Quantity))
+		if a.asset != b.asset {
+			return cmp.Compare(a.asset.ID, b.asset.ID)
+		}
+		return cmp.Or(cmp.Compare(a.attributes, b.attributes), cmp.Compare(a.quantity, b.quantity))
 	})
 	merged := v.rows[:0]
 	var assetTotal, slotCount int64
@@ -67,15 +69,15 @@ func (v *inventory) normalizeRows(rules catalog.Rules) error {
 		if !isRepeated {
 			assetTotal = 0
 		}
-		if next.amount.Quantity > next.asset.BalanceLimit-assetTotal {
+		if next.quantity > next.asset.BalanceLimit-assetTotal {
 			return fmt.Errorf("the total of asset %q exceeds its balance_limit=%d", next.asset.Name, next.asset.BalanceLimit)
 		}
-		assetTotal += next.amount.Quantity
+		assetTotal += next.quantity
 		switch {
 		case next.asset.Kind == catalog.KindUnique:
-			slotCount += next.amount.Quantity
+			slotCount += next.quantity
 		case isRepeated:
-			merged[len(merged)-1].amount.Quantity = assetTotal
+			merged[len(merged)-1].quantity = assetTotal
 			continue
 		case next.asset.Kind == catalog.KindStackable:
 			slotCount++
@@ -95,12 +97,13 @@ func (v *inventory) splitMints() [][]*sunreachv1.Amount {
 	for _, next := range v.rows {
 		var addedUniqueCount int64
 		if next.asset.Kind == catalog.KindUnique {
-			addedUniqueCount = next.amount.Quantity
+			addedUniqueCount = next.quantity
 		}
 		if len(mints) == 0 || len(mints[len(mints)-1]) == command.MaxAmountCount || uniqueCount+addedUniqueCount > command.MaxUniqueMintCount {
 			mints, uniqueCount = append(mints, nil), 0
 		}
-		mints[len(mints)-1] = append(mints[len(mints)-1], next.amount)
+		mints[len(mints)-1] = append(mints[len(mints)-1],
+			&sunreachv1.Amount{Asset: next.asset.Name, Quantity: next.quantity, Attributes: next.attributes})
 		uniqueCount += addedUniqueCount
 	}
 	return mints

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -35,10 +34,11 @@ var columnNames = [columnCount]string{"player", "asset", "quantity", "attributes
 
 // row is one valid line of the file.
 type row struct {
-	line   int
-	player topology.PlayerID
-	asset  *catalog.Asset
-	amount *sunreachv1.Amount
+	line       int
+	player     topology.PlayerID
+	asset      *catalog.Asset
+	quantity   int64
+	attributes string
 }
 
 type rowReader struct {
@@ -47,6 +47,9 @@ type rowReader struct {
 	assets  *catalog.Catalog
 	// columns maps a field's index to its column, or to -1 if its heading is empty.
 	columns []int
+	// The previous row's player is usually the next one's too.
+	playerText string
+	player     topology.PlayerID
 }
 
 func (i *Importer) newRowReader(source io.Reader) (*rowReader, error) {
@@ -119,9 +122,13 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 			return row{}, fmt.Errorf("field %d has the value %.80q but no heading", index+1, field)
 		}
 	}
-	if parsed.player, err = r.layout.ParsePlayer(strings.ToLower(fields[columnPlayer])); err != nil {
-		return row{}, fmt.Errorf("player %w", err)
+	if text := fields[columnPlayer]; text != r.playerText || text == "" {
+		if r.player, err = r.layout.ParsePlayer(strings.ToLower(text)); err != nil {
+			return row{}, fmt.Errorf("player %w", err)
+		}
+		r.playerText = text
 	}
+	parsed.player = r.player
 	if parsed.asset = r.assets.FindAsset(strings.ToLower(fields[columnAsset])); parsed.asset == nil {
 		return row{}, fmt.Errorf("asset %.80q is not in the catalog", fields[columnAsset])
 	}
@@ -141,6 +148,6 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 	if len(attributes) > command.MaxAttributesSizeBytes || !utf8.ValidString(attributes) {
 		return row{}, fmt.Errorf("attributes %.80q must be UTF-8 text of at most %d bytes", attributes, command.MaxAttributesSizeBytes)
 	}
-	parsed.amount = &sunreachv1.Amount{Asset: parsed.asset.Name, Quantity: quantity, Attributes: attributes}
+	parsed.quantity, parsed.attributes = quantity, attributes
 	return parsed, nil
 }

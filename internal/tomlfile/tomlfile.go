@@ -10,7 +10,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"github.com/google/renameio/v2/maybe"
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -69,11 +69,13 @@ func decodeFile(path string, decode func(data []byte) error) error {
 	return nil
 }
 
-// Save replaces the file at path atomically with the encoding of value.
+// Save replaces the file at path atomically with the encoding of value. The
+// public client imports this package, so it also builds on Windows, where the
+// replacement is not atomic.
 func Save(path string, value any, permissions fs.FileMode) error {
 	data, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, data, permissions)
+	return maybe.WriteFile(path, data, permissions)
 }

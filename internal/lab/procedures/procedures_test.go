@@ -119,11 +119,17 @@ func TestReplaceNode(t *testing.T) {
 		if err = errors.Join(err, running.Wipe(lost.ID)); err != nil {
 			return err
 		}
-		err = running.EditTopology(ctx, func(editor *provision.Editor) error {
-			_, err := editor.ReplaceNode(ctx, lost.Name, machines[0])
-			return err
-		})
-		if err != nil {
+		replaceNode := func(name string) error {
+			return running.EditTopology(ctx, func(editor *provision.Editor) error {
+				_, err := editor.ReplaceNode(ctx, name, machines[0])
+				return err
+			})
+		}
+		if err := replaceNode("europe-1-b"); err == nil || !strings.Contains(err.Error(), "not a majority") {
+			return errors.Join(errors.New("replacing a surviving node was not refused for lack of a majority"), err)
+		}
+		// The command is refused until the survivors have elected leaders.
+		if err := admin.PollUntil(ctx, func() error { return replaceNode(lost.Name) }); err != nil {
 			return err
 		}
 		return running.WaitUntilHealthy(ctx)

@@ -2,27 +2,51 @@
 package clustertest
 
 import (
+	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 )
 
-// BuildExecutable builds the sunreach binary into a temporary directory. It
-// skips the test in short mode.
+// BuildExecutable builds the sunreach binary as bin/test/sunreach in the
+// checkout, where all tests share one link step. It skips the test in short mode.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("multi-process test")
 	}
-	path := filepath.Join(t.TempDir(), "sunreach")
+	modulePath, err := exec.CommandContext(t.Context(), "go", "env", "GOMOD").Output()
+	if err != nil {
+		t.Fatalf("go env GOMOD: %v", err)
+	}
+	directory := filepath.Join(filepath.Dir(string(modulePath)), "bin", "test")
+	defer lockDirectory(t, directory).Close()
+	path := filepath.Join(directory, "sunreach")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path,
 		"github.com/sulvane/sunreach/cmd/sunreach").CombinedOutput()
 	if err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	return path
+}
+
+// lockDirectory creates a directory and locks it against other tests and test processes.
+func lockDirectory(t testing.TB, path string) io.Closer {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	directory, err := os.Open(path)
+	if err == nil {
+		err = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX)
+	}
+	if err != nil {
+		t.Fatalf("lock %s: %v", path, err)
+	}
+	return directory
 }
 
 // Start starts a cluster that ends with the test, and fails the test if a node
