@@ -91,6 +91,8 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeCounter("elections_total", "Elections on this node.", status.ElectionCount)
 	w.writeCounter("snapshots_total", "Snapshot transfers on this node.", status.SnapshotCount)
 	w.writeCounter("peer_sent_bytes_total", "Frame bytes sent to other nodes.", status.PeerSentBytes)
+	w.writeCounter("peer_received_bytes_total", "Frame bytes received from other nodes.", status.PeerReceivedBytes)
+	w.writeGauge("peer_queued_bytes", "Frame bytes in send queues.", float64(status.PeerQueuedBytes))
 	w.writeCounter("peer_dropped_frames_total", "Frames dropped from a send queue.", status.DroppedFrameCount)
 	for _, count := range status.WriteCounts {
 		w.withLabel("code", count.Code).writeCounter("writes_total", "Writes received from clients, by result code.", count.Count)
@@ -99,6 +101,12 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 		labeled := w.withLabel("destination", link.Region)
 		labeled.writeFlag("link_reachable", "1 if the destination region is reachable in both directions.", link.Reachable)
 		labeled.writeGauge("link_round_trip_seconds", "The round trip to the destination region.", link.RoundTripMs/1e3)
+	}
+	w.writeGauge("indexed_listings", "Open listings in the node's search index.", float64(status.IndexedListingCount))
+	for _, feed := range status.Feeds {
+		labeled := w.withLabel("source", feed.Region)
+		labeled.writeFlag("feed_loaded", "1 if the search index has all shards of the source region.", feed.Loaded)
+		labeled.writeGauge("feed_lag_seconds", "The age of the search index's data from the source region.", feed.LagMs/1e3)
 	}
 	w.writeLatency(status.WriteLatencyBuckets)
 }

@@ -40,6 +40,7 @@ func (n *Node) GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error) {
 	status.Version, status.StartedAt = version.Get(), n.startedAt.UnixMicro()
 	statistics := n.transport.GetStatistics()
 	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
+	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)
 	n.derived.AddStatus(status)
 	return status, addProcessUsage(status)
 }

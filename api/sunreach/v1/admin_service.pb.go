@@ -98,7 +98,10 @@ type NodeStatus struct {
 	// The version of the binary.
 	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	// When the process started, in microseconds since the Unix epoch.
-	StartedAt int64 `protobuf:"varint,31,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	StartedAt         int64  `protobuf:"varint,31,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	PeerReceivedBytes uint64 `protobuf:"varint,32,opt,name=peer_received_bytes,json=peerReceivedBytes,proto3" json:"peer_received_bytes,omitempty"`
+	// Bytes in the send queues to other nodes.
+	PeerQueuedBytes uint64 `protobuf:"varint,33,opt,name=peer_queued_bytes,json=peerQueuedBytes,proto3" json:"peer_queued_bytes,omitempty"`
 	// The open listings of the whole world in the node's search index.
 	IndexedListingCount uint64        `protobuf:"varint,40,opt,name=indexed_listing_count,json=indexedListingCount,proto3" json:"indexed_listing_count,omitempty"`
 	Feeds               []*FeedStatus `protobuf:"bytes,41,rep,name=feeds,proto3" json:"feeds,omitempty"`
@@ -342,6 +345,20 @@ func (x *NodeStatus) GetVersion() string {
 func (x *NodeStatus) GetStartedAt() int64 {
 	if x != nil {
 		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPeerReceivedBytes() uint64 {
+	if x != nil {
+		return x.PeerReceivedBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPeerQueuedBytes() uint64 {
+	if x != nil {
+		return x.PeerQueuedBytes
 	}
 	return 0
 }
@@ -1317,7 +1334,8 @@ var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xb5\t\n" +
+	"\x14GetNodeStatusRequest\"\x91\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1354,7 +1372,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13dropped_frame_count\x18\x1c \x01(\x04R\x11droppedFrameCount\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x1f \x01(\x03R\tstartedAt\x122\n" +
+	"started_at\x18\x1f \x01(\x03R\tstartedAt\x12.\n" +
+	"\x13peer_received_bytes\x18  \x01(\x04R\x11peerReceivedBytes\x12*\n" +
+	"\x11peer_queued_bytes\x18! \x01(\x04R\x0fpeerQueuedBytes\x122\n" +
 	"\x15indexed_listing_count\x18( \x01(\x04R\x13indexedListingCount\x12-\n" +
 	"\x05feeds\x18) \x03(\v2\x17.sunreach.v1.FeedStatusR\x05feeds\"S\n" +
 	"\n" +

@@ -105,6 +105,20 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.PeerQueuedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerQueuedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.PeerReceivedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerReceivedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.StartedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAt))
 		i--
@@ -1315,6 +1329,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.StartedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedAt))
 	}
+	if m.PeerReceivedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerReceivedBytes))
+	}
+	if m.PeerQueuedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerQueuedBytes))
+	}
 	if m.IndexedListingCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexedListingCount))
 	}
@@ -2443,6 +2463,44 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReceivedBytes", wireType)
+			}
+			m.PeerReceivedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReceivedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerQueuedBytes", wireType)
+			}
+			m.PeerQueuedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerQueuedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5308,6 +5366,44 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerReceivedBytes", wireType)
+			}
+			m.PeerReceivedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerReceivedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerQueuedBytes", wireType)
+			}
+			m.PeerQueuedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerQueuedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
