@@ -56,3 +56,21 @@ test-console: build internal/console/node_modules
 
 console-screenshot: build internal/console/node_modules
 	node internal/console/browser/screenshot.js docs/images/console.png
+
+# The TypeScript client also needs Node.js and npm, so it has targets of its own.
+.PHONY: generate-typescript lint-typescript test-typescript
+
+sdk/typescript/node_modules: sdk/typescript/package-lock.json
+	cd sdk/typescript && npm ci --no-audit --no-fund && touch node_modules
+
+generate-typescript: sdk/typescript/node_modules
+	cd sdk/typescript && $(BUF) generate
+
+lint-typescript: sdk/typescript/node_modules
+	cd sdk/typescript && npm run lint
+	@before=$$(cat sdk/typescript/src/generated/sunreach/v1/* | cksum) && $(MAKE) --no-print-directory generate-typescript && \
+	  [ "$$before" = "$$(cat sdk/typescript/src/generated/sunreach/v1/* | cksum)" ] || \
+	  { echo "generated code was out of date: commit the result of make generate-typescript"; exit 1; }
+
+test-typescript: build sdk/typescript/node_modules
+	cd sdk/typescript && npm test

@@ -1,0 +1,45 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import {
+  ExportLedgerRequestSchema,
+  type LedgerBatch,
+  StreamEventsRequestSchema,
+} from "./generated/sunreach/v1/history_pb.js";
+import { followLedger } from "./ledger-stream.js";
+import { buildCall } from "./routes.js";
+import { Session } from "./session.js";
+import { type CallOptions, type ClientOptions, Transport } from "./transport.js";
+
+/** A connection to one region of a world. It is also the default Session. */
+export class Client extends Session {
+  constructor(options: ClientOptions) {
+    super(new Transport(options));
+  }
+
+  /** Returns a session with a consistency token of its own. */
+  newSession(): Session {
+    return new Session(this.transport);
+  }
+
+  /**
+   * Yields each new ledger entry of request's players, once and in order, and resumes on another node after a failure.
+   * A batch may be empty. It throws if the request is invalid or no node has served it for the timeout.
+   */
+  streamEvents(
+    request: MessageInitShape<typeof StreamEventsRequestSchema>,
+    options?: CallOptions,
+  ): AsyncGenerator<LedgerBatch> {
+    return followLedger(this.transport, options, (cursor = request.cursor ?? "") =>
+      buildCall("POST /v1/events", StreamEventsRequestSchema, { ...request, cursor }),
+    );
+  }
+
+  /** Like streamEvents for all retained entries. Unless request.follow is set, it ends after the last one. */
+  exportLedger(
+    request: MessageInitShape<typeof ExportLedgerRequestSchema>,
+    options?: CallOptions,
+  ): AsyncGenerator<LedgerBatch> {
+    return followLedger(this.transport, options, (cursor = request.cursor ?? "") =>
+      buildCall("GET /v1/ledger", ExportLedgerRequestSchema, { ...request, cursor }),
+    );
+  }
+}

@@ -1,0 +1,11 @@
+export { Client } from "./client.js";
+export { SunreachError } from "./error.js";
+export * from "./generated/sunreach/v1/common_pb.js";
+export * from "./generated/sunreach/v1/economy_service_pb.js";
+export * from "./generated/sunreach/v1/history_pb.js";
+export * from "./generated/sunreach/v1/search_pb.js";
+export * from "./generated/sunreach/v1/state_pb.js";
+export * from "./generated/sunreach/v1/write_pb.js";
+export { deriveKey, newKey } from "./key.js";
+export { Session } from "./session.js";
+export type { CallOptions, ClientOptions } from "./transport.js";

@@ -1,0 +1,93 @@
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { EconomyService } from "./generated/sunreach/v1/economy_service_pb.js";
+import { HistoryService } from "./generated/sunreach/v1/history_pb.js";
+import { MarketService } from "./generated/sunreach/v1/search_pb.js";
+import type { WriteRequestSchema, WriteResponse } from "./generated/sunreach/v1/write_pb.js";
+import { newKey } from "./key.js";
+import { buildCall, type Method, parseResponse } from "./routes.js";
+import { mergeTokens } from "./token.js";
+import type { CallOptions, HttpCall, Transport } from "./transport.js";
+
+const DEFAULT_WRITE_WAIT_MS = 2000;
+const DEFAULT_WATCH_WAIT_MS = 1000;
+
+const economy = EconomyService.method;
+const market = MarketService.method;
+const history = HistoryService.method;
+
+/**
+ * A scope of monotonic reads and read-your-writes, typically one player. It carries the consistency token from
+ * responses to later searches. Each method returns the RPC's response or throws a SunreachError.
+ */
+export class Session {
+  #token = "";
+
+  constructor(protected readonly transport: Transport) {}
+
+  /** Returns the session's consistency token, to hand to another process. */
+  getToken(): string {
+    return this.#token;
+  }
+
+  /** Makes later reads of the session at least as fresh as token. */
+  mergeToken(token: string): void {
+    this.#token = mergeTokens(this.#token, token);
+  }
+
+  /**
+   * Executes request and waits for its final result, retrying with the same key. It generates a key if request has
+   * none. With waitMs: 0 it throws Outcome.PENDING instead of waiting.
+   */
+  write(request: MessageInitShape<typeof WriteRequestSchema>, options?: CallOptions): Promise<WriteResponse> {
+    const key = request.idempotencyKey || newKey();
+    const waitMs = request.waitMs ?? DEFAULT_WRITE_WAIT_MS;
+    return this.#call(
+      economy.write,
+      "POST /v1/write",
+      { ...request, idempotencyKey: key },
+      { ...options, key, waitMs },
+    );
+  }
+
+  readonly getPlayer = this.#bind(economy.getPlayer, "GET /v1/players/{player}");
+  readonly getRequestStatus = this.#bind(
+    economy.getRequestStatus,
+    "GET /v1/players/{player}/requests/{idempotency_key}",
+  );
+  readonly listPlayerListings = this.#bind(economy.listPlayerListings, "GET /v1/players/{player}/listings");
+  readonly listPlayerBids = this.#bind(economy.listPlayerBids, "GET /v1/players/{player}/bids");
+  readonly getListing = this.#bind(economy.getListing, "GET /v1/listings/{listing_id}");
+  readonly getDrop = this.#bind(economy.getDrop, "GET /v1/drops/{drop_id}");
+  readonly getTrade = this.#bind(economy.getTrade, "GET /v1/trades/{trade_id}");
+  readonly issuePlayerToken = this.#bind(economy.issuePlayerToken, "POST /v1/players/{player}/tokens");
+  readonly searchListings = this.#bind(market.searchListings, "GET /v1/listings");
+  readonly getPriceHistory = this.#bind(market.getPriceHistory, "GET /v1/assets/{asset}/prices");
+  readonly getLeaderboard = this.#bind(market.getLeaderboard, "GET /v1/leaderboards/{kind}");
+  readonly watchListing = this.#bind(market.watchListing, "GET /v1/listings/{id}/watch");
+  readonly watchDrop = this.#bind(market.watchDrop, "GET /v1/drops/{id}/watch");
+  readonly listLedgerEntries = this.#bind(history.listLedgerEntries, "GET /v1/players/{player}/ledger");
+  readonly getItemHistory = this.#bind(history.getItemHistory, "GET /v1/items/{serial}");
+
+  /** Returns the function of an RPC that is safe to repeat. */
+  #bind<Input extends DescMessage, Output extends DescMessage>(method: Method<Input, Output>, route: string) {
+    return async (request: MessageInitShape<Input>, options?: CallOptions): Promise<MessageShape<Output>> => {
+      const fields = { ...request } as { consistencyToken?: string; waitMs?: number };
+      if ("consistencyToken" in method.input.field) {
+        fields.consistencyToken = mergeTokens(this.#token, fields.consistencyToken ?? "");
+      }
+      const waitMs = "waitMs" in method.input.field ? fields.waitMs || DEFAULT_WATCH_WAIT_MS : 0;
+      const timeoutMs = options?.timeoutMs ?? this.transport.timeoutMs + waitMs;
+      return this.#call(method, route, fields as MessageInitShape<Input>, { ...options, timeoutMs, waitMs });
+    };
+  }
+
+  async #call<Input extends DescMessage, Output extends DescMessage>(
+    method: Method<Input, Output>,
+    route: string,
+    request: MessageInitShape<Input>,
+    options: Omit<HttpCall, "path">,
+  ): Promise<MessageShape<Output>> {
+    const call = { ...options, ...buildCall(route, method.input, request) };
+    return parseResponse(method.output, await this.transport.execute(call, (token) => this.mergeToken(token)));
+  }
+}

@@ -1,0 +1,120 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, type ClientOptions, deriveKey, Outcome, SunreachError } from "../src/index.js";
+
+type Reply = [status: number, body: unknown] | Error | "silence";
+
+const OK: Reply = [200, { outcome: "OUTCOME_OK", version: "3" }];
+const PENDING: Reply = [202, { outcome: "OUTCOME_PENDING" }];
+const REJECTED: Reply = [409, { outcome: "OUTCOME_REJECTED", error: { code: "sold_out" } }];
+const REFUSED: Reply = [429, { outcome: "OUTCOME_REFUSED", error: { code: "overloaded", retry_after_ms: 1 } }];
+const LONG_REFUSAL: Reply = [503, { outcome: "OUTCOME_REFUSED", error: { code: "outbox_full", retry_after_ms: 1e6 } }];
+const KEY_EXPIRED: Reply = [422, { outcome: "OUTCOME_ERROR", error: { code: "key_expired" } }];
+const PROXY_ERROR: Reply = [502, "<h1>Bad Gateway</h1>"];
+const RESET = new TypeError("fetch failed", { cause: { code: "ECONNRESET" } });
+const CONNECTION_REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
+
+const purchase = { player: "europe:1", operation: { case: "buyDrop", value: { dropId: 2n ** 63n } } } as const;
+
+/** Returns a client whose fetch gives replies in order, and the requests that it receives. */
+function createClient(replies: Reply[], options?: Partial<ClientOptions>) {
+  const requests: { url: URL; authorization: string | null; body: Record<string, unknown> }[] = [];
+  const send: typeof fetch = async (url, init) => {
+    const reply = replies[requests.length] ?? assert.fail("unexpected attempt");
+    const authorization = new Headers(init?.headers).get("authorization");
+    requests.push({ url: new URL(String(url)), authorization, body: JSON.parse(String(init?.body ?? "{}")) });
+    if (reply === "silence") {
+      return new Promise((_, reject) => init?.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
+    }
+    if (reply instanceof Error) {
+      throw reply;
+    }
+    return new Response(typeof reply[1] === "string" ? reply[1] : JSON.stringify(reply[1]), { status: reply[0] });
+  };
+  const endpoints = ["https://a.invalid", "https://b.invalid"];
+  return { client: new Client({ endpoints, token: "t", timeoutMs: 60_000, fetch: send, ...options }), requests };
+}
+
+test("the outcome reflects every attempt, and all attempts have one key", async () => {
+  const cases: [Reply[], Outcome][] = [
+    [[REFUSED, RESET, PROXY_ERROR, PENDING, OK], Outcome.OK],
+    [[RESET, REJECTED], Outcome.REJECTED],
+    [[CONNECTION_REFUSED, LONG_REFUSAL], Outcome.REFUSED],
+    [[RESET, LONG_REFUSAL], Outcome.UNKNOWN],
+    [[PROXY_ERROR, KEY_EXPIRED], Outcome.UNKNOWN],
+    [[RESET, PENDING, RESET, LONG_REFUSAL], Outcome.PENDING],
+    [[KEY_EXPIRED], Outcome.ERROR],
+  ];
+  for (const [replies, expected] of cases) {
+    const { client, requests } = createClient(replies);
+    const result = await client.write(purchase).catch((error: SunreachError) => error);
+    const key = String(requests[0]?.body.idempotency_key);
+    assert.equal(result.outcome, expected);
+    assert.match(key, /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/);
+    assert.equal(result instanceof SunreachError ? result.key : key, key);
+    const body = { player: "europe:1", idempotency_key: key, buy_drop: { drop_id: "9223372036854775808" } };
+    assert.deepEqual(
+      requests.map((request) => request.body),
+      replies.map(() => body),
+    );
+  }
+});
+
+test("a silent node is left for another, with a fresh token", async () => {
+  let tokenCount = 0;
+  const { client, requests } = createClient(["silence", OK], { attemptTimeoutMs: 50, token: () => `t${++tokenCount}` });
+  assert.equal((await client.write(purchase)).version, 3n);
+  assert.notEqual(requests[0]?.url.host, requests[1]?.url.host);
+  assert.equal(requests[1]?.authorization, "Bearer t2");
+});
+
+test("waitMs 0 reports pending, and an abort reports unknown", async () => {
+  await assert.rejects(createClient([PENDING]).client.write({ ...purchase, waitMs: 0 }), { outcome: Outcome.PENDING });
+  const controller = new AbortController();
+  const write = createClient(["silence"]).client.write(purchase, { signal: controller.signal });
+  controller.abort();
+  await assert.rejects(write, { outcome: Outcome.UNKNOWN });
+});
+
+test("a session merges the tokens of responses into its searches", async () => {
+  const { client, requests } = createClient([
+    [200, { outcome: "OUTCOME_OK", consistency_token: "z.10" }],
+    [409, { outcome: "OUTCOME_REJECTED", error: { code: "listing_closed" }, consistency_token: "10.z.5" }],
+    [200, {}],
+    [200, {}],
+  ]);
+  const session = client.newSession();
+  await session.write(purchase);
+  await assert.rejects(session.write(purchase), { code: "listing_closed" });
+  await session.searchListings({ assets: ["a b", "c"] });
+  await client.searchListings({});
+  assert.equal(requests[2]?.url.search, "?assets=a+b&assets=c&consistency_token=10.10.5");
+  assert.equal(requests[3]?.url.search, "");
+});
+
+test("an event stream resumes from its last complete batch", async () => {
+  const { client, requests } = createClient([
+    [200, '{"result":{"cursor":"1"}}\n{"result":{"cur'],
+    [200, '{"result":{"cursor":"2"}}\n{"error":{"code":14}}\n'],
+    KEY_EXPIRED,
+  ]);
+  const cursors: string[] = [];
+  await assert.rejects(async () => {
+    for await (const batch of client.streamEvents({ players: ["europe:1"], cursor: "0" })) {
+      cursors.push(batch.cursor);
+    }
+  }, SunreachError);
+  assert.deepEqual(cursors, ["1", "2"]);
+  assert.deepEqual(
+    requests.map((request) => request.body.cursor),
+    ["0", "1", "2"],
+  );
+});
+
+test("deriveKey equals the Go client's", async () => {
+  assert.equal(await deriveKey(new Date(1_800_000_000_000), "boss-kill-17"), "01a3185c-5000-784f-9826-c19e15eb2ef0");
+});
+
+test("a token is not sent in plaintext beyond loopback", () => {
+  assert.throws(() => createClient([], { endpoints: ["http://node.invalid"] }), /must use https/);
+});
