@@ -19,6 +19,7 @@ type commandLine struct {
 
 	Demo     demoCommand     `cmd:"" group:"Try" help:"Run a limited drop on five regions, check every answer and clean up."`
 	Bench    benchCommand    `cmd:"" group:"Try" help:"Run a scenario, check every answer and report its latencies."`
+	BenchAPI benchAPICommand `cmd:"" name:"bench-api" group:"Try" help:"Time every operation through every client interface."`
 	Dev      devCommand      `cmd:"" group:"Try" help:"Run a world of five regions on this machine, and keep its data."`
 	Check    checkCommand    `cmd:"" group:"Try" help:"Check a recorded history against the guarantees."`
 	Simulate simulateCommand `cmd:"" group:"Try" help:"Run seeded simulations of a world under faults."`

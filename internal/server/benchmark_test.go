@@ -32,7 +32,7 @@ func BenchmarkBatchedTransfer(b *testing.B) {
 		call.Result = command.Result{Code: command.CodeOK, Operation: command.OperationTransfer, Version: 1000, Timestamp: 1 << 50}
 		return true
 	}})
-	connected, err := client.Connect(b.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}})
+	connected, err := client.Connect(b.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Token: world.Token})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/auth"
@@ -50,8 +52,23 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.Command = translated.Append(call.Command)
+	if level, isLogged := b.server.getLogLevel(translated.Operation); isLogged {
+		b.server.config.Logger.Log(context.Background(), level, "write received", "key_id", formatKeyID(translated.Key),
+			"player", request.GetPlayer(), "idempotency_key", request.GetIdempotencyKey(),
+			"operation", translated.Operation.String(), "caller", b.principal.Subject)
+	}
 	return nil
 }
+
+// getLogLevel returns the level of a write's two log records, which key_id joins.
+func (s *Server) getLogLevel(operation command.Operation) (level slog.Level, isLogged bool) {
+	if operation.IsOperator() {
+		return slog.LevelInfo, true
+	}
+	return slog.LevelDebug, s.logsEveryWrite
+}
+
+func formatKeyID(key command.KeyID) string { return fmt.Sprintf("%016x%016x", key.High, key.Low) }
 
 // buildRead fills in call from its Query. It returns the query's handler, or
 // nil if the Backend answers it.
@@ -83,6 +100,9 @@ func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call
 	protocol.FillWriteResponse(response, &call.Result, b.translator.Layout, b.translator.Catalog)
 	if call.Response != nil {
 		response.Error = call.Response.GetError()
+	} else if level, isLogged := b.server.getLogLevel(call.Result.Operation); isLogged {
+		b.server.config.Logger.Log(context.Background(), level, "write answered",
+			"key_id", formatKeyID(command.Peek(call.Command).Key), "code", call.Result.Code.String())
 	}
 }
 

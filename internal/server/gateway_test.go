@@ -3,12 +3,17 @@ package server_test
 import (
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/server"
 	"github.com/sulvane/sunreach/internal/server/servertest"
 	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -124,5 +129,22 @@ func TestOpenAPIDocumentIsServed(t *testing.T) {
 	result := sendHTTP(t, servertest.Start(t, servertest.Options{NodeCount: 1}), "/openapi.json", "")
 	if result.status != http.StatusOK || !strings.Contains(result.body, `"/v1/write"`) {
 		t.Fatalf("response = %d %.100s, expected the document", result.status, result.body)
+	}
+}
+
+func TestDebugLogHasTheKeyAndTheResult(t *testing.T) {
+	logPath := filepath.Join(t.TempDir(), "log")
+	logFile, err := os.Create(logPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Configure: func(config *server.Config) {
+		config.Logger = slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}})
+	sendHTTP(t, world, "/v1/write", transferJSON, "Idempotency-Key", "receipt 7")
+	expected := regexp.MustCompile(`key_id=\w{32} player=europe:1 idempotency_key="receipt 7" operation=transfer caller=tester\n.*key_id=\w{32} code=ok`)
+	if records, err := os.ReadFile(logPath); err != nil || !expected.Match(records) {
+		t.Fatalf("log = %q, %v; expected a match of %v", records, err, expected)
 	}
 }

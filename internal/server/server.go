@@ -94,6 +94,8 @@ type Server struct {
 	handlerSlots                          chan struct{}
 	playerLimiter                         *auth.PlayerLimiter
 	serviceStreamSlots, playerStreamSlots *semaphore.Weighted
+	// logsEveryWrite caches whether the logger has the debug level.
+	logsEveryWrite bool
 	// serving is cancelled when Shutdown begins.
 	serving    context.Context
 	beginDrain context.CancelFunc
@@ -108,6 +110,7 @@ func New(config Config) *Server {
 		serviceStreamSlots: semaphore.NewWeighted(maxServiceStreamCount), playerStreamSlots: semaphore.NewWeighted(maxPlayerStreamCount),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
+	s.logsEveryWrite = config.Logger.Enabled(s.serving, slog.LevelDebug)
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
 		grpc.UnaryInterceptor(s.interceptUnary),

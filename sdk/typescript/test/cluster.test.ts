@@ -23,7 +23,7 @@ function runCommand(command: string, ...commandArguments: string[]): string {
 }
 
 async function installPackage(): Promise<typeof Package> {
-  const tarball = runCommand("npm", "pack", "--silent", resolve("."));
+  const tarball = runCommand("npm", "pack", "--silent", "--ignore-scripts", resolve("."));
   writeFileSync(join(directory, "package.json"), '{"type": "module"}');
   runCommand("npm", "install", "--prefer-offline", "--no-audit", `./${tarball}`);
   writeFileSync(join(directory, "index.js"), 'export * from "@sulvane/sunreach";');
@@ -51,7 +51,7 @@ function startWorld(): Promise<string> {
 before(async () => {
   sunreach = await installPackage();
   const firstEndpoint = /http:\/\/[\d.:]+/.exec(await startWorld())?.[0];
-  const token = runCommand(executable, "token", "issue", "--role=game_server", "--subject=zone-1");
+  const token = runCommand(executable, "token", "issue", "game-server", "zone-1");
   const response = await fetch(`${firstEndpoint}/v1/routes`, { headers: { authorization: `Bearer ${token}` } });
   for (const node of (await response.json()).regions[0].nodes) {
     endpoints.set(node.name, `http://${node.http_address}`);
@@ -81,7 +81,7 @@ test("the README's example buys once across regions", async () => {
   const env = {
     ...process.env,
     SUNREACH_URL: [...endpoints.values()][0],
-    SUNREACH_TOKEN: runCommand(executable, "token", "issue", "--role=game_server", "--subject=example"),
+    SUNREACH_TOKEN: runCommand(executable, "token", "issue", "game-server", "example"),
   };
   for (let run = 0; run < 2; run++) {
     assert.match(execFileSync("node", ["example.js"], { cwd: directory, env, encoding: "utf8" }), /paid 75/);
@@ -110,7 +110,9 @@ test("a session finds its own listing, and every read has a route", async () => 
   await assert.rejects(session.watchDrop({ id: 999_999n }), { code: "drop_not_found" });
   await assert.rejects(session.getTrade({ tradeId: 999_999n }), { code: "trade_not_found" });
   let exportedCount = 0;
-  for await (const batch of client.exportLedger({ regions: ["oceania"] })) {
+  const token = runCommand(executable, "token", "issue", "read-only", "warehouse");
+  const warehouse = new sunreach.Client({ endpoints: [...endpoints.values()], token, timeoutMs });
+  for await (const batch of warehouse.exportLedger({ regions: ["oceania"] })) {
     exportedCount += batch.entries.filter((entry) => entry.player === player && entry.kind === "mint").length;
   }
   assert.equal(exportedCount, 2);

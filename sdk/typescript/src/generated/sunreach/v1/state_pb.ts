@@ -277,7 +277,7 @@ export type Listing = Message<"sunreach.v1.Listing"> & {
   unreachable: boolean;
 
   /**
-   * Set when the listing is the whole result. Pass it to later searches.
+   * Set by the unary GetListing and by watches. Pass it to later searches.
    *
    * @generated from field: string consistency_token = 20;
    */
