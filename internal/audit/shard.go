@@ -168,8 +168,10 @@ func (s *shardSummary) checkAssets() {
 	for _, asset := range slices.Sorted(maps.Keys(s.assets)) {
 		sums, name := s.assets[asset], s.catalog.GetAssetName(asset)
 		counted := sumIntegers(sums.available.ToBigInt(), sums.claimable.ToBigInt(), sums.escrow.ToBigInt())
-		if expected := sums.totals.GetHeld(); counted.Cmp(expected) != 0 {
-			s.addViolation("asset=%s: the state holds %s, but the running totals give %s", name, counted, expected)
+		totals := &sums.totals
+		balance := sumIntegers(totals.Minted.ToBigInt(), totals.Received.ToBigInt())
+		if balance.Sub(balance, sumIntegers(totals.Sunk.ToBigInt(), totals.Sent.ToBigInt())); counted.Cmp(balance) != 0 {
+			s.addViolation("asset=%s: the state holds %s, but the running totals give %s", name, counted, balance)
 		}
 		// The ledger sums modulo 2^64.
 		expected := ledger.AssetTotals{

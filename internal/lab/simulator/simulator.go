@@ -89,7 +89,7 @@ type simulation struct {
 
 // Run simulates one seed. A panic of a node is a failure of the run.
 func Run(options Options) *Result {
-	return runScript(options, func(s *simulation) {
+	return runScript(options, drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
 		workload, faults := newWorkload(s), newFaultInjector(s)
 		workload.start(duration)
@@ -102,7 +102,7 @@ func Run(options Options) *Result {
 }
 
 // runScript starts a world, runs script and checks the result.
-func runScript(options Options, script func(*simulation)) (result *Result) {
+func runScript(options Options, getRegions func(source) []topology.RegionSpecification, script func(*simulation)) (result *Result) {
 	result = &Result{Seed: options.Seed, FaultCounts: map[string]int{}, EventCounts: map[string]int{}}
 	s := &simulation{random: source{rand.New(rand.NewPCG(options.Seed, 0))}, result: result, digests: map[entryID]uint64{}}
 	defer func() {
@@ -111,7 +111,7 @@ func runScript(options Options, script func(*simulation)) (result *Result) {
 		}
 	}()
 	s.logger = s.newLogger(options.Log)
-	s.buildWorld()
+	s.buildWorld(getRegions(s.random))
 	s.requireWithin(recoveryTimeout, "the first start", s.findUnreadyShard)
 	script(s)
 	s.awaitRecovery()
@@ -174,25 +174,29 @@ sale_fee_basis_points = 700
 capacity_slots = %d
 `
 
-func (s *simulation) buildWorld() {
-	var regions []topology.RegionSpecification
-	for _, name := range topology.DefaultRegionNames()[:drawElement(s.random, []int{1, 2, 2, 2, 3})] {
-		region := topology.RegionSpecification{Name: name, ReplicaCount: 3, ShardCount: 1 + s.random.IntN(2)}
-		machineCount := 3
-		if len(regions) == 0 {
-			// The first region may have a cell of five, or two cells to move shards between.
-			switch machineCount = drawElement(s.random, []int{3, 3, 5, 6}); machineCount {
-			case 5:
-				region.ReplicaCount = 5
-			case 6:
-				region.ShardCount = 3
-			}
-		}
-		for index := range machineCount {
-			region.Machines = append(region.Machines, topology.Machine{Host: fmt.Sprintf("%s-%d.invalid", name, index)})
-		}
-		regions = append(regions, region)
+func newRegion(index, machineCount, shardCount int) topology.RegionSpecification {
+	region := topology.RegionSpecification{Name: topology.DefaultRegionNames()[index], ShardCount: shardCount}
+	if machineCount == 5 {
+		region.ReplicaCount = 5
 	}
+	for number := range machineCount {
+		region.Machines = append(region.Machines, topology.Machine{Host: fmt.Sprintf("%s-%d.invalid", region.Name, number)})
+	}
+	return region
+}
+
+// drawRegions returns one to three regions. The first may have a cell of five,
+// or two cells to move shards between.
+func drawRegions(random source) []topology.RegionSpecification {
+	machineCount := drawElement(random, []int{3, 3, 5, 6})
+	regions := []topology.RegionSpecification{newRegion(0, machineCount, machineCount/3+random.IntN(2))}
+	for range drawElement(random, []int{0, 1, 1, 1, 2}) {
+		regions = append(regions, newRegion(len(regions), 3, 1+random.IntN(2)))
+	}
+	return regions
+}
+
+func (s *simulation) buildWorld(regions []topology.RegionSpecification) {
 	var err error
 	s.world, err = topology.BuildWorld(regions)
 	s.requireNoError(err)

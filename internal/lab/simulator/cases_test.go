@@ -1,0 +1,183 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+func TestOutbidRefundArrivesAfterPartition(t *testing.T) {
+	runCase(t, func(s *script) {
+		rival, auction := s.createPlayer(1, 2000), s.requireAuction(time.Hour)
+		s.requireBid(s.receiver, auction, 50)
+		heal := s.cutRegions()
+		s.requireBid(rival, auction, 60)
+		s.runFor(5 * time.Second)
+		heal()
+		s.requireGold(s.receiver, 1000)
+		s.requireGold(rival, 940)
+	})
+}
+
+func TestBidSurvivesPowerLossOfAllReplicas(t *testing.T) {
+	runCase(t, func(s *script) {
+		s.requireBid(s.receiver, s.requireAuction(4*time.Second), 100)
+		s.restartAllAfterPowerLoss()
+		s.runFor(5 * time.Second)
+		s.requireGold(s.receiver, 900)
+		s.requireGold(s.sender, 1093)
+	})
+}
+
+func TestRedeliveryAfterCrashCreditsOnce(t *testing.T) {
+	runCase(t, func(s *script) {
+		// The credit arrives, but no acknowledgement comes back from another cell.
+		heal := s.network.cutLinks(s.machines[3:], s.machines[:3], true)
+		s.beginWrite(s.sender, transferFormat, s.receiver, 100)
+		s.runFor(1500 * time.Millisecond)
+		s.restartAllAfterPowerLoss()
+		heal()
+		s.requireGold(s.receiver, 1100)
+		s.requireGold(s.sender, 900)
+	})
+}
+
+func TestNoCreditWithoutDurableDebit(t *testing.T) {
+	for name, isMoving := range map[string]bool{"in place": false, "during a move": true} {
+		t.Run(name, func(t *testing.T) {
+			runCase(t, func(s *script) {
+				cell := s.getCell()
+				if isMoving {
+					next, err := s.world.MoveShard(topology.Move{Shard: s.shard, Cell: s.world.Cells[1].Name})
+					s.requireNoError(err)
+					s.publishWorld(next)
+				}
+				heals := []func(){s.fillDisk(cell[1]), s.fillDisk(cell[2])}
+				getResponse := s.beginWrite(s.sender, transferFormat, s.receiver, 100)
+				if s.runFor(3 * time.Second); getResponse() != nil {
+					s.failRun("a transfer got {%v} while a majority could not write", getResponse())
+				}
+				s.restartAllAfterPowerLoss()
+				for _, heal := range heals {
+					heal()
+				}
+				s.requireGold(s.sender, 900)
+				s.requireGold(s.receiver, 1100)
+			})
+		})
+	}
+}
+
+func TestAcknowledgedWriteSurvivesItsMajority(t *testing.T) {
+	runCase(t, func(s *script) {
+		cell := s.getCell()
+		healLag := s.isolateNode(cell[2])
+		s.requireWrite(s.sender, transferFormat, s.receiver, 100)
+		cell[1].cutPower()
+		resume := s.pauseNode(cell[0])
+		healLag()
+		cell[1].startProcess()
+		s.runFor(3 * time.Second)
+		resume()
+		s.requireGold(s.sender, 900)
+	})
+}
+
+func TestDamagedDiskAndLaggingPeerElectNoLeader(t *testing.T) {
+	for name, damage := range map[string]func(s *script, target *machine, oldDisk disk){
+		"empty disk": func(_ *script, target *machine, oldDisk disk) { target.disk = newDisk(oldDisk.world) },
+		"old disk":   func(_ *script, target *machine, oldDisk disk) { target.disk = oldDisk },
+		"flipped bit": func(s *script, target *machine, _ disk) {
+			target.mayBeCorrupt = true
+			target.disk.files.flipBit(s.random)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCase(t, func(s *script) {
+				cell := s.getCell()
+				oldDisk, healLag := cell[1].disk.copyAfterPowerLoss(s.random), s.isolateNode(cell[2])
+				s.requireWrite(s.sender, transferFormat, s.receiver, 100)
+				heal := s.isolateNode(cell[0])
+				cell[1].killProcess()
+				damage(s, cell[1], oldDisk)
+				cell[1].startProcess()
+				healLag()
+				if s.runFor(5 * time.Second); s.findLeader(s.shard) != nil {
+					s.failRun("node=%d leads without the only sound replica", s.findLeader(s.shard).id)
+				}
+				heal()
+				s.requireGold(s.sender, 900)
+			})
+		})
+	}
+}
+
+func TestReplicasAgreeAfterRepeatedKills(t *testing.T) {
+	runCase(t, func(s *script) {
+		cell := s.getCell()
+		for index := range 100 {
+			s.beginWrite(s.sender, transferFormat, s.receiver, 1)
+			if s.runFor(s.random.drawDuration(0, 100*time.Millisecond)); index%4 == 0 {
+				victim := drawElement(s.random, cell)
+				victim.killProcess()
+				victim.startProcess()
+			}
+		}
+		s.requireGold(s.receiver, 1100)
+	})
+}
+
+func TestResumedLeaderServesNoStaleRead(t *testing.T) {
+	runCase(t, func(s *script) {
+		leader := s.getCell()[0]
+		// This read leaves heartbeat responses waiting for the paused leader.
+		s.startRead(leader, newPlayerQuery(s.sender), nil)
+		s.runFor(time.Millisecond)
+		resume := s.pauseNode(leader)
+		s.runFor(10 * time.Millisecond)
+		heal := s.isolateNode(leader)
+		version := s.requireWrite(s.sender, transferFormat, s.receiver, 100).Version
+		for range 10 {
+			s.startRead(leader, newPlayerQuery(s.sender), func(response *sunreachv1.ReadResponse) {
+				if view := response.GetPlayer(); view != nil && view.Version < version {
+					s.failRun("the resumed leader answered {%v} after version=%d", view, version)
+				}
+			})
+		}
+		resume()
+		s.runFor(2 * time.Second)
+		heal()
+	})
+}
+
+func TestBacklogDrainsOnceWhileReceiverFails(t *testing.T) {
+	runCase(t, func(s *script) {
+		heal := s.cutRegions()
+		for range 200 {
+			s.beginWrite(s.sender, transferFormat, s.receiver, 2)
+			s.runFor(100 * time.Millisecond)
+		}
+		heal()
+		s.runFor(150 * time.Millisecond)
+		for _, member := range s.machines[6:] {
+			s.scheduleAfter(time.Second, s.fillDisk(member))
+		}
+		s.requireGold(s.receiver, 1400)
+		s.requireGold(s.sender, 600)
+	})
+}
+
+func TestConcurrentBuyersGetOneSale(t *testing.T) {
+	runCase(t, func(s *script) {
+		listingID := s.requireWrite(s.sender, `create_listing{item{asset:"ore" quantity:1} currency:"gold" unit_price:100 duration_ms:60000}`).Id
+		for range 100 {
+			s.beginWrite(s.receiver, `buy{listing_id:%d quantity:1 currency:"gold" max_unit_price:100}`, listingID)
+		}
+		s.runFor(5 * time.Millisecond)
+		s.scheduleAfter(time.Second, s.killNode(s.findLeader(s.shard)))
+		s.requireGold(s.receiver, 900)
+		s.requireGold(s.sender, 1093)
+	})
+}
