@@ -48,6 +48,7 @@ type checker struct {
 	accounts     table[topology.PlayerID, account]
 	timelines    table[topology.PlayerID, timeline]
 	listings     table[uint64, listing]
+	offers       table[offerKey, []offer]
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
 
@@ -98,7 +99,7 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 }
 
 func (c *checker) runPasses() error {
-	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.scanReads, c.settleObjects, c.compareAccounts} {
+	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
 		if err := pass(); err != nil {
 			return err
 		}
@@ -189,6 +190,14 @@ func (c *checker) scanReads() error {
 			c.addTradeRead(read)
 		case *sunreachv1.ReadRequest_GetRequestStatus:
 			c.checkRequestStatus(query.GetRequestStatus, read)
+		case *sunreachv1.ReadRequest_SearchListings:
+			c.checkSearch(query.SearchListings, read)
+		case *sunreachv1.ReadRequest_WatchListing:
+			if watched := read.Response.GetListing(); watched != nil {
+				c.addCachedViews(read, query.WatchListing.GetConsistencyToken(), []*sunreachv1.Listing{watched})
+			}
+		case *sunreachv1.ReadRequest_GetLeaderboard:
+			c.checkLeaderboard(read)
 		}
 	})
 }

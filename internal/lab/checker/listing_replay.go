@@ -82,6 +82,9 @@ func (c *checker) settleListing(id uint64, target *listing) {
 	for _, view := range target.views {
 		replay.observeView(view)
 	}
+	for _, view := range target.cachedViews {
+		replay.observeCachedView(view, target.accepted)
+	}
 	c.checkOrder("listing", id, replay.observations)
 }
 

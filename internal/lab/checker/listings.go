@@ -21,6 +21,7 @@ type listing struct {
 	// listing's state explains.
 	accepted, rejected []listingRequest
 	views              []listingView
+	cachedViews        []cachedView
 	final              listingView
 	// isClosedInitially excludes a listing that ended before the run.
 	isClosedInitially bool
@@ -35,8 +36,8 @@ type listingTerms struct {
 	auction   *sunreachv1.AuctionTerms
 	// askingPrice is the base of the deposit.
 	askingPrice, deposit int64
-	// closesAt is zero if the history does not determine it.
-	closesAt hlc.Timestamp
+	// The times are zero if the history does not determine them.
+	createdAt, closesAt hlc.Timestamp
 	// initial is the state at the start of the run.
 	initial listingState
 	// drop is set for an auctioned copy, which has no seller.
@@ -93,7 +94,7 @@ func (c *checker) addListingCreation(decided operation, request *sunreachv1.Crea
 	terms := &listingTerms{
 		creation: decided.Call, seller: decided.player, item: c.parseAmount(request.GetItem()), currency: c.findAssetID(request.GetCurrency()),
 		unitPrice: request.GetUnitPrice(), auction: request.GetAuction(), deposit: decided.Response.Deposit,
-		closesAt: hlc.Timestamp(decided.Response.Timestamp + int64(request.GetDurationMs())*1000),
+		createdAt: hlc.Timestamp(decided.Response.Timestamp), closesAt: hlc.Timestamp(decided.Response.Timestamp + int64(request.GetDurationMs())*1000),
 	}
 	terms.askingPrice = cmp.Or(terms.auction.GetStartingBid(), terms.unitPrice*terms.item.quantity)
 	terms.initial = listingState{phase: sunreachv1.ListingState_LISTING_STATE_OPEN, quantity: terms.item.quantity}

@@ -36,7 +36,10 @@ func TestRedeliveryAfterCrashCreditsOnce(t *testing.T) {
 		// The credit arrives, but no acknowledgement comes back from another cell.
 		heal := s.network.cutLinks(s.machines[3:], s.machines[:3], true)
 		s.beginWrite(s.sender, transferFormat, s.receiver, 100)
-		s.runFor(1500 * time.Millisecond)
+		s.runFor(5 * time.Second)
+		if channels := s.findLeader(s.shard).process.engine.GetState(s.shard).Outbox(); s.getShard(s.receiver) != s.shard && channels.Len() != 1 {
+			s.failRun("the outbox has %d messages, expected the unacknowledged credit", channels.Len())
+		}
 		s.restartAllAfterPowerLoss()
 		heal()
 		s.requireGold(s.receiver, 1100)

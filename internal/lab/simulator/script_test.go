@@ -54,6 +54,12 @@ func (s *script) createPlayer(shard topology.ShardID, firstAccount uint64) strin
 	return name
 }
 
+func (s *script) getShard(name string) topology.ShardID {
+	id, err := s.world.Regions.ParsePlayer(name)
+	s.requireNoError(err)
+	return s.world.Regions.GetPlayerShard(id)
+}
+
 // beginWrite returns a function that gives the write's final response, or nil while it has none.
 func (s *script) beginWrite(actor, format string, arguments ...any) func() *sunreachv1.WriteResponse {
 	request := new(sunreachv1.WriteRequest)
