@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// maxTimelineLength bounds the memory of a hot player.
+	maxTimelineLength = 1 << 19
 	// windowLength bounds one search, whose memory is quadratic in its length.
 	windowLength = 512
 	// searchTimeout ends a search that has had to backtrack, which only a
@@ -74,7 +76,12 @@ func (c *checker) findTrackedCurrency(id catalog.AssetID) int {
 }
 
 func (c *checker) addStep(player topology.PlayerID, step playerStep) {
-	c.timelines.update(player, func(target *timeline) { target.steps = append(target.steps, step) })
+	c.timelines.update(player, func(target *timeline) {
+		// The model treats an omitted change like a credit, which a freeze is not.
+		if len(target.steps) < maxTimelineLength || step.control.setsFreeze {
+			target.steps = append(target.steps, step)
+		}
+	})
 }
 
 func (c *checker) addPlayerWrite(decided operation, changes []amount) {
