@@ -246,11 +246,10 @@ func TestRecoveredNodeIsNotAssumedToLead(t *testing.T) {
 		return call.FirstNode
 	}
 	servertest.WaitUntil(t, "node 1 names the leader", func() bool { return getFirstNode(1) == 1 && getFirstNode(0) == 2 })
-	world.Nodes[1].Pause.Lock()
-	leader.Store(1)
-	servertest.WaitUntil(t, "the client avoids the silent node", func() bool { return getFirstNode(0) == 1 })
 	// From here on neither node sends a hint.
 	leader.Store(0)
+	world.Nodes[1].Pause.Lock()
+	servertest.WaitUntil(t, "the client avoids the silent node", func() bool { return getFirstNode(0) == 1 })
 	world.Nodes[1].Pause.Unlock()
 	servertest.WaitUntil(t, "the node is usable again", func() bool { return getFirstNode(2) == 2 })
 	if node := getFirstNode(0); node != 1 {

@@ -246,8 +246,8 @@ func (r *run) shareFixtures(ctx context.Context, own *load.Fixtures) error {
 
 // createEvents fixes the time of the run, which the drops and hot listings depend on.
 func (r *run) createEvents(ctx context.Context) error {
-	if err := r.target.waitUntilHealthy(ctx); err != nil {
-		return err
+	if err := r.target.waitForStatus(ctx, checkReadiness); err != nil {
+		return fmt.Errorf("wait for a healthy world: %w", err)
 	}
 	// Each exchange between parts, and each read of a remote drop, takes round trips.
 	const roundTripCount = 10

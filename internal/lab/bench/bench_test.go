@@ -75,7 +75,7 @@ func TestEveryKindOfTrafficIsSafeUnderFaults(t *testing.T) {
 		"valid", "violation_count", "writes_per_second", "reads_per_second", "writes_per_cpu_second", "write_p99_ms", "bystander_p99_ms",
 		"remote_excess_p99_ms", "delivery_excess_p99_ms", "drop_request_count", "drop_stock_count", "drop_sold_count", "drop_result_p99_ms",
 		"hot_requests_per_second", "hot_owner_requests_per_second", "duplicate_attempt_count", "backlog_transfer_count", "drain_seconds",
-		"fault_count", "failover_max_ms", "peak_rss_bytes",
+		"fault_count", "failover_max_ms", "search_lag_p99_ms", "leaderboard_lag_max_ms", "peak_rss_bytes",
 	} {
 		if !strings.Contains(string(encoded), `"`+key+`":`) {
 			t.Errorf("the report lacks key %s", key)

@@ -158,6 +158,19 @@ func (t *target) waitForStatus(ctx context.Context, check func(*admin.WorldStatu
 	})
 }
 
+// checkReadiness requires a healthy world whose search indexes have caught up with the seeding.
+func checkReadiness(status *admin.WorldStatus) error {
+	const maxFeedLagMilliseconds = 5000
+	for _, node := range status.Nodes {
+		for _, feed := range node.Status.GetFeeds() {
+			if !feed.GetLoaded() || feed.GetLagMs() > maxFeedLagMilliseconds {
+				return fmt.Errorf("the search index of node %s is behind: %v", node.Name, feed)
+			}
+		}
+	}
+	return status.CheckHealth()
+}
+
 func (t *target) waitUntilHealthy(ctx context.Context) error {
 	if err := t.waitForStatus(ctx, (*admin.WorldStatus).CheckHealth); err != nil {
 		return fmt.Errorf("wait for a healthy world: %w", err)

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -31,8 +30,14 @@ type operationBuilder func(w *worker, r *request)
 
 // writeBuilders and readBuilders are in the order of the mixes' weights.
 var (
-	writeBuilders = []operationBuilder{buildLoot, buildVendor, buildTransfer, buildList, buildBuy, buildBid, buildCancel}
-	readBuilders  = []operationBuilder{buildWalletRead, buildInventoryRead, buildListingRead}
+	writeBuilders = []operationBuilder{
+		buildLoot, buildVendor, buildTransfer, buildList, buildBuy, buildBid, buildCancel,
+		buildTrade, buildUniqueItem, buildLease, buildFreeze, buildRemoval,
+	}
+	readBuilders = []operationBuilder{
+		buildWalletRead, buildInventoryRead, buildListingRead, buildSearch, buildPriceHistoryRead, buildLeaderboardRead,
+		buildOwnListingsRead, buildOwnBidsRead, buildLedgerRead,
+	}
 )
 
 // recentListings are the latest listings that this process created in one region.
@@ -124,17 +129,29 @@ func buildTransfer(w *worker, r *request) {
 	r.operation, r.write = "transfer", newTransfer(w.layout.FormatPlayer(w.drawCounterparty(r.player)), asset, quantity)
 }
 
-func buildList(w *worker, r *request) {
+// drawShortDuration returns the duration of a listing or trade that starts at scheduled.
+func (w *worker) drawShortDuration(scheduled time.Duration) time.Duration {
 	duration := minListingDuration + time.Duration(w.random.Int64N(int64(maxListingDuration-minListingDuration)))
-	// Nothing should settle while the final state is exported.
-	if r.scheduled+duration > w.scheduleEnd {
-		duration = w.drawLongDuration()
+	// Little should settle while the final state is exported.
+	if scheduled+duration > w.scheduleEnd {
+		return w.drawLongDuration()
 	}
-	terms := w.drawListingTerms(r.player, 1+w.random.Int64N(5), duration)
+	return duration
+}
+
+func buildList(w *worker, r *request) {
+	w.setListing(r, w.drawListingTerms(r.player, 1+w.random.Int64N(5), w.drawShortDuration(r.scheduled)))
+}
+
+// setListing makes r create a listing, which other requests then buy, bid on and cancel.
+func (w *worker) setListing(r *request, terms listingTerms) {
 	r.operation, r.write = "list", newCreateListing(terms)
 	r.onDecided = func(response *sunreachv1.WriteResponse) {
 		if !isOK(response) {
 			return
+		}
+		if w.drawChance(w.scenario.Background.OwnSearchShare) {
+			w.sendOwnSearch(r.player, terms, response.GetConsistencyToken())
 		}
 		w.regions[r.player.Region].recent.getRing(terms.isAuction).add(response.GetId())
 		if created := (ownListing{r.player, response.GetId()}); len(w.ownListings) < recentListingCount {
@@ -200,42 +217,4 @@ func buildCancel(w *worker, r *request) {
 	w.ownListings[index] = w.ownListings[lastIndex]
 	w.ownListings = w.ownListings[:lastIndex]
 	r.operation, r.player, r.write = "cancel", listing.seller, newCancelListing(listing.id)
-}
-
-func buildWalletRead(w *worker, r *request) {
-	r.operation, r.read = "get_wallet", newGetWallet(w.layout.FormatPlayer(r.player))
-}
-
-func buildInventoryRead(w *worker, r *request) {
-	r.operation, r.read = "get_inventory", newGetInventory(w.layout.FormatPlayer(r.player))
-}
-
-func buildListingRead(w *worker, r *request) {
-	if r.target = w.drawListing(w.regions[r.player.Region], w.drawChance(w.scenario.Population.AuctionShare)); r.target == 0 {
-		buildWalletRead(w, r)
-		return
-	}
-	r.operation, r.read = "get_listing", newGetListing(r.target)
-}
-
-func (p *plan) planClosedLoop() {
-	settings := p.scenario.ClosedLoop
-	if settings.InFlightCount == 0 {
-		return
-	}
-	for _, region := range p.regions {
-		ranks := newZipf(region.activeRanks.count, settings.PlayerSkew)
-		p.loadTraffics = append(p.loadTraffics, &traffic{
-			region: region.id, count: math.MaxInt, inFlightCount: settings.InFlightCount,
-			schedule: schedule{start: -p.scenario.Warmup.Duration}, end: p.scenario.Duration.Duration,
-			emit: func(w *worker, _ int, scheduled time.Duration) {
-				drawPlayer := func() topology.PlayerID { return region.getPlayer(ranks.draw(w.random), region.activeSeed) }
-				sender := drawPlayer()
-				w.sendWrite(&request{
-					operation: "transfer", scheduled: scheduled, player: sender,
-					write: newTransfer(w.layout.FormatPlayer(drawOtherPlayer(sender, drawPlayer)), currency, w.drawGoldAmount()),
-				})
-			},
-		})
-	}
 }

@@ -47,7 +47,7 @@ func (p *plan) planSentinels(backlogIndex int, source, destination topology.Regi
 		recipients = append(recipients, p.addShardPlayers(topology.NewShardID(destination, destinationIndex), 1, newCreatePlayer)...)
 	}
 	p.addVisibilityProbe(visibilityProbe{
-		source: source, destination: destination,
+		source: source, destinations: []topology.RegionID{destination},
 		arrivals:     newCountedSchedule(at, time.Millisecond, len(senders)),
 		pollInterval: sentinelPollInterval,
 		timeout:      p.scenario.Duration.Duration - at + stallTimeout/2,

@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -65,14 +64,7 @@ func GetStockWeights(world scenario.World, drop scenario.Drop) map[string]uint32
 }
 
 func (p *plan) planDrop(index int, drop scenario.Drop) error {
-	drop.Price = cmp.Or(drop.Price, defaultDropPrice)
-	if drop.Item == "" {
-		items := p.listTradableAssets(catalog.KindUnique)
-		if len(items) == 0 {
-			return errors.New("the catalog has no unique item type")
-		}
-		drop.Item = items[index%len(items)].Name
-	}
+	drop.Price, drop.Item = cmp.Or(drop.Price, defaultDropPrice), cmp.Or(drop.Item, p.uniqueItems[index%len(p.uniqueItems)].Name)
 	if item := p.catalog.FindAsset(drop.Item); item == nil || item.Kind != catalog.KindUnique {
 		return fmt.Errorf("item=%q is not a unique item type of the catalog", drop.Item)
 	}

@@ -39,11 +39,21 @@ type listingTerms struct {
 	quantity, price int64
 	isAuction       bool
 	duration        time.Duration
+	// serial selects a unique item.
+	serial uint64
+}
+
+// getUnitPrice returns the price by which search orders the new listing.
+func (t listingTerms) getUnitPrice() int64 {
+	if t.isAuction {
+		return (t.price + t.quantity - 1) / t.quantity
+	}
+	return t.price
 }
 
 func newCreateListing(terms listingTerms) *sunreachv1.WriteRequest {
 	listing := &sunreachv1.CreateListing{
-		Item:       &sunreachv1.Amount{Asset: terms.item, Quantity: terms.quantity},
+		Item:       &sunreachv1.Amount{Asset: terms.item, Quantity: terms.quantity, Serial: terms.serial},
 		Currency:   currency,
 		DurationMs: uint64(terms.duration.Milliseconds()),
 	}
@@ -99,4 +109,12 @@ func newGetListing(listingID uint64) *sunreachv1.ReadRequest {
 
 func newGetDrop(dropID uint64) *sunreachv1.ReadRequest {
 	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: dropID}}}
+}
+
+func newSearch(query *sunreachv1.SearchListingsRequest) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: query}}
+}
+
+func newGetLeaderboard(query *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: query}}
 }

@@ -26,12 +26,13 @@ type plan struct {
 	roundTrips    [][]time.Duration
 	hasNodeFaults bool
 	// seeds gives each traffic its own random values.
-	seeds       *rand.Rand
-	nextAccount uint64
+	seeds                     *rand.Rand
+	firstAccount, nextAccount uint64
 
 	population    history.Population
 	itemNames     []string
 	itemRanks     *zipf
+	uniqueItems   []catalog.Asset
 	regionWeights weights
 	regions       []*regionPlan
 	hotShards     []topology.ShardID
@@ -48,6 +49,7 @@ func newPlan(config Config) (*plan, error) {
 		scenario: config.Scenario, layout: config.World.Regions, catalog: config.Catalog, roundTrips: config.RoundTrips,
 		hasNodeFaults: slices.ContainsFunc(config.Scenario.ListFaultKinds(), scenario.FaultKind.IsNodeFault),
 		seeds:         rand.New(rand.NewPCG(config.Seed, 0)),
+		firstAccount:  config.FirstAccount,
 		nextAccount:   config.FirstAccount,
 	}
 	for _, node := range config.World.ListNodes() {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -65,6 +66,9 @@ func (p *plan) describePopulation() error {
 	if len(p.itemNames) == 0 || settings.MeanStackCount > (len(p.itemNames)+1)/2 {
 		return fmt.Errorf("population.mean_stack_count=%d needs twice as many stackable item types, and the catalog has %d",
 			settings.MeanStackCount, len(p.itemNames))
+	}
+	if p.uniqueItems = p.listTradableAssets(catalog.KindUnique); len(p.uniqueItems) == 0 {
+		return errors.New("the catalog has no unique item type")
 	}
 	p.itemRanks = newZipf(len(p.itemNames), p.scenario.Background.ItemSkew)
 

@@ -31,10 +31,16 @@ func (p *plan) planProbes() {
 		}
 	}
 	for _, source := range p.regions {
+		var destinations []topology.RegionID
 		for _, destination := range p.regions {
 			if source != destination {
+				destinations = append(destinations, destination.id)
 				p.addDeliveryProbe(source, destination)
 			}
+		}
+		if len(destinations) > 0 {
+			p.addSearchProbe(source.id, destinations)
+			p.addLeaderboardProbe(source.id, destinations)
 		}
 	}
 }
@@ -57,7 +63,7 @@ func (p *plan) addDeliveryProbe(source, destination *regionPlan) {
 	arrivals := newConstantSchedule(0, p.scenario.Duration.Duration, p.scenario.Probes.DeliveriesPerSecond)
 	recipients, seed := p.addEmptyPlayers(destination.id, arrivals.getCount()), p.seeds.Uint64()
 	p.addVisibilityProbe(visibilityProbe{
-		source: source.id, destination: destination.id, arrivals: arrivals,
+		source: source.id, destinations: []topology.RegionID{destination.id}, arrivals: arrivals,
 		firstPollDelay: max(p.roundTrips[source.id][destination.id]-deliveryPollLead, 0),
 		pollInterval:   deliveryPollInterval, backsOff: true,
 		timeout: p.scenario.Client.Timeout.Duration,
@@ -84,53 +90,5 @@ func (p *plan) newWalletPoll(player topology.PlayerID) *request {
 func hasBalance(_ int, response *sunreachv1.ReadResponse) bool {
 	return slices.ContainsFunc(response.GetPlayer().GetAvailable(), func(amount *sunreachv1.Amount) bool {
 		return amount.GetQuantity() > 0
-	})
-}
-
-// visibilityProbe times how long writes in one region take to become visible in
-// another. The writer and the reader follow the same schedule and exchange
-// nothing, so they can be on different machines.
-type visibilityProbe struct {
-	source, destination topology.RegionID
-	arrivals            schedule
-	// Polls start firstPollDelay after the write's scheduled time and end at
-	// timeout. With backsOff, their interval grows with the time that has passed.
-	firstPollDelay, pollInterval, timeout time.Duration
-	backsOff                              bool
-	newWrite                              func(w *worker, index int) *request
-	newRead                               func(index int) *request
-	isVisible                             func(index int, response *sunreachv1.ReadResponse) bool
-	// record gets the time from the write's scheduled time until it was visible.
-	record func(w *worker, index int, timing sample)
-}
-
-func (p *plan) addVisibilityProbe(probe visibilityProbe) {
-	writes := p.addLoad(probe.source, probe.arrivals, func(w *worker, index int, scheduled time.Duration) {
-		r := probe.newWrite(w, index)
-		r.operation, r.class, r.scheduled = "probe", classLoad, scheduled
-		w.sendWrite(r)
-	})
-	p.addLoad(probe.destination, probe.arrivals, func(w *worker, index int, scheduled time.Duration) {
-		probe.schedulePoll(w, index, scheduled, scheduled+probe.firstPollDelay)
-	}).jitterSeed = writes.jitterSeed
-}
-
-func (probe *visibilityProbe) schedulePoll(w *worker, index int, scheduled, at time.Duration) {
-	w.addTimer(at, func() {
-		r := probe.newRead(index)
-		r.class = classPoll
-		r.onRead = func(response *sunreachv1.ReadResponse) {
-			now, isVisible := w.clock.Now(), probe.isVisible(index, response)
-			if isVisible || now-scheduled > probe.timeout {
-				probe.record(w, index, sample{r.route, scheduled, now, isVisible})
-				return
-			}
-			interval := probe.pollInterval
-			if probe.backsOff {
-				interval = max(interval, (now-scheduled-probe.firstPollDelay)/10)
-			}
-			probe.schedulePoll(w, index, scheduled, now+interval)
-		}
-		w.sendFirstCall(r)
 	})
 }

@@ -21,7 +21,7 @@ func (p *plan) planReplay(replay scenario.Replay) {
 			eventTime := w.clock.GetTimestamp(events.getTime(float64(index))).Time()
 			grant.IdempotencyKey = client.DeriveKey(eventTime, strconv.FormatUint(seed, 36)+"/"+strconv.Itoa(index))
 			w.sendWrite(&request{
-				operation: "event", class: classLoad, scheduled: scheduled, isReplayed: isReplayed,
+				operation: "event", class: classLoad, scheduled: scheduled, isReplayed: isReplayed, isRequired: isReplayed,
 				player: region.getPlayer(index, seed), write: grant,
 			})
 		}

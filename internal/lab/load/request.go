@@ -22,6 +22,7 @@ type class uint8
 const (
 	// classBystander is timed as a bystander, or by its excess if it is remote.
 	classBystander class = iota
+	// classSearch is a bystander that has a series of its own too.
 	classSearch
 	classHotShardProbe
 	classDrop
@@ -45,13 +46,13 @@ type request struct {
 	// hotKeyIndex is the series of classHotShardProbe and classHot.
 	hotKeyIndex int
 	// player acts in a write. target is the listing or trade that decides it, if any.
-	player topology.PlayerID
-	target uint64
-	write  *sunreachv1.WriteRequest
-	read   *sunreachv1.ReadRequest
-	// session, if set, carries a consistency token from and to other requests.
-	session         *client.Session
+	player          topology.PlayerID
+	target          uint64
+	write           *sunreachv1.WriteRequest
+	read            *sunreachv1.ReadRequest
 	maxAttemptCount int
+	// isRequired repeats a write until it has a final result, even after a refusal.
+	isRequired bool
 	// isReplayed marks a key that an earlier request has used.
 	isReplayed bool
 	// onDecided gets the first final result of a write, and onRead any result of a read.
@@ -134,7 +135,7 @@ func (w *worker) sendFirstCall(r *request) {
 
 func (w *worker) sendCall(r *request, next *call) *call {
 	next.worker, next.request = w, r
-	next.Write, next.Read, next.Session, next.Done = r.write, r.read, r.session, next.complete
+	next.Write, next.Read, next.Done = r.write, r.read, next.complete
 	if r.class < classSetup && next.role != roleResolve {
 		next.AttemptTimeout = w.scenario.Client.AttemptTimeout.Duration
 		next.Timeout = w.scenario.Client.Timeout.Duration
@@ -189,7 +190,9 @@ func (w *worker) completeWrite(c *call, now time.Duration) {
 	r, response := c.request, &c.WriteResponse
 	w.recordWrite(c, now)
 	outcome := response.GetOutcome()
-	isFinal := outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED
+	// Lease epochs only rise, so no attempt of a fenced write can take effect any more.
+	isFinal := outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED ||
+		response.GetError().GetCode() == "stale_lease"
 	canLoseResponse := isFinal && c.role == roleFirst && r.class < classSetup && !w.isCrashing
 	if canLoseResponse && w.drawChance(w.scenario.Client.LostResponseShare) {
 		w.addTimer(c.invoked+c.AttemptTimeout, func() { w.sendCall(r, &call{role: roleRetry}) })
@@ -206,7 +209,7 @@ func (w *worker) completeWrite(c *call, now time.Duration) {
 		w.err = fmt.Errorf("request %v got error %v", r.write, response.GetError())
 	default:
 		w.lastFailure = getResultCode(response) + " for " + r.operation
-		needsResult := outcome != sunreachv1.Outcome_OUTCOME_REFUSED || r.class >= classSetup || r.isReplayed
+		needsResult := outcome != sunreachv1.Outcome_OUTCOME_REFUSED || r.class >= classSetup || r.isRequired
 		if c.role == roleResolve || needsResult && !r.isResolving {
 			r.isResolving = true
 			w.addTimer(now+resolveDelay, func() { w.sendCall(r, &call{role: roleResolve}) })

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,6 +34,7 @@ func ListBuiltins() []string {
 	for index, name := range names {
 		names[index] = strings.TrimSuffix(name, fileExtension)
 	}
+	slices.Sort(names)
 	return names
 }
 

@@ -127,9 +127,11 @@ type Background struct {
 	// RoamingShare of requests enter at a node outside the player's home region.
 	RoamingShare float64 `toml:"roaming_share"`
 	// UnfundedShare of writes come from players that own nothing.
-	UnfundedShare float64  `toml:"unfunded_share"`
-	Writes        WriteMix `toml:"writes"`
-	Reads         ReadMix  `toml:"reads"`
+	UnfundedShare float64 `toml:"unfunded_share"`
+	// OwnSearchShare of new listings are searched for at once, with their consistency token.
+	OwnSearchShare float64  `toml:"own_search_share"`
+	Writes         WriteMix `toml:"writes"`
+	Reads          ReadMix  `toml:"reads"`
 }
 
 // WriteMix has the relative weight of each background write.
@@ -141,13 +143,25 @@ type WriteMix struct {
 	Buy      float64 `toml:"buy"`
 	Bid      float64 `toml:"bid"`
 	Cancel   float64 `toml:"cancel"`
+	// The rest each start a sequence of requests.
+	Trade      float64 `toml:"trade"`
+	UniqueItem float64 `toml:"unique_item"`
+	Lease      float64 `toml:"lease"`
+	Freeze     float64 `toml:"freeze"`
+	Removal    float64 `toml:"removal"`
 }
 
 // ReadMix has the relative weight of each background read.
 type ReadMix struct {
-	Wallet    float64 `toml:"wallet"`
-	Inventory float64 `toml:"inventory"`
-	Listing   float64 `toml:"listing"`
+	Wallet       float64 `toml:"wallet"`
+	Inventory    float64 `toml:"inventory"`
+	Listing      float64 `toml:"listing"`
+	Search       float64 `toml:"search"`
+	PriceHistory float64 `toml:"price_history"`
+	Leaderboard  float64 `toml:"leaderboard"`
+	OwnListings  float64 `toml:"own_listings"`
+	OwnBids      float64 `toml:"own_bids"`
+	Ledger       float64 `toml:"ledger"`
 }
 
 // ClosedLoop is saturating traffic: gold transfers between two players of one
@@ -189,6 +203,10 @@ type Probes struct {
 	FailoverWritesPerSecond float64 `toml:"failover_writes_per_second"`
 	// DeliveriesPerSecond are timed on each ordered pair of regions.
 	DeliveriesPerSecond float64 `toml:"deliveries_per_second"`
+	// ListingsPerSecond are created in each region, and searched for in the others.
+	ListingsPerSecond float64 `toml:"listings_per_second"`
+	// ScoresPerSecond are changed in each region, and awaited on the others' leaderboards.
+	ScoresPerSecond float64 `toml:"scores_per_second"`
 }
 
 // Drop is a limited drop and its participants.
@@ -321,6 +339,8 @@ func (s *Scenario) ScaleEvents(factor float64) {
 	s.Probes.HotShardWritesPerSecond *= probeFactor
 	s.Probes.FailoverWritesPerSecond *= probeFactor
 	s.Probes.DeliveriesPerSecond *= probeFactor
+	s.Probes.ListingsPerSecond *= probeFactor
+	s.Probes.ScoresPerSecond *= probeFactor
 }
 
 // GetEventStart returns the time of the first drop, hot key, backlog, expiry,
@@ -375,8 +395,10 @@ func (s *Scenario) ListHotKeyNames() []string {
 
 // ListWeights returns the weights in the order of the fields.
 func (m WriteMix) ListWeights() []float64 {
-	return []float64{m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel}
+	return []float64{m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel, m.Trade, m.UniqueItem, m.Lease, m.Freeze, m.Removal}
 }
 
 // ListWeights returns the weights in the order of the fields.
-func (m ReadMix) ListWeights() []float64 { return []float64{m.Wallet, m.Inventory, m.Listing} }
+func (m ReadMix) ListWeights() []float64 {
+	return []float64{m.Wallet, m.Inventory, m.Listing, m.Search, m.PriceHistory, m.Leaderboard, m.OwnListings, m.OwnBids, m.Ledger}
+}

@@ -70,7 +70,7 @@ func TestFilesInheritAndOverridesApplyLast(t *testing.T) {
 func TestErrorsNameTheKeyAndValue(t *testing.T) {
 	directory := t.TempDir()
 	for _, test := range []struct{ reference, override, expected string }{
-		{"dorp", "scale=1", `"dorp" is neither a .toml file nor one of: backlog`},
+		{"dorp", "scale=1", `"dorp" is neither a .toml file nor one of: all-operations, backlog,`},
 		{writeFile(t, directory, "typo.toml", "\n[client]\ntimeuot = '1s'"), "scale=1", `line 3: unknown key "client.timeuot"`},
 		{writeFile(t, directory, "cycle.toml", "base = 'cycle.toml'"), "scale=1", "refers to itself"},
 		{"drop", "scale", "path=value"},

@@ -167,6 +167,7 @@ func (v *validator) checkBackground() {
 	v.checkShare("background.market_cross_region_share", background.MarketCrossRegionShare)
 	v.checkShare("background.roaming_share", background.RoamingShare)
 	v.checkShare("background.unfunded_share", background.UnfundedShare)
+	v.checkShare("background.own_search_share", background.OwnSearchShare)
 	v.checkMix("background.writes", background.Writes)
 	v.checkMix("background.reads", background.Reads)
 	checkRange(v, "closed_loop.in_flight_count", v.scenario.ClosedLoop.InFlightCount, 0, 1_000_000)
@@ -198,6 +199,8 @@ func (v *validator) checkClient() {
 	checkRange(v, "probes.hot_shard_writes_per_second", probes.HotShardWritesPerSecond, 0, maxRate)
 	checkRange(v, "probes.failover_writes_per_second", probes.FailoverWritesPerSecond, 0, maxRate)
 	checkRange(v, "probes.deliveries_per_second", probes.DeliveriesPerSecond, 0, 1000)
+	checkRange(v, "probes.listings_per_second", probes.ListingsPerSecond, 0, 1000)
+	checkRange(v, "probes.scores_per_second", probes.ScoresPerSecond, 0, 1000)
 }
 
 func (v *validator) checkDrop(prefix string, drop Drop) {
