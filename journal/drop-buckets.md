@@ -1,0 +1,50 @@
+# Selling a drop's stock
+
+## Problem
+
+400,000 players ask for 200 copies. Nearly all must hear `sold_out` at local latency, that answer must be true,
+and a region with fewer buyers than copies must not strand its share.
+
+## Measurement
+
+`go test ./internal/economy -run '^$' -bench DropBurst -benchtime 1x` runs the production state machine in virtual
+time: five regions of six shards, the default round trips, 5 ms per commit, and 100,000 requests in one second.
+Oceania sends 10 requests for its 40 copies. The run is deterministic, so the figures count hops and messages
+and say nothing about CPU or queueing. Every variant sold exactly 200 copies.
+
+| Design | Buckets per region | p99 | Slowest | Slower than 150 ms | Funds held | WAN messages |
+| --- | --- | --- | --- | --- | --- | --- |
+| Waitlists | 1 | 15 ms | 730 ms | 640 | 1,851 | 115 |
+| Waitlists | 2 | 15 ms | 730 ms | 900 | 2,298 | 361 |
+| Waitlists | 6 | 645 ms | 730 ms | 1,075 | 2,452 | 2,171 |
+| Forwarding | 1 | 295 ms | 365 ms | 15,838 | 17,915 | 38,893 |
+| Forwarding | 2 | 295 ms | 370 ms | 16,126 | 18,507 | 39,710 |
+| Forwarding | 6 | 310 ms | 375 ms | 18,266 | 21,002 | 46,458 |
+
+## Waitlists against forwarding
+
+A forwarding bucket cannot say `sold_out` until it hears that the last copy is gone, so everything that arrives during
+one round trip crosses the WAN. That cost grows with the request rate. A waitlist admits at most the stock, however fast
+requests arrive, and then knows by itself that nobody else can win. Forwarding has the better worst case,
+because it has no grace period; for the same reason, the nearest region takes a slow region's share before its
+buyers arrive. We chose waitlists. The forwarding patch is in `experiments/drop-forwarding`.
+
+## One bucket per region against many
+
+The expectation was that more buckets would spread the load. There is no load to spread: a bucket decides a few
+hundred requests, and then the players' own shards reject the rest on its fact. More buckets only delay the moment at
+which each knows that the admissions sum to the stock, so more requests wait, and reports grow with the
+square of the bucket count. The default is 1. `buckets_per_region` remains for a stock so large that one
+shard's sequencer would limit the rate of sales; that case has not been measured.
+
+## Other decisions
+
+- **Copies are minted when sold.** Minting the stock at creation would need a sink for unsold copies in every bucket, and
+  ledger entries that belong to no player. A bucket holds only ranges of serials. The payment returns with the settlement
+  and is sunk on the buyer's shard, so the mint and the sink are in the buyer's history.
+- **Every report carries the drop's definition.** A report or a donation travels in another channel than the broadcast
+  and can overtake it, and applying a message must not fail. About 60 bytes per report were simpler than parking messages.
+- **`region_unreachable` comes from a hint on the buyer's shard.** The bucket cannot refuse: by the time that it sees a request,
+  the key is pending, and a pending key never gets a refusal.
+- **`get_drop` reads the creator's copy of the reports.** Its `sold_count` is monotonic but can trail a buyer's own purchase
+  by one link delay. Asking every bucket would make each read wait for the slowest link, and fail during any partition.
