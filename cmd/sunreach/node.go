@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/heap"
 	"github.com/sulvane/sunreach/internal/node"
 )
 
@@ -18,6 +19,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.Check {
+		go heap.LimitHeadroom(ctx)
 		return node.Run(ctx, config)
 	}
 	world, err := config.LoadWorld()
