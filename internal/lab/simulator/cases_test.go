@@ -184,3 +184,28 @@ func TestConcurrentBuyersGetOneSale(t *testing.T) {
 		s.requireGold(s.sender, 1093)
 	})
 }
+
+func TestIsolatedRegionRefusesRemoteWritesAndServesItsOwn(t *testing.T) {
+	for name, isOneWay := range map[string]bool{"both ways": false, "one way": true} {
+		t.Run(name, func(t *testing.T) {
+			runCase(t, func(s *script) {
+				remote, auction := s.createPlayer(topology.NewShardID(1, 0), 2000), s.requireAuction(time.Hour)
+				heal := s.network.cutLinks(s.machines[:6], s.machines[6:], isOneWay)
+				s.runFor(2 * time.Second)
+				bid := &sunreachv1.WriteRequest_Bid{Bid: &sunreachv1.Bid{ListingId: auction, Currency: "gold", Amount: 50}}
+				var refusal *sunreachv1.WriteResponse
+				s.startWrite(write{
+					request: s.requests.newRequest(&player{id: remote}, &sunreachv1.WriteRequest{Operation: bid}), entry: s.machines[6],
+					acceptsRefusal: true, done: func(response *sunreachv1.WriteResponse) { refusal = response },
+				})
+				if s.runFor(time.Second); refusal.GetError().GetCode() != "region_unreachable" || refusal.GetError().GetRegion() != s.world.Regions[0].Name {
+					s.failRun("a bid across the cut has response {%v}, expected region_unreachable", refusal)
+				}
+				s.requireWrite(remote, transferFormat, s.receiver, 100)
+				heal()
+				s.requireGold(remote, 900)
+				s.requireGold(s.receiver, 1100)
+			})
+		})
+	}
+}

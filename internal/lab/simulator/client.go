@@ -32,15 +32,19 @@ func (a *attempt) Complete(calls []*shard.Call) {
 	}
 }
 
-// sendCall sends call to entry or, if that is nil, to a random node, usually of its shard's region.
+// sendCall sends call to entry, and waits 3 s for it. If entry is nil, it picks a
+// node, usually of the shard's region, and a timeout that may be too short.
 func (s *simulation) sendCall(entry *machine, call *shard.Call, done func(*shard.Call)) {
+	timeout := 3 * time.Second
+	if entry == nil {
+		timeout = drawElement(s.random, []time.Duration{20 * time.Millisecond, time.Second, time.Second, timeout, timeout})
+	}
 	for isRoaming := s.random.drawBool(0.15); entry == nil; {
 		if candidate := drawElement(s.random, s.machines); isRoaming || candidate.region == call.Shard.Region() {
 			entry = candidate
 		}
 	}
 	sent := &attempt{process: entry.process, done: done}
-	timeout := drawElement(s.random, []time.Duration{20 * time.Millisecond, time.Second, time.Second, 3 * time.Second, 3 * time.Second})
 	if entry.process == nil {
 		timeout = time.Millisecond
 	} else {

@@ -1,0 +1,27 @@
+package procedures
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/audit"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+)
+
+func TestAuditUnderLoad(t *testing.T) {
+	runDuringDrop(t, func(ctx context.Context, running *cluster.Cluster) error {
+		for range 3 {
+			report, err := new(audit.Auditor).AuditWorld(ctx, running.GetAdmin(), running.GetWorld(), admin.ExportOptions{AllReplicas: true})
+			if err != nil {
+				return err
+			}
+			t.Logf("the cut had %d amounts in transit", len(report.InTransit))
+			if report.ViolationCount > 0 || report.PlayerCount == 0 {
+				return fmt.Errorf("the audit of %d players has violations %q", report.PlayerCount, report.Violations)
+			}
+		}
+		return nil
+	})
+}
