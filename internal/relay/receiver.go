@@ -27,6 +27,8 @@ type inboundChannel struct {
 	// The latest segment's fields, and the node that it arrived from.
 	origin, previousHop topology.NodeID
 	generation          uint64
+	// timestamp is the greatest of the channel's segments.
+	timestamp hlc.Timestamp
 	// needsReply asks for an acknowledgement even if the mark has not advanced.
 	needsReply, hasGap bool
 	isUnreported       bool
@@ -56,6 +58,7 @@ func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
 		r.channels[key] = channel
 	}
 	channel.origin, channel.previousHop, channel.generation = segment.Origin, previousHop, segment.Generation
+	channel.timestamp = max(channel.timestamp, segment.Timestamp)
 	addOnce(&r.unreported, channel, &channel.isUnreported)
 	channel.hasGap = segment.FirstSequence > channel.queuedSequence+1
 	if channel.hasGap || segment.GetLastSequence() <= channel.queuedSequence {
@@ -105,6 +108,17 @@ func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.B
 		add(batch)
 	}
 	return count
+}
+
+// Drain gives up the queued messages, for the shard's next leader.
+func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID)) {
+	for lane := range r.queues {
+		for queue := &r.queues[lane]; queue.Len() > 0; {
+			batch := queue.PopFront()
+			channel := r.channels[channelKey{batch.Source, batch.Lane}]
+			visit(Segment{batch, channel.origin, channel.generation, channel.timestamp}, channel.previousHop)
+		}
+	}
 }
 
 // NeedsReport reports whether any channel may need an acknowledgement.

@@ -9,8 +9,27 @@ import (
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
-// reportInterval coalesces acknowledgements, which no client waits for.
-const reportInterval = 20 * time.Millisecond
+const (
+	// reportInterval coalesces acknowledgements, which no client waits for.
+	reportInterval = 20 * time.Millisecond
+	// maxUnroutedSegmentCount bounds the segments that wait for an election.
+	maxUnroutedSegmentCount = 4096
+)
+
+// unroutedSegment is a segment on its way to the leader of its destination.
+type unroutedSegment struct {
+	relay.Segment
+	previousHop topology.NodeID
+	receivedAt  time.Duration
+}
+
+// deferSegment keeps segment through a change of leader, which saves its sender
+// a round trip. Dropping it is always safe.
+func (e *Engine) deferSegment(segment unroutedSegment) {
+	if e.now-segment.receivedAt < routingTimeout && len(e.unroutedSegments) < maxUnroutedSegmentCount {
+		e.unroutedSegments = append(e.unroutedSegments, segment)
+	}
+}
 
 // relayMessages sends the acknowledgements and outbox messages of led shards.
 func (e *Engine) relayMessages() {
@@ -32,15 +51,17 @@ func (e *Engine) relayMessages() {
 
 // routeSegment delivers segment to the local leader, or sends it on. Only the
 // node after the origin forwards it, so that stale hints cannot form a loop.
-func (e *Engine) routeSegment(segment relay.Segment, previousHop topology.NodeID) {
+func (e *Engine) routeSegment(segment unroutedSegment) {
 	if leader := e.getLocalLeader(segment.Destination); leader != nil {
 		leader.observeTimestamp(segment.Timestamp)
-		leader.receiver.Receive(segment, previousHop)
+		leader.receiver.Receive(segment.Segment, segment.previousHop)
 		return
 	}
-	to := e.peers[e.getNextHop(segment.Destination, previousHop == e.self)]
+	to := e.getNextHop(segment.Destination, segment.Origin == e.self)
 	switch {
-	case to == nil || previousHop != segment.Origin:
+	case to == nil:
+		e.deferSegment(segment)
+	case segment.previousHop != segment.Origin:
 	case segment.Lane == outbox.LaneBacklog:
 		e.markUnsent(to)
 		to.bulk = segment.Append(append(to.bulk, byte(recordSegment)))
@@ -55,7 +76,7 @@ func (e *Engine) receiveSegment(from *peer, decoder *wire.Decoder) {
 	e.checkShard(segment.Source, decoder)
 	e.checkShard(segment.Destination, decoder)
 	if decoder.Err() == nil {
-		e.routeSegment(segment, from.id)
+		e.routeSegment(unroutedSegment{segment, from.id, e.now})
 	}
 }
 

@@ -27,7 +27,7 @@ import (
 
 const (
 	// DefaultCommitInterval is the default of Config.CommitInterval.
-	DefaultCommitInterval = 2 * time.Millisecond
+	DefaultCommitInterval = 5 * time.Millisecond
 	// tickInterval is the resolution of timeouts, and the longest that a shard
 	// goes without an entry, so that its timestamp keeps advancing.
 	tickInterval = 100 * time.Millisecond
@@ -51,8 +51,8 @@ type Config struct {
 	// Replication has the node's identity, storage and executor. The Engine sets
 	// its Send, LoadMachine and OnMachine.
 	Replication replication.Config
-	// CommitInterval is the least time between two rounds of proposals. A write
-	// on an idle node does not wait for it.
+	// CommitInterval is the time between rounds of proposals while the node has
+	// concurrent calls. A lone call does not wait for it.
 	CommitInterval time.Duration
 	// Send takes ownership of frame and must not block. It may lose, delay and
 	// reorder frames, but must not duplicate one of transport.ClassLive.
@@ -86,9 +86,12 @@ type Engine struct {
 	replicas []*replica
 	// unsentPeers have buffered records; forwardPeers have unanswered calls.
 	unsentPeers, forwardPeers []*peer
-	// unroutedCalls wait for their shard to have a known leader.
-	unroutedCalls  []*Call
-	hasRouteChange bool
+	// cellPeers are the other nodes of this node's cell.
+	cellPeers []*peer
+	// unroutedCalls and unroutedSegments wait for their shard to have a known leader.
+	unroutedCalls    []*Call
+	unroutedSegments []unroutedSegment
+	hasRouteChange   bool
 
 	now                                    time.Duration
 	nextCommitAt, nextTickAt, nextPingAt   time.Duration
@@ -190,7 +193,7 @@ func (e *Engine) Flush() {
 	for _, replica := range e.replicas {
 		e.collectOutputs(replica)
 	}
-	e.retryUnroutedCalls()
+	e.retryUnrouted()
 	e.relayMessages()
 	e.sendFrames()
 	e.completions.deliver()
@@ -202,8 +205,8 @@ func (e *Engine) Flush() {
 func (e *Engine) runCommitRound(isTick bool) {
 	for _, replica := range e.replicas {
 		if leader := replica.leader; leader != nil {
-			if leader.hasWork() {
-				e.nextCommitAt = e.now + e.config.CommitInterval
+			if leader.hasWork() && e.callCount > 1 {
+				e.nextCommitAt = e.getNextMultiple(e.config.CommitInterval)
 			}
 			leader.propose(isTick)
 			leader.requestReads()
@@ -211,10 +214,19 @@ func (e *Engine) runCommitRound(isTick bool) {
 	}
 }
 
+// getNextMultiple returns the monotonic time of the cell clock's next multiple
+// of period that is at least a quarter period away. The nodes of a cell then
+// propose together, and a node's log write covers the entries of both peers.
+func (e *Engine) getNextMultiple(period time.Duration) time.Duration {
+	wall := time.Duration(e.host.GetWallTime()) * time.Microsecond
+	return e.now + (wall + period + period/4).Truncate(period) - wall
+}
+
 func (e *Engine) runTick() {
-	e.nextTickAt = (e.now/tickInterval + 1) * tickInterval
+	e.nextTickAt = e.getNextMultiple(tickInterval)
+	e.pingCellPeers()
 	if e.now >= e.nextPingAt {
-		e.nextPingAt = (e.now/relay.PingInterval + 1) * relay.PingInterval
+		e.nextPingAt = e.now + relay.PingInterval - tickInterval/2
 		e.health.Ping(e.now, e.sendPing)
 	}
 	e.unreachable = e.health.GetUnreachableRegions(e.now)
@@ -292,7 +304,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 		e.announceLeadership(replica.shard, status.Term)
 	}
 	if status.Leader != replica.knownLeader {
-		replica.knownLeader = status.Leader
+		replica.knownLeader, replica.detourAt = status.Leader, e.now+detourDelay
 		if status.Leader != 0 && status.Leader != e.self {
 			e.learnLeader(replica.shard, status.Leader, status.Term)
 		}
@@ -319,6 +331,9 @@ func (e *Engine) drainCalls(replica *replica) {
 func (e *Engine) resign(replica *replica) {
 	if replica.leader != nil {
 		replica.leader.drainCalls(e.deferCall)
+		replica.leader.receiver.Drain(func(segment relay.Segment, previousHop topology.NodeID) {
+			e.deferSegment(unroutedSegment{segment, previousHop, e.now})
+		})
 		replica.leader, e.hasRouteChange = nil, true
 	}
 }

@@ -48,6 +48,8 @@ type peer struct {
 	// node's previous process matches nothing.
 	calls       deque.Deque[*Call]
 	firstCallID uint64
+	// unansweredPingCount stays zero outside this node's cell.
+	unansweredPingCount int
 	// Whether the peer is in Engine.unsentPeers and Engine.forwardPeers.
 	hasUnsent, hasCalls bool
 }

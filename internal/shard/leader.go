@@ -246,7 +246,7 @@ type relayNetwork Engine
 // SendSegment implements relay.Network.
 func (n *relayNetwork) SendSegment(segment relay.Segment) {
 	segment.Origin = n.self
-	(*Engine)(n).routeSegment(segment, n.self)
+	(*Engine)(n).routeSegment(unroutedSegment{segment, n.self, n.now})
 }
 
 // ReportUnresponsive implements relay.Network.

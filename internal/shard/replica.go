@@ -31,8 +31,10 @@ type replica struct {
 	observers []Observer
 	output    economy.Output
 	// leader is nil unless this node leads the shard.
-	leader          *leader
-	knownLeader     topology.NodeID
+	leader      *leader
+	knownLeader topology.NodeID
+	// detourAt ends the wait for an election while knownLeader is zero.
+	detourAt        time.Duration
 	reportedCatalog *catalog.Catalog
 
 	// Every replica applies completions, so waiters outlive a loss of leadership.

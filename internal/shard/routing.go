@@ -11,11 +11,14 @@ import (
 const (
 	// routingTimeout is how long a call waits for its shard to have a leader.
 	routingTimeout = 1500 * time.Millisecond
-	// detourDelay is how long a replica that knows no leader keeps a call before
+	// detourDelay is how long a replica that has lost its leader keeps calls before
 	// it tries a peer, which may still reach the leader in a partial partition.
 	detourDelay = 400 * time.Millisecond
 	// maxHopCount stops a call that stale hints send in a circle.
 	maxHopCount = 3
+	// maxUnansweredPingCount is the number of ticks that a cell peer may stay
+	// silent. Counting pings, not time, keeps a stall of this node out of it.
+	maxUnansweredPingCount = 3
 )
 
 // route is what this node knows about one shard.
@@ -41,22 +44,31 @@ func (e *Engine) getLocalLeader(shard topology.ShardID) *leader {
 	return nil
 }
 
-// getNextHop returns the other node to send a shard's traffic to, or zero if
-// the traffic should wait for an election.
-func (e *Engine) getNextHop(shard topology.ShardID, allowsDetour bool) topology.NodeID {
+// getNextHop returns the peer to send a shard's traffic to, or nil if the traffic
+// should wait for an election. Traffic that originates here may take a detour,
+// through a peer that is not known to lead, around a partial partition.
+func (e *Engine) getNextHop(shard topology.ShardID, isOrigin bool) *peer {
 	route := e.getRoute(shard)
-	if replica := route.replica; replica != nil {
-		if replica.knownLeader != 0 && replica.knownLeader != e.self {
-			return replica.knownLeader
-		}
-		if replica.knownLeader == e.self || !allowsDetour {
-			return 0
-		}
-	}
-	if route.leader == e.self || e.peers[route.leader] == nil {
+	replica := route.replica
+	switch {
+	case replica != nil && replica.knownLeader != 0:
+		e.setLeaderHint(shard, replica.knownLeader)
+	case e.peers[route.leader] == nil:
 		e.rotateLeader(shard, route.leader)
 	}
-	return route.leader
+	presumedLeader := e.peers[route.leader]
+	if presumedLeader != nil && presumedLeader.isUnresponsive() {
+		for _, candidate := range route.candidates {
+			if isOrigin && !e.peers[candidate].isUnresponsive() {
+				return e.peers[candidate]
+			}
+		}
+		return nil
+	}
+	if replica != nil && replica.knownLeader == 0 && (!isOrigin || e.now < replica.detourAt) {
+		return nil
+	}
+	return presumedLeader
 }
 
 func (e *Engine) routeCall(call *Call) {
@@ -64,12 +76,13 @@ func (e *Engine) routeCall(call *Call) {
 		leader.acceptCall(call)
 		return
 	}
-	age := e.now - call.submittedAt
-	nextHop := e.peers[e.getNextHop(call.Shard, age >= detourDelay)]
+	nextHop := e.getNextHop(call.Shard, call.hopCount == 0)
 	switch {
+	case e.isIsolated():
+		e.failCall(call, command.CodeUnavailable)
 	case e.unreachable.Contains(call.Shard.Region()):
 		e.failCall(call, command.CodeRegionUnreachable)
-	case age >= routingTimeout || call.hopCount >= maxHopCount:
+	case e.now-call.submittedAt >= routingTimeout || call.hopCount >= maxHopCount:
 		e.failCall(call, command.CodeUnavailable)
 	case nextHop == nil:
 		e.deferCall(call)
@@ -81,12 +94,15 @@ func (e *Engine) routeCall(call *Call) {
 // deferCall routes call again after the next route change or tick.
 func (e *Engine) deferCall(call *Call) { e.unroutedCalls = append(e.unroutedCalls, call) }
 
-func (e *Engine) retryUnroutedCalls() {
+func (e *Engine) retryUnrouted() {
 	if !e.hasRouteChange {
 		return
 	}
-	calls := e.unroutedCalls
-	e.unroutedCalls, e.hasRouteChange = nil, false
+	calls, segments := e.unroutedCalls, e.unroutedSegments
+	e.unroutedCalls, e.unroutedSegments, e.hasRouteChange = nil, nil, false
+	for _, segment := range segments {
+		e.routeSegment(segment)
+	}
 	for _, call := range calls {
 		e.routeCall(call)
 	}
@@ -148,4 +164,26 @@ func (e *Engine) OnConnectionReset(node topology.NodeID) {
 		e.rotateLeader(shard, node)
 	}
 	e.recallForwardedCalls(peer, func(*Call) bool { return true })
+}
+
+func (p *peer) isUnresponsive() bool { return p.unansweredPingCount > maxUnansweredPingCount }
+
+// isIsolated reports whether no peer of the cell answers. The node then fails
+// calls at once, so that its clients move to another node.
+func (e *Engine) isIsolated() bool {
+	for _, peer := range e.cellPeers {
+		if !peer.isUnresponsive() {
+			return false
+		}
+	}
+	return len(e.cellPeers) > 0
+}
+
+// pingCellPeers tests both directions of each link, which Raft's heartbeats do
+// only on a leader.
+func (e *Engine) pingCellPeers() {
+	for _, peer := range e.cellPeers {
+		peer.unansweredPingCount++
+		e.sendPing(peer.id)
+	}
 }

@@ -56,7 +56,8 @@ func (e *Engine) installWorld(world *topology.World) {
 		}
 	}
 	previousPeers := e.peers
-	e.world, e.peers = world, map[topology.NodeID]*peer{}
+	e.world, e.peers, e.cellPeers = world, map[topology.NodeID]*peer{}, nil
+	_, ownCell := world.FindNode(e.self)
 	_, e.worldRank = encodeWorld(world)
 	for cellIndex := range world.Cells {
 		cell := &world.Cells[cellIndex]
@@ -69,7 +70,10 @@ func (e *Engine) installWorld(world *topology.World) {
 			if e.peers[node.ID] = previousPeers[node.ID]; e.peers[node.ID] == nil {
 				e.peers[node.ID] = &peer{id: node.ID, firstCallID: e.random.Uint64()}
 			}
-			e.peers[node.ID].cell = cell
+			e.peers[node.ID].cell, e.peers[node.ID].unansweredPingCount = cell, 0
+			if cell == ownCell {
+				e.cellPeers = append(e.cellPeers, e.peers[node.ID])
+			}
 		}
 		for _, shard := range cell.Shards {
 			e.getRoute(shard).candidates = candidates
@@ -122,6 +126,7 @@ func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
 }
 
 func (e *Engine) receivePong(from *peer, decoder *wire.Decoder) {
+	from.unansweredPingCount = 0
 	e.health.ReceivePong(from.id, from.cell.Region, e.readHealthRecord(from, decoder), e.now)
 	e.unreachable &= e.health.GetUnreachableRegions(e.now)
 }
