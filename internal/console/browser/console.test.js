@@ -80,8 +80,10 @@ test("users' text stays text in search results, inventories, ledgers and errors"
 });
 
 test("incident controls take effect", async () => {
-  await clickButton(findPanel(page, "Auction house").getByRole("row", { name: "Sunblade" }), "Cancel");
-  await waitForText("Auction house", "No open listing matches");
+  const listing = findPanel(page, "Auction house").getByRole("row", { name: "Sunblade" });
+  await clickButton(listing, "Cancel");
+  await page.getByText("Cancelled listing").waitFor();
+  await listing.waitFor({ state: "detached" });
 
   await openView("Controls");
   await submitForm("Feature switches", { feature: "mint_reason", reason: "exploit" }, "Apply");
