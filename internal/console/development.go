@@ -23,6 +23,8 @@ type Development interface {
 	InjectFault(ctx context.Context, fault Fault) error
 	// StartDrop creates a drop, whose buyers then arrive in the background.
 	StartDrop(ctx context.Context) error
+	// StartFlood makes one player a hot key for a while.
+	StartFlood() error
 	SetTrafficRunning(isRunning bool) error
 	IsTrafficRunning() bool
 }
@@ -35,6 +37,9 @@ func (c *console) addDevelopmentRoutes(routes *http.ServeMux) {
 	routes.Handle("POST /api/development/fault", handleControl(c.Profile.Token, c.Development.InjectFault))
 	routes.Handle("POST /api/development/drop", handleControl(c.Profile.Token, func(ctx context.Context, _ struct{}) error {
 		return c.Development.StartDrop(ctx)
+	}))
+	routes.Handle("POST /api/development/flood", handleControl(c.Profile.Token, func(context.Context, struct{}) error {
+		return c.Development.StartFlood()
 	}))
 	routes.Handle("POST /api/development/traffic", handleControl(c.Profile.Token, func(_ context.Context, request trafficRequest) error {
 		return c.Development.SetTrafficRunning(request.IsRunning)

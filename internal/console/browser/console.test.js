@@ -137,6 +137,12 @@ test("a cut link queues transfers and marks listings until it heals", async () =
   await waitForText("Outbox between regions", /^0messages/);
 });
 
+test("a flooded player shows as a hot key", async () => {
+  await clickButton(page, "Flood a player");
+  await findPanel(page, "Hot keys").getByRole("link").click();
+  await waitForText("Ledger", "mint: tip");
+});
+
 test("the console outlives a killed node", async () => {
   await openView("Nodes");
   const row = findPanel(page, "Nodes").getByRole("row", { name: "europe-1-a" });

@@ -1,4 +1,4 @@
-// Writes the README's screenshot to the given path: a drop on sale while one link is cut.
+// Writes the README's screenshot to the given path: a drop and a hot player while one link is cut.
 
 import process from "node:process";
 import { clickButton, findPanel, startWorld } from "./world.js";
@@ -11,6 +11,7 @@ try {
   await page.waitForTimeout(15_000);
   await clickButton(page, "Start a drop");
   await findPanel(page, "Latest drop").getByText("open", { exact: true }).waitFor();
+  await clickButton(page, "Flood a player");
   await clickButton(page, "Cut the link between europe and oceania");
   await page.waitForTimeout(7000);
   await page.mouse.move(0, 0);

@@ -1,5 +1,5 @@
 // Package playground gives the console of a development world its controls:
-// faults, light sample traffic, and a drop with buyers. It measures nothing;
+// faults, light sample traffic, a hot player and a drop with buyers. It measures nothing;
 // package bench does.
 package playground
 
@@ -25,6 +25,9 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// requestTimeout keeps requests to a cut region from piling up.
 	requestTimeout = 3 * time.Second
+
+	floodDuration      = 15 * time.Second
+	floodWritesPerTick = 100
 
 	dropStockCount    = 200
 	dropPrice         = 500
@@ -120,6 +123,22 @@ func (p *Playground) SetTrafficRunning(isRunning bool) error {
 
 // IsTrafficRunning reports whether the sample traffic runs.
 func (p *Playground) IsTrafficRunning() bool { return p.isTrafficRunning.Load() }
+
+// StartFlood sends a burst of small grants to one player in the background.
+func (p *Playground) StartFlood() error {
+	if p.currency == "" {
+		return errors.New("a flood needs a currency that is not soulbound")
+	}
+	player := p.formatPlayer(p.pickRegion(), firstPlayerAccount+rand.IntN(playersPerRegion))
+	p.group.Go(func() {
+		for deadline := time.Now().Add(floodDuration); time.Now().Before(deadline) && p.lifetime.Err() == nil; time.Sleep(tickInterval) {
+			for range floodWritesPerTick {
+				p.submitWrite(newMint(player, "tip", p.newFunds(1)), nil)
+			}
+		}
+	})
+	return nil
+}
 
 // StartDrop creates a drop and sends its buyers in the background.
 func (p *Playground) StartDrop(ctx context.Context) error {

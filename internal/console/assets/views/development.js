@@ -37,6 +37,7 @@ export function createDevelopmentToolbar(overview) {
     createBadge("warning", "Development world"),
     createNote("Click a link to cut it, or a node to kill it."),
     createButton(isRunning ? "Stop traffic" : "Start traffic", () => callApi("development/traffic", { is_running: !isRunning })),
+    createButton("Flood a player", () => callApi("development/flood", {})),
     createButton(`Isolate ${lastRegion}`, () => injectFault({ kind: "cut", target: lastRegion })),
     createButton("Repair everything", repairAll),
     createButton("Start a drop", startDrop, true),
