@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -236,7 +235,7 @@ func (w *workload) issueFreeze(actor *player) {
 // issueSetting changes the catalog or a switch.
 func (w *workload) issueSetting(*player) {
 	if w.random.drawBool(0.3) {
-		update := &sunreachv1.UpdateCatalog{CatalogToml: fmt.Sprintf(catalogFormat, 3+w.random.IntN(5))}
+		update := &sunreachv1.UpdateCatalog{CatalogToml: w.drawCatalogFile()}
 		w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}}, nil)
 		return
 	}

@@ -94,11 +94,35 @@ func Run(options Options) *Result {
 		workload, faults := newWorkload(s), newFaultInjector(s)
 		workload.start(duration)
 		faults.start(duration)
+		if s.random.drawBool(0.05) {
+			s.scheduleAfter(s.random.drawDuration(0, duration-time.Second), func() { overloadShard(workload, faults) })
+		}
+		if s.random.drawBool(0.02) {
+			// Requests stay pending until their keys and the facts about them have left memory.
+			const longPartitionDuration = 70 * time.Second
+			s.runFor(duration - time.Second)
+			faults.injectFault(faultKind{"long_partition", (*faultInjector).cutRegion}, faults.drawMachine(), longPartitionDuration)
+			duration = longPartitionDuration
+		}
 		s.runFor(duration)
 		faults.healAll()
 		s.awaitRecovery()
 		workload.replayKeys()
 	})
+}
+
+// overloadShard sends one player more writes than an entry holds, while its
+// leader's disk stalls, so that admission sheds some.
+func overloadShard(w *workload, faults *faultInjector) {
+	actor := w.players[0]
+	id, err := w.world.Regions.ParsePlayer(actor.id)
+	w.requireNoError(err)
+	if leader := w.findLeader(w.world.Regions.GetPlayerShard(id)); leader != nil {
+		faults.injectFault(faultKind{"overload", (*faultInjector).stallDisk}, leader, 300*time.Millisecond)
+		for range 3000 {
+			w.scheduleAfter(w.random.drawDuration(0, 100*time.Millisecond), func() { w.issueExchange(actor) })
+		}
+	}
 }
 
 // runScript starts a world, runs script and checks the result.
@@ -172,7 +196,13 @@ listing_deposit_basis_points = 300
 sale_fee_basis_points = 700
 [inventory]
 capacity_slots = %d
+[retention]
+ledger = %q
 `
+
+func (s *simulation) drawCatalogFile() string {
+	return fmt.Sprintf(catalogFormat, drawElement(s.random, []int{3, 5, 100}), drawElement(s.random, []string{"2s", "168h"}))
+}
 
 func newRegion(index, machineCount, shardCount int) topology.RegionSpecification {
 	region := topology.RegionSpecification{Name: topology.DefaultRegionNames()[index], ShardCount: shardCount}
@@ -201,7 +231,7 @@ func (s *simulation) buildWorld(regions []topology.RegionSpecification) {
 	s.world, err = topology.BuildWorld(regions)
 	s.requireNoError(err)
 	s.world.Epoch = 1
-	s.catalogFile = fmt.Appendf(nil, catalogFormat, drawElement(s.random, []int{4, 100}))
+	s.catalogFile = []byte(s.drawCatalogFile())
 	s.catalog, err = catalog.Parse(s.catalogFile)
 	s.requireNoError(err)
 	s.segmentSizeBytes = drawElement(s.random, []int{4 << 10, 32 << 10})
