@@ -90,12 +90,9 @@ func TestAcknowledgedWriteSurvivesItsMajority(t *testing.T) {
 
 func TestDamagedDiskAndLaggingPeerElectNoLeader(t *testing.T) {
 	for name, damage := range map[string]func(s *script, target *machine, oldDisk disk){
-		"empty disk": func(_ *script, target *machine, oldDisk disk) { target.disk = newDisk(oldDisk.world) },
-		"old disk":   func(_ *script, target *machine, oldDisk disk) { target.disk = oldDisk },
-		"flipped bit": func(s *script, target *machine, _ disk) {
-			target.mayBeCorrupt = true
-			target.disk.files.flipBit(s.random)
-		},
+		"empty disk":  func(_ *script, target *machine, oldDisk disk) { target.disk = newDisk(oldDisk.world) },
+		"old disk":    func(_ *script, target *machine, oldDisk disk) { target.disk = oldDisk },
+		"flipped bit": func(s *script, target *machine, _ disk) { target.disk.files.flipBit(s.random) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCase(t, func(s *script) {

@@ -21,6 +21,8 @@ type fileSystem struct {
 	// FS supplies only the path functions.
 	vfs.FS
 	files, durableFiles map[string]*inode
+	// hasFlippedBit permits a start to find corruption.
+	hasFlippedBit bool
 	// isFull fails every write with ENOSPC.
 	isFull bool
 	// beforeSync, if set, is called once, at the next fsync, which then fails.
@@ -55,7 +57,7 @@ func extendWithZeros(data []byte, length int) []byte {
 // A random subset of the unsynced sectors has reached the disk.
 func (f *fileSystem) copyAfterPowerLoss(random source) *fileSystem {
 	copied, files := newFileSystem(), f.durableFiles
-	if random.drawBool(0.5) {
+	if copied.hasFlippedBit = f.hasFlippedBit; random.drawBool(0.5) {
 		files = f.files
 	}
 	survivalProbability := drawElement(random, []float64{0, 0, 0.5, 0.9})
@@ -83,6 +85,7 @@ func (f *fileSystem) flipBit(random source) {
 		if offset, mask := random.IntN(len(file.durable)), byte(1)<<random.IntN(8); file.durable[offset] != 0 {
 			file.durable[offset] ^= mask
 			file.cached[offset] ^= mask
+			f.hasFlippedBit = true
 			return
 		}
 	}

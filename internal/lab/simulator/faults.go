@@ -238,7 +238,6 @@ func (f *faultInjector) flipBit(target *machine) func() {
 	if !f.beginDamage(target) {
 		return nil
 	}
-	target.mayBeCorrupt = true
 	target.disk.files.flipBit(f.random)
 	return target.startProcess
 }

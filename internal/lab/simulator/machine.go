@@ -47,9 +47,7 @@ type machine struct {
 	// refusesConnections is false for a machine without power, which is silent.
 	refusesConnections bool
 	// isReplaced means that the machine has left the topology for good.
-	isReplaced bool
-	// mayBeCorrupt permits the next start to find corruption.
-	mayBeCorrupt   bool
+	isReplaced     bool
 	clockOffset    time.Duration
 	isDiskStalled  bool
 	maxSyncLatency time.Duration
@@ -169,13 +167,13 @@ func (p *process) exitWithError(err error) {
 	}
 	p.logger.Info("exiting", "node", p.id, "error", err)
 	isCorrupt := errors.Is(err, storage.ErrCorrupt)
-	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && (!isCorrupt || !p.mayBeCorrupt) {
+	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && (!isCorrupt || !p.disk.files.hasFlippedBit) {
 		p.failRun("node=%d exited with an error that no fault explains: %v", p.id, err)
 	}
 	p.killProcess()
 	if isCorrupt {
 		p.result.EventCounts["corrupt_disk_set_aside"]++
-		p.disk, p.mayBeCorrupt = newDisk(p.disk.world), false
+		p.disk = newDisk(p.disk.world)
 	}
 	p.scheduleAfter(supervisorDelay, p.startProcess)
 }
