@@ -15,4 +15,10 @@ plugins:
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-openapiv2]
     out: .
     strategy: all
-    opt: [grpc_api_configuration=http.yaml, allow_merge=true, merge_file_name=openapi, json_names_for_fields=false]
+    opt:
+      - grpc_api_configuration=http.yaml
+      - openapi_configuration=openapi.yaml
+      - allow_merge=true
+      - merge_file_name=openapi
+      - json_names_for_fields=false
+      - disable_default_errors=true

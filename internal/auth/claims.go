@@ -18,8 +18,9 @@ import (
 const (
 	// audience names the product and the version of the token format.
 	audience = "sunreach.v1"
-	// MaxServiceTokenLifetime and MaxPlayerTokenLifetime bound a token's lifetime.
+	// MaxServiceTokenLifetime bounds the lifetime of every role's token but a player's.
 	MaxServiceTokenLifetime = 366 * 24 * time.Hour
+	// MaxPlayerTokenLifetime bounds the lifetime of a player's token.
 	MaxPlayerTokenLifetime  = 24 * time.Hour
 )
 

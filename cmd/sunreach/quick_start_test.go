@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/sulvane/sunreach/internal/admin"
+)
+
+func removeWhitespace(text string) string { return strings.Join(strings.Fields(text), "") }
+
+// TestQuickStart runs the shell blocks of docs/quick-start.md in order. A text
+// block is the expected output, in which "..." matches anything. A block
+// without one must exit with status 0.
+func TestQuickStart(t *testing.T) {
+	t.Parallel()
+	for _, program := range []string{"bash", "curl"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("the quick start needs %s", program)
+		}
+	}
+	document, err := os.ReadFile("../../docs/quick-start.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```(?:\n\n```text\n(.*?)```)?").FindAllStringSubmatch(string(document), -1)
+	if len(blocks) < 2 || !strings.HasSuffix(blocks[0][1], "\nsunreach dev\n") {
+		t.Fatal("expected a block that ends with sunreach dev, and others after it")
+	}
+	sunreach := newShell(t)
+	_, banner := sunreach.startDev("")
+	address := regexp.MustCompile(`http://127\.0\.0\.1:\d+`)
+	for _, block := range blocks[1:] {
+		// The file carries variables and functions from one block to the next.
+		script := "set -a; . ./shell-state 2>/dev/null\ntrap '{ export -p; declare -f; } >shell-state' EXIT\n" +
+			address.ReplaceAllString(block[1], address.FindString(banner))
+		expected := regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(removeWhitespace(block[2])), `\.\.\.`, ".*"))
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		// On a loaded machine a request can end pending or unknown. Every block is idempotent.
+		err := admin.PollUntil(ctx, func() error {
+			command := exec.CommandContext(ctx, "bash", "-c", script)
+			command.Dir = sunreach.directory
+			command.Env = append(os.Environ(), "PATH="+filepath.Dir(sunreach.executable)+string(os.PathListSeparator)+os.Getenv("PATH"))
+			output, err := command.CombinedOutput()
+			if block[2] == "" && err != nil || !expected.MatchString(removeWhitespace(string(output))) {
+				return fmt.Errorf("%s\nprinted:\n%s\nexpected:\n%s", block[1], output, block[2])
+			}
+			return nil
+		})
+		if cancel(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
