@@ -46,5 +46,6 @@ shard's sequencer would limit the rate of sales; that case has not been measured
   and can overtake it, and applying a message must not fail. About 60 bytes per report were simpler than parking messages.
 - **`region_unreachable` comes from a hint on the buyer's shard.** The bucket cannot refuse: by the time that it sees a request,
   the key is pending, and a pending key never gets a refusal.
-- **`get_drop` reads the creator's copy of the reports.** Its `sold_count` is monotonic but can trail a buyer's own purchase
-  by one link delay. Asking every bucket would make each read wait for the slowest link, and fail during any partition.
+- **`get_drop` waits for the buckets.** At first it returned the creator's copy of the reports, which can lack a buyer's own
+  purchase. Summing the buckets' own counts instead would let the total fall when a partition starts. So the server asks the
+  buckets only for a target, and returns the creator's view once it has caught up. A watch keeps the cheap, lagging view.

@@ -6,7 +6,6 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/protocol"
-	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -139,9 +138,10 @@ func (f Formatter) decodeTradeReport(id uint64, report []byte) (*sunreachv1.Trad
 	return response, decoder.Err()
 }
 
+// queryDrop returns this shard's view. The server asks the creator and the buckets.
 func (s *State) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	source := s.drops.byID[id]
-	if source == nil || topology.GetObjectShard(id) != s.shard {
+	if source == nil {
 		return protocol.BuildReadError(command.CodeDropNotFound, "drop_id=%d does not exist", id)
 	}
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: s.buildDrop(source)}}

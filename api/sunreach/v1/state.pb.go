@@ -794,8 +794,10 @@ type DropBucket struct {
 	AvailableCount uint32                 `protobuf:"varint,4,opt,name=available_count,json=availableCount,proto3" json:"available_count,omitempty"`
 	WaitingCount   uint32                 `protobuf:"varint,5,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	SoldCount      uint32                 `protobuf:"varint,6,opt,name=sold_count,json=soldCount,proto3" json:"sold_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In get_drop: the bucket could not be reached, so it may have sold more.
+	Stale         bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropBucket) Reset() {
@@ -868,6 +870,13 @@ func (x *DropBucket) GetSoldCount() uint32 {
 		return x.SoldCount
 	}
 	return 0
+}
+
+func (x *DropBucket) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // GetRequestStatusRequest reads the recorded result of an idempotency key.
@@ -1485,7 +1494,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"sold_count\x18\x06 \x01(\rR\tsoldCount\x121\n" +
 	"\abuckets\x18\a \x03(\v2\x17.sunreach.v1.DropBucketR\abuckets\x12.\n" +
-	"\x13auction_listing_ids\x18\b \x03(\x04R\x11auctionListingIds\"\xd0\x01\n" +
+	"\x13auction_listing_ids\x18\b \x03(\x04R\x11auctionListingIds\"\xe6\x01\n" +
 	"\n" +
 	"DropBucket\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
@@ -1494,7 +1503,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x0favailable_count\x18\x04 \x01(\rR\x0eavailableCount\x12#\n" +
 	"\rwaiting_count\x18\x05 \x01(\rR\fwaitingCount\x12\x1d\n" +
 	"\n" +
-	"sold_count\x18\x06 \x01(\rR\tsoldCount\"Z\n" +
+	"sold_count\x18\x06 \x01(\rR\tsoldCount\x12\x14\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"Z\n" +
 	"\x17GetRequestStatusRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\",\n" +
