@@ -16,9 +16,6 @@ import (
 // covers an idle shard's watermark interval plus one feed interval.
 const maxTokenWait = 400 * time.Millisecond
 
-// maxInlineAssetCount bounds a search that runs between the other requests of its batch.
-const maxInlineAssetCount = 64
-
 // indexRead is what a query knows about the index before it reads it.
 type indexRead struct {
 	regions topology.RegionSet
@@ -79,7 +76,7 @@ func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.Search
 // TrySearchListings is SearchListings for a search that takes microseconds, and returns nil for any other.
 func (s *Service) TrySearchListings(request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
 	query, failure := s.newTranslator().TranslateSearch(request)
-	if failure != nil || query.MatchesAllAssets || len(query.Assets) > maxInlineAssetCount {
+	if failure != nil || query.IsWide() {
 		return nil
 	}
 	for region := range topology.RegionID(len(s.layout)) {

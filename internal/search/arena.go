@@ -1,19 +1,24 @@
 package search
 
+import "encoding/binary"
+
 const (
 	sizeClassStepBytes  = 16
 	arenaChunkSlotCount = 1024
+	// slotHeaderSizeBytes is the length prefix of each string.
+	slotHeaderSizeBytes = 2
 )
 
-// location addresses a byte string in an arena.
+// location addresses a byte string in an arena. The zero value addresses none.
 type location struct {
-	slot      uint32
-	sizeBytes uint16
+	slot uint32
+	// class is the slot's size in units of sizeClassStepBytes.
+	class uint16
 }
 
 // arena stores short byte strings in size classes, without a pointer per string.
 type arena struct {
-	classes [maxListingSizeBytes/sizeClassStepBytes + 1]sizeClass
+	classes [(maxListingSizeBytes+slotHeaderSizeBytes)/sizeClassStepBytes + 2]sizeClass
 }
 
 type sizeClass struct {
@@ -22,36 +27,46 @@ type sizeClass struct {
 	slotCount uint32
 }
 
-// getClass returns the class for sizeBytes and the size of its slots.
-func (a *arena) getClass(sizeBytes uint16) (*sizeClass, int) {
-	index := (int(sizeBytes) + sizeClassStepBytes - 1) / sizeClassStepBytes
-	return &a.classes[index], index * sizeClassStepBytes
-}
-
-// store copies data, which has at most maxListingSizeBytes.
-func (a *arena) store(data []byte) location {
-	stored := location{sizeBytes: uint16(len(data))}
-	class, slotSizeBytes := a.getClass(stored.sizeBytes)
+func (a *arena) allocate(classIndex uint16) location {
+	class := &a.classes[classIndex]
 	if freeCount := len(class.freeSlots); freeCount > 0 {
-		stored.slot, class.freeSlots = class.freeSlots[freeCount-1], class.freeSlots[:freeCount-1]
-	} else {
-		if class.slotCount%arenaChunkSlotCount == 0 {
-			class.chunks = append(class.chunks, make([]byte, arenaChunkSlotCount*slotSizeBytes))
-		}
-		stored.slot = class.slotCount
-		class.slotCount++
+		slot := class.freeSlots[freeCount-1]
+		class.freeSlots = class.freeSlots[:freeCount-1]
+		return location{slot, classIndex}
 	}
-	copy(a.get(stored), data)
-	return stored
-}
-
-// get returns the string at stored, which is valid until it is freed.
-func (a *arena) get(stored location) []byte {
-	class, slotSizeBytes := a.getClass(stored.sizeBytes)
-	return class.chunks[stored.slot/arenaChunkSlotCount][int(stored.slot%arenaChunkSlotCount)*slotSizeBytes:][:stored.sizeBytes]
+	if class.slotCount%arenaChunkSlotCount == 0 {
+		class.chunks = append(class.chunks, make([]byte, arenaChunkSlotCount*int(classIndex)*sizeClassStepBytes))
+	}
+	class.slotCount++
+	return location{class.slotCount - 1, classIndex}
 }
 
 func (a *arena) free(stored location) {
-	class, _ := a.getClass(stored.sizeBytes)
-	class.freeSlots = append(class.freeSlots, stored.slot)
+	if stored.class != 0 {
+		a.classes[stored.class].freeSlots = append(a.classes[stored.class].freeSlots, stored.slot)
+	}
+}
+
+func (a *arena) getSlot(stored location) []byte {
+	chunk := a.classes[stored.class].chunks[stored.slot/arenaChunkSlotCount]
+	return chunk[int(stored.slot%arenaChunkSlotCount)*int(stored.class)*sizeClassStepBytes:]
+}
+
+// store replaces the string at stored, if any, with a copy of data, which has at
+// most maxListingSizeBytes. The location changes only with the size class.
+func (a *arena) store(stored location, data []byte) location {
+	if class := uint16((slotHeaderSizeBytes + len(data) + sizeClassStepBytes - 1) / sizeClassStepBytes); class != stored.class {
+		a.free(stored)
+		stored = a.allocate(class)
+	}
+	slot := a.getSlot(stored)
+	binary.LittleEndian.PutUint16(slot, uint16(len(data)))
+	copy(slot[slotHeaderSizeBytes:], data)
+	return stored
+}
+
+// get returns the string at stored, which is valid until it is replaced or freed.
+func (a *arena) get(stored location) []byte {
+	slot := a.getSlot(stored)
+	return slot[slotHeaderSizeBytes:][:binary.LittleEndian.Uint16(slot)]
 }

@@ -16,6 +16,10 @@ import (
 // searches run. It bounds their wait to a few hundred microseconds.
 const lockedItemCount = 128
 
+// wideLockedItemCount is the same for wide searches. It is larger, so that a
+// stream of them cannot starve the writers.
+const wideLockedItemCount = 32 * lockedItemCount
+
 // book holds the listings of one item type, currency and listing type.
 type book struct {
 	currency           catalog.AssetID
@@ -43,7 +47,9 @@ type Index struct {
 	// onChange is called with the Index locked for each changed listing.
 	onChange func(listingID uint64)
 
-	mutex sync.RWMutex
+	// Writers and wide searches, which take milliseconds, take wideMutex before
+	// mutex. A writer that waited for one on mutex would block all other searches.
+	wideMutex, mutex sync.RWMutex
 	// shards is indexed by region, then by shard index.
 	shards [][]shardContents
 	// books has no empty book.
@@ -78,21 +84,33 @@ type writer struct {
 }
 
 func (x *Index) beginWrite(shard topology.ShardID) *writer {
+	x.wideMutex.Lock()
 	x.mutex.Lock()
 	return &writer{Index: x, shard: shard, contents: x.getShard(shard)}
 }
 
+func (w *writer) finishWrite() {
+	w.mutex.Unlock()
+	w.wideMutex.Unlock()
+}
+
+// countItem admits the searches that are waiting, at intervals.
 func (w *writer) countItem() {
-	if w.itemCount++; w.itemCount%lockedItemCount == 0 {
-		w.mutex.Unlock() // This admits the searches that are waiting.
-		w.mutex.Lock()
+	if w.itemCount++; w.itemCount%lockedItemCount != 0 {
+		return
 	}
+	w.mutex.Unlock()
+	if w.itemCount%wideLockedItemCount == 0 {
+		w.wideMutex.Unlock()
+		w.wideMutex.Lock()
+	}
+	w.mutex.Lock()
 }
 
 // ApplyChanges implements feed.View.
 func (x *Index) ApplyChanges(shard topology.ShardID, changes iter.Seq[[]byte]) error {
 	write := x.beginWrite(shard)
-	defer x.mutex.Unlock()
+	defer write.finishWrite()
 	for payload := range changes {
 		if err := write.applyPayload(payload); err != nil {
 			return err
@@ -105,7 +123,7 @@ func (x *Index) ApplyChanges(shard topology.ShardID, changes iter.Seq[[]byte]) e
 // the shard's listings stay searchable, and each only moves forward.
 func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
 	write := x.beginWrite(shard)
-	defer x.mutex.Unlock()
+	defer write.finishWrite()
 	write.contents.generation++
 	if err := write.applyPayload(snapshot); err != nil {
 		return err
@@ -172,15 +190,15 @@ func (w *writer) putListing(body []byte) error {
 			return nil
 		}
 		_ = decodeListing(previousBody, &previous) // It was validated when it was stored.
-		contents.arena.free(stored.location)
 	}
-	if !exists || !hasSameEntries(&previous, &listing) {
+	updated := contents.arena.store(stored.location, body)
+	if updated != stored.location || !hasSameEntries(&previous, &listing) {
 		if exists {
 			w.removeEntries(&previous)
 		}
-		w.insertEntries(&listing)
+		w.insertEntries(&listing, updated)
 	}
-	contents.listings[listing.ID] = storedListing{contents.arena.store(body), contents.generation}
+	contents.listings[listing.ID] = storedListing{updated, contents.generation}
 	w.onChange(listing.ID)
 	return nil
 }
@@ -209,7 +227,7 @@ func findBook(books []*book, listing *Listing) int {
 	})
 }
 
-func (x *Index) insertEntries(listing *Listing) {
+func (x *Index) insertEntries(listing *Listing, stored location) {
 	books := x.books[listing.Asset]
 	bookIndex := findBook(books, listing)
 	if bookIndex < 0 {
@@ -217,8 +235,8 @@ func (x *Index) insertEntries(listing *Listing) {
 		x.books[listing.Asset] = books
 	}
 	price, closesAt := getSortPrice(listing), int64(listing.ClosesAt)
-	books[bookIndex].byPrice.insert(entry{Key{Value: price, ListingID: listing.ID}, closesAt})
-	books[bookIndex].byClosing.insert(entry{Key{Value: closesAt, ListingID: listing.ID}, price})
+	books[bookIndex].byPrice.insert(entry{Key{Value: price, ListingID: listing.ID}, closesAt, stored})
+	books[bookIndex].byClosing.insert(entry{Key{Value: closesAt, ListingID: listing.ID}, price, stored})
 }
 
 func (x *Index) removeEntries(listing *Listing) {
@@ -239,19 +257,18 @@ func (x *Index) FindListing(listingID uint64) (Listing, bool) {
 	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	exists := x.loadListing(listingID, &listing)
-	return listing, exists
-}
-
-// loadListing copies a listing out of the arena.
-func (x *Index) loadListing(listingID uint64, listing *Listing) bool {
 	contents := x.getShard(topology.GetObjectShard(listingID))
 	stored, exists := contents.listings[listingID]
 	if exists {
-		_ = decodeListing(contents.arena.get(stored.location), listing) // It was validated when it was stored.
-		listing.Attributes = append([]byte(nil), listing.Attributes...)
+		copyListing(contents.arena.get(stored.location), &listing)
 	}
-	return exists
+	return listing, exists
+}
+
+// copyListing decodes a stored body into a listing that does not alias it.
+func copyListing(body []byte, listing *Listing) {
+	_ = decodeListing(body, listing) // It was validated when it was stored.
+	listing.Attributes = append([]byte(nil), listing.Attributes...)
 }
 
 // CountListings returns the number of open listings.

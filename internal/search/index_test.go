@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/catalog"
@@ -169,4 +170,36 @@ func FuzzApplySnapshot(f *testing.F) {
 			t.Fatalf("snapshot of %d listings restored %d: err=%v", index.CountListings(), restored.CountListings(), err)
 		}
 	})
+}
+
+func TestSearchesRunDuringSnapshots(t *testing.T) {
+	random, index := rand.New(rand.NewPCG(7, 8)), newTestIndex()
+	// The two snapshots share half of their listings, which every search must find.
+	const listingCount = 2 * wideLockedItemCount
+	var snapshots [2][]byte
+	for sequence := range uint64(listingCount) {
+		listing := generateListing(random, 1+sequence, catalog.AssetID(1+sequence%2), 400)
+		for parity := range snapshots {
+			if listing.Asset == 1 || int(sequence/2%2) == parity {
+				snapshots[parity] = AppendListing(snapshots[parity], &listing)
+			}
+		}
+	}
+	applySnapshots := func(count int) {
+		for round := range count {
+			if err := index.ApplySnapshot(0, snapshots[round%2]); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	applySnapshots(1)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { applySnapshots(10) })
+	for round := range 20 {
+		listings, _ := index.Search(&Query{Assets: []catalog.AssetID{1}, MatchesAllAssets: round%2 == 0, MaxPrice: math.MaxInt64, Limit: listingCount})
+		if count := len(slices.DeleteFunc(listings, func(l Listing) bool { return l.Asset != 1 })); count != listingCount/2 {
+			t.Errorf("search found %d of the %d listings that are in both snapshots", count, listingCount/2)
+		}
+	}
 }

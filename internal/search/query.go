@@ -15,6 +15,10 @@ type Query = selection.Query
 // Search returns a page of listings, and the start of the next page or nil.
 func (x *Index) Search(query *Query) ([]Listing, *Key) {
 	page := newPageBuilder(query)
+	if query.IsWide() {
+		x.wideMutex.RLock()
+		defer x.wideMutex.RUnlock()
+	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if query.MatchesAllAssets {
@@ -26,21 +30,27 @@ func (x *Index) Search(query *Query) ([]Listing, *Key) {
 			page.scanBooks(x.books[asset])
 		}
 	}
-	listings := make([]Listing, min(len(page.keys), query.Limit))
-	for index := range listings {
-		x.loadListing(page.keys[index].ListingID, &listings[index])
+	// Locating all bodies before decoding any lets their cache misses overlap.
+	bodies := make([][]byte, min(len(page.entries), query.Limit))
+	for index := range bodies {
+		found := &page.entries[index]
+		bodies[index] = x.getShard(topology.GetObjectShard(found.ListingID)).arena.get(found.stored)
 	}
-	if len(page.keys) > query.Limit {
-		return listings, &page.keys[query.Limit]
+	listings := make([]Listing, len(bodies))
+	for index, body := range bodies {
+		copyListing(body, &listings[index])
+	}
+	if len(page.entries) > query.Limit {
+		return listings, &page.entries[query.Limit].Key
 	}
 	return listings, nil
 }
 
-// pageBuilder keeps the best Limit+1 keys of the books that it has scanned.
+// pageBuilder keeps the best Limit+1 entries of the books that it has scanned.
 // Once it is full, a book costs one seek unless it has a better listing.
 type pageBuilder struct {
 	*Query
-	keys []Key
+	entries []entry
 	// priceLower and priceUpper bound the keys of a book's byPrice list.
 	priceLower, priceUpper Key
 	// lower and upper bound the page's keys. They narrow as the page improves.
@@ -50,7 +60,7 @@ type pageBuilder struct {
 func newPageBuilder(query *Query) *pageBuilder {
 	page := &pageBuilder{
 		Query:      query,
-		keys:       make([]Key, 0, query.Limit+2),
+		entries:    make([]entry, 0, query.Limit+2),
 		priceLower: Key{Value: query.MinPrice, ListingID: 0},
 		priceUpper: Key{Value: query.MaxPrice, ListingID: math.MaxUint64},
 	}
@@ -74,10 +84,11 @@ func (p *pageBuilder) scanBooks(books []*book) {
 		case p.Currency != 0 && p.Currency != current.currency,
 			current.isAuction && p.ExcludesAuctions, !current.isAuction && p.ExcludesFixedPrice:
 		case !p.IsSortedByClosing:
-			current.byPrice.scan(p.lower, p.upper, p.IsDescending, func(e entry) bool { return p.offerKey(e.Key) })
+			current.byPrice.scan(p.lower, p.upper, p.IsDescending, p.offerEntry)
 		case p.isPriceRangeSelective(current):
 			current.byPrice.scan(p.priceLower, p.priceUpper, false, func(e entry) bool {
-				p.offerKey(Key{Value: e.otherValue, ListingID: e.ListingID})
+				e.Value = e.otherValue
+				p.offerEntry(e)
 				return true
 			})
 		default:
@@ -85,7 +96,7 @@ func (p *pageBuilder) scanBooks(books []*book) {
 				if e.otherValue < p.MinPrice || e.otherValue > p.MaxPrice {
 					return p.isInRange(e.Key)
 				}
-				return p.offerKey(e.Key)
+				return p.offerEntry(e)
 			})
 		}
 	}
@@ -104,22 +115,22 @@ func (p *pageBuilder) isPriceRangeSelective(current *book) bool {
 
 func (p *pageBuilder) isInRange(key Key) bool { return !key.IsLess(p.lower) && !p.upper.IsLess(key) }
 
-// offerKey adds key to the page if it belongs there. It returns false if key is out of range.
-func (p *pageBuilder) offerKey(key Key) bool {
-	if !p.isInRange(key) {
+// offerEntry adds offered to the page if it belongs there. It returns false if it is out of range.
+func (p *pageBuilder) offerEntry(offered entry) bool {
+	if !p.isInRange(offered.Key) {
 		return false
 	}
-	if p.IsShardExcluded != nil && p.IsShardExcluded(topology.GetObjectShard(key.ListingID)) {
+	if p.IsShardExcluded != nil && p.IsShardExcluded(topology.GetObjectShard(offered.ListingID)) {
 		return true
 	}
-	index := sort.Search(len(p.keys), func(i int) bool { return key.IsLess(p.keys[i]) != p.IsDescending })
-	if p.keys = slices.Insert(p.keys, index, key); len(p.keys) <= p.Limit {
+	index := sort.Search(len(p.entries), func(i int) bool { return offered.IsLess(p.entries[i].Key) != p.IsDescending })
+	if p.entries = slices.Insert(p.entries, index, offered); len(p.entries) <= p.Limit {
 		return true
 	}
-	if p.keys = p.keys[:p.Limit+1]; p.IsDescending {
-		p.lower = p.keys[p.Limit]
+	if p.entries = p.entries[:p.Limit+1]; p.IsDescending {
+		p.lower = p.entries[p.Limit].Key
 	} else {
-		p.upper = p.keys[p.Limit]
+		p.upper = p.entries[p.Limit].Key
 	}
 	return true
 }

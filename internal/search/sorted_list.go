@@ -12,10 +12,12 @@ const leafCapacity = 64
 type Key = selection.Key
 
 // entry carries the value of the other sort order too, so that a scan can
-// filter on it without visiting the listing.
+// filter on it without visiting the listing, and the listing's location, which
+// saves each result two cache misses in its shard's map.
 type entry struct {
 	Key
 	otherValue int64
+	stored     location
 }
 
 type leaf struct {

@@ -39,3 +39,9 @@ type Query struct {
 	// IsShardExcluded, if not nil, selects shards whose listings are left out.
 	IsShardExcluded func(topology.ShardID) bool
 }
+
+// maxNarrowAssetCount is the number of item types that a search covers in about 0.1 ms.
+const maxNarrowAssetCount = 64
+
+// IsWide reports whether the search may take milliseconds instead of microseconds.
+func (q *Query) IsWide() bool { return q.MatchesAllAssets || len(q.Assets) > maxNarrowAssetCount }
