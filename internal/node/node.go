@@ -20,6 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/server"
 	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/storage"
+	"github.com/sulvane/sunreach/internal/storage/wal"
 	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/transport"
 )
@@ -53,7 +54,10 @@ func Bootstrap(config Config, world *topology.World, initialCatalog *catalog.Cat
 
 // BootstrapFrom is Bootstrap with the shards' initial records taken from source.
 func BootstrapFrom(config Config, world *topology.World, source replication.ShardSource) error {
-	disk, err := storage.Open(config.DataDirectory, storage.Options{})
+	// The directory is copied to its machine, so it omits the preallocation of
+	// the first log segment, which grows to its usual size instead.
+	const initialSegmentSizeBytes = 64 << 10
+	disk, err := storage.Open(config.DataDirectory, storage.Options{Log: wal.Options{SegmentSizeBytes: initialSegmentSizeBytes}})
 	if err != nil {
 		return err
 	}
