@@ -8,7 +8,15 @@ plugins:
     opt: paths=source_relative
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size]
+    opt:
+      - paths=source_relative
+      - features=marshal+unmarshal+unmarshal_unsafe+size+pool
+      # The batch stream reuses the most frequent writes.
+      - pool=github.com/sulvane/sunreach/api/sunreach/v1.WriteRequest
+      - pool=github.com/sulvane/sunreach/api/sunreach/v1.Transfer
+      - pool=github.com/sulvane/sunreach/api/sunreach/v1.Exchange
+      - pool=github.com/sulvane/sunreach/api/sunreach/v1.Mint
+      - pool=github.com/sulvane/sunreach/api/sunreach/v1.Sink
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-grpc-gateway]
     out: .
     opt: [paths=source_relative, grpc_api_configuration=http.yaml]

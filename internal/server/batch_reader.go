@@ -92,9 +92,14 @@ func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []b
 	var err error
 	if kind == grpccodec.KindWrite {
 		// The request's strings alias the frame. The command copies what it needs.
-		r.write = sunreachv1.WriteRequest{}
 		if err = r.write.UnmarshalVTUnsafe(element); err == nil {
 			failure = r.builder.buildWrite(call, &r.write)
+		}
+		if err == nil && failure == nil {
+			r.write.ResetVT()
+		} else {
+			// An invalid request may be too large to keep for reuse.
+			r.write.Reset()
 		}
 	} else {
 		call.Query = &sunreachv1.ReadRequest{}

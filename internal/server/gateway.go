@@ -17,6 +17,7 @@ import (
 
 	"github.com/sulvane/sunreach/api"
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/grpccodec"
 	"github.com/sulvane/sunreach/internal/protocol"
@@ -71,6 +72,16 @@ func (s *Server) registerHTTPRoutes() {
 }
 
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
+	// The interceptor authenticates too, but only after the body has been parsed.
+	principal, err := s.AuthenticateHTTP(r)
+	if err != nil {
+		writeHTTPError(w, http.StatusUnauthorized, describeError(err))
+		return
+	}
+	maxBodySizeBytes := int64(grpccodec.MaxMessageSizeBytes)
+	if principal.Role == auth.RolePlayer {
+		maxBodySizeBytes = maxPlayerRequestSizeBytes
+	}
 	controller := http.NewResponseController(w)
 	if r.Method == http.MethodPost {
 		// The server clears the deadline when it has read the body.
@@ -78,7 +89,7 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	}
 	// Without a RawPath, the gateway would unescape the path a second time.
 	r.URL.RawPath = r.URL.EscapedPath()
-	r.Body = http.MaxBytesReader(w, r.Body, grpccodec.MaxMessageSizeBytes)
+	r.Body = http.MaxBytesReader(w, r.Body, maxBodySizeBytes)
 	s.gateway.ServeHTTP(deadlineWriter{w, controller}, r)
 }
 

@@ -23,7 +23,7 @@ const (
 	maxServiceStreamCount = 8192
 	maxPlayerStreamCount  = 8192
 	// maxPlayerRequestSizeBytes is far above any request that a player may make.
-	maxPlayerRequestSizeBytes = 512 << 10
+	maxPlayerRequestSizeBytes = 64 << 10
 )
 
 var errNoToken = protocol.NewErrorf(command.CodeUnauthenticated, `the request has no "Authorization: Bearer TOKEN" header`)

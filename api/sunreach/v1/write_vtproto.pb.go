@@ -9,6 +9,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -2039,6 +2040,147 @@ func (m *UpdateCatalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_WriteRequest = sync.Pool{
+	New: func() interface{} {
+		return &WriteRequest{}
+	},
+}
+
+func (m *WriteRequest) ResetVT() {
+	if m != nil {
+		if oneof, ok := m.Operation.(*WriteRequest_Transfer); ok {
+			oneof.Transfer.ReturnToVTPool()
+		}
+		if oneof, ok := m.Operation.(*WriteRequest_Exchange); ok {
+			oneof.Exchange.ReturnToVTPool()
+		}
+		if oneof, ok := m.Operation.(*WriteRequest_Mint); ok {
+			oneof.Mint.ReturnToVTPool()
+		}
+		if oneof, ok := m.Operation.(*WriteRequest_Sink); ok {
+			oneof.Sink.ReturnToVTPool()
+		}
+		m.Reset()
+	}
+}
+func (m *WriteRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_WriteRequest.Put(m)
+	}
+}
+func WriteRequestFromVTPool() *WriteRequest {
+	return vtprotoPool_WriteRequest.Get().(*WriteRequest)
+}
+
+var vtprotoPool_Mint = sync.Pool{
+	New: func() interface{} {
+		return &Mint{}
+	},
+}
+
+func (m *Mint) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Amounts {
+			mm.Reset()
+		}
+		f0 := m.Amounts[:0]
+		m.Reset()
+		m.Amounts = f0
+	}
+}
+func (m *Mint) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Mint.Put(m)
+	}
+}
+func MintFromVTPool() *Mint {
+	return vtprotoPool_Mint.Get().(*Mint)
+}
+
+var vtprotoPool_Sink = sync.Pool{
+	New: func() interface{} {
+		return &Sink{}
+	},
+}
+
+func (m *Sink) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Amounts {
+			mm.Reset()
+		}
+		f0 := m.Amounts[:0]
+		m.Reset()
+		m.Amounts = f0
+	}
+}
+func (m *Sink) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Sink.Put(m)
+	}
+}
+func SinkFromVTPool() *Sink {
+	return vtprotoPool_Sink.Get().(*Sink)
+}
+
+var vtprotoPool_Exchange = sync.Pool{
+	New: func() interface{} {
+		return &Exchange{}
+	},
+}
+
+func (m *Exchange) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Sink {
+			mm.Reset()
+		}
+		f0 := m.Sink[:0]
+		for _, mm := range m.Mint {
+			mm.Reset()
+		}
+		f1 := m.Mint[:0]
+		m.Reset()
+		m.Sink = f0
+		m.Mint = f1
+	}
+}
+func (m *Exchange) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Exchange.Put(m)
+	}
+}
+func ExchangeFromVTPool() *Exchange {
+	return vtprotoPool_Exchange.Get().(*Exchange)
+}
+
+var vtprotoPool_Transfer = sync.Pool{
+	New: func() interface{} {
+		return &Transfer{}
+	},
+}
+
+func (m *Transfer) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Amounts {
+			mm.Reset()
+		}
+		f0 := m.Amounts[:0]
+		m.Reset()
+		m.Amounts = f0
+	}
+}
+func (m *Transfer) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Transfer.Put(m)
+	}
+}
+func TransferFromVTPool() *Transfer {
+	return vtprotoPool_Transfer.Get().(*Transfer)
+}
 func (m *WriteRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3111,7 +3253,7 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Transfer{}
+				v := TransferFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -3152,7 +3294,7 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Exchange{}
+				v := ExchangeFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -3193,7 +3335,7 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Mint{}
+				v := MintFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -3234,7 +3376,7 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Sink{}
+				v := SinkFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -4461,7 +4603,14 @@ func (m *Mint) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Amounts = append(m.Amounts, &Amount{})
+			if len(m.Amounts) == cap(m.Amounts) {
+				m.Amounts = append(m.Amounts, &Amount{})
+			} else {
+				m.Amounts = m.Amounts[:len(m.Amounts)+1]
+				if m.Amounts[len(m.Amounts)-1] == nil {
+					m.Amounts[len(m.Amounts)-1] = &Amount{}
+				}
+			}
 			if err := m.Amounts[len(m.Amounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4578,7 +4727,14 @@ func (m *Sink) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Amounts = append(m.Amounts, &Amount{})
+			if len(m.Amounts) == cap(m.Amounts) {
+				m.Amounts = append(m.Amounts, &Amount{})
+			} else {
+				m.Amounts = m.Amounts[:len(m.Amounts)+1]
+				if m.Amounts[len(m.Amounts)-1] == nil {
+					m.Amounts[len(m.Amounts)-1] = &Amount{}
+				}
+			}
 			if err := m.Amounts[len(m.Amounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4695,7 +4851,14 @@ func (m *Exchange) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sink = append(m.Sink, &Amount{})
+			if len(m.Sink) == cap(m.Sink) {
+				m.Sink = append(m.Sink, &Amount{})
+			} else {
+				m.Sink = m.Sink[:len(m.Sink)+1]
+				if m.Sink[len(m.Sink)-1] == nil {
+					m.Sink[len(m.Sink)-1] = &Amount{}
+				}
+			}
 			if err := m.Sink[len(m.Sink)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4729,7 +4892,14 @@ func (m *Exchange) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mint = append(m.Mint, &Amount{})
+			if len(m.Mint) == cap(m.Mint) {
+				m.Mint = append(m.Mint, &Amount{})
+			} else {
+				m.Mint = m.Mint[:len(m.Mint)+1]
+				if m.Mint[len(m.Mint)-1] == nil {
+					m.Mint[len(m.Mint)-1] = &Amount{}
+				}
+			}
 			if err := m.Mint[len(m.Mint)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4878,7 +5048,14 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Amounts = append(m.Amounts, &Amount{})
+			if len(m.Amounts) == cap(m.Amounts) {
+				m.Amounts = append(m.Amounts, &Amount{})
+			} else {
+				m.Amounts = m.Amounts[:len(m.Amounts)+1]
+				if m.Amounts[len(m.Amounts)-1] == nil {
+					m.Amounts[len(m.Amounts)-1] = &Amount{}
+				}
+			}
 			if err := m.Amounts[len(m.Amounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -7403,7 +7580,7 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Transfer{}
+				v := TransferFromVTPool()
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -7444,7 +7621,7 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Exchange{}
+				v := ExchangeFromVTPool()
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -7485,7 +7662,7 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Mint{}
+				v := MintFromVTPool()
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -7526,7 +7703,7 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Sink{}
+				v := SinkFromVTPool()
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -8757,7 +8934,14 @@ func (m *Mint) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Amounts = append(m.Amounts, &Amount{})
+			if len(m.Amounts) == cap(m.Amounts) {
+				m.Amounts = append(m.Amounts, &Amount{})
+			} else {
+				m.Amounts = m.Amounts[:len(m.Amounts)+1]
+				if m.Amounts[len(m.Amounts)-1] == nil {
+					m.Amounts[len(m.Amounts)-1] = &Amount{}
+				}
+			}
 			if err := m.Amounts[len(m.Amounts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -8878,7 +9062,14 @@ func (m *Sink) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Amounts = append(m.Amounts, &Amount{})
+			if len(m.Amounts) == cap(m.Amounts) {
+				m.Amounts = append(m.Amounts, &Amount{})
+			} else {
+				m.Amounts = m.Amounts[:len(m.Amounts)+1]
+				if m.Amounts[len(m.Amounts)-1] == nil {
+					m.Amounts[len(m.Amounts)-1] = &Amount{}
+				}
+			}
 			if err := m.Amounts[len(m.Amounts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -8999,7 +9190,14 @@ func (m *Exchange) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sink = append(m.Sink, &Amount{})
+			if len(m.Sink) == cap(m.Sink) {
+				m.Sink = append(m.Sink, &Amount{})
+			} else {
+				m.Sink = m.Sink[:len(m.Sink)+1]
+				if m.Sink[len(m.Sink)-1] == nil {
+					m.Sink[len(m.Sink)-1] = &Amount{}
+				}
+			}
 			if err := m.Sink[len(m.Sink)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9033,7 +9231,14 @@ func (m *Exchange) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mint = append(m.Mint, &Amount{})
+			if len(m.Mint) == cap(m.Mint) {
+				m.Mint = append(m.Mint, &Amount{})
+			} else {
+				m.Mint = m.Mint[:len(m.Mint)+1]
+				if m.Mint[len(m.Mint)-1] == nil {
+					m.Mint[len(m.Mint)-1] = &Amount{}
+				}
+			}
 			if err := m.Mint[len(m.Mint)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9190,7 +9395,14 @@ func (m *Transfer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Amounts = append(m.Amounts, &Amount{})
+			if len(m.Amounts) == cap(m.Amounts) {
+				m.Amounts = append(m.Amounts, &Amount{})
+			} else {
+				m.Amounts = m.Amounts[:len(m.Amounts)+1]
+				if m.Amounts[len(m.Amounts)-1] == nil {
+					m.Amounts[len(m.Amounts)-1] = &Amount{}
+				}
+			}
 			if err := m.Amounts[len(m.Amounts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

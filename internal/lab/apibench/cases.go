@@ -87,7 +87,7 @@ func listReads() []benchmarkCase {
 		{name: "list_player_bids", text: `list_player_bids {player: "$player" page_size: 20}`},
 		{name: "list_ledger_entries", text: `list_ledger_entries {player: "$player" page_size: 20}`},
 		{name: "list_ledger_entries/large", isLarge: true, text: `list_ledger_entries {player: "$player" page_size: 20}`},
-		{name: "get_item_history", setup: own + mintUnique, isSetupShared: true, text: `get_item_history {serial: $serial}`},
+		{name: "get_item_history", maxCount: 200, setup: own + mintUnique, isSetupShared: true, text: `get_item_history {serial: $serial}`},
 		{name: "search_listings", text: `search_listings {assets: "copper_ore" currency: "gold" page_size: 20}`},
 		{name: "get_price_history", text: `get_price_history {asset: "copper_ore" currency: "gold"}`},
 		{name: "get_leaderboard", text: `get_leaderboard {kind: "richest" currency: "gold" limit: 20}`},
