@@ -12,8 +12,10 @@ import (
 // the store once, and then truncates the log.
 type checkpointRound struct {
 	// The next round starts at startAt, or when counters.logBytes reaches startLogBytes.
-	startAt              time.Duration
-	startLogBytes        uint64
+	startAt       time.Duration
+	startLogBytes uint64
+	// startedLogBytes is counters.logBytes at the start of the current round.
+	startedLogBytes      uint64
 	isActive, isFlushing bool
 	hasUnflushedWrites   bool
 }
@@ -40,7 +42,7 @@ func (h *Host) scheduleCheckpointRound() {
 func (h *Host) advanceCheckpoints() {
 	round := &h.checkpoints
 	if !round.isActive && (h.now >= round.startAt || h.counters.logBytes >= round.startLogBytes) {
-		round.isActive = true
+		round.isActive, round.startedLogBytes = true, h.counters.logBytes
 		h.scheduleCheckpointRound()
 		for _, group := range h.groups {
 			group.isCheckpointDue = true
@@ -50,12 +52,24 @@ func (h *Host) advanceCheckpoints() {
 		round.isActive && !round.isFlushing {
 		h.flushCheckpoints()
 	}
+	stepCount := h.getCheckpointStepCount()
 	for _, group := range h.groups {
-		if group.data.isEncodingCheckpoint() {
+		for ; stepCount > 0 && group.data.isEncodingCheckpoint(); stepCount-- {
 			group.continueCheckpoint()
-			return
 		}
 	}
+}
+
+// getCheckpointStepCount returns how many encoding steps this cycle takes. It
+// grows with the log written since the round began, because a saturated node
+// has few cycles, and its rounds would otherwise fall further and further behind.
+func (h *Host) getCheckpointStepCount() int {
+	const maxStepCount = 8
+	if !h.checkpoints.isActive {
+		return 1
+	}
+	writtenBytes := int(h.counters.logBytes - h.checkpoints.startedLogBytes)
+	return min(1+maxStepCount*writtenBytes/h.config.Tuning.CheckpointLogBytes, maxStepCount)
 }
 
 // beginDueCheckpoint reports whether it began one. It skips a shard that waits

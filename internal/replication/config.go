@@ -77,7 +77,7 @@ type Tuning struct {
 	// shard. The default is 10 s.
 	CheckpointInterval time.Duration
 	// CheckpointLogBytes is the amount of new log, over all shards, that starts
-	// checkpoints earlier. The default is 128 MiB.
+	// checkpoints earlier. The default is 256 MiB.
 	CheckpointLogBytes int
 	// RetainedLogBytes is how much checkpointed log a shard keeps in memory for
 	// a lagging replica before that needs a snapshot. The default is 32 MiB.
@@ -89,7 +89,7 @@ type Tuning struct {
 func (t Tuning) withDefaults() Tuning {
 	return Tuning{
 		CheckpointInterval: cmp.Or(t.CheckpointInterval, 10*time.Second),
-		CheckpointLogBytes: cmp.Or(t.CheckpointLogBytes, 128<<20),
+		CheckpointLogBytes: cmp.Or(t.CheckpointLogBytes, 256<<20),
 		RetainedLogBytes:   cmp.Or(t.RetainedLogBytes, 32<<20),
 		SnapshotChunkBytes: cmp.Or(t.SnapshotChunkBytes, 256<<10),
 	}

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -54,7 +55,7 @@ func requireEqualContents(t *testing.T, actual, expected kv.Reader) {
 	expectedRecords, expectedError := readAll(expected)
 	requireNoError(t, errors.Join(actualError, expectedError))
 	if !maps.Equal(actualRecords, expectedRecords) {
-		t.Fatalf("the store holds %v; expected %v", actualRecords, expectedRecords)
+		t.Fatalf("the %d records of the store differ from the %d expected ones", len(actualRecords), len(expectedRecords))
 	}
 	for key, expectedValue := range expectedRecords {
 		if value, err := actual.Get([]byte(key)); err != nil || string(value) != expectedValue {
@@ -73,7 +74,8 @@ func drawBatch(random *rand.Rand) *kv.Batch {
 		case 1:
 			batch.DeleteRange(key, []byte{key[0] + 3})
 		default:
-			batch.Set(key, fmt.Append(nil, random.Uint64()))
+			// Large values are stored apart from their keys.
+			batch.Set(key, bytes.Repeat(fmt.Append(nil, random.Uint64()), 1+100*random.IntN(2)))
 		}
 	}
 	return batch
@@ -83,7 +85,7 @@ func drawBatch(random *rand.Rand) *kv.Batch {
 func TestMemoryStoreMatchesPebble(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	fileSystem, model := vfs.NewCrashableMem(), memory.NewStore()
-	for range 10 {
+	for range 40 {
 		disk := openDisk(t, fileSystem)
 		requireEqualContents(t, disk.Store, model)
 		snapshot, modelSnapshot := disk.Store.NewSnapshot(), model.NewSnapshot()
@@ -137,6 +139,7 @@ func TestCorruptDataIsSetAside(t *testing.T) {
 		{"data/replicas/log", ".log", 58},
 		{"data/replicas/store", "MANIFEST", 20},
 		{"data/replicas/store", ".sst", 20},
+		{"data/replicas/store", ".blob", 20},
 	}
 	for _, testCase := range cases {
 		t.Run(testCase.namePart, func(t *testing.T) {
@@ -156,6 +159,20 @@ func TestCorruptDataIsSetAside(t *testing.T) {
 			requireNoError(t, errors.Join(err, disk.Close()))
 		})
 	}
+}
+
+func TestGetReportsDamagedValue(t *testing.T) {
+	fileSystem := newPopulatedFileSystem(t)
+	getFileContents(t, fileSystem, "data/replicas/store", ".blob")[20] ^= 1
+	disk := openDisk(t, fileSystem)
+	var err error
+	for key := 0; key < 256 && err == nil; key++ {
+		_, err = disk.Store.Get([]byte{byte(key)})
+	}
+	if !errors.Is(err, storage.ErrCorrupt) {
+		t.Errorf("Get returned %v; expected ErrCorrupt", err)
+	}
+	requireNoError(t, disk.Close())
 }
 
 func TestFullDiskIsNotCorruption(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 	// Pebble counts its memtables, of which it keeps two or three, against the
 	// cache. Only reads fill the rest.
 	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
-	memTableSizeBytes = 32 << 20
+	memTableSizeBytes = 16 << 20
 	// backgroundRetryDelay keeps Pebble from retrying a failed flush or
 	// compaction in a busy loop while the node shuts down.
 	backgroundRetryDelay = 10 * time.Millisecond
@@ -28,21 +28,25 @@ const (
 type pebbleStore struct {
 	pebbleReader
 	database *pebble.DB
-	failure  *failure
 }
 
+// openPebble tunes for what checkpoints write: mostly history pages of several
+// KiB that never change, and many small player records that do. The pages go to
+// blob files, which compactions do not rewrite. They are packed already, and
+// compressing them saves a fifth of the disk for a quarter more CPU.
+// journal/store-tuning.md has the measurements.
 func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) (*pebbleStore, error) {
 	options := &pebble.Options{
 		FS:                          fileSystem,
 		Logger:                      pebbleLogger{logger},
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		CacheSize:                   cacheSizeBytes,
 		MemTableSize:                memTableSizeBytes,
-		MemTableStopWritesThreshold: 8,
-		L0CompactionThreshold:       4,
+		MemTableStopWritesThreshold: 16,
+		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       100,
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               4 << 30,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -59,12 +63,17 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].BlockSize = 16 << 10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 20, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.3,
+		}
+	}
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
-	return &pebbleStore{pebbleReader: pebbleReader{database}, database: database, failure: failure}, nil
+	return &pebbleStore{pebbleReader: pebbleReader{database, failure}, database: database}, nil
 }
 
 func classifyPebbleError(err error) error {
@@ -112,17 +121,29 @@ func (s *pebbleStore) Flush() error {
 	}
 	select {
 	case <-flushed:
-		return s.failure.getError()
 	case <-s.failure.occurred:
-		return s.failure.getError()
 	}
+	return s.failure.getError()
 }
 
 // NewSnapshot implements Store.
-func (s *pebbleStore) NewSnapshot() kv.Snapshot { return pebbleReader{s.database.NewSnapshot()} }
+func (s *pebbleStore) NewSnapshot() kv.Snapshot {
+	return pebbleReader{s.database.NewSnapshot(), s.failure}
+}
 
 // pebbleReader adapts a database or one of its snapshots.
-type pebbleReader struct{ reader pebble.Reader }
+type pebbleReader struct {
+	reader  pebble.Reader
+	failure *failure
+}
+
+// checkError reports corruption, whoever the caller is and whatever it does with the result.
+func (r pebbleReader) checkError(err error) error {
+	if err = classifyPebbleError(err); errors.Is(err, ErrCorrupt) {
+		r.failure.report(err)
+	}
+	return err
+}
 
 // Get implements kv.Reader. Most calls are for a new idempotency key, which is
 // absent. Pebble's own Get skips the last level's Bloom filters, and would read
@@ -130,7 +151,7 @@ type pebbleReader struct{ reader pebble.Reader }
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
 	iterator, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
-		return nil, classifyPebbleError(err)
+		return nil, r.checkError(err)
 	}
 	var value []byte
 	// With the default comparer, a key's prefix is the whole key.
@@ -138,7 +159,7 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 		value = bytes.Clone(iterator.Value())
 	}
 	if err := iterator.Close(); err != nil {
-		return nil, classifyPebbleError(err)
+		return nil, r.checkError(err)
 	}
 	return value, nil
 }
@@ -147,7 +168,7 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return classifyPebbleError(err)
+		return r.checkError(err)
 	}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
@@ -155,7 +176,7 @@ func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) bo
 			break // Close returns the iterator's error.
 		}
 	}
-	return classifyPebbleError(iterator.Close())
+	return r.checkError(iterator.Close())
 }
 
 // Close implements kv.Snapshot.
