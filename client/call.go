@@ -69,6 +69,7 @@ type Call struct {
 // callState is the private state that Submit resets.
 type callState struct {
 	kind            grpccodec.Kind
+	lane            lane
 	shard           topology.ShardID
 	hasShard        bool
 	waitsForPending bool
@@ -112,6 +113,14 @@ func (c *Client) Submit(call *Call) {
 		call.deadline += serverWait
 	}
 	call.shard, call.hasShard = key.FindShard(table.layout)
+	switch {
+	case call.Write != nil:
+		call.lane = laneWrite
+	case call.hasShard:
+		call.lane = laneShardRead
+	default:
+		call.lane = laneDerivedRead
+	}
 	call.attemptTimeout = cmp.Or(call.AttemptTimeout, c.options.AttemptTimeout, serverWait+attemptTimeoutMargin)
 
 	switch callCount := c.callCount.Add(1); {

@@ -1,6 +1,6 @@
 // Package client is the Go client of Sunreach.
 //
-// A Client batches requests over one stream per node of its region, sends each
+// A Client batches requests over streams to the nodes of its region, sends each
 // straight to the leader of its shard, and retries with the same idempotency
 // key until it has a final result or the timeout expires. One Client serves a
 // whole process and is safe for concurrent use.
@@ -54,8 +54,9 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	client := &Client{options: options, startTime: time.Now(), refreshSignal: make(chan struct{}, 1)}
 	client.defaultSession = client.NewSession()
 	client.lifetime, client.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	if err = client.installRoutes(routes); err == nil {
-		err = client.waitForStream(ctx)
+	err = client.installRoutes(routes)
+	for class := laneWrite; class < laneCount && err == nil; class++ {
+		err = client.waitForStream(ctx, class)
 	}
 	if err != nil {
 		client.Close()
@@ -65,11 +66,11 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	return client, nil
 }
 
-func (c *Client) waitForStream(ctx context.Context) error {
-	for table := c.routes.Load(); table.findStream(0, nil) == nil; {
+func (c *Client) waitForStream(ctx context.Context, class lane) error {
+	for table := c.routes.Load(); table.findStream(class, 0, nil) == nil; {
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("no node of region %q accepts a stream: %w", table.getRegionName(), errors.Join(ctx.Err(), table.findFailure()))
+			return fmt.Errorf("no node of region %q accepts a stream: %w", table.getRegionName(), errors.Join(ctx.Err(), table.findFailure(class)))
 		case <-time.After(time.Millisecond):
 		}
 	}

@@ -142,6 +142,21 @@ func TestResponsesMatchConcurrentRequests(t *testing.T) {
 	outstanding.Wait()
 }
 
+func TestWritesDoNotWaitBehindReadResponses(t *testing.T) {
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1}), client.Options{})
+	isReceiving, resume := make(chan struct{}), make(chan struct{})
+	defer close(resume)
+	// The callback stalls the connection that carries reads.
+	connected.Submit(&client.Call{Read: servertest.NewGetPlayer("europe:1"), Done: func(*client.Call) {
+		close(isReceiving)
+		<-resume
+	}})
+	<-isReceiving
+	if _, err := connected.Write(t.Context(), servertest.NewTransfer("europe:1", "")); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestRoutingFollowsLeaderHints(t *testing.T) {
 	var leader atomic.Uint32
 	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {

@@ -16,22 +16,40 @@ const (
 	suspicionDuration = time.Second
 )
 
-// node keeps one stream open to one server. Requests go only to an established
-// stream, so a failed connection attempt never makes an outcome unknown.
+// lane is a class of requests with a connection of its own to each node, so
+// that large responses never queue in front of small ones.
+type lane uint8
+
+const (
+	laneWrite lane = iota
+	// laneShardRead carries the reads that a shard answers.
+	laneShardRead
+	// laneDerivedRead carries searches and the other reads that any node answers.
+	laneDerivedRead
+	laneCount
+)
+
+// node is one server.
 type node struct {
 	client  *Client
 	id      uint32
 	address string
+	links   [laneCount]link
 
 	startOnce sync.Once
 	isRemoved atomic.Bool
+	// suspectedUntil is a time on the client's clock. Until then, requests that
+	// any node can take prefer other nodes.
+	suspectedUntil atomic.Int64
+}
+
+// link is the state of one lane to one node. Requests go only to an established
+// stream, so a failed connection attempt never makes an outcome unknown.
+type link struct {
 	// stream is the latest stream, which may be retired.
 	stream atomic.Pointer[stream]
 	// failure is the error of the last connection attempt, or nil after a success.
 	failure atomic.Pointer[error]
-	// suspectedUntil is a time on the client's clock. Until then, requests that
-	// any node can take prefer other nodes.
-	suspectedUntil atomic.Int64
 }
 
 func newNode(client *Client, route *sunreachv1.NodeRoute) *node {
@@ -41,8 +59,8 @@ func newNode(client *Client, route *sunreachv1.NodeRoute) *node {
 // start begins connecting, unless it has been called before.
 func (n *node) start() {
 	n.startOnce.Do(func() {
-		if n.client.lifetime.Err() == nil {
-			n.client.goroutines.Go(func() { n.maintainStream(n.client.lifetime) })
+		for class := laneWrite; class < laneCount && n.client.lifetime.Err() == nil; class++ {
+			n.client.goroutines.Go(func() { n.maintainStream(n.client.lifetime, class) })
 		}
 	})
 }
@@ -50,14 +68,16 @@ func (n *node) start() {
 // remove lets the outstanding requests finish and stops reconnecting.
 func (n *node) remove() {
 	n.isRemoved.Store(true)
-	if current := n.stream.Load(); current != nil {
-		current.retire()
+	for class := range laneCount {
+		if current := n.links[class].stream.Load(); current != nil {
+			current.retire()
+		}
 	}
 }
 
 // getStream returns a stream that accepts requests and is not silent, or nil.
-func (n *node) getStream() *stream {
-	if current := n.stream.Load(); current != nil && current.isUsable.Load() {
+func (n *node) getStream(class lane) *stream {
+	if current := n.links[class].stream.Load(); current != nil && current.isUsable.Load() {
 		return current
 	}
 	return nil
@@ -72,21 +92,22 @@ func (n *node) isSuspected() bool {
 	return until != 0
 }
 
-func (n *node) isFirstConnectionPending() bool {
-	return n.stream.Load() == nil && n.failure.Load() == nil
+func (n *node) isFirstConnectionPending(class lane) bool {
+	return n.links[class].stream.Load() == nil && n.links[class].failure.Load() == nil
 }
 
-func (n *node) maintainStream(ctx context.Context) {
+func (n *node) maintainStream(ctx context.Context, class lane) {
+	state := &n.links[class]
 	for delay := minReconnectDelay; !n.isRemoved.Load(); {
 		openedAt := n.client.getTime()
-		current, err := openStream(ctx, n)
+		current, err := openStream(ctx, n, class)
 		if err != nil {
-			n.failure.Store(&err)
+			state.failure.Store(&err)
 			// The node may have been replaced.
 			n.client.requestRefresh()
 		} else {
-			n.stream.Store(current)
-			n.failure.Store(nil)
+			state.stream.Store(current)
+			state.failure.Store(nil)
 			if n.isRemoved.Load() {
 				current.retire()
 			}

@@ -25,8 +25,8 @@ func (c *Client) startAttempt(call *Call, now time.Duration) {
 	if target := table.selectStream(call); target != nil && now < call.deadline && target.enqueue(call, now) {
 		return
 	}
-	failure := table.findFailure()
-	if status.Code(failure) == codes.Unauthenticated && table.findStream(0, nil) == nil {
+	failure := table.findFailure(call.lane)
+	if status.Code(failure) == codes.Unauthenticated && table.findStream(call.lane, 0, nil) == nil {
 		call.setFailure(sunreachv1.Outcome_OUTCOME_ERROR, codeUnauthenticated, status.Convert(failure).Message())
 		c.completeCall(call)
 		return

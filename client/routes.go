@@ -154,23 +154,23 @@ func (t *routeTable) selectStream(call *Call) *stream {
 	if call.Node != 0 && call.AttemptCount == 0 {
 		if requested := t.nodes[call.Node]; requested != nil {
 			requested.start()
-			if target := requested.getStream(); target != nil || requested.isFirstConnectionPending() {
+			if target := requested.getStream(call.lane); target != nil || requested.isFirstConnectionPending(call.lane) {
 				return target
 			}
 		}
 	}
 	if !call.hasShard {
-		return t.findStream(rand.IntN(len(t.localNodes)), call.avoidedNode)
+		return t.findStream(call.lane, rand.IntN(len(t.localNodes)), call.avoidedNode)
 	}
 	startIndex := t.offset + int(call.shard) + call.AttemptCount
 	if call.shard.Region() != t.region {
-		return t.findStream(startIndex, call.avoidedNode)
+		return t.findStream(call.lane, startIndex, call.avoidedNode)
 	}
 	hint := &t.leaders[call.shard.Index()]
 	leader := hint.Load()
 	if leader != nil {
-		if target := leader.getStream(); target != nil && leader == call.avoidedNode {
-			return t.findStream(startIndex, call.avoidedNode)
+		if target := leader.getStream(call.lane); target != nil && leader == call.avoidedNode {
+			return t.findStream(call.lane, startIndex, call.avoidedNode)
 		} else if target != nil {
 			return target
 		}
@@ -178,7 +178,7 @@ func (t *routeTable) selectStream(call *Call) *stream {
 	// The substitute becomes the hint. If it is the new leader it sends no hint
 	// itself, and the old one would direct requests to the failed node as soon as
 	// that is back, before it knows who leads.
-	target := t.findStream(startIndex, call.avoidedNode)
+	target := t.findStream(call.lane, startIndex, call.avoidedNode)
 	if target != nil {
 		hint.CompareAndSwap(leader, target.node)
 	}
@@ -196,11 +196,11 @@ func (t *routeTable) suspectNode(member *node, call *Call, now time.Duration) {
 
 // findStream returns the first usable stream from startIndex on. It falls back
 // on a suspected node, and last on avoidedNode.
-func (t *routeTable) findStream(startIndex int, avoidedNode *node) *stream {
+func (t *routeTable) findStream(class lane, startIndex int, avoidedNode *node) *stream {
 	var fallback *stream
 	for count := range t.localNodes {
 		candidate := t.localNodes[(startIndex+count)%len(t.localNodes)]
-		switch target := candidate.getStream(); {
+		switch target := candidate.getStream(class); {
 		case target == nil:
 		case candidate != avoidedNode && !candidate.isSuspected():
 			return target
@@ -212,9 +212,9 @@ func (t *routeTable) findStream(startIndex int, avoidedNode *node) *stream {
 }
 
 // findFailure returns why a node of the region has no stream, or nil.
-func (t *routeTable) findFailure() error {
+func (t *routeTable) findFailure(class lane) error {
 	for _, member := range t.localNodes {
-		if failure := member.failure.Load(); failure != nil {
+		if failure := member.links[class].failure.Load(); failure != nil {
 			return *failure
 		}
 	}

@@ -29,6 +29,7 @@ const (
 type stream struct {
 	client *Client
 	node   *node
+	lane   lane
 	rpc    grpc.ClientStream
 	cancel context.CancelCauseFunc
 	// isUsable is false while the stream is silent, and once it is retired.
@@ -57,7 +58,7 @@ type sendBuffer struct {
 }
 
 // openStream connects to member and waits for its first message.
-func openStream(ctx context.Context, member *node) (*stream, error) {
+func openStream(ctx context.Context, member *node, class lane) (*stream, error) {
 	client := member.client
 	connection, err := Dial(member.address, client.options)
 	if err != nil {
@@ -76,7 +77,7 @@ func openStream(ctx context.Context, member *node) (*stream, error) {
 		_ = connection.Close()
 		return nil, err
 	}
-	s := &stream{client: client, node: member, rpc: rpc, cancel: cancel, retired: make(chan struct{}), sendSignal: make(chan struct{}, 1)}
+	s := &stream{client: client, node: member, lane: class, rpc: rpc, cancel: cancel, retired: make(chan struct{}), sendSignal: make(chan struct{}, 1)}
 	s.isUsable.Store(true)
 	s.applyControlFields(&greeting)
 	client.goroutines.Go(s.runSender)

@@ -49,7 +49,7 @@ func (s *stream) recordMessage() {
 func (s *stream) checkProgress() {
 	silenceTimeout := s.client.options.SilenceTimeout
 	hasAlternative := false
-	if other := s.client.routes.Load().findStream(0, s.node); other != nil {
+	if other := s.client.routes.Load().findStream(s.lane, 0, s.node); other != nil {
 		hasAlternative = other != s
 	}
 	s.mutex.Lock()
