@@ -276,9 +276,12 @@ func TestEvictedKeysAreFoundInPagesUntilTheyExpire(t *testing.T) {
 	random, table, store := rand.New(rand.NewPCG(1, 2)), New(), kv.NewMemory()
 	table.Advance(testStart)
 	var keys []command.KeyID
-	for _, runLength := range []int{20_000, 3, 5000} {
+	for run, runLength := range []int{20_000, 3, 1000, 5000} {
 		for range runLength {
 			key := makeTimedKey(testStart, random)
+			if run == 2 {
+				key.Low >>= 2 // Leaves most of the run's partitions empty.
+			}
 			keys = append(keys, key)
 			table.InsertFinal(key, makeRecord(key, testStart))
 		}
