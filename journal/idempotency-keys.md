@@ -1,0 +1,59 @@
+# Idempotency keys in bounded memory
+
+**Problem.** A shard sees up to 150,000 keys a second and must remember each for a day, or forever. The store is too slow for
+apply, and replicas checkpoint at different times, so "is it still in memory?" must not decide anything.
+
+## Options
+
+1. **One hash table with eviction by age.** Not built: every insertion misses the cache, and every key needs a deletion.
+2. **Generations by insertion order**, with a watermark at the greatest key time evicted. Not built: one client with a fast
+   clock would move the watermark into the future and send every key to disk, and a lookup could not tell which generation to read.
+3. **Generations by the key's own time.** Chosen. A key has exactly one generation, whose index is small, and eviction drops a
+   whole generation. Keys that arrive after their generation has left memory take the path of opaque keys.
+
+Writing a generation at eviction would need a second copy in each checkpoint until then. Instead each checkpoint writes a
+generation's new keys once, as a run of pages partitioned by hash, and a restart reloads the recent generations from those.
+
+Evidence first named the store's checkpoint index. Then its validity would depend on how far the leader's checkpoints lag.
+Reading the leader's evicted but unstored sets on the event loop makes evidence as fresh as the applied index, and an epoch
+number is enough to judge it.
+
+## Measurements
+
+All are from a 32-core machine with a load average of 30 to 70 from other jobs, so the times are upper bounds.
+
+`go test -bench 'Insert|Lookup' ./internal/economy/idempotency`; an insertion includes the check, eviction and checkpoint encoding:
+
+| | UUIDv7 | Opaque |
+| --- | --- | --- |
+| Insertion | 160 to 195 ns | 260 to 430 ns |
+| Heap after 3M keys | 43.3 MiB | 5.6 MiB |
+| Heap after 100M (opaque: 30M) keys | 43.4 MiB | 5.0 MiB |
+| Disk per key, compressed | 23 B | 38 to 43 B |
+| Store lookup among 6M keys, present and absent | 22 and 30 µs | 22 and 4 µs |
+
+The aim was 100 ns per insertion. About a quarter of the profile was index growth, so a generation now takes its size from its
+predecessor. Three alternating runs did not separate that from noise: 202, 181 and 158 ns before; 172, 156 and 194 ns after.
+
+## Opaque keys were five times as expensive
+
+With `client.opaque_key_share=1.0`, `transfer-peak` did 8,900 writes per CPU-second against 46,900. There were two causes, both in
+how we used Pebble:
+
+- `DB.Get` skips the Bloom filters of the last level, so the lookup of a new key read a data block. An iterator with
+  `UseL6Filters` took an absent key from 16 µs to 4 µs. The figure of 8,900 already includes this.
+- Pebble reserves its memtables from the block cache. Two of 32 MiB left nothing of 64 MiB, and 37% of a node's CPU went to
+  reading and checksumming filter and index blocks. The microbenchmark did not show it. A larger cache alone took the run
+  (`--scale 0.02`, 4,096 in flight) from 10,100 to 22,700 writes per CPU-second.
+
+Side by side at those settings, UUIDv7 keys now give 45,700 and opaque keys 22,800. The rest is the lookup (20% of the CPU) and
+flushes and compactions (22%). Packed runs would avoid one store key per write, but would need filters and compaction of our
+own. We did not build that for the less common kind of key. Once the filters (10 bits per key) outgrow the cache, at roughly
+100M opaque keys per node, lookups will slow down again; we did not measure that size.
+
+## Tests
+
+`TestReplicasAgreeWithModel` runs three replicas with independent checkpoints and restarts, and delayed lookups, against a map.
+It caught four planted defects: accepting evidence two epochs old, ignoring sets that are being stored, no copy-on-write of a
+pending key, and not storing the previous epoch. A fifth, skipping a run after an empty partition, survived, and now has a case in
+`TestEvictedKeysAreFoundInPagesUntilTheyExpire`.

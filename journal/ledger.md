@@ -1,0 +1,52 @@
+# The ledger and its readers
+
+**Problem.** Every write must leave history that support, game servers and a warehouse can read, within 100 bytes of disk per
+write, with nothing slow on the apply path.
+
+## Storage
+
+One page per log entry, with (Raft index, offset) pointers, gives tiny pages at low load. We number entries instead, and seal a
+page at 8 KiB. Pages are then equal on all replicas, a back-pointer is a short difference, and a sequence number is also a cursor.
+
+A chain per unique item would have to travel with the item through every message, listing and trade, and would still need an
+index to find its head. Instead each entry with a serial is also stored under (serial, sequence), and a query asks every shard.
+That costs one store key per move of a unique item. These records are not pruned, so provenance always reaches the mint.
+
+Pruning needs the totals of what it drops, without reading the disk. Appends sum into the open segment, and pruning drops whole
+segments and adds their sums to the opening totals. It depends only on log timestamps and the catalog, so it needs no command.
+
+| On a 32-core machine shared with other jobs | |
+| --- | --- |
+| Append, with checkpoint encoding (`go test -bench Append ./internal/economy/ledger`) | 90 to 97 ns, 19 bytes |
+| A transfer's key and two entries, uncompressed, with 32-bit accounts and large balances | 78 bytes |
+| A node's whole store after `transfer-peak` (8.4M transfers, 1M players), per transfer | 61 to 62 bytes |
+
+## Event streams
+
+An observer on each replica would push with less delay, but a node has only its own cell's shards, and resuming needs a read
+path anyway. So streams only read: each is a cursor per shard, and streams that have caught up share one poll per node and shard.
+There is no buffer to overflow, and a stalled consumer makes no reads. The price is the polling delay.
+
+`go test -run xxx -bench History ./internal/history`: two regions 90 ms apart, 2M entries, load average 75 from other jobs.
+
+| | Batch stream | Unary | HTTP |
+| --- | --- | --- | --- |
+| Ledger of a new player | 0.9 ms | 2.3 ms | 2.1 ms |
+| 100 entries of an ordinary player | 3.0 ms | 3.2 ms | 3.9 ms |
+| 1,000 entries of a player with 200,000 | 4.0 ms | 3.8 ms | 10 ms |
+| One page of a filter that matches none of those | 8.5 ms | 9.5 ms | 8.4 ms |
+| Item with 1 entry, and with 1,000 (an earlier run) | 101, 101 ms | 103, 103 ms | 102, 111 ms |
+
+A stream of 5,000 players opens in 16 ms, and has an event 27 ms after its timestamp at the median and 51 ms at p99. The export
+runs at 990,000 entries/s over gRPC and 144,000 over HTTP, where `protojson` is the likely limit. The CLI was the worst, at
+105,000; without a second pass to compact the JSON, and with parallel encoding, it reaches 200,000.
+
+Two `ledger export --follow` commands ran through a `chaos` run with 25 faults, wiped and rolled-back disks and killed cells
+among them. Their 4.5M and 1.8M entries had no gap or duplicate, and every balance equalled the sum of the entries before it.
+
+## Mistakes
+
+- The service had its own limit on event streams, shared by all roles, so player tokens could have locked game servers out. The
+  server's separate limits replace it.
+- Shards answer an item query at different moments, so a moving item could show `received` without `sent`. The query asks again
+  any shard whose answer is older than the newest entry.
