@@ -29,7 +29,7 @@ All are from a 32-core machine with a load average of 30 to 70 from other jobs, 
 | Insertion | 160 to 195 ns | 260 to 430 ns |
 | Heap after 3M keys | 43.3 MiB | 5.6 MiB |
 | Heap after 100M (opaque: 30M) keys | 43.4 MiB | 5.0 MiB |
-| Disk per key, compressed | 23 B | 38 to 43 B |
+| Disk per key, while the store still compressed | 23 B | 38 to 43 B |
 | Store lookup among 6M keys, present and absent | 22 and 30 µs | 22 and 4 µs |
 
 The aim was 100 ns per insertion. About a quarter of the profile was index growth, so a generation now takes its size from its

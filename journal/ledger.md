@@ -19,7 +19,7 @@ segments and adds their sums to the opening totals. It depends only on log times
 | --- | --- |
 | Append, with checkpoint encoding (`go test -bench Append ./internal/economy/ledger`) | 90 to 97 ns, 19 bytes |
 | A transfer's key and two entries, uncompressed, with 32-bit accounts and large balances | 78 bytes |
-| A node's whole store after `transfer-peak` (8.4M transfers, 1M players), per transfer | 61 to 62 bytes |
+| A node's whole store after `transfer-peak` (8.4M transfers, 1M players), per transfer, while the store still compressed | 61 to 62 bytes |
 
 ## Event streams
 
