@@ -24,7 +24,7 @@ func (s *State) applyCommand(encoded, evidence []byte) command.Result {
 		return result
 	}
 
-	owner := s.players.find(request.Player.Account)
+	owner := s.findPlayer(request.Player.Account)
 	s.caller, s.commandHoldID, s.commandResult = request.Caller, 0, passed
 	result := s.checkPlayer(request, owner)
 	if result.Code == 0 {
@@ -42,7 +42,7 @@ func (s *State) applyCommand(encoded, evidence []byte) command.Result {
 		return result
 	}
 	if owner == nil {
-		owner = s.players.find(request.Player.Account)
+		owner = s.findPlayer(request.Player.Account)
 	}
 	if owner != nil {
 		result.Version = owner.value.version

@@ -142,7 +142,7 @@ func (s *State) applySettlement(settlement *message) {
 	if held.operation.IsOperator() && !s.advanceBroadcast(target, settlement) {
 		return
 	}
-	owner := s.changePlayer(s.players.find(held.account))
+	owner := s.changePlayer(s.findPlayer(held.account))
 	hasBought := result.Code == command.CodeOK && result.Value > 0
 	switch {
 	case hasBought && s.drops.findByTarget(held.target) != nil:

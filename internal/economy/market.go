@@ -124,7 +124,7 @@ func (s *State) endUnsoldListing(target *listingRow, state ListingState, isDepos
 		s.closeListing(target, state, nil)
 		return
 	}
-	seller := s.changePlayer(s.players.find(value.Seller.Account))
+	seller := s.changePlayer(s.findPlayer(value.Seller.Account))
 	goods := command.Amount{Asset: value.Asset, Quantity: value.Quantity, Serial: value.Serial}
 	s.takeItem(&goods)
 	s.creditAmount(seller, &goods, &cause{kind: ledger.KindUnlisted, reference: value.ID})
@@ -250,7 +250,7 @@ func (s *State) settleSale(target *listingRow, sold sale) {
 }
 
 func (s *State) paySeller(value *listing, sold sale) {
-	seller := s.changePlayer(s.players.find(value.Seller.Account))
+	seller := s.changePlayer(s.findPlayer(value.Seller.Account))
 	fee := value.saleFee.ApplyTo(sold.price)
 	why := cause{kind: ledger.KindSold, reference: value.ID, hasCounterparty: true, counterparty: sold.buyer}
 	s.creditAmount(seller, &command.Amount{Asset: value.Currency, Quantity: sold.price - fee}, &why)

@@ -32,9 +32,20 @@ type player struct {
 	held flat.Vector
 	// These are in State.idSets.
 	serials, claimableSerials, holdIDs, listingIDs flat.Vector
+	// A row is 128 bytes, so all that a transfer uses is in one cache line.
+	_ [8]byte
 }
 
 type playerRow = row[player]
+
+// findPlayer returns nil if account does not exist. It is usually the player of
+// the current step, whom the prefetcher has already found.
+func (s *State) findPlayer(account uint64) *playerRow {
+	if owner := s.prefetch.owner; owner != nil && owner.key == account {
+		return owner
+	}
+	return s.players.find(account)
+}
 
 // beginPlayerChange must precede each change to a player's stored fields. It
 // creates the player if owner is nil, and increments the version.

@@ -22,6 +22,10 @@ type prefetcher struct {
 	// steps has one element per command or message of the entry, in order.
 	steps     []prefetchStep
 	stepIndex int
+	// owners has the players of the current window, and owner is the current
+	// step's. Players are never removed, so these stay valid.
+	owners [prefetchWindow]*playerRow
+	owner  *playerRow
 	// checksum consumes the loaded values, so that the compiler keeps the loads.
 	checksum uint64
 }
@@ -68,6 +72,7 @@ func (s *State) advancePrefetch() {
 	if p.stepIndex%prefetchWindow == 0 {
 		s.prefetchSteps(p.steps[p.stepIndex:min(p.stepIndex+prefetchWindow, len(p.steps))])
 	}
+	p.owner = p.owners[p.stepIndex%prefetchWindow]
 	p.stepIndex++
 }
 
@@ -79,18 +84,19 @@ func (s *State) prefetchSteps(steps []prefetchStep) {
 	for index := range steps {
 		checksum += s.keys.Prefetch(steps[index].key)
 	}
-	var storage [prefetchWindow]*playerRow
-	owners := storage[:0]
+	owners := s.prefetch.owners[:len(steps)]
 	for index := range steps {
-		if owner := s.players.find(steps[index].account); owner != nil {
-			owners = append(owners, owner)
+		owners[index] = s.players.find(steps[index].account)
+	}
+	for _, owner := range owners {
+		if owner != nil {
+			checksum += owner.key
 		}
 	}
 	for _, owner := range owners {
-		checksum += owner.key + uint64(owner.value.claimableStacks.Len()+owner.value.listingIDs.Len())
-	}
-	for _, owner := range owners {
-		checksum += uint64(s.stacks.Prefetch(owner.value.stacks))
+		if owner != nil {
+			checksum += uint64(s.stacks.Prefetch(owner.value.stacks))
+		}
 	}
 	s.prefetch.checksum += checksum
 }

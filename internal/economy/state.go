@@ -65,6 +65,8 @@ type State struct {
 	listings table[listing]
 	trades   table[trade]
 	totals   table[Totals]
+	// lastTotals caches the most recently used row, which is never removed.
+	lastTotals *row[Totals]
 	// tables lists the tables in the order in which they must be loaded.
 	tables []storedTable
 

@@ -15,6 +15,8 @@ type row[V any] struct {
 	handle flat.Handle
 	// isStored says that a checkpoint has the row, so removing it needs a deletion.
 	isStored bool
+	// markedIn is the table's epoch if the row is in dirty for the next checkpoint.
+	markedIn uint8
 	value    V
 }
 
@@ -30,6 +32,8 @@ type table[V any] struct {
 	index flat.Map[uint64, flat.Handle]
 	rows  flat.Slab[row[V]]
 	dirty flat.DirtySet
+	// epoch alternates between 1 and 2 with each checkpoint.
+	epoch uint8
 }
 
 // storedTable is the part of a table that does not depend on its value type.
@@ -44,7 +48,7 @@ type storedTable interface {
 func registerTable[V any](s *State, target *table[V], recordType byte,
 	appendValue func([]byte, *row[V]) []byte, loadValue func(*wire.Decoder, *row[V]),
 ) {
-	*target = table[V]{recordType: recordType, checkpoint: &s.checkpoint, appendValue: appendValue, loadValue: loadValue}
+	*target = table[V]{epoch: 1, recordType: recordType, checkpoint: &s.checkpoint, appendValue: appendValue, loadValue: loadValue}
 	s.tables = append(s.tables, target)
 }
 
@@ -67,14 +71,17 @@ func (t *table[V]) allocateRow(key uint64) *row[V] {
 // insert adds a zero row, ready to be changed. key must be absent.
 func (t *table[V]) insert(key uint64) *row[V] {
 	created := t.allocateRow(key)
-	t.dirty.Mark(created.handle)
+	t.edit(created)
 	return created
 }
 
 // edit prepares target for a change and returns its value.
 func (t *table[V]) edit(target *row[V]) *V {
-	if t.dirty.Mark(target.handle) {
-		t.writeRow(target)
+	if target.markedIn != t.epoch {
+		if t.dirty.Mark(target.handle) {
+			t.writeRow(target)
+		}
+		target.markedIn = t.epoch
 	}
 	return &target.value
 }
@@ -102,11 +109,14 @@ func (t *table[V]) encodeRow(source *row[V]) []byte {
 }
 
 func (t *table[V]) writeRow(source *row[V]) {
-	source.isStored = true
+	source.isStored, source.markedIn = true, 0
 	t.checkpoint.running.Set(t.formatKey(source.key), t.encodeRow(source))
 }
 
-func (t *table[V]) beginCheckpoint() { t.dirty.BeginCheckpoint() }
+func (t *table[V]) beginCheckpoint() {
+	t.dirty.BeginCheckpoint()
+	t.epoch = 3 - t.epoch
+}
 
 func (t *table[V]) writeDirtyRow() bool {
 	handle := t.dirty.Pop()

@@ -126,12 +126,13 @@ func (s *State) GetTotals() []Totals {
 }
 
 func (s *State) editTotals(asset catalog.AssetID) *Totals {
-	target := s.totals.find(uint64(asset))
-	if target == nil {
-		target = s.totals.insert(uint64(asset))
-		target.value.Asset = asset
+	if s.lastTotals == nil || s.lastTotals.value.Asset != asset {
+		if s.lastTotals = s.totals.find(uint64(asset)); s.lastTotals == nil {
+			s.lastTotals = s.totals.insert(uint64(asset))
+			s.lastTotals.value.Asset = asset
+		}
 	}
-	return s.totals.edit(target)
+	return s.totals.edit(s.lastTotals)
 }
 
 func appendTotals(buffer []byte, source *row[Totals]) []byte {

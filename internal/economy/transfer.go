@@ -42,7 +42,7 @@ func (s *State) sendTransfer(credit *message) {
 // applyCredit delivers value. Only a transfer can name an unknown recipient,
 // and its sender exists because players are never deleted.
 func (s *State) applyCredit(credit *message) {
-	recipient := s.players.find(credit.player.Account)
+	recipient := s.findPlayer(credit.player.Account)
 	if recipient == nil {
 		s.sendTransfer(&message{
 			kind: messageCredit, ledgerKind: ledger.KindReturned,

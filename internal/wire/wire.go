@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed means that the input is truncated or has an invalid field.
@@ -26,7 +27,9 @@ func AppendBool(buffer []byte, value bool) []byte {
 // Decoder reads fields from a byte slice. After the first failure every read
 // returns a zero value, so callers check Err once, after the last field.
 type Decoder struct {
-	data      []byte
+	data []byte
+	// offset advances instead of data, so that a read stores no pointer.
+	offset    int
 	hasFailed bool
 }
 
@@ -42,31 +45,29 @@ func (d *Decoder) Err() error {
 }
 
 // Fail marks the input as malformed.
-func (d *Decoder) Fail() { d.data, d.hasFailed = nil, true }
+func (d *Decoder) Fail() { d.offset, d.hasFailed = len(d.data), true }
 
 // Len returns the number of unread bytes.
-func (d *Decoder) Len() int { return len(d.data) }
+func (d *Decoder) Len() int { return len(d.data) - d.offset }
 
 // ReadFixed reads length bytes. The result aliases the input.
 func (d *Decoder) ReadFixed(length int) []byte {
-	if length < 0 || length > len(d.data) {
+	if length < 0 || length > d.Len() {
 		d.Fail()
 		return nil
 	}
-	value := d.data[:length:length]
-	d.data = d.data[length:]
-	return value
+	d.offset += length
+	return d.data[d.offset-length : d.offset : d.offset]
 }
 
 // ReadUint8 reads one byte.
 func (d *Decoder) ReadUint8() uint8 {
-	if len(d.data) == 0 {
+	if d.offset >= len(d.data) {
 		d.Fail()
 		return 0
 	}
-	value := d.data[0]
-	d.data = d.data[1:]
-	return value
+	d.offset++
+	return d.data[d.offset-1]
 }
 
 // ReadBool reads a value written by AppendBool.
@@ -82,15 +83,25 @@ func (d *Decoder) ReadUint64() uint64 {
 
 // ReadUvarint reads an unsigned variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {
-	if len(d.data) > 0 && d.data[0] < 0x80 {
-		return uint64(d.ReadUint8())
+	rest := d.data[d.offset:]
+	if len(rest) >= 8 {
+		// The lengths of account numbers and balances are unpredictable, so up
+		// to 8 bytes are decoded without a branch on them.
+		word := binary.LittleEndian.Uint64(rest)
+		if stopBits := ^word & 0x8080808080808080; stopBits != 0 {
+			d.offset += bits.TrailingZeros64(stopBits)/8 + 1
+			word &= stopBits ^ (stopBits - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
 	}
-	value, length := binary.Uvarint(d.data)
+	value, length := binary.Uvarint(rest)
 	if length <= 0 {
 		d.Fail()
 		return 0
 	}
-	d.data = d.data[length:]
+	d.offset += length
 	return value
 }
 
@@ -104,7 +115,7 @@ func (d *Decoder) ReadVarint() int64 {
 // byte, and fails if the input is too short for them.
 func (d *Decoder) ReadCount() int {
 	count := d.ReadUvarint()
-	if count > uint64(len(d.data)) {
+	if count > uint64(d.Len()) {
 		d.Fail()
 		return 0
 	}

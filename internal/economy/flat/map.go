@@ -1,6 +1,10 @@
 package flat
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"math/bits"
+	"math/rand/v2"
+)
 
 const (
 	segmentLength   = 512
@@ -44,7 +48,17 @@ type slot[K comparable, V any] struct {
 	key   K
 }
 
+// integerSeeds are the secrets of the hash of uint64 keys.
+var integerSeeds = [2]uint64{rand.Uint64(), rand.Uint64()}
+
 func hashKey[K comparable](key K) uint32 {
+	// Most keys are accounts and IDs. Two folded multiplications, as in wyhash,
+	// avoid the general hash's indirect calls.
+	if integer, isInteger := any(key).(uint64); isInteger {
+		high, low := bits.Mul64(integer^integerSeeds[0], integer^integerSeeds[1])
+		high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
+		return uint32(high^low) | occupiedBit
+	}
 	return uint32(maphash.Comparable(hashSeed, key)) | occupiedBit
 }
 
