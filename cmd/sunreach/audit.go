@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"text/tabwriter"
@@ -38,10 +39,14 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	} else {
 		err = printAuditReport(report)
 	}
-	if err == nil && report.ViolationCount > 0 {
-		err = fmt.Errorf("the audit failed with violation_count=%d", report.ViolationCount)
+	return errors.Join(err, checkAuditReport(report))
+}
+
+func checkAuditReport(report *audit.Report) error {
+	if report.ViolationCount > 0 {
+		return fmt.Errorf("the audit failed with violation_count=%d", report.ViolationCount)
 	}
-	return err
+	return nil
 }
 
 func printAuditReport(report *audit.Report) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -42,7 +43,7 @@ type restoreCommand struct {
 	Backup string `arg:"" type:"existingdir" help:"Directory written by backup."`
 	directoryFlag
 	machineFlags
-	VerifyOnly bool `help:"Compare the backup with its checksums, and write nothing."`
+	VerifyOnly bool `help:"Check the backup's checksums and audit its contents, and write nothing."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -51,11 +52,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.VerifyOnly {
-		if err := source.Verify(); err != nil {
+		report, err := source.Audit()
+		if err != nil {
 			return err
 		}
-		fmt.Printf("Verified %s.\n", describeBackup(source))
-		return nil
+		return errors.Join(printAuditReport(report), checkAuditReport(report))
 	}
 	world, err := c.selectWorld(source)
 	if err != nil {

@@ -213,4 +213,5 @@ func TestRestoreBackup(t *testing.T) {
 		t.Fatalf("after the replay the world has %d of %d transfers", len(recorded), len(load.acknowledged))
 	}
 	load.waitForBalances(recorded)
+	sunreach.runCommand("audit -d restored")
 }

@@ -86,7 +86,10 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 	}
 	var cut hlc.Timestamp
 	for _, node := range status.Nodes {
-		cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
+		// A node without a ready replica may not have heard its cell's clocks.
+		if slices.ContainsFunc(node.Status.GetReplicas(), (*sunreachv1.ReplicaStatus).GetReady) {
+			cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
+		}
 	}
 	cut = cut.Add(time.Since(requestedAt) + delay)
 

@@ -88,7 +88,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 			requireNoError(t, errors.Join(err, os.WriteFile(path, testCase.change(data), 0o600)))
 			opened, err := Open(directory)
 			if err == nil {
-				err = opened.Verify()
+				_, err = opened.readShard(0, func(*kv.Batch) error { return nil })
 			}
 			if err == nil || !strings.Contains(err.Error(), testCase.expected) {
 				t.Errorf("the error is %v; expected it to contain %q", err, testCase.expected)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/audit"
+	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/node"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -12,14 +14,20 @@ import (
 // restoreBatchSizeBytes bounds the memory that restoring one shard takes.
 const restoreBatchSizeBytes = 8 << 20
 
-// Verify reads every shard file and compares it with its checksum.
-func (b *Backup) Verify() error {
+// Audit compares every shard file with its checksum, and runs the conservation
+// audit on their contents.
+func (b *Backup) Audit() (*audit.Report, error) {
+	auditor := &audit.Auditor{}
 	for _, file := range b.Shards {
-		if err := file.read(b.directory, func(_, _ []byte) error { return nil }); err != nil {
-			return err
+		err := auditor.AddReplica(audit.Replica{
+			Shard: file.Shard, Index: file.AppliedIndex,
+			ReadRecords: func(visit func(key, value []byte) error) error { return file.read(b.directory, visit) },
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return auditor.Finish(b.World.Regions, hlc.FromTime(b.Cut))
 }
 
 // NewWorld returns the backup's topology under a new epoch, so that its nodes

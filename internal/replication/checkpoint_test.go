@@ -14,6 +14,7 @@ import (
 )
 
 func TestLaggingReplicaCatchesUp(t *testing.T) {
+	t.Parallel()
 	for downtime, expectedSnapshotCount := range map[time.Duration]uint64{300 * time.Millisecond: 0, 5 * time.Second: 1} {
 		c := newSingleShardCluster(t, 3)
 		lagging := c.getNode(3)
@@ -31,6 +32,7 @@ func TestLaggingReplicaCatchesUp(t *testing.T) {
 }
 
 func TestSlowReplicaNeedsOnlyOneSnapshot(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	c.tuning.CheckpointInterval, c.tuning.RetainedLogBytes = 20*time.Millisecond, 1
 	for _, n := range c.nodes {
@@ -49,7 +51,22 @@ func TestSlowReplicaNeedsOnlyOneSnapshot(t *testing.T) {
 	}
 }
 
+func TestReplicaThatAwaitsSnapshotIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	lagging := c.getNode(3)
+	c.isolate(lagging)
+	c.runFor(5 * time.Second)
+	clear(c.cutLinks)
+	lagging.stalledUntil = c.now + 8*time.Second
+	if c.runFor(time.Second); lagging.getReplicaStatus().State != replication.StateCatchingUp {
+		c.failf("expected node=%d to be catching up", lagging.id)
+	}
+	c.waitUntilHealthy()
+}
+
 func TestReaderFailsAfterSnapshotReplacesItsData(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	lagging := c.getNode(3)
 	reader := lagging.process.host.GetReader(c.shards[0])
@@ -63,6 +80,7 @@ func TestReaderFailsAfterSnapshotReplacesItsData(t *testing.T) {
 }
 
 func TestLogStaysBoundedWithIdleShard(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 2, 3)
 	c.shards = c.shards[:1]
 	c.runFor(20 * time.Second)
@@ -80,6 +98,7 @@ func TestLogStaysBoundedWithIdleShard(t *testing.T) {
 }
 
 func TestCaptureStopsAtCutOnEveryReplica(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	shard := c.shards[0]
 	for range 20 {
@@ -105,6 +124,7 @@ func TestCaptureStopsAtCutOnEveryReplica(t *testing.T) {
 }
 
 func TestCaptureExpires(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	var captureError error
 	c.getNode(1).process.host.CaptureBefore(c.shards[0], func([]byte) bool { return false },
@@ -115,6 +135,7 @@ func TestCaptureExpires(t *testing.T) {
 }
 
 func TestDataDirectoryIsNotReused(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	owner := c.getNode(1)
 	owner.kill()

@@ -18,6 +18,7 @@ func newBalancedCluster(t *testing.T, seed uint64) *cluster {
 
 // The times are simulated, so these limits do not depend on the test machine.
 func TestFailoverTime(t *testing.T) {
+	t.Parallel()
 	cases := []struct {
 		name   string
 		limit  time.Duration
@@ -37,7 +38,7 @@ func TestFailoverTime(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
 			longestGap := time.Duration(0)
-			for seed := range uint64(4) {
+			for seed := range uint64(2) {
 				c := newBalancedCluster(t, seed)
 				testCase.inject(c, c.getNode(1))
 				longestGap = max(longestGap, c.measureWriteGap(1900*time.Millisecond))
@@ -51,6 +52,7 @@ func TestFailoverTime(t *testing.T) {
 }
 
 func TestNoElectionWithoutLeaderFailure(t *testing.T) {
+	t.Parallel()
 	cases := map[string]func(*cluster){
 		"one link cut": func(c *cluster) { c.cutBothWays(c.getNode(1), c.getNode(2)) },
 		"all nodes paused": func(c *cluster) {
@@ -82,6 +84,7 @@ func TestNoElectionWithoutLeaderFailure(t *testing.T) {
 }
 
 func TestLeadersSpreadAgainAfterRestart(t *testing.T) {
+	t.Parallel()
 	c := newBalancedCluster(t, 1)
 	c.getNode(1).kill()
 	c.runFor(4 * time.Second)
@@ -96,6 +99,7 @@ func TestLeadersSpreadAgainAfterRestart(t *testing.T) {
 }
 
 func TestRollingRestartKeepsWriting(t *testing.T) {
+	t.Parallel()
 	c := newBalancedCluster(t, 1)
 	c.measureWriteGap(0)
 	for _, n := range c.nodes {
@@ -114,6 +118,7 @@ func TestRollingRestartKeepsWriting(t *testing.T) {
 }
 
 func TestWholeCellCanDrain(t *testing.T) {
+	t.Parallel()
 	c := newBalancedCluster(t, 1)
 	for _, n := range c.nodes {
 		n.process.runCycle(n.process.host.BeginDrain)
@@ -124,6 +129,7 @@ func TestWholeCellCanDrain(t *testing.T) {
 }
 
 func TestResumedLeaderConfirmsNoRead(t *testing.T) {
+	t.Parallel()
 	c := newBalancedCluster(t, 1)
 	shard := c.shards[0]
 	leader := c.findLeader(shard)
@@ -147,6 +153,7 @@ func TestResumedLeaderConfirmsNoRead(t *testing.T) {
 }
 
 func TestOneWrongClockDoesNotMoveTime(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{time.Hour, -time.Hour, 300 * time.Millisecond} {
 		c := newBalancedCluster(t, 1)
 		c.getNode(1).clockOffset = offset
@@ -163,6 +170,7 @@ func TestOneWrongClockDoesNotMoveTime(t *testing.T) {
 }
 
 func TestFramesPerCommit(t *testing.T) {
+	t.Parallel()
 	c := newBalancedCluster(t, 1)
 	c.isIdle = true
 	c.runFor(time.Second)

@@ -43,10 +43,10 @@ type group struct {
 	last   position
 	// lastChangeIndex is at least the index of the last membership change in the log.
 	lastChangeIndex uint64
-	// recentCommit and laggedCommit are the commit index as of the last two
-	// multiples of lagInterval.
-	recentCommit, laggedCommit uint64
-	nextLagSampleAt            time.Duration
+	// recentCommit and laggedCommit are the group's commit index as of the last
+	// two multiples of lagInterval, and leaderCommit as of the last heartbeat.
+	recentCommit, laggedCommit, leaderCommit uint64
+	nextLagSampleAt                          time.Duration
 
 	log raftLog
 	// replicatedIndex is an index that every replica has, according to a leader.
@@ -137,7 +137,7 @@ func (g *group) tick() {
 	now := g.host.now
 	if now >= g.nextLagSampleAt {
 		g.nextLagSampleAt = now + lagInterval
-		g.laggedCommit, g.recentCommit = g.recentCommit, g.commit
+		g.laggedCommit, g.recentCommit = g.recentCommit, max(g.commit, g.leaderCommit)
 	}
 	g.processReady()
 	if g.leadership != nil {
@@ -186,7 +186,7 @@ func (g *group) receiveFromLeader(message *raftpb.Message) {
 	if message.GetTerm() >= g.term {
 		g.leaderContactAt = g.host.now
 		if isHeartbeat {
-			g.replicatedIndex = message.GetIndex()
+			g.replicatedIndex, g.leaderCommit = message.GetIndex(), message.GetRejectHint()
 		}
 	}
 	// Responses would pile up behind a stalled write. The leader sends again.
@@ -261,7 +261,7 @@ func (g *group) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		g.startSnapshotSender(replicaID(message.GetTo()))
 	case raftpb.MsgHeartbeat:
-		message.Index = new(g.replicatedIndex)
+		message.Index, message.RejectHint = new(g.replicatedIndex), new(g.commit)
 		g.send(message)
 	case raftpb.MsgHeartbeatResp:
 		message.Reject = new(!g.isFitToLead())

@@ -29,6 +29,7 @@ func (n *node) countStoredRecords() (count int) {
 }
 
 func TestShardMovesToAnotherCellAndBack(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 1, 3, 5)
 	for _, cellIndex := range []int{1, 0} {
 		c.runFor(time.Second)
@@ -44,6 +45,7 @@ func TestShardMovesToAnotherCellAndBack(t *testing.T) {
 }
 
 func TestDeadNodeIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := newBalancedCluster(t, 1)
 	c.getNode(2).kill()
 	c.runFor(time.Second)
@@ -56,6 +58,7 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 }
 
 func TestCellGrowsToFiveAndShrinks(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	added := []*node{c.addNode(), c.addNode()}
 	c.changeWorld(func(world *topology.World) {
@@ -70,6 +73,7 @@ func TestCellGrowsToFiveAndShrinks(t *testing.T) {
 }
 
 func TestLeaderWithOldTopologyDoesNotUndoMove(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 1, 3, 3)
 	oldWorld := c.world
 	c.moveShard(c.shards[0], 1)

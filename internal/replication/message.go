@@ -87,9 +87,11 @@ func appendMessageHeader(buffer []byte, kind uint8, shard topology.ShardID) []by
 	return appendUvarints(append(buffer, kind), uint64(shard))
 }
 
-// raftMessage is a message between two replicas. Three uses go beyond Raft's:
+// raftMessage is a message between two replicas. Four uses go beyond Raft's:
 //
 //   - Index of MsgHeartbeat is the least index that every replica has.
+//   - RejectHint of MsgHeartbeat is the leader's commit index. Commit is capped
+//     at what the recipient has, so it does not reveal lag.
 //   - Reject of MsgHeartbeatResp means that the sender should not lead.
 //   - MsgForgetLeader means that the sender has stopped leading.
 type raftMessage struct {

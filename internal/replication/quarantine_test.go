@@ -33,6 +33,7 @@ func (c *cluster) requireNoLeaderFor(duration time.Duration) {
 // Nodes 1 and 2 commit without node 3. Node 2 then forgets those entries and
 // can reach only node 3.
 func TestDamagedDiskCannotElectLaggingReplica(t *testing.T) {
+	t.Parallel()
 	cases := map[string]func(current, old disk) disk{
 		"empty disk": func(_, _ disk) disk { return newDisk() },
 		"old disk":   func(_, old disk) disk { return old },
@@ -61,6 +62,7 @@ func TestDamagedDiskCannotElectLaggingReplica(t *testing.T) {
 
 // The leader answers the probe and fails before it can repair the old disk.
 func TestFloorKeepsOldDiskFromVoting(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	leader, damaged, lagging := c.getNode(1), c.getNode(2), c.getNode(3)
 	oldDisk := damaged.disk.copySynced()
@@ -85,6 +87,7 @@ func TestFloorKeepsOldDiskFromVoting(t *testing.T) {
 }
 
 func TestOldDiskUnderLiveLeaderCatchesUp(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	damaged := c.getNode(2)
 	oldDisk := damaged.disk.copySynced()
@@ -99,6 +102,7 @@ func TestOldDiskUnderLiveLeaderCatchesUp(t *testing.T) {
 }
 
 func TestPowerLossWithOneEmptyDisk(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	wiped := c.getNode(1)
 	previousID := wiped.getReplicaStatus().Replica
@@ -116,6 +120,7 @@ func TestPowerLossWithOneEmptyDisk(t *testing.T) {
 }
 
 func TestOverrideUnblocksRestartedReplica(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	restarted, dead := c.getNode(2), c.getNode(3)
 	dead.kill()
@@ -134,6 +139,7 @@ func TestOverrideUnblocksRestartedReplica(t *testing.T) {
 }
 
 func TestCellOfFiveRestartsWithOneNodeDown(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 5)
 	for _, n := range c.nodes {
 		n.cutPower()
@@ -144,7 +150,28 @@ func TestCellOfFiveRestartsWithOneNodeDown(t *testing.T) {
 	c.waitUntilWritable()
 }
 
+// The replica leaves quarantine without the leader's report, so the leader has
+// not yet been checked against the old disk when its heartbeats arrive.
+func TestOldDiskInCellOfFiveMeetsLeaderLater(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 5)
+	damaged := c.getNode(2)
+	oldDisk := damaged.disk.copySynced()
+	c.runFor(time.Second)
+	c.cutBothWays(c.getNode(1), damaged)
+	damaged.kill()
+	damaged.disk = oldDisk
+	damaged.start()
+	c.waitUntil("the quarantine ends", func() bool { return damaged.getReplicaStatus().State != replication.StateQuarantined })
+	c.runFor(time.Second)
+	delete(c.cutLinks, link{1, damaged.id})
+	c.runFor(time.Second)
+	clear(c.cutLinks)
+	c.waitUntilHealthy()
+}
+
 func TestNothingCommitsBeforeMajorityHasSynced(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	c.getNode(3).pausedUntil = c.now + time.Minute
 	c.getNode(2).stalledUntil = c.now + time.Minute
@@ -168,6 +195,7 @@ func (s failingStore) Flush() error {
 }
 
 func TestStoreFailureStopsNodeWithoutLosingLog(t *testing.T) {
+	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	var flushError error
 	c.isFatalExpected = true

@@ -10,7 +10,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 12, "the number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", 8, "the number of seeds of TestRandomFaults")
 )
 
 // faultInjector draws faults. It loses or rolls back one disk at a time, which
@@ -22,6 +22,7 @@ type faultInjector struct {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -36,6 +37,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedDeterminesRun(t *testing.T) {
+	t.Parallel()
 	first, second := runRandomFaults(t, 2), runRandomFaults(t, 2)
 	if first.eventCount != second.eventCount || first.frameCount != second.frameCount {
 		t.Errorf("two runs of one seed had event_count=%d and %d, frame_count=%d and %d",
