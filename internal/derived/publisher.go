@@ -28,6 +28,7 @@ type publisher struct {
 	tracker *leaderboard.Tracker
 	// nextTracker is being filled by a rescan, or is nil.
 	nextTracker *leaderboard.Tracker
+	encoder     listingEncoder
 	payload     []byte
 }
 
@@ -42,8 +43,9 @@ func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change 
 // whole shard delays no write.
 func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) {
 	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}}
+	encoder := listingEncoder{state: state}
 	state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
-		snapshot.Data = search.AppendListing(snapshot.Data, &listing)
+		snapshot.Data = encoder.appendListing(snapshot.Data, &listing)
 	})
 	for row := range state.PriceRows() {
 		snapshot.Data = search.AppendPriceRow(snapshot.Data, &row)
@@ -57,7 +59,7 @@ func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *eco
 	p := s.publishers[shard]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.position, p.tracker, p.nextTracker = snapshot.Position, tracker, nil
+	p.position, p.tracker, p.nextTracker, p.encoder = snapshot.Position, tracker, nil, encoder
 }
 
 // OnApply implements shard.Observer.
@@ -75,7 +77,7 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	}
 	p.payload = p.payload[:0]
 	for changeIndex := range output.ListingChanges {
-		p.payload = search.AppendListing(p.payload, &output.ListingChanges[changeIndex])
+		p.payload = p.encoder.appendListing(p.payload, &output.ListingChanges[changeIndex])
 	}
 	for rowIndex := range output.PriceChanges {
 		p.payload = search.AppendPriceRow(p.payload, &output.PriceChanges[rowIndex])
@@ -93,7 +95,7 @@ func (s *Service) OnReset(shard topology.ShardID) {
 	p := s.publishers[shard]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.tracker, p.nextTracker = nil, nil
+	p.tracker, p.nextTracker, p.encoder = nil, nil, listingEncoder{}
 }
 
 // publishSummaries publishes the top players of each local replica, and starts

@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/search"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -64,7 +65,8 @@ func (s *Service) finishIndexRead(read *indexRead) string {
 	return read.token.String()
 }
 
-// SearchListings answers a search from the local index.
+// SearchListings answers a search from the local index. The page's listings are
+// already encoded: they appear when the page is marshaled.
 func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
 	query, failure := s.newTranslator().TranslateSearch(request)
 	if failure != nil {
@@ -91,20 +93,10 @@ func (s *Service) executeSearch(ctx context.Context, query *protocol.Search) *su
 	s.queryCount.Add(1)
 	read := s.beginIndexRead(ctx, query.Regions, query.Token)
 	query.IsShardExcluded = read.isShardExcluded
-	listings, next := s.index.Search(&query.Query)
-	page := &sunreachv1.ListingPage{
-		Listings:         make([]*sunreachv1.Listing, len(listings)),
-		NextPageToken:    query.FormatPageToken(next),
-		MissingRegions:   read.missingRegions,
-		Watermarks:       read.regionWatermarks,
-		ConsistencyToken: s.finishIndexRead(read),
-	}
-	// The catalog is read again, because a listing may be newer than the translator's.
-	formatter, staleRegions := s.getFormatter(), s.getStaleRegions(time.Now())
-	for index := range listings {
-		page.Listings[index] = formatter.BuildListing(&listings[index])
-		page.Listings[index].Unreachable = staleRegions.Contains(topology.GetObjectShard(listings[index].ID).Region())
-	}
+	page := &sunreachv1.ListingPage{MissingRegions: read.missingRegions, Watermarks: read.regionWatermarks}
+	staleRegions := s.getStaleRegions(time.Now())
+	next := s.index.Search(&query.Query, func(results []search.Result) { setEncodedListings(page, results, staleRegions) })
+	page.NextPageToken, page.ConsistencyToken = query.FormatPageToken(next), s.finishIndexRead(read)
 	return &sunreachv1.ReadResponse{ConsistencyToken: page.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: page}}
 }
 

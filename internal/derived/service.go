@@ -87,10 +87,6 @@ func (s *Service) newTranslator() *protocol.Translator {
 	return &protocol.Translator{Layout: s.layout, Catalog: s.backend.GetCatalog()}
 }
 
-func (s *Service) getFormatter() economy.Formatter {
-	return economy.Formatter{Layout: s.layout, Catalog: s.backend.GetCatalog()}
-}
-
 // getStaleRegions returns the regions that are unreachable or whose feed is silent.
 func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
 	stale := s.backend.GetUnreachableRegions()

@@ -95,11 +95,11 @@ func (s *Service) WatchListing(ctx context.Context, request *sunreachv1.WatchReq
 func (s *Service) readListing(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
 	owner := topology.GetObjectShard(watch.ID)
 	read := s.beginIndexRead(ctx, topology.RegionSet(0).With(owner.Region()), watch.Token)
-	listing, exists := s.index.FindListing(watch.ID)
-	if !exists || listing.Version < watch.AfterVersion || read.isShardExcluded(owner) {
+	document, exists := s.index.FindDocument(watch.ID)
+	message := &sunreachv1.Listing{}
+	if !exists || message.UnmarshalVT(document) != nil || message.GetVersion() < watch.AfterVersion || read.isShardExcluded(owner) {
 		return s.ownerReads.read(ctx, watchTarget{id: watch.ID})
 	}
-	message := s.getFormatter().BuildListing(&listing)
 	message.Unreachable = s.getStaleRegions(time.Now()).Contains(owner.Region())
 	message.ConsistencyToken = s.finishIndexRead(read)
 	return &sunreachv1.ReadResponse{ConsistencyToken: message.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: message}}

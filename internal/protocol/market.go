@@ -15,7 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/leaderboard"
-	"github.com/sulvane/sunreach/internal/search/selection"
+	"github.com/sulvane/sunreach/internal/search"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -69,7 +69,7 @@ func (t *Translator) parseToken(text string) token.Token {
 
 // Search is a validated SearchListingsRequest.
 type Search struct {
-	selection.Query
+	search.Query
 	Regions topology.RegionSet
 	Token   token.Token
 	order   byte
@@ -80,7 +80,7 @@ func (t *Translator) TranslateSearch(request *sunreachv1.SearchListingsRequest) 
 	t.failure, t.scope = nil, ""
 	order, listingType := t.findChoice("order", request.GetOrder(), searchOrders), t.findChoice("type", request.GetType(), listingTypes)
 	result := &Search{Regions: t.findRegions(request.GetRegion()), Token: t.parseToken(request.GetConsistencyToken()), order: byte(order)}
-	result.Query = selection.Query{
+	result.Query = search.Query{
 		ExcludesAuctions:   listingTypes[listingType] == "fixed_price",
 		ExcludesFixedPrice: listingTypes[listingType] == "auction",
 		IsSortedByClosing:  strings.HasPrefix(searchOrders[order], "closing"),
@@ -98,7 +98,7 @@ func (t *Translator) TranslateSearch(request *sunreachv1.SearchListingsRequest) 
 }
 
 // selectAssets intersects the request's filters on the item type.
-func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest, query *selection.Query) {
+func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest, query *search.Query) {
 	query.MatchesAllAssets = true
 	restrict := func(sortedIDs []catalog.AssetID) {
 		if !query.MatchesAllAssets {
@@ -134,7 +134,7 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest, que
 }
 
 // FormatPageToken returns the page_token of the page that begins at start, which may be nil.
-func (s *Search) FormatPageToken(start *selection.Key) string {
+func (s *Search) FormatPageToken(start *search.Key) string {
 	if start == nil {
 		return ""
 	}
@@ -143,7 +143,7 @@ func (s *Search) FormatPageToken(start *selection.Key) string {
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(encoded, start.ListingID))
 }
 
-func (t *Translator) parseSearchPageToken(text string, order byte) *selection.Key {
+func (t *Translator) parseSearchPageToken(text string, order byte) *search.Key {
 	if text == "" {
 		return nil
 	}
@@ -152,7 +152,7 @@ func (t *Translator) parseSearchPageToken(text string, order byte) *selection.Ke
 		t.failField("page_token", "=%s is not the next_page_token of a search with order=%q", quote(text), searchOrders[order])
 		return nil
 	}
-	return &selection.Key{Value: int64(binary.LittleEndian.Uint64(encoded[2:])), ListingID: binary.LittleEndian.Uint64(encoded[10:])}
+	return &search.Key{Value: int64(binary.LittleEndian.Uint64(encoded[2:])), ListingID: binary.LittleEndian.Uint64(encoded[10:])}
 }
 
 // PriceQuery is a validated GetPriceHistoryRequest.

@@ -7,7 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/search/selection"
+	"github.com/sulvane/sunreach/internal/search"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -25,7 +25,7 @@ func TestTranslateSearchIntersectsAssetFilters(t *testing.T) {
 }
 
 func TestTranslateSearchNamesInvalidField(t *testing.T) {
-	closingToken := (&Search{order: 2}).FormatPageToken(&selection.Key{})
+	closingToken := (&Search{order: 2}).FormatPageToken(&search.Key{})
 	for expected, request := range map[string]*sunreachv1.SearchListingsRequest{
 		`assets="tin"`:       {Assets: []string{"tin"}},
 		`category="ores"`:    {Category: "ores"},
@@ -47,7 +47,7 @@ func TestTranslateSearchNamesInvalidField(t *testing.T) {
 }
 
 func FuzzSearchPageToken(f *testing.F) {
-	f.Add((&Search{}).FormatPageToken(&selection.Key{Value: 5, ListingID: 7}))
+	f.Add((&Search{}).FormatPageToken(&search.Key{Value: 5, ListingID: 7}))
 	f.Fuzz(func(t *testing.T, pageToken string) {
 		query, failure := newMarketTranslator().TranslateSearch(&sunreachv1.SearchListingsRequest{PageToken: pageToken})
 		if failure != nil || query.Start == nil {

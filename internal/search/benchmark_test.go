@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +62,7 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 		{"everything_by_closing_in_price_range", Query{MatchesAllAssets: true, IsSortedByClosing: true}, 100},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
+			var page []byte
 			query := benchmark.query
 			query.Limit, query.MaxPrice = 20, math.MaxInt64
 			for b.Loop() {
@@ -70,18 +70,25 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 					query.MinPrice = random.Int64N(priceCount / 2)
 					query.MaxPrice = query.MinPrice + benchmark.priceWidth
 				}
-				index.Search(&query)
+				index.Search(&query, func(results []Result) {
+					page = page[:0]
+					for _, result := range results {
+						page = append(page, result.Document...)
+					}
+				})
 			}
 		})
 	}
-	b.Run("remove_and_add", func(b *testing.B) {
+	// One call applies about 32 changes at full load.
+	b.Run("32_changes", func(b *testing.B) {
 		var payload []byte
 		for b.Loop() {
-			sequence := random.IntN(listingCount)
-			payload = appendListing(appendRemoval(payload[:0], getListingID(sequence)), sequence)
-			if err := index.ApplyChanges(shards[sequence%len(shards)], slices.Values([][]byte{payload})); err != nil {
-				b.Fatal(err)
+			payload = payload[:0]
+			for range 16 {
+				sequence := random.IntN(listingCount/len(shards)) * len(shards)
+				payload = appendListing(AppendRemoval(payload, getListingID(sequence)), sequence)
 			}
+			applyChanges(b, index, shards[0], payload)
 		}
 	})
 }

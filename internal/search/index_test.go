@@ -1,7 +1,9 @@
 package search
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -11,8 +13,6 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/economy"
-	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -29,40 +29,46 @@ func applyChanges(t testing.TB, index *Index, shard topology.ShardID, payload []
 	}
 }
 
+// generateListing returns a listing whose document has a typical size and is unique.
 func generateListing(random *rand.Rand, listingID uint64, asset catalog.AssetID, priceCount int64) Listing {
-	listing := Listing{Listing: economy.Listing{
-		State: economy.ListingOpen, CreatedAt: 1_800_000_000_000_000,
-		ID: listingID, Version: random.Uint64N(100), Asset: asset, Currency: 1 + catalog.AssetID(random.IntN(10)/9),
-		Quantity: 1 + random.Int64N(5), UnitPrice: 1 + random.Int64N(priceCount),
-		ClosesAt: hlc.Timestamp(1_800_000_000_000_000 + random.Int64N(priceCount)),
-		Seller:   topology.PlayerID{Account: random.Uint64N(40_000_000), Region: topology.GetObjectShard(listingID).Region()},
-	}}
-	if random.IntN(3) == 0 {
-		listing.Auction = command.AuctionTerms{StartingBid: listing.UnitPrice, MinIncrement: 1}
-		listing.UnitPrice, listing.HighestBid = 0, random.Int64N(priceCount)
+	return Listing{
+		ID: listingID, Asset: asset, Currency: 1 + catalog.AssetID(random.IntN(10)/9), IsAuction: random.IntN(3) == 0,
+		UnitPrice: 1 + random.Int64N(priceCount), ClosesAt: hlc.Timestamp(1_800_000_000_000_000 + random.Int64N(priceCount)),
+		Document: binary.LittleEndian.AppendUint64(make([]byte, 72, 80), random.Uint64()),
 	}
-	return listing
+}
+
+func searchPage(index *Index, query *Query) (page []Result, next *Key) {
+	next = index.Search(query, func(results []Result) {
+		for _, result := range results {
+			page = append(page, Result{result.ListingID, bytes.Clone(result.Document)})
+		}
+	})
+	return page, next
 }
 
 // searchByFullScan is the reference implementation, without pagination.
-func searchByFullScan(listings map[uint64]Listing, query *Query) []Listing {
+func searchByFullScan(listings map[uint64]Listing, query *Query) (results []Result) {
 	matches := slices.DeleteFunc(slices.Collect(maps.Values(listings)), func(l Listing) bool {
 		return !query.MatchesAllAssets && !slices.Contains(query.Assets, l.Asset) ||
 			query.Currency != 0 && query.Currency != l.Currency ||
-			l.IsAuction() && query.ExcludesAuctions || !l.IsAuction() && query.ExcludesFixedPrice ||
-			getSortPrice(&l) < query.MinPrice || getSortPrice(&l) > query.MaxPrice ||
+			l.IsAuction && query.ExcludesAuctions || !l.IsAuction && query.ExcludesFixedPrice ||
+			l.UnitPrice < query.MinPrice || l.UnitPrice > query.MaxPrice ||
 			query.IsShardExcluded != nil && query.IsShardExcluded(topology.GetObjectShard(l.ID))
 	})
 	slices.SortFunc(matches, func(a, b Listing) int {
 		if query.IsSortedByClosing {
 			return cmp.Or(cmp.Compare(a.ClosesAt, b.ClosesAt), cmp.Compare(a.ID, b.ID))
 		}
-		return cmp.Or(cmp.Compare(getSortPrice(&a), getSortPrice(&b)), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(a.UnitPrice, b.UnitPrice), cmp.Compare(a.ID, b.ID))
 	})
 	if query.IsDescending {
 		slices.Reverse(matches)
 	}
-	return matches
+	for _, match := range matches {
+		results = append(results, Result{match.ID, match.Document})
+	}
+	return results
 }
 
 func generateQuery(random *rand.Rand) *Query {
@@ -85,9 +91,9 @@ func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings 
 	t.Helper()
 	for range 25 {
 		query := generateQuery(random)
-		var actual []Listing
+		var actual []Result
 		for {
-			page, next := index.Search(query)
+			page, next := searchPage(index, query)
 			if next != nil && len(page) != query.Limit {
 				t.Fatalf("query %+v returned %d listings and a next page", query, len(page))
 			}
@@ -107,20 +113,24 @@ func TestSearchMatchesFullScan(t *testing.T) {
 	index, lagging, listings := newTestIndex(), newTestIndex(), map[uint64]Listing{}
 	// The index grows, churns, shrinks until leaves merge, and grows again.
 	for _, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
+		payloads := map[topology.ShardID][]byte{}
 		for range 8000 {
 			shard := shards[random.IntN(len(shards))]
 			listingID := topology.NewObjectID(shard, 1+random.Uint64N(1200))
 			if random.IntN(100) < removalPercent {
 				delete(listings, listingID)
-				applyChanges(t, index, shard, appendRemoval(nil, listingID))
+				payloads[shard] = AppendRemoval(payloads[shard], listingID)
 				continue
 			}
 			listing := generateListing(random, listingID, catalog.AssetID(1+random.IntN(1+random.IntN(4))), 400)
 			if random.IntN(10) == 0 {
-				listing.Attributes = make([]byte, 1+random.IntN(command.MaxAttributesSizeBytes))
+				listing.Document = append(listing.Document, make([]byte, random.IntN(1500))...)
 			}
 			listings[listingID] = listing
-			applyChanges(t, index, shard, AppendListing(nil, &listing))
+			payloads[shard] = AppendListing(payloads[shard], &listing)
+		}
+		for shard, payload := range payloads {
+			applyChanges(t, index, shard, payload)
 		}
 		checkRandomQueries(t, random, index, listings)
 		for _, shard := range shards {
@@ -158,13 +168,13 @@ func TestPriceHistorySumsShardsOnce(t *testing.T) {
 
 func FuzzApplySnapshot(f *testing.F) {
 	listing := generateListing(rand.New(rand.NewPCG(1, 1)), 1, 1, 100)
-	f.Add(AppendPriceRow(appendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
+	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		index := newTestIndex()
 		if index.ApplySnapshot(0, payload) != nil {
 			return
 		}
-		index.Search(&Query{MatchesAllAssets: true, MaxPrice: math.MaxInt64, Limit: 10})
+		searchPage(index, &Query{MatchesAllAssets: true, MaxPrice: math.MaxInt64, Limit: 10})
 		restored := newTestIndex()
 		if err := restored.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil || restored.CountListings() != index.CountListings() {
 			t.Fatalf("snapshot of %d listings restored %d: err=%v", index.CountListings(), restored.CountListings(), err)
@@ -197,8 +207,8 @@ func TestSearchesRunDuringSnapshots(t *testing.T) {
 	defer group.Wait()
 	group.Go(func() { applySnapshots(10) })
 	for round := range 20 {
-		listings, _ := index.Search(&Query{Assets: []catalog.AssetID{1}, MatchesAllAssets: round%2 == 0, MaxPrice: math.MaxInt64, Limit: listingCount})
-		if count := len(slices.DeleteFunc(listings, func(l Listing) bool { return l.Asset != 1 })); count != listingCount/2 {
+		listings, _ := searchPage(index, &Query{Assets: []catalog.AssetID{1}, MatchesAllAssets: round%2 == 0, MaxPrice: math.MaxInt64, Limit: listingCount})
+		if count := len(slices.DeleteFunc(listings, func(r Result) bool { return r.ListingID%2 == 0 })); count != listingCount/2 {
 			t.Errorf("search found %d of the %d listings that are in both snapshots", count, listingCount/2)
 		}
 	}

@@ -5,15 +5,46 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/sulvane/sunreach/internal/search/selection"
+	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // Query selects one page of listings.
-type Query = selection.Query
+type Query struct {
+	// Assets are distinct item types. They are ignored if MatchesAllAssets is set.
+	Assets           []catalog.AssetID
+	MatchesAllAssets bool
+	// Currency is zero to match all currencies.
+	Currency                             catalog.AssetID
+	ExcludesAuctions, ExcludesFixedPrice bool
+	// MinPrice and MaxPrice are inclusive bounds on the unit price.
+	MinPrice, MaxPrice int64
+	// IsSortedByClosing selects the closing time instead of the price as the sort key.
+	IsSortedByClosing bool
+	IsDescending      bool
+	// Start, if not nil, is the key of the page's first listing, as returned by Search.
+	Start *Key
+	// Limit is the page size. It must be positive.
+	Limit int
+	// IsShardExcluded, if not nil, selects shards whose listings are left out.
+	IsShardExcluded func(topology.ShardID) bool
+}
 
-// Search returns a page of listings, and the start of the next page or nil.
-func (x *Index) Search(query *Query) ([]Listing, *Key) {
+// maxNarrowAssetCount is the number of item types that a search covers in about 0.1 ms.
+const maxNarrowAssetCount = 64
+
+// IsWide reports whether the search may take milliseconds instead of microseconds.
+func (q *Query) IsWide() bool { return q.MatchesAllAssets || len(q.Assets) > maxNarrowAssetCount }
+
+// Result is one listing of a page.
+type Result struct {
+	ListingID uint64
+	Document  []byte
+}
+
+// Search calls copyPage once, with a page that is valid only during the call.
+// It returns the start of the next page, or nil.
+func (x *Index) Search(query *Query, copyPage func([]Result)) *Key {
 	page := newPageBuilder(query)
 	if query.IsWide() {
 		x.wideMutex.RLock()
@@ -30,20 +61,17 @@ func (x *Index) Search(query *Query) ([]Listing, *Key) {
 			page.scanBooks(x.books[asset])
 		}
 	}
-	// Locating all bodies before decoding any lets their cache misses overlap.
-	bodies := make([][]byte, min(len(page.entries), query.Limit))
-	for index := range bodies {
+	// Locating all documents before copying any lets their cache misses overlap.
+	results := make([]Result, min(len(page.entries), query.Limit))
+	for index := range results {
 		found := &page.entries[index]
-		bodies[index] = x.getShard(topology.GetObjectShard(found.ListingID)).arena.get(found.stored)
+		results[index] = Result{found.ListingID, getDocument(x.getShard(topology.GetObjectShard(found.ListingID)).arena.get(found.stored))}
 	}
-	listings := make([]Listing, len(bodies))
-	for index, body := range bodies {
-		copyListing(body, &listings[index])
-	}
+	copyPage(results)
 	if len(page.entries) > query.Limit {
-		return listings, &page.entries[query.Limit].Key
+		return &page.entries[query.Limit].Key
 	}
-	return listings, nil
+	return nil
 }
 
 // pageBuilder keeps the best Limit+1 entries of the books that it has scanned.
@@ -81,7 +109,7 @@ func newPageBuilder(query *Query) *pageBuilder {
 func (p *pageBuilder) scanBooks(books []*book) {
 	for _, current := range books {
 		switch {
-		case p.Currency != 0 && p.Currency != current.currency,
+		case current.byPrice.length == 0, p.Currency != 0 && p.Currency != current.currency,
 			current.isAuction && p.ExcludesAuctions, !current.isAuction && p.ExcludesFixedPrice:
 		case !p.IsSortedByClosing:
 			current.byPrice.scan(p.lower, p.upper, p.IsDescending, p.offerEntry)

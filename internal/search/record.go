@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/sulvane/sunreach/internal/economy"
-	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -19,19 +19,20 @@ const (
 	itemPriceRow
 )
 
-// maxListingSizeBytes bounds the body of an itemListing.
-const maxListingSizeBytes = command.MaxAttributesSizeBytes + 256
+// maxListingSizeBytes bounds the body of an itemListing. The longest has 1 KiB
+// of attributes and about 500 bytes of names and numbers.
+const maxListingSizeBytes = 2048
 
-// Listing is the form in which the index stores and returns listings.
-type Listing = economy.ListingImage
-
-// getSortPrice returns the unit price by which listing is filtered and sorted.
-// For an auction it is the highest or else the starting bid per unit, rounded up.
-func getSortPrice(listing *Listing) int64 {
-	if !listing.IsAuction() {
-		return listing.UnitPrice
-	}
-	return (max(listing.HighestBid, listing.Auction.StartingBid)-1)/listing.Quantity + 1
+// Listing is an open listing: what it is filtered and sorted by, and what a search returns.
+type Listing struct {
+	ID              uint64
+	Asset, Currency catalog.AssetID
+	IsAuction       bool
+	UnitPrice       int64
+	ClosesAt        hlc.Timestamp
+	// Document is opaque. It is the listing in the form that clients receive, so
+	// that a search copies its results instead of decoding and encoding them.
+	Document []byte
 }
 
 // beginItem appends an item's header and returns the offset of its body.
@@ -52,28 +53,42 @@ func readItem(decoder *wire.Decoder) (kind byte, body []byte) {
 	return header[0], decoder.ReadFixed(int(binary.LittleEndian.Uint16(header[1:])))
 }
 
-// AppendListing appends to a payload an item that adds or replaces listing, or
-// removes it if it is closed.
+// AppendListing appends to a payload an item that adds or replaces listing.
+// The first byte of its body is the offset of the document.
 func AppendListing(payload []byte, listing *Listing) []byte {
-	if listing.State != economy.ListingOpen {
-		return appendRemoval(payload, listing.ID)
-	}
 	payload, bodyOffset := beginItem(payload, itemListing)
-	return finishItem(append(listing.Append(payload), listing.Attributes...), bodyOffset)
+	payload = wire.AppendBool(binary.LittleEndian.AppendUint64(append(payload, 0), listing.ID), listing.IsAuction)
+	for _, value := range [...]int64{int64(listing.Asset), int64(listing.Currency), listing.UnitPrice, int64(listing.ClosesAt)} {
+		payload = binary.AppendUvarint(payload, uint64(value))
+	}
+	payload[bodyOffset] = byte(len(payload) - bodyOffset)
+	return finishItem(append(payload, listing.Document...), bodyOffset)
 }
 
-func appendRemoval(payload []byte, listingID uint64) []byte {
+// AppendRemoval appends to a payload an item that removes a listing.
+func AppendRemoval(payload []byte, listingID uint64) []byte {
 	payload, bodyOffset := beginItem(payload, itemRemoval)
 	return finishItem(binary.LittleEndian.AppendUint64(payload, listingID), bodyOffset)
 }
 
-// decodeListing overwrites listing with an item's body. Attributes aliases body.
-func decodeListing(body []byte, listing *Listing) error {
+// decodeListing parses an item's body. Document aliases body.
+func decodeListing(body []byte) (Listing, error) {
 	decoder := wire.NewDecoder(body)
-	listing.Decode(&decoder)
-	listing.Attributes = decoder.ReadFixed(decoder.Len())
-	if decoder.Err() != nil || listing.Quantity <= 0 || len(body) > maxListingSizeBytes {
-		return fmt.Errorf("listing id=%d: %w", listing.ID, wire.ErrMalformed)
+	documentOffset := int(decoder.ReadUint8())
+	listing := Listing{
+		ID:        decoder.ReadUint64(),
+		IsAuction: decoder.ReadBool(),
+		Asset:     catalog.AssetID(decoder.ReadUvarint()),
+		Currency:  catalog.AssetID(decoder.ReadUvarint()),
+		UnitPrice: int64(decoder.ReadUvarint()),
+		ClosesAt:  hlc.Timestamp(decoder.ReadUvarint()),
 	}
-	return nil
+	if decoder.Err() != nil || documentOffset != len(body)-decoder.Len() || len(body) > maxListingSizeBytes {
+		return Listing{}, fmt.Errorf("listing id=%d: %w", listing.ID, wire.ErrMalformed)
+	}
+	listing.Document = getDocument(body)
+	return listing, nil
 }
+
+// getDocument returns the document of a body that decodeListing has accepted.
+func getDocument(body []byte) []byte { return body[body[0]:] }

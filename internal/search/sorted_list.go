@@ -1,15 +1,20 @@
 package search
 
-import (
-	"slices"
-
-	"github.com/sulvane/sunreach/internal/search/selection"
-)
+import "slices"
 
 const leafCapacity = 64
 
-// Key is a listing's position in a sort order.
-type Key = selection.Key
+// Key is a listing's position in a sort order: a price or a closing time, with
+// the listing's ID to break ties.
+type Key struct {
+	Value     int64
+	ListingID uint64
+}
+
+// IsLess reports whether k precedes other in ascending order.
+func (k Key) IsLess(other Key) bool {
+	return k.Value < other.Value || k.Value == other.Value && k.ListingID < other.ListingID
+}
 
 // entry carries the value of the other sort order too, so that a scan can
 // filter on it without visiting the listing, and the listing's location, which

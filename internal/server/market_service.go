@@ -7,6 +7,7 @@ import (
 )
 
 // Market answers the queries on derived data. Failures are in ReadResponse.Error.
+// A search may return its listings encoded, as the page's unknown fields.
 type Market interface {
 	// TrySearchListings returns nil if the search would wait or take long.
 	TrySearchListings(request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse
@@ -48,7 +49,14 @@ type marketService struct {
 
 func (m *marketService) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) (*sunreachv1.ListingPage, error) {
 	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: request}})
-	return response.GetListingPage(), err
+	if err != nil {
+		return nil, err
+	}
+	// The listings are encoded, and JSON needs them as fields.
+	page := response.GetListingPage()
+	encoded := page.ProtoReflect().GetUnknown()
+	page.ProtoReflect().SetUnknown(nil)
+	return page, page.UnmarshalVT(encoded)
 }
 
 func (m *marketService) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) (*sunreachv1.PriceHistory, error) {
