@@ -4,6 +4,7 @@ config_version: 3
 http:
   rules:
     - {selector: sunreach.v1.EconomyService.Write, post: /v1/write, body: "*"}
+    - {selector: sunreach.v1.EconomyService.SendBatch, post: /v1/batch, body: "*"}
     - {selector: sunreach.v1.EconomyService.GetPlayer, get: "/v1/players/{player}"}
     - {selector: sunreach.v1.EconomyService.GetRequestStatus, get: "/v1/players/{player}/requests/{idempotency_key}"}
     - {selector: sunreach.v1.EconomyService.ListPlayerListings, get: "/v1/players/{player}/listings"}

@@ -21,7 +21,7 @@ const (
 	// MaxServiceTokenLifetime bounds the lifetime of every role's token but a player's.
 	MaxServiceTokenLifetime = 366 * 24 * time.Hour
 	// MaxPlayerTokenLifetime bounds the lifetime of a player's token.
-	MaxPlayerTokenLifetime  = 24 * time.Hour
+	MaxPlayerTokenLifetime = 24 * time.Hour
 )
 
 // Role is the scope of a token.

@@ -19,6 +19,7 @@ var (
 // requests about its own player.
 var methodRoles = map[string][]Role{
 	"EconomyService/Batch":              serviceRoles,
+	"EconomyService/SendBatch":          serviceRoles,
 	"EconomyService/Write":              {RoleOperator, RoleGameServer, RolePlayer},
 	"EconomyService/GetPlayer":          everyRole,
 	"EconomyService/GetListing":         everyRole,

@@ -26,7 +26,7 @@ const (
 	// measured, because measuring takes time on the event loop.
 	unmeasuredReadCount = 64
 
-	callSlabSize = 256
+	minCallSlabSize = 16
 	// commandCapacityBytes holds a typical command. A larger buffer is not reused.
 	commandCapacityBytes    = 96
 	maxCommandCapacityBytes = 1024
@@ -57,7 +57,11 @@ type batchStream struct {
 }
 
 func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequest, sunreachv1.BatchResponse]) error {
-	stream := &batchStream{server: e.server, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	return e.server.serveBatchStream(rpc)
+}
+
+func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
+	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
 	// Returning cancels the RPC's context, which ends the reader.
 	go stream.runReader()
 	return stream.runWriter()
@@ -119,8 +123,8 @@ func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch) 
 	}
 	s.outstandingCount += batch.Len()
 	for kind, elements := range batch.Elements {
-		for len(s.free[kind]) < len(elements) {
-			s.allocateSlab(grpccodec.Kind(kind))
+		if missingCount := len(elements) - len(s.free[kind]); missingCount > 0 {
+			s.allocateSlab(grpccodec.Kind(kind), max(missingCount, minCallSlabSize))
 		}
 		remainingCount := len(s.free[kind]) - len(elements)
 		calls, s.free[kind] = append(calls, s.free[kind][remainingCount:]...), s.free[kind][:remainingCount]
@@ -128,14 +132,14 @@ func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch) 
 	return calls
 }
 
-func (s *batchStream) allocateSlab(kind grpccodec.Kind) {
-	slab := make([]shard.Call, callSlabSize)
+func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
+	slab := make([]shard.Call, callCount)
 	for index := range slab {
 		slab[index].Receiver = s
 		s.free[kind] = append(s.free[kind], &slab[index])
 	}
 	if kind == grpccodec.KindWrite {
-		commands := make([]byte, callSlabSize*commandCapacityBytes)
+		commands := make([]byte, callCount*commandCapacityBytes)
 		for index := range slab {
 			slab[index].Command = commands[index*commandCapacityBytes:][:0:commandCapacityBytes]
 		}

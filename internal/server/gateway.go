@@ -78,6 +78,12 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 		writeHTTPError(w, http.StatusUnauthorized, describeError(err))
 		return
 	}
+	// The gateway would drop such a header silently.
+	if key := r.Header.Get(idempotencyKeyHeader); strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }) {
+		message := fmt.Sprintf("the Idempotency-Key header %.128q is not printable ASCII; put such a key in the body", key)
+		writeHTTPError(w, http.StatusBadRequest, protocol.BuildError(command.CodeInvalidArgument, message))
+		return
+	}
 	maxBodySizeBytes := int64(grpccodec.MaxMessageSizeBytes)
 	if principal.Role == auth.RolePlayer {
 		maxBodySizeBytes = maxPlayerRequestSizeBytes

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/server"
@@ -125,6 +126,13 @@ func TestHTTPInputErrorsNameTheCause(t *testing.T) {
 	}
 }
 
+func TestNonASCIIKeyHeaderIsRejected(t *testing.T) {
+	result := sendHTTP(t, servertest.Start(t, servertest.Options{NodeCount: 1}), "/v1/write", transferJSON, "Idempotency-Key", "clé")
+	if result.status != http.StatusBadRequest || !strings.Contains(result.Error.Message, "not printable ASCII") {
+		t.Fatalf("response = %d %s, expected 400 with the cause", result.status, result.body)
+	}
+}
+
 func TestOpenAPIDocumentIsServed(t *testing.T) {
 	result := sendHTTP(t, servertest.Start(t, servertest.Options{NodeCount: 1}), "/openapi.json", "")
 	if result.status != http.StatusOK || !strings.Contains(result.body, `"/v1/write"`) {
@@ -146,5 +154,26 @@ func TestDebugLogHasTheKeyAndTheResult(t *testing.T) {
 	expected := regexp.MustCompile(`key_id=\w{32} player=europe:1 idempotency_key="receipt 7" operation=transfer caller=tester\n.*key_id=\w{32} code=ok`)
 	if records, err := os.ReadFile(logPath); err != nil || !expected.Match(records) {
 		t.Fatalf("log = %q, %v; expected a match of %v", records, err, expected)
+	}
+}
+
+func TestHTTPBatchAnswersEveryRequest(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+		servertest.AnswerOK(node, call)
+		if call.Query == nil {
+			time.AfterFunc(250*time.Millisecond, func() { servertest.Complete(call) })
+		}
+		return call.Query != nil
+	}})
+	result := sendHTTP(t, world, "/v1/batch", `{"write_ids": [7], "writes": [{"idempotency_key": "k",`+transferJSON[1:]+`],
+		"read_ids": [8], "reads": [{"get_player": {"player": "europe:3"}}]}`)
+	lines := strings.ReplaceAll(result.body, " ", "")
+	for _, expected := range []string{`"read_ids":["8"],"reads":[{"player":{"player":"europe:3"}}]`, `"write_ids":["7"],"writes":[{"outcome":"OUTCOME_OK"`} {
+		if result.status != http.StatusOK || !strings.Contains(lines, expected) {
+			t.Errorf("response = %d %s, expected it to contain %s", result.status, lines, expected)
+		}
+	}
+	if result := sendHTTP(t, world, "/v1/batch", `{"write_ids": [7]}`); result.status != http.StatusBadRequest {
+		t.Errorf("response to an ID without a request = %d %s, expected 400", result.status, result.body)
 	}
 }

@@ -131,8 +131,8 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 		}
 		defer slots.Release(1)
 		guarded.ctx = auth.NewContext(guarded.ctx, principal)
-		// Batch answers its outstanding requests before it ends for a drain or an expiry.
-		if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName {
+		// A batch answers its outstanding requests before it ends for a drain or an expiry.
+		if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
 			return handler(service, guarded)
 		}
 		guarded.principal = principal

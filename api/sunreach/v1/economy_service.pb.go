@@ -632,9 +632,10 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\vPlayerToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xa1\x06\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xe7\x06\n" +
 	"\x0eEconomyService\x12B\n" +
-	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12>\n" +
+	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12D\n" +
+	"\tSendBatch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse0\x01\x12>\n" +
 	"\x05Write\x12\x19.sunreach.v1.WriteRequest\x1a\x1a.sunreach.v1.WriteResponse\x12?\n" +
 	"\tGetPlayer\x12\x1d.sunreach.v1.GetPlayerRequest\x1a\x13.sunreach.v1.Player\x12B\n" +
 	"\n" +
@@ -698,29 +699,31 @@ var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	6,  // 6: sunreach.v1.Routes.leaders:type_name -> sunreach.v1.ShardRoute
 	5,  // 7: sunreach.v1.RegionRoute.nodes:type_name -> sunreach.v1.NodeRoute
 	0,  // 8: sunreach.v1.EconomyService.Batch:input_type -> sunreach.v1.BatchRequest
-	9,  // 9: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
-	13, // 10: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
-	14, // 11: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
-	15, // 12: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
-	16, // 13: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
-	17, // 14: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
-	18, // 15: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
-	19, // 16: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
-	2,  // 17: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	7,  // 18: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 19: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	11, // 20: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	20, // 21: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	21, // 22: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	22, // 23: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	11, // 24: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	23, // 25: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	24, // 26: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	25, // 27: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	3,  // 28: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	8,  // 29: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	19, // [19:30] is the sub-list for method output_type
-	8,  // [8:19] is the sub-list for method input_type
+	0,  // 9: sunreach.v1.EconomyService.SendBatch:input_type -> sunreach.v1.BatchRequest
+	9,  // 10: sunreach.v1.EconomyService.Write:input_type -> sunreach.v1.WriteRequest
+	13, // 11: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
+	14, // 12: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
+	15, // 13: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
+	16, // 14: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
+	17, // 15: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
+	18, // 16: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
+	19, // 17: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
+	2,  // 18: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	7,  // 19: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 20: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 21: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	11, // 22: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	20, // 23: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	21, // 24: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	22, // 25: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	11, // 26: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	23, // 27: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	24, // 28: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	25, // 29: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	3,  // 30: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	8,  // 31: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	20, // [20:32] is the sub-list for method output_type
+	8,  // [8:20] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	EconomyService_Batch_FullMethodName              = "/sunreach.v1.EconomyService/Batch"
+	EconomyService_SendBatch_FullMethodName          = "/sunreach.v1.EconomyService/SendBatch"
 	EconomyService_Write_FullMethodName              = "/sunreach.v1.EconomyService/Write"
 	EconomyService_GetPlayer_FullMethodName          = "/sunreach.v1.EconomyService/GetPlayer"
 	EconomyService_GetListing_FullMethodName         = "/sunreach.v1.EconomyService/GetListing"
@@ -41,6 +42,9 @@ const (
 type EconomyServiceClient interface {
 	// Batch carries many requests per message. Responses come in any order.
 	Batch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
+	// SendBatch is Batch with one request message, for HTTP/JSON. The stream ends
+	// after the last answer.
+	SendBatch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BatchResponse], error)
 	// Write executes one operation.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// GetPlayer returns a player's available, held and claimable assets.
@@ -83,6 +87,25 @@ func (c *economyServiceClient) Batch(ctx context.Context, opts ...grpc.CallOptio
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EconomyService_BatchClient = grpc.BidiStreamingClient[BatchRequest, BatchResponse]
+
+func (c *economyServiceClient) SendBatch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &EconomyService_ServiceDesc.Streams[1], EconomyService_SendBatch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BatchRequest, BatchResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type EconomyService_SendBatchClient = grpc.ServerStreamingClient[BatchResponse]
 
 func (c *economyServiceClient) Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -193,6 +216,9 @@ func (c *economyServiceClient) IssuePlayerToken(ctx context.Context, in *IssuePl
 type EconomyServiceServer interface {
 	// Batch carries many requests per message. Responses come in any order.
 	Batch(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
+	// SendBatch is Batch with one request message, for HTTP/JSON. The stream ends
+	// after the last answer.
+	SendBatch(*BatchRequest, grpc.ServerStreamingServer[BatchResponse]) error
 	// Write executes one operation.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
 	// GetPlayer returns a player's available, held and claimable assets.
@@ -225,6 +251,9 @@ type UnimplementedEconomyServiceServer struct{}
 
 func (UnimplementedEconomyServiceServer) Batch(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedEconomyServiceServer) SendBatch(*BatchRequest, grpc.ServerStreamingServer[BatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method SendBatch not implemented")
 }
 func (UnimplementedEconomyServiceServer) Write(context.Context, *WriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Write not implemented")
@@ -283,6 +312,17 @@ func _EconomyService_Batch_Handler(srv interface{}, stream grpc.ServerStream) er
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EconomyService_BatchServer = grpc.BidiStreamingServer[BatchRequest, BatchResponse]
+
+func _EconomyService_SendBatch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(EconomyServiceServer).SendBatch(m, &grpc.GenericServerStream[BatchRequest, BatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type EconomyService_SendBatchServer = grpc.ServerStreamingServer[BatchResponse]
 
 func _EconomyService_Write_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WriteRequest)
@@ -518,6 +558,11 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _EconomyService_Batch_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "SendBatch",
+			Handler:       _EconomyService_SendBatch_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "sunreach/v1/economy_service.proto",

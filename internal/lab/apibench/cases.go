@@ -92,7 +92,7 @@ func listReads() []benchmarkCase {
 		{name: "get_price_history", text: `get_price_history {asset: "copper_ore" currency: "gold"}`},
 		{name: "get_leaderboard", text: `get_leaderboard {kind: "richest" currency: "gold" limit: 20}`},
 		{name: "watch_listing", setup: own + createListing, isSetupShared: true, text: `watch_listing {id: $id}`},
-		{name: "watch_drop", setup: createDrop, isSetupShared: true, text: `watch_drop {id: $id}`},
+		{name: "watch_drop", maxCount: 200, setup: createDrop, isSetupShared: true, text: `watch_drop {id: $id}`},
 	}
 	for index := range reads {
 		reads[index].isRead = true

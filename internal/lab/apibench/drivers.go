@@ -71,7 +71,7 @@ func openDrivers(ctx context.Context, connected *client.Client, options client.O
 		if err != nil {
 			return nil, nil, errors.Join(err, connection.Close())
 		}
-		drivers, closeScript = append(drivers, driver{"typescript", false, script.run}), script.close
+		drivers, closeScript = append(drivers, driver{"typescript", true, script.run}), script.close
 	}
 	return drivers, func() error {
 		gateway.client.CloseIdleConnections()

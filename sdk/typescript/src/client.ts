@@ -1,4 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
+import { Caller } from "./caller.js";
 import {
   ExportLedgerRequestSchema,
   type LedgerBatch,
@@ -12,12 +13,12 @@ import { type CallOptions, type ClientOptions, Transport } from "./transport.js"
 /** A connection to one region of a world. It is also the default Session. */
 export class Client extends Session {
   constructor(options: ClientOptions) {
-    super(new Transport(options));
+    super(new Caller(new Transport(options)));
   }
 
   /** Returns a session with a consistency token of its own. */
   newSession(): Session {
-    return new Session(this.transport);
+    return new Session(this.caller);
   }
 
   /**
@@ -28,7 +29,7 @@ export class Client extends Session {
     request: MessageInitShape<typeof StreamEventsRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
-    return followLedger(this.transport, options, (cursor = request.cursor ?? "") =>
+    return followLedger(this.caller.transport, options, (cursor = request.cursor ?? "") =>
       buildCall("POST /v1/events", StreamEventsRequestSchema, { ...request, cursor }),
     );
   }
@@ -38,7 +39,7 @@ export class Client extends Session {
     request: MessageInitShape<typeof ExportLedgerRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
-    return followLedger(this.transport, options, (cursor = request.cursor ?? "") =>
+    return followLedger(this.caller.transport, options, (cursor = request.cursor ?? "") =>
       buildCall("GET /v1/ledger", ExportLedgerRequestSchema, { ...request, cursor }),
     );
   }

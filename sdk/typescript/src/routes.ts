@@ -12,6 +12,7 @@ import type { HttpCall } from "./transport.js";
 
 /** An RPC's messages. A generated method descriptor has this shape. */
 export interface Method<Input extends DescMessage, Output extends DescMessage> {
+  localName: string;
   input: Input;
   output: Output;
 }
@@ -24,9 +25,10 @@ export function buildCall<Input extends DescMessage>(
   route: string,
   schema: Input,
   request: MessageInitShape<Input>,
-): Pick<HttpCall, "path" | "body"> {
+): Pick<HttpCall, "path" | "body"> & { message: JsonObject } {
   const [verb, template = ""] = route.split(" ");
-  const fields = toJson(schema, create(schema, request), { useProtoFieldName: true }) as JsonObject;
+  const message = toJson(schema, create(schema, request), { useProtoFieldName: true }) as JsonObject;
+  const fields = { ...message };
   const path = template.replace(/\{(\w+)\}/g, (_, name: string) => {
     const value = fields[name];
     // A URL parser would resolve the last two as relative path segments.
@@ -37,12 +39,12 @@ export function buildCall<Input extends DescMessage>(
     return encodeURIComponent(String(value));
   });
   if (verb === "POST") {
-    return { path, body: fields };
+    return { path, body: fields, message };
   }
   const query = new URLSearchParams(
     Object.entries(fields).flatMap(([name, value]) => [value].flat().map((element) => [name, String(element)])),
   ).toString();
-  return { path: query ? `${path}?${query}` : path };
+  return { path: query ? `${path}?${query}` : path, message };
 }
 
 /** Decodes a response, which a newer node may have given more fields. */

@@ -1,12 +1,14 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { Caller } from "./caller.js";
 import { EconomyService } from "./generated/sunreach/v1/economy_service_pb.js";
 import { HistoryService } from "./generated/sunreach/v1/history_pb.js";
+import { ReadRequestSchema } from "./generated/sunreach/v1/read_pb.js";
 import { MarketService } from "./generated/sunreach/v1/search_pb.js";
 import type { WriteRequestSchema, WriteResponse } from "./generated/sunreach/v1/write_pb.js";
 import { newKey } from "./key.js";
 import { buildCall, type Method, parseResponse } from "./routes.js";
 import { mergeTokens } from "./token.js";
-import type { CallOptions, HttpCall, Transport } from "./transport.js";
+import type { CallOptions, HttpCall } from "./transport.js";
 
 const DEFAULT_WRITE_WAIT_MS = 2000;
 const DEFAULT_WATCH_WAIT_MS = 1000;
@@ -22,7 +24,7 @@ const history = HistoryService.method;
 export class Session {
   #token = "";
 
-  constructor(protected readonly transport: Transport) {}
+  constructor(protected readonly caller: Caller) {}
 
   /** Returns the session's consistency token, to hand to another process. */
   getToken(): string {
@@ -76,7 +78,7 @@ export class Session {
         fields.consistencyToken = mergeTokens(this.#token, fields.consistencyToken ?? "");
       }
       const waitMs = "waitMs" in method.input.field ? fields.waitMs || DEFAULT_WATCH_WAIT_MS : 0;
-      const timeoutMs = options?.timeoutMs ?? this.transport.timeoutMs + waitMs;
+      const timeoutMs = options?.timeoutMs ?? this.caller.transport.timeoutMs + waitMs;
       return this.#call(method, route, fields as MessageInitShape<Input>, { ...options, timeoutMs, waitMs });
     };
   }
@@ -87,7 +89,9 @@ export class Session {
     request: MessageInitShape<Input>,
     options: Omit<HttpCall, "path">,
   ): Promise<MessageShape<Output>> {
-    const call = { ...options, ...buildCall(route, method.input, request) };
-    return parseResponse(method.output, await this.transport.execute(call, (token) => this.mergeToken(token)));
+    const { message, ...target } = buildCall(route, method.input, request);
+    const query = ReadRequestSchema.field[method.localName as keyof typeof ReadRequestSchema.field];
+    const call = { ...options, ...target, element: options.key ? message : query && { [query.name]: message } };
+    return parseResponse(method.output, await this.caller.execute(call, (token) => this.mergeToken(token)));
   }
 }

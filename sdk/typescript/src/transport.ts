@@ -1,5 +1,4 @@
 import { create, fromJson, type JsonObject, type JsonValue } from "@bufbuild/protobuf";
-import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
 
 export interface ClientOptions {
@@ -27,13 +26,15 @@ export interface HttpCall extends CallOptions {
   path: string;
   /** The body of a POST. */
   body?: JsonValue;
+  /** The request as an element of a batch, if it can be one. */
+  element?: JsonValue;
   /** The idempotency key, for a write. */
   key?: string;
   /** How long the server may wait before it answers. */
   waitMs?: number;
 }
 
-type ResponseBody = JsonObject & { outcome?: string; consistency_token?: string };
+export type ResponseBody = JsonObject & { outcome?: string; consistency_token?: string };
 
 /** The result of one attempt. It has a body if a node answered. */
 export interface AttemptResult {
@@ -42,12 +43,10 @@ export interface AttemptResult {
   body?: ResponseBody;
 }
 
-const MIN_BACKOFF_MS = 10;
-const MAX_BACKOFF_MS = 80;
 const ATTEMPT_TIMEOUT_MARGIN_MS = 1000;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
-/** Sends requests to one of several nodes, and retries them by the rules of the five outcomes. */
+/** Sends single attempts to one of several nodes. */
 export class Transport {
   readonly #options: ClientOptions;
   #endpointIndex: number;
@@ -70,37 +69,9 @@ export class Transport {
     return this.#options.timeoutMs ?? 10_000;
   }
 
-  /**
-   * Returns the body of the successful attempt, or throws a SunreachError. It passes the consistency token of each
-   * response, a rejection's too, to observeToken.
-   */
-  async execute(call: HttpCall, observeToken: (token: string) => void): Promise<JsonValue> {
-    const deadline = performance.now() + (call.timeoutMs ?? this.timeoutMs);
-    const attemptTimeoutMs = this.#options.attemptTimeoutMs ?? (call.waitMs ?? 0) + ATTEMPT_TIMEOUT_MARGIN_MS;
-    // Once an attempt may have taken effect, only a final result replaces this.
-    let uncertainOutcome: Outcome | undefined;
-    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const timeoutMs = Math.min(attemptTimeoutMs, deadline - performance.now());
-      const { outcome, detail, body } = await this.attempt(call, timeoutMs, readResult);
-      if (body?.consistency_token) {
-        observeToken(body.consistency_token);
-      }
-      if (outcome === Outcome.OK) {
-        return body ?? null;
-      }
-      if (outcome === Outcome.REJECTED) {
-        throw new SunreachError(outcome, detail, call.key);
-      }
-      if (call.key && (outcome === Outcome.PENDING || (outcome === Outcome.UNKNOWN && !uncertainOutcome))) {
-        uncertainOutcome = outcome;
-      }
-      const isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
-      // Jitter spreads the retries of requests that were refused together.
-      const delayMs = Math.max(detail?.retryAfterMs ?? 0, backoffMs) * (1 + Math.random() / 4);
-      if (!isRetryable || performance.now() + delayMs >= deadline || !(await sleep(delayMs, call.signal))) {
-        throw new SunreachError(uncertainOutcome ?? outcome, detail, call.key);
-      }
-    }
+  /** Returns the timeout of one attempt at call. */
+  getAttemptTimeoutMs(call: HttpCall): number {
+    return this.#options.attemptTimeoutMs ?? (call.waitMs ?? 0) + ATTEMPT_TIMEOUT_MARGIN_MS;
   }
 
   /**
@@ -136,15 +107,18 @@ export class Transport {
     } finally {
       clearTimeout(timer);
     }
-    if (result.outcome === Outcome.UNKNOWN || result.detail?.code === "unavailable") {
-      this.leaveEndpoint(index);
-    }
+    this.recordResult(index, result);
     return result;
   }
 
-  /** Moves on from the endpoint with the given index, once however many calls have failed on it. */
-  leaveEndpoint(index = this.#endpointIndex): void {
-    if (index === this.#endpointIndex) {
+  /** The index of the endpoint that the next attempt goes to. */
+  get endpointIndex(): number {
+    return this.#endpointIndex;
+  }
+
+  /** Moves on from the endpoint with the given index if it could not answer, once however many calls failed on it. */
+  recordResult(index: number, { outcome, detail }: AttemptResult): void {
+    if (index === this.#endpointIndex && (outcome === Outcome.UNKNOWN || detail?.code === "unavailable")) {
       this.#endpointIndex = (index + 1) % this.#options.endpoints.length;
     }
   }
@@ -156,9 +130,14 @@ export async function readResult(response: Response): Promise<AttemptResult> {
   if (response.status === 200) {
     return { outcome: Outcome.OK, body };
   }
+  return classifyBody(body);
+}
+
+/** Classifies a WriteResponse, or the body of an error. */
+export function classifyBody(body: ResponseBody): AttemptResult {
   const outcome = Outcome[String(body.outcome).replace("OUTCOME_", "") as keyof typeof Outcome];
   if (!outcome) {
-    throw new Error(`HTTP status ${response.status} without an outcome`);
+    throw new Error("the response has no outcome");
   }
   return { outcome, body, detail: body.error ? parseDetail(body.error) : undefined };
 }

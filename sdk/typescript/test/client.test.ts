@@ -2,11 +2,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, type ClientOptions, deriveKey, Outcome, SunreachError } from "../src/index.js";
 
-type Reply = [status: number, body: unknown] | Error | "silence";
+type Answer = [status: number, body: unknown];
+type Reply = Answer | Error | "silence";
 
-const OK: Reply = [200, { outcome: "OUTCOME_OK", version: "3" }];
+const OK: Answer = [200, { outcome: "OUTCOME_OK", version: "3" }];
 const PENDING: Reply = [202, { outcome: "OUTCOME_PENDING" }];
-const REJECTED: Reply = [409, { outcome: "OUTCOME_REJECTED", error: { code: "sold_out" } }];
+const REJECTED: Answer = [409, { outcome: "OUTCOME_REJECTED", error: { code: "sold_out" } }];
 const REFUSED: Reply = [429, { outcome: "OUTCOME_REFUSED", error: { code: "overloaded", retry_after_ms: 1 } }];
 const LONG_REFUSAL: Reply = [503, { outcome: "OUTCOME_REFUSED", error: { code: "outbox_full", retry_after_ms: 1e6 } }];
 const KEY_EXPIRED: Reply = [422, { outcome: "OUTCOME_ERROR", error: { code: "key_expired" } }];
@@ -68,11 +69,11 @@ test("a silent node is left for another, with a fresh token", async () => {
   assert.equal(requests[1]?.authorization, "Bearer t2");
 });
 
-test("waitMs 0 reports pending, and an abort reports unknown", async () => {
+test("waitMs 0 reports pending, and an abort after sending reports unknown", async () => {
   await assert.rejects(createClient([PENDING]).client.write({ ...purchase, waitMs: 0 }), { outcome: Outcome.PENDING });
   const controller = new AbortController();
   const write = createClient(["silence"]).client.write(purchase, { signal: controller.signal });
-  controller.abort();
+  setImmediate(() => controller.abort());
   await assert.rejects(write, { outcome: Outcome.UNKNOWN });
 });
 
@@ -90,6 +91,25 @@ test("a session merges the tokens of responses into its searches", async () => {
   await client.searchListings({});
   assert.equal(requests[2]?.url.search, "?assets=a+b&assets=c&consistency_token=10.10.5");
   assert.equal(requests[3]?.url.search, "");
+});
+
+test("concurrent calls share a batch, and only unanswered ones are retried", async () => {
+  const answers = { write_ids: ["2", "0"], writes: [REJECTED[1], OK[1]] };
+  const { client, requests } = createClient([[200, `${JSON.stringify({ result: answers })}\n`], KEY_EXPIRED]);
+  const results = await Promise.all(
+    ["a", "b", "c"].map((idempotencyKey) => client.write({ ...purchase, idempotencyKey }).catch((error) => error)),
+  );
+  assert.deepEqual(
+    results.map((result) => result.outcome),
+    [Outcome.OK, Outcome.UNKNOWN, Outcome.REJECTED],
+  );
+  assert.deepEqual(
+    requests.map(({ url, body }) => [url.pathname, body.write_ids ?? body.idempotency_key]),
+    [
+      ["/v1/batch", [0, 1, 2]],
+      ["/v1/write", "b"],
+    ],
+  );
 });
 
 test("an event stream resumes from its last complete batch", async () => {

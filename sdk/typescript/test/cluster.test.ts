@@ -130,7 +130,17 @@ test("a player token spends its player's gold, and nothing else", async () => {
   });
   const operation = { case: "mint", value: { reason: "test", amounts: value.amounts } } as const;
   await assert.rejects(browser.write({ player, operation }), { code: "permission_denied" });
-  await assert.rejects(browser.getPlayer({ player: "europe:21" }), { code: "permission_denied" });
+  // Concurrent reads: a batch for the service token, and single requests for the player's.
+  for (const [reader, code] of [
+    [client, "player_not_found"],
+    [browser, "permission_denied"],
+  ] as const) {
+    const [own] = await Promise.all([
+      reader.getPlayer({ player }),
+      assert.rejects(reader.getPlayer({ player: "europe:21" }), { outcome: sunreach.Outcome.ERROR, code }),
+    ]);
+    assert.equal(own.available[0]?.quantity, 10n);
+  }
 });
 
 test("writes and events happen exactly once while each node in turn is killed", async () => {

@@ -1,0 +1,56 @@
+import type { JsonObject } from "@bufbuild/protobuf";
+import { Outcome } from "./generated/sunreach/v1/common_pb.js";
+import { type AttemptResult, readResult } from "./transport.js";
+
+/** The start of a streaming response. It has a stream if the outcome is OK. */
+export type OpenResult = AttemptResult & { stream?: ReadableStream<BufferSource> };
+
+export async function openStream(response: Response): Promise<OpenResult> {
+  return response.status === 200 && response.body
+    ? { outcome: Outcome.OK, stream: response.body }
+    : readResult(response);
+}
+
+/** Yields the messages of a streaming RPC, and throws if it fails or is silent for silenceTimeoutMs. */
+export async function* readMessages(
+  stream: ReadableStream<BufferSource>,
+  silenceTimeoutMs: number,
+): AsyncGenerator<JsonObject> {
+  for await (const line of readLines(stream, silenceTimeoutMs)) {
+    const { result } = JSON.parse(line) as { result?: JsonObject };
+    if (!result) {
+      throw new Error(`the stream ended with ${line}`);
+    }
+    yield result;
+  }
+}
+
+/** Yields the complete lines of stream, and throws if it is silent or ends within a line. */
+async function* readLines(stream: ReadableStream<BufferSource>, silenceTimeoutMs: number): AsyncGenerator<string> {
+  const reader = stream.pipeThrough(new TextDecoderStream()).getReader();
+  // Cancelling fails only for a stream that has already failed.
+  const cancel = () => reader.cancel().catch(() => {});
+  let partialLine = "";
+  let isSilent = false;
+  try {
+    for (;;) {
+      const timer = setTimeout(() => {
+        isSilent = true;
+        cancel();
+      }, silenceTimeoutMs);
+      const { done, value } = await reader.read().finally(() => clearTimeout(timer));
+      if (done) {
+        break;
+      }
+      const lines = value.split("\n");
+      lines[0] = partialLine + lines[0];
+      partialLine = lines.pop() ?? "";
+      yield* lines;
+    }
+  } finally {
+    await cancel();
+  }
+  if (isSilent || partialLine) {
+    throw new Error(isSilent ? `no message for ${silenceTimeoutMs} ms` : "the stream ended within a message");
+  }
+}
