@@ -40,6 +40,8 @@ const (
 	MutationDelete
 	// MutationDeleteRange deletes the keys in [Key, Value).
 	MutationDeleteRange
+	// mutationSetShared is stored for a MutationSet whose value is in Batch.sharedValues.
+	mutationSetShared
 )
 
 // Mutation is one change in a Batch.
@@ -54,12 +56,19 @@ const chunkSizeBytes = 256 << 10
 // Batch is an ordered list of mutations that a store applies atomically. It
 // copies its arguments. The zero value is an empty batch.
 type Batch struct {
-	chunks    [][]byte
-	sizeBytes int
+	chunks       [][]byte
+	sharedValues [][]byte
+	sizeBytes    int
 }
 
 // Set stores value, which must not be empty, under key.
 func (b *Batch) Set(key, value []byte) { b.appendMutation(MutationSet, key, value) }
+
+// SetShared is like Set, but does not copy value, which must never change.
+func (b *Batch) SetShared(key, value []byte) {
+	b.appendMutation(mutationSetShared, key, nil)
+	b.sharedValues, b.sizeBytes = append(b.sharedValues, value), b.sizeBytes+len(value)
+}
 
 // Delete removes key.
 func (b *Batch) Delete(key []byte) { b.appendMutation(MutationDelete, key, nil) }
@@ -87,11 +96,16 @@ func (b *Batch) appendMutation(kind MutationKind, key, value []byte) {
 func (b *Batch) All() iter.Seq[Mutation] {
 	const headerSizeBytes = 9
 	return func(yield func(Mutation) bool) {
+		sharedValues := b.sharedValues
 		for _, chunk := range b.chunks {
 			for len(chunk) > 0 {
 				keyEnd := headerSizeBytes + int(binary.LittleEndian.Uint32(chunk[1:]))
 				valueEnd := keyEnd + int(binary.LittleEndian.Uint32(chunk[5:]))
-				if !yield(Mutation{MutationKind(chunk[0]), chunk[headerSizeBytes:keyEnd], chunk[keyEnd:valueEnd]}) {
+				mutation := Mutation{MutationKind(chunk[0]), chunk[headerSizeBytes:keyEnd], chunk[keyEnd:valueEnd]}
+				if mutation.Kind == mutationSetShared {
+					mutation.Kind, mutation.Value, sharedValues = MutationSet, sharedValues[0], sharedValues[1:]
+				}
+				if !yield(mutation) {
 					return
 				}
 				chunk = chunk[valueEnd:]

@@ -125,7 +125,7 @@ func (r *run) writeStep(batch *kv.Batch) (sizeBytes int, isComplete bool) {
 		r.writtenCount++
 		if len(page) > 0 {
 			r.page.position = uint16(r.writtenCount<<16/len(r.partitions) - 1)
-			batch.Set(makePageKey(generationPrefix, r.page), page)
+			batch.SetShared(makePageKey(generationPrefix, r.page), page)
 		}
 		return len(page), r.writtenCount == len(r.partitions)
 	}

@@ -80,7 +80,7 @@ func (l *Ledger) ContinueCheckpoint() (isComplete bool) {
 	writer := &l.writer
 	pageCount := min(len(writer.unwrittenPages), pagesPerCheckpointStep)
 	for _, sealed := range writer.unwrittenPages[:pageCount] {
-		writer.batch.Set(makeKey(pagePrefix, sealed.lastSequence), sealed.data)
+		writer.batch.SetShared(makeKey(pagePrefix, sealed.lastSequence), sealed.data)
 	}
 	itemCount := min(len(writer.unwrittenItems), itemsPerCheckpointStep)
 	for _, item := range writer.unwrittenItems[:itemCount] {
