@@ -1,0 +1,33 @@
+# Tuning the store
+
+**Problem.** In a 20 s profile of `transfer-peak`, Pebble took 9% of a node's CPU, half of it in compression and writes. That
+looked tolerable, and was misleading: compaction had barely begun.
+
+**Method.** The state machine ran Zipf transfers among 1M players on six shards, with a checkpoint every 3M transfers, and the
+batches were saved. The first 50M writes were then replayed into the store with each set of options, waiting for compactions
+after each round. CPU is the process's, less the thread time spent reading the batches. One run each, several at a time on a
+busy machine; the one set that ran three times gave 697, 704 and 713 ns. The batches hold 68 bytes per write: 94% of that is ledger
+and key pages of about 8 KiB that never change, and the rest is 73,000 player records per shard and round.
+
+| Options | CPU per write | Disk per write |
+| --- | --- | --- |
+| At first: fastest compression, L0 compacted at 4, base level 256 MiB | 2,353 ns | 51 B |
+| No compression | 1,251 ns | 65 B |
+| Values of 1 KiB or more in blob files | 892 ns | 51 B |
+| No compression, tables split at key spaces | 856 ns | 66 B |
+| No compression, blob files | 704 ns | 65 B |
+| The same with 4 MiB memtables instead of 32 | 718 ns | 65 B |
+| No compression, lazy compaction (L0 at 16, base level 4 GiB) | 890 ns | 65 B |
+| No compression, split tables, lazy compaction | 587 ns | 65 B |
+| **No compression, blob files, lazy compaction** | **571 ns** | 65 B |
+
+Splitting tables was meant to let compactions move history tables down without rewriting them. None was moved: 2.5 of the 3.2 GB
+were still in L0 at the end, so its figure leaves out work that was only deferred.
+
+**Choice.** Blob files, no compression, lazy compaction, 16 MiB memtables. Pebble lists value separation under its experimental
+options, so the storage tests cover crashes and a flipped bit with it. With 148 MiB live under continuous pruning, the store stayed
+between 185 and 244 MiB over 160 rounds. Compression would save a fifth of the disk for about 190 ns per write.
+
+**What remains** is about half per key (sorting the batch, flushing and compacting the player records) and half the `write` of the
+pages. Rounds now start after 256 MiB of log instead of 128, so that a busy player is written half as often; that change was not
+measured by itself.
