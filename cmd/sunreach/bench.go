@@ -35,6 +35,9 @@ type benchCommand struct {
 	Profile      string `group:"Running world" xor:"world" placeholder:"FILE" help:"Use the world of this client profile."`
 	Catalog      string `group:"Running world" placeholder:"FILE" help:"The world's catalog (default: the sample catalog)."`
 	ReusePlayers bool   `group:"Running world" help:"Skip seeding the players, which an earlier run of at least this scale has done."`
+	DeferCheck   bool   `group:"Running world" help:"Leave the final export and the check to a later run with --append."`
+	Append       bool   `group:"Running world" help:"Continue the --history of a run with --defer-check, on its players."`
+	OneReplica   bool   `group:"Running world" help:"Export one replica of each shard, instead of comparing all."`
 	StartAt      int64  `group:"Running world" placeholder:"UNIX_SECONDS" help:"End the warm-up at this time, so that external faults can be timed."`
 	PartIndex    int    `group:"Running world" help:"This process's index among those that generate the load."`
 	PartCount    int    `group:"Running world" default:"1" help:"The number of processes that generate the load."`
@@ -70,6 +73,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 func (c *benchCommand) newOptions() (options bench.Options, err error) {
 	options = bench.Options{
 		Seed: c.Seed, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep}, ReusesPlayers: c.ReusePlayers,
+		DefersCheck: c.DeferCheck, AppendsHistory: c.Append, ExportsOneReplica: c.OneReplica,
 		Part: load.Part{Index: c.PartIndex, Count: c.PartCount}, CoordinatorAddress: c.Coordinator,
 	}
 	if c.Scale != nil {

@@ -41,6 +41,11 @@ type Options struct {
 	Seed     uint64
 	// HistoryPath keeps the history. The default is a temporary file.
 	HistoryPath string
+	// DefersCheck leaves the final export and the check to a later run on the same
+	// world, which sets AppendsHistory and so needs no initial export either.
+	DefersCheck, AppendsHistory bool
+	// ExportsOneReplica saves most of the final export, and the comparison of replicas.
+	ExportsOneReplica bool
 	// Progress receives a line for each phase and each second.
 	Progress io.Writer
 	// Catalog is the world's catalog. The default is catalog.GetDefault's file.
@@ -108,7 +113,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	defer func() { r.parts.close(err) }()
-	if r.history, err = createHistoryFile(r.HistoryPath); err != nil {
+	if r.history, err = openHistoryFile(r.HistoryPath, r.AppendsHistory && r.Part.Index == 0); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.history.close()) }()
@@ -151,8 +156,15 @@ func newRun(options Options) (*run, error) {
 	if options.Part.Count > 1 && options.Profile == nil {
 		return nil, fmt.Errorf("part_count=%d needs a running world's profile", options.Part.Count)
 	}
-	if options.ReusesPlayers && options.Cluster == nil && options.Profile == nil {
-		return nil, errors.New("reusing players needs a running world")
+	options.ReusesPlayers = options.ReusesPlayers || options.AppendsHistory
+	if (options.ReusesPlayers || options.DefersCheck) && options.Cluster == nil && options.Profile == nil {
+		return nil, errors.New("reusing players, deferring the check and appending to a history need a running world")
+	}
+	if options.Part.Index != 0 {
+		// Part 0 has the merged history.
+		options.HistoryPath = ""
+	} else if (options.DefersCheck || options.AppendsHistory) && options.HistoryPath == "" {
+		return nil, errors.New("deferring the check and appending to a history need a history file")
 	}
 	return &run{Options: options, scenario: &scaled, timeline: &measure.Timeline{}}, nil
 }
@@ -166,6 +178,8 @@ type agreement struct {
 	Digest       [sha256.Size]byte
 	FirstAccount uint64
 	ClockError   time.Duration
+	// Previous is the setup of the history that part 0 appends to.
+	Previous history.Setup
 }
 
 func (r *run) connectGenerator(ctx context.Context) error {
@@ -174,14 +188,16 @@ func (r *run) connectGenerator(ctx context.Context) error {
 		return err
 	}
 	agreements, err := gather(ctx, r.parts, agreement{
-		Digest:       sha256.Sum256(fmt.Appendf(encoded, "%d %d %t %s", r.Seed, r.target.world.Epoch, r.ReusesPlayers, r.Catalog)),
+		Digest:       sha256.Sum256(fmt.Appendf(encoded, "%d %d %t %t %s", r.Seed, r.target.world.Epoch, r.ReusesPlayers, r.AppendsHistory, r.Catalog)),
 		FirstAccount: uint64(time.Now().Unix()) << accountRangeBits,
 		ClockError:   r.parts.clockError,
+		Previous:     r.history.previous,
 	})
 	if err != nil {
 		return err
 	}
-	var clockError time.Duration
+	previous := agreements[0].Previous
+	clockError := time.Duration(previous.ClockErrorMicroseconds) * time.Microsecond
 	for index, other := range agreements {
 		if other.Digest != agreements[0].Digest {
 			return fmt.Errorf("part %d has another scenario, seed, catalog or world than part 0", index)
@@ -200,8 +216,12 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	}
 	background := r.scenario.Background
 	readCount := background.WritesPerSecond * background.ReadsPerWrite * r.scenario.Duration.Seconds()
+	population := r.generator.GetPopulation()
+	if r.AppendsHistory {
+		population = previous.Population
+	}
 	r.recorder.RecordSetup(history.Setup{
-		Layout: r.target.world.Regions, Catalog: r.Catalog, Population: r.generator.GetPopulation(),
+		Layout: r.target.world.Regions, Catalog: r.Catalog, Population: population,
 		ReadSamplingInterval:   1 << bits.Len(uint(readCount/maxRecordedReadCount)),
 		ClockErrorMicroseconds: clockError.Microseconds(),
 	})
@@ -212,7 +232,7 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 	if r.faults, err = newFaultRunner(r); err != nil {
 		return err
 	}
-	if !r.target.isNew && r.Part.Index == 0 {
+	if !r.target.isNew && !r.AppendsHistory && r.Part.Index == 0 {
 		r.printf("Exporting the state before the run")
 		if err := r.recordState(ctx, history.PhaseInitial); err != nil {
 			return fmt.Errorf("export the initial state: %w", err)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -134,14 +135,17 @@ func runParts(t *testing.T, options ...bench.Options) (*bench.Report, error) {
 func TestPartsShareRunsOnOneWorld(t *testing.T) {
 	world := startWorld(t)
 	drop := "drops=[{participant_count=300, stock_count=10, curve=[{duration='1s', relative_rate=1}]}]"
-	options := bench.Options{Scenario: loadScenario(t, "testdata/small.toml", drop, "client.timeout=2m"), Profile: world.GetProfile()}
+	options := bench.Options{
+		Scenario: loadScenario(t, "testdata/small.toml", drop, "client.timeout=2m"), Profile: world.GetProfile(),
+		HistoryPath: filepath.Join(t.TempDir(), "history"), DefersCheck: true,
+	}
 	report, err := runParts(t, options, options, options)
 	requireSafe(t, report, err)
 	if report.DropRequestCount != 300 || report.DropSoldCount != 10 {
 		t.Errorf("sold %d copies to %d requests, expected 10 to 300", report.DropSoldCount, report.DropRequestCount)
 	}
 
-	options.Seed, options.ReusesPlayers = 1, true
+	options.Seed, options.DefersCheck, options.AppendsHistory = 1, false, true
 	options.Scenario = loadScenario(t, "testdata/small.toml", "duration=4s",
 		"faults=[{kind='kill', node='europe-1-a', at='2s', duration='1s', external=true}]")
 	injecting := options
@@ -157,6 +161,11 @@ func TestPartsShareRunsOnOneWorld(t *testing.T) {
 		t.Errorf("fault_count=%d and results=%v, expected one fault and vendor sales by the reused players", report.FaultCount, report.Results)
 	}
 
+	if report.Coverage.DropSoldCount != 10 {
+		t.Errorf("the check covered %d sold copies, expected the 10 of the first run", report.Coverage.DropSoldCount)
+	}
+
+	options.AppendsHistory = false
 	other := options
 	other.Seed++
 	if _, err = runParts(t, options, other); err == nil || !strings.Contains(err.Error(), "part 1 has another scenario, seed") {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 
 	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/lab/checker"
@@ -49,6 +50,10 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 			report.ViolationCount, report.Violations = report.ViolationCount+1, append(report.Violations, result.Undecided)
 		}
 	}
+	r.recordTimings(report)
+	if report.IsCheckDeferred = r.DefersCheck; r.DefersCheck {
+		return report, r.recorder.Err()
+	}
 	r.printf("Auditing the final state and checking every answer")
 	if err := r.checkHistory(ctx, report); err != nil {
 		// The timings are still worth having, but nothing vouches for the answers.
@@ -93,7 +98,6 @@ func (r *run) recordTimings(report *Report) {
 }
 
 func (r *run) checkHistory(ctx context.Context, report *Report) error {
-	r.recordTimings(report)
 	if err := r.recordState(ctx, history.PhaseFinal); err != nil {
 		return fmt.Errorf("export the final state: %w", err)
 	}
@@ -116,5 +120,7 @@ func (r *run) recordState(ctx context.Context, phase history.Phase) error {
 	if err != nil {
 		return err
 	}
-	return checker.RecordState(ctx, r.recorder, phase, r.target.admin, world)
+	return checker.RecordState(ctx, r.recorder, phase, r.target.admin, world, admin.ExportOptions{
+		AllReplicas: phase == history.PhaseFinal && !r.ExportsOneReplica, Concurrency: runtime.GOMAXPROCS(0),
+	})
 }

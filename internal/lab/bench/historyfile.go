@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/lab/history"
 )
 
 // maxQueuedBlockCount is enough blocks for a disk stall of several seconds at full scale.
@@ -16,23 +20,50 @@ const maxQueuedBlockCount = 4096
 type historyFile struct {
 	file        *os.File
 	isTemporary bool
+	// previous is the setup of the earlier runs in the file, if there are any.
+	previous history.Setup
 	// An empty block is a request to report the first error on flushed.
 	blocks  chan []byte
 	flushed chan error
 }
 
-func createHistoryFile(path string) (history *historyFile, err error) {
-	history = &historyFile{isTemporary: path == "", blocks: make(chan []byte, maxQueuedBlockCount), flushed: make(chan error)}
-	if history.isTemporary {
-		history.file, err = os.CreateTemp("", "sunreach-history-")
-	} else {
-		history.file, err = os.Create(path)
+// openHistoryFile creates the file at path, or a temporary one, unless isAppending.
+func openHistoryFile(path string, isAppending bool) (h *historyFile, err error) {
+	h = &historyFile{isTemporary: path == "", blocks: make(chan []byte, maxQueuedBlockCount), flushed: make(chan error)}
+	switch {
+	case h.isTemporary:
+		h.file, err = os.CreateTemp("", "sunreach-history-")
+	case isAppending:
+		h.file, err = os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
+	default:
+		h.file, err = os.Create(path)
 	}
 	if err != nil {
 		return nil, err
 	}
-	go history.writeBlocks()
-	return history, nil
+	go h.writeBlocks()
+	if isAppending {
+		if err := h.readPrevious(); err != nil {
+			return nil, errors.Join(fmt.Errorf("append to history %s: %w", path, err), h.close())
+		}
+	}
+	return h, nil
+}
+
+func (h *historyFile) readPrevious() error {
+	reader, err := h.newReader()
+	if err != nil {
+		return err
+	}
+	recorded, err := history.Open(reader, reader.Size())
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(recorded.Dumps, func(dump history.Dump) bool { return dump.Phase == history.PhaseFinal }) {
+		return errors.New("it has a final state already; only a run that deferred its check can be continued")
+	}
+	h.previous = recorded.Setup
+	return nil
 }
 
 func (h *historyFile) writeBlocks() {

@@ -33,6 +33,8 @@ type Report struct {
 	SendLagP99     float64  `json:"send_lag_p99_ms"`
 	ViolationCount int      `json:"violation_count"`
 	Violations     []string `json:"violations,omitempty"`
+	// IsCheckDeferred means that only a later run checks this one's answers.
+	IsCheckDeferred bool `json:"check_deferred,omitempty"`
 	// Coverage says how much the checker saw.
 	Coverage checker.Coverage `json:"checked"`
 

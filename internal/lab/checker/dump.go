@@ -20,8 +20,10 @@ import (
 // call and while no other client writes. For the final dump, every write must
 // have its final result and every transfer must have had time to arrive;
 // listings may still be expiring.
-func RecordState(ctx context.Context, recorder *history.Recorder, phase history.Phase, client *admin.Client, world *topology.World) error {
-	report, err := NewDumpAuditor(recorder, phase).AuditWorld(ctx, client, world, admin.ExportOptions{AllReplicas: phase == history.PhaseFinal})
+func RecordState(ctx context.Context, recorder *history.Recorder, phase history.Phase,
+	client *admin.Client, world *topology.World, options admin.ExportOptions,
+) error {
+	report, err := NewDumpAuditor(recorder, phase).AuditWorld(ctx, client, world, options)
 	if err != nil {
 		return err
 	}

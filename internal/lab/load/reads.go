@@ -32,7 +32,7 @@ func buildListingRead(w *worker, r *request) {
 func buildSearch(w *worker, r *request) {
 	const categoryShare, priceRangeShare, auctionShare, fixedPriceShare = 0.15, 0.3, 0.2, 0.4
 	rank := w.itemRanks.draw(w.random)
-	query := &sunreachv1.SearchListingsRequest{Currency: currency, Assets: w.itemNames[rank : rank+1]}
+	query := &sunreachv1.SearchListingsRequest{Currency: currency, Assets: w.itemNames[rank : rank+1], PageSize: uint32(w.scenario.Background.SearchPageSize)}
 	if w.drawChance(categoryShare) {
 		query.Assets, query.Category = nil, w.catalog.GetAsset(catalog.AssetID(w.population.Items[rank])).Category
 	}
@@ -60,7 +60,7 @@ func (w *worker) sendOwnSearch(seller topology.PlayerID, terms listingTerms, con
 	query := &sunreachv1.SearchListingsRequest{
 		Assets: []string{terms.item}, Currency: currency, Region: w.layout[seller.Region].Name,
 		MinUnitPrice: terms.getUnitPrice(), MaxUnitPrice: terms.getUnitPrice(),
-		PageSize: maxSearchPageSize, ConsistencyToken: consistencyToken,
+		PageSize: uint32(w.scenario.Background.SearchPageSize), ConsistencyToken: consistencyToken,
 	}
 	r := &request{operation: "own_search", class: classSearch, scheduled: w.clock.Now(), player: seller}
 	// The answer waits for the region's shards to publish their changes.

@@ -127,7 +127,8 @@ type Background struct {
 	// RoamingShare of requests enter at a node outside the player's home region.
 	RoamingShare float64 `toml:"roaming_share"`
 	// UnfundedShare of writes come from players that own nothing.
-	UnfundedShare float64 `toml:"unfunded_share"`
+	UnfundedShare  float64 `toml:"unfunded_share"`
+	SearchPageSize int     `toml:"search_page_size"`
 	// OwnSearchShare of new listings are searched for at once, with their consistency token.
 	OwnSearchShare float64  `toml:"own_search_share"`
 	Writes         WriteMix `toml:"writes"`

@@ -167,6 +167,7 @@ func (v *validator) checkBackground() {
 	v.checkShare("background.market_cross_region_share", background.MarketCrossRegionShare)
 	v.checkShare("background.roaming_share", background.RoamingShare)
 	v.checkShare("background.unfunded_share", background.UnfundedShare)
+	checkRange(v, "background.search_page_size", background.SearchPageSize, 1, 200)
 	v.checkShare("background.own_search_share", background.OwnSearchShare)
 	v.checkMix("background.writes", background.Writes)
 	v.checkMix("background.reads", background.Reads)
