@@ -27,6 +27,8 @@ const (
 	unmeasuredReadCount = 64
 
 	minCallSlabSize = 16
+	// maxIdleCallCount bounds the calls that a stream keeps after a burst.
+	maxIdleCallCount = 8192
 	// commandCapacityBytes holds a typical command. A larger buffer is not reused.
 	commandCapacityBytes    = 96
 	maxCommandCapacityBytes = 1024
@@ -170,6 +172,10 @@ func (s *batchStream) releaseCalls(calls []*shard.Call) {
 	}
 	s.outstandingCount -= len(calls)
 	s.outstandingSizeBytes -= sizeBytes
+	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
+		s.free = [2][]*shard.Call{}
+	}
 	s.mutex.Unlock()
+	clear(calls)
 	notify(s.readerSignal)
 }

@@ -60,3 +60,37 @@ func BenchmarkBatchedTransfer(b *testing.B) {
 	running.Wait()
 	b.ReportMetric(float64(getProcessCPU(b)-startCPU)/float64(b.N), "cpu-ns/op")
 }
+
+// BenchmarkSendWindow measures the same CPU, and the mean latency, at a steady
+// 20,000 transfers per second for several values of Options.SendWindow.
+func BenchmarkSendWindow(b *testing.B) {
+	const interval = 50 * time.Microsecond
+	for _, window := range []time.Duration{time.Nanosecond, time.Millisecond, 5 * time.Millisecond} {
+		b.Run(window.String(), func(b *testing.B) {
+			world := servertest.Start(b, servertest.Options{NodeCount: 1})
+			connected, err := client.Connect(b.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Token: world.Token, SendWindow: window})
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer connected.Close()
+			var totalLatency atomic.Int64
+			var running sync.WaitGroup
+			running.Add(b.N)
+			request, startTime, startCPU := servertest.NewTransfer("europe:1", ""), time.Now(), getProcessCPU(b)
+			for index := range b.N {
+				if delay := time.Until(startTime.Add(time.Duration(index) * interval)); delay > 0 {
+					// time.Sleep rounds up to about 1 ms, which would batch the requests by itself.
+					_ = syscall.Nanosleep(&syscall.Timespec{Nsec: int64(delay)}, nil)
+				}
+				sentAt := time.Now()
+				connected.Submit(&client.Call{Write: request, Done: func(*client.Call) {
+					totalLatency.Add(int64(time.Since(sentAt)))
+					running.Done()
+				}})
+			}
+			running.Wait()
+			b.ReportMetric(float64(getProcessCPU(b)-startCPU)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(totalLatency.Load())/float64(b.N), "latency-ns")
+		})
+	}
+}

@@ -1,0 +1,63 @@
+# The batch stream and the Go client
+
+A request's own work at the API is under a microsecond. Waking goroutines and making system calls for it costs far more,
+so the client's job is to batch without making a quiet caller wait, and to notice a dead node without mistaking a slow
+request for one. All figures come from a 32-core machine that other work kept at a load average of 20 to 60, so they show
+ratios, not limits.
+
+## Send window
+
+`go test ./internal/server -bench SendWindow -benchtime 40000x -cpu 4`: 20,000 transfers/s, client and server in one
+process, a backend that does nothing. CPU includes the pacing loop, which is the same in every row. Three runs:
+
+| Window | CPU per request | Mean latency |
+| --- | --- | --- |
+| None | 78, 81, 83 µs | 0.20 to 0.25 ms |
+| 1 ms | 35, 33, 34 µs | 0.9 to 1.0 ms |
+| 5 ms | 24, 26, 24 µs | 3.2 to 3.3 ms |
+
+The default is 1 ms: most of the saving for under a millisecond. The window is the minimum gap between batches, not a delay
+before each, and it is skipped when one request at a time is in flight. A lone write never waits.
+
+## Per-request CPU
+
+The generated `BatchRequest` would allocate every element. Both sides split the message into its encoded elements instead
+(`internal/grpccodec`), and reuse one request, one response and slabs of calls. Protobuf concatenation lets a client
+append an element to an open batch, so a request is encoded once for all of its attempts.
+
+`-bench BatchedTransfer -benchtime 2000000x -cpu 1`, client and server together, without TLS, alternating:
+
+| | CPU per transfer | Allocations |
+| --- | --- | --- |
+| Nested messages allocated | 1.34, 1.34, 1.16 µs | 5 |
+| vtprotobuf pools for the four most frequent operations | 1.08, 0.98, 1.07 µs | 2 |
+
+At a load average near 60 the same comparison gave 2.2 against 1.5 to 2.4 µs, and could not be told from noise. In the
+profile the server has a little over half of the total; its largest items are the SHA-256 of the key (10% of the total) and
+decoding (8%). A hand-written decoder for transfers could save part of the latter, and was not built: it would state the
+schema a second time for about 0.05 µs.
+
+gRPC's default buffer pool has no tier between 32 KiB and 1 MiB, so the codec has its own. That came from reading its
+source, and was not measured by itself.
+
+## Telling silence from slowness
+
+A remote purchase takes up to 250 ms and a pending one 2 s, so no request timeout can detect a paused node in 300 ms. The
+server therefore sends an empty message every 100 ms while it owes answers. Client pings were the alternative; a stream that
+the server has stopped reading, for flow control, could not answer them.
+
+Silence counts watchdog ticks, not time, so a paused client does not blame its nodes. A silent stream is set aside, not
+closed, for another 3 s: a node that is only short of CPU should not also get a wave of TLS handshakes.
+
+Two mistakes surfaced in fault runs:
+
+- A node that is cut off from its cell but not from clients keeps sending heartbeats, and stayed the leader hint, with a
+  bystander p99 near 2 s for the whole fault. A node that answers `unavailable` or `unknown` now loses its hints.
+- A new leader sends no hint about itself, so requests returned to the old one when it restarted. The substitute now
+  becomes the hint.
+
+## One connection was wrong
+
+The first design had one stream per node, for the largest batches. On 18 machines at full scale the servers' write p99 was
+under 65 ms while clients saw 150 to 900 ms: write results queued behind 80 to 150 MB/s of search pages per generator.
+Writes, shard reads and searches now have a connection each. The cost is up to three messages per window instead of one.

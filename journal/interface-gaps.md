@@ -1,0 +1,44 @@
+# Gaps between interfaces
+
+`sunreach bench-api` times every operation through each interface on one cell of three nodes, with UUIDv7 and opaque keys,
+and with a small and a 50,000-item inventory. The runs below shared the machine with other work (load average 20 to 70) and
+had 400 to 8,000 requests per row, so server CPU includes much idle polling. Only differences of 2x or more mean anything.
+
+| Transfer, UUIDv7 | Per second | Server CPU | Client CPU |
+| --- | --- | --- | --- |
+| Batch stream, 640 in flight | 66,000 | 42 µs | 3.5 µs |
+| Go client's blocking calls, 640 in flight | 63,000 | 50 µs | 23 µs |
+| Unary gRPC, 64 in flight | 6,700 | 380 µs | 96 µs |
+| HTTP/JSON, 64 in flight | 5,300 | 660 µs | 308 µs |
+| TypeScript, one HTTP request per call, 64 in flight | 740 | 2,880 µs | 1,890 µs |
+
+## The worst gap: the TypeScript client
+
+It was first written with one `fetch` per call, on the guess that only browsers would use it. A game server on Node.js would
+have paid about a millisecond per write. The options were gRPC from Node.js, which needs a second transport beside the
+browsers' one; a unary batch, in which one pending purchase holds up every other answer; and one request with a streamed
+response. The last reuses the batch stream's code and heartbeats, and is `POST /v1/batch`.
+
+Alternating, 8,000 requests with 640 in flight:
+
+| Transfer | Per second | p99 | Server CPU | Client CPU |
+| --- | --- | --- | --- | --- |
+| One request per call | 1,497; 1,524; 1,594 | 770 to 805 ms | 1,670 to 1,870 µs | 960 to 1,000 µs |
+| Batched | 23,103; 25,005; 20,261 | 54 to 62 ms | 103 to 124 µs | 72 to 76 µs |
+
+`get_player` went from about 2,000 to 16,800 a second. A lone call is sent as before.
+
+## What was not a gap
+
+- No write costs more with a 50,000-item inventory than with two stacks.
+- An opaque key costs 1.1 to 1.9 times a UUIDv7, for its disk lookup.
+- Searching an item type with 200,000 listings costs about 50 µs for a page of 20.
+
+## Found and not closed here
+
+| Operation | Cost | Cause |
+| --- | --- | --- |
+| `list_ledger_entries`, 20 entries | 240 to 540 µs of server CPU | Each link of the player's chain decodes a page |
+| `get_player`, 10,000 items, over HTTP | 62 ms alone, against 11 ms over gRPC | JSON through reflection, on both sides |
+| First `watch_drop` poll | 200 ms | It waits for the node's next refresh of the drop |
+| Unary gRPC and plain HTTP | 8 to 13 times the stream's server CPU | Wake-ups and system calls per request |

@@ -1,0 +1,30 @@
+# Client tokens
+
+Every request needs a scoped, expiring token, and a batched write has about a microsecond to spend at the API.
+
+| Signature | Verification (prototype, before this code) | Who can issue |
+| --- | --- | --- |
+| Ed25519 | 75 µs | Only the holder of the private key |
+| HMAC-SHA256 | 8.6 µs | Every node |
+
+Public keys on nodes looked safer, until player tokens: a game server has to get one for each login. Either every game
+server holds a signing key, and can then make operator tokens too unless keys are scoped, or nodes sign on request and hold
+a private key anyway. A node can already forge any replicated write, so the shared secret gives it little more. HMAC it is,
+and the faster check matters for millions of distinct player tokens, which a cache serves poorly.
+
+A stream verifies its signature once. Each message then checks the expiry and that the key is still in the ring, which is
+a clock read and a short comparison. Ending a batch stream at expiry would make its outstanding writes unknown every hour,
+so the node answers new requests with `unauthenticated`, sets `draining`, and finishes the old ones.
+
+A node signs a player token with the key of the caller's own token, not with the active key. During a rotation some nodes
+do not have the new key yet, and this way retiring a key also revokes what was issued under it.
+
+## Where the checks are
+
+grpc-gateway's in-process mode skips interceptors, so HTTP would have needed a second table of permissions by route. The
+gateway instead calls the gRPC handlers through a small in-process connection, and one interceptor covers all interfaces.
+It confines a player token by the request's `player` field, whatever the RPC, so a new RPC cannot forget to.
+
+The first version authenticated HTTP only in that interceptor, after the gateway had parsed up to 4 MiB of JSON. It now also
+checks before reading the body. The authorization test found another flaw: a stream that was denied answered with the
+gateway's error format instead of ours.
