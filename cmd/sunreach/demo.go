@@ -57,6 +57,9 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	if report.ViolationCount > 0 {
 		return report.Err()
 	}
+	if !report.Valid {
+		fmt.Printf("\nThe latencies say little: fifteen nodes and their load were too much for %d cores, or the machine was busy.\n", runtime.GOMAXPROCS(0))
+	}
 	fmt.Println("\nEvery safety check held. `sunreach dev` starts this world and leaves it running.")
 	return nil
 }

@@ -54,7 +54,7 @@ func newWindow(measurements *measure.Measurements, index int) Window {
 func (w *Window) addStatus(second int, samples *monitor) {
 	first, last := samples.getSample(second), samples.getSample(second+1)
 	w.Second, w.QueuedCount, w.RSSBytes = second, last.queuedCount, last.rssBytes
-	w.NodeCores = roundTo(last.sumCPUSeconds()-first.sumCPUSeconds(), 2)
+	w.NodeCores = roundTo(max(last.sumCPUSeconds()-first.sumCPUSeconds(), 0), 2)
 }
 
 type windowColumn struct {
