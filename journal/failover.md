@@ -30,3 +30,10 @@ one-minute `drop` had two unplanned leader changes and no violation.
 **Frames per commit.** Raft sends an empty append whenever the commit index moves, which doubles the frames. The host holds empty
 appends until the next tick and drops those that the heartbeat makes redundant. A read's acknowledgement waits for an append's
 response that is about to leave. A cycle of writes and reads takes one frame to and one from each follower.
+
+**A resumed node stalled its healthy peers.** When a node came back from a 4 s pause, the other two stopped for about 130 ms, all of
+it in frame handling. Reads had sent the paused node a heartbeat in every cycle. It answered them all at once, and for each answer
+Raft assembled a 512 KiB append, which the host then dropped as a duplicate: the filter saved the bandwidth but not the work. Now a
+silent follower gets one heartbeat per tick, and after one repeated probe its heartbeat responses are not passed to Raft until the
+next tick or append response. Write p99 in the second of the resume, two pauses in one run of each version: 133 and 137 ms before,
+21 and 29 ms after. The two changes were not measured separately.

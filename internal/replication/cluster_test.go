@@ -203,6 +203,7 @@ func (c *cluster) submitLoad() {
 
 func (c *cluster) sendFrame(from *node, to topology.NodeID, frame []byte) {
 	c.frameCount++
+	c.getNode(to).frameCount++
 	c.transmit(from, c.getNode(to), func(host *replication.Host) { host.Receive(from.id, frame) })
 }
 

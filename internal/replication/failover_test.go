@@ -189,3 +189,17 @@ func TestFramesPerCommit(t *testing.T) {
 		c.failf("one cycle of writes and reads took %d frames; expected one to and one from each follower", extraCount)
 	}
 }
+
+func TestReadsBuildNoBacklogForPausedNode(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	paused := c.getNode(3)
+	paused.pausedUntil = c.now + 3*time.Second
+	c.runFor(time.Second)
+	paused.frameCount = 0
+	// Each peer sends a frame per tick, and the leader's heartbeat may take another.
+	if c.runFor(time.Second); paused.frameCount > 3*20 {
+		c.failf("the paused node was sent %d frames in a second; expected at most 60", paused.frameCount)
+	}
+	c.waitUntilHealthy()
+}

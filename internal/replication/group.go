@@ -175,8 +175,9 @@ func (g *group) receive(message *raftpb.Message) {
 		g.takeoverRequest, g.takeoverExpiresAt = message, g.host.now+handoverTimeout
 		g.processReady()
 		g.tryTakeover()
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.receiveResponse(message)
 	default:
-		g.noteFollowerResponse(message)
 		g.step(message)
 	}
 }
@@ -261,8 +262,7 @@ func (g *group) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		g.startSnapshotSender(replicaID(message.GetTo()))
 	case raftpb.MsgHeartbeat:
-		message.Index, message.RejectHint = new(g.replicatedIndex), new(g.commit)
-		g.send(message)
+		g.sendHeartbeat(message)
 	case raftpb.MsgHeartbeatResp:
 		message.Reject = new(!g.isFitToLead())
 		leader := g.getRecipient(message)

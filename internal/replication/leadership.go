@@ -40,6 +40,10 @@ type follower struct {
 	deferredAppend  *raftpb.Message
 	lastAppendIndex uint64
 	lastAppendAt    time.Duration
+	// isProbeRepeated means that Raft has emitted the last append again, and that
+	// neither an append response nor a tick has come since.
+	isProbeRepeated bool
+	lastHeartbeatAt time.Duration
 
 	snapshotSender *snapshotSender
 	// snapshotIndex is at most that of the follower's snapshot. It is set from
@@ -145,27 +149,48 @@ func (g *group) sendAppend(message *raftpb.Message) {
 	// While it probes, Raft repeats the append on every heartbeat response, and
 	// reads cause a heartbeat in each cycle.
 	if message.GetIndex() == follower.lastAppendIndex && g.host.now-follower.lastAppendAt < tickInterval {
+		follower.isProbeRepeated = true
 		return
 	}
 	follower.deferredAppend, follower.lastAppendIndex, follower.lastAppendAt = nil, message.GetIndex(), g.host.now
 	g.send(message)
 }
 
-func (g *group) noteFollowerResponse(message *raftpb.Message) {
-	follower := g.findFollower(replicaID(message.GetFrom()))
-	if follower == nil || message.GetTerm() != g.term {
+// sendHeartbeat sends a silent follower one heartbeat per tick, however many
+// reads there are, so that it does not wake up to a backlog of them.
+func (g *group) sendHeartbeat(message *raftpb.Message) {
+	follower := g.findFollower(replicaID(message.GetTo()))
+	if follower == nil || !g.isResponsive(follower.replica) && g.host.now-follower.lastHeartbeatAt < tickInterval {
 		return
 	}
-	isHeartbeat := message.GetType() == raftpb.MsgHeartbeatResp
-	if isHeartbeat || message.GetType() == raftpb.MsgAppResp {
-		follower.respondedAt = g.host.now
+	follower.lastHeartbeatAt = g.host.now
+	message.Index, message.RejectHint = new(g.replicatedIndex), new(g.commit)
+	g.send(message)
+}
+
+// receiveResponse handles a follower's answer to an append or a heartbeat.
+func (g *group) receiveResponse(message *raftpb.Message) {
+	follower := g.findFollower(replicaID(message.GetFrom()))
+	if follower == nil || message.GetTerm() != g.term {
+		g.step(message)
+		return
 	}
+	follower.respondedAt = g.host.now
 	switch {
-	case !isHeartbeat:
+	case message.GetType() == raftpb.MsgAppResp:
+		follower.isProbeRepeated = false
 	case message.GetReject():
 		follower.fitSince = 0
 	case follower.fitSince == 0:
 		follower.fitSince = g.host.now
+	}
+	// For each heartbeat response, Raft would assemble the whole probe again. A
+	// follower that resumes after a pause sends hundreds of them at once.
+	if follower.isProbeRepeated {
+		return
+	}
+	if g.step(message); !follower.isReplicating {
+		g.processReady() // sendAppend must see a repeated probe before the next response.
 	}
 }
 
@@ -182,7 +207,7 @@ func (g *group) resetFollowers(node topology.NodeID) {
 }
 
 func (g *group) pauseReplication(follower *follower) {
-	follower.fitSince = 0
+	follower.fitSince, follower.isReplicating = 0, false
 	g.node.ReportUnreachable(uint64(follower.replica))
 }
 
@@ -205,7 +230,7 @@ func (g *group) tickLeadership() {
 		if deferred := follower.deferredAppend; deferred != nil && (follower.match < deferred.GetIndex() || !follower.isReplicating) {
 			g.send(deferred)
 		}
-		follower.deferredAppend = nil
+		follower.deferredAppend, follower.isProbeRepeated = nil, false
 	}
 	// RawNode accepts a local command only from one of its storage threads.
 	g.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)})

@@ -47,6 +47,8 @@ type node struct {
 	// The process does not run before pausedUntil, nor its disk before stalledUntil.
 	pausedUntil, stalledUntil time.Duration
 	process                   *process
+	// frameCount counts the frames sent to the node.
+	frameCount int
 }
 
 // process is one run of a node, and its executor.
