@@ -22,13 +22,14 @@ and an old copy looks exactly like an earlier crash.
 
 ## What testing found
 
-Seeded faults over a small state machine found no safety failure, and the tests found three liveness failures:
+Seeded faults over a small state machine found no safety failure, and the tests found four liveness failures:
 
 | Found by | Failure |
 | --- | --- |
 | Seed 903 of the first 2,700 | A node ignored frames addressed to its earlier run without answering, so a peer outside its cell never finished the handshake |
 | The scripted shard move | The successor had no session with the old cell, lost its votes, and writes stopped for 460 ms. The first guess, that the handover overtook the membership change, was wrong here, though it is possible and is now handled |
 | The whole-system simulator | The leader truncated its log while a follower loaded a snapshot, so the follower needed another, without end |
+| The whole-system simulator, 1 seed of 500 | A message from the leader in the same cycle as a connection reset left Raft with a leader that the host had forgotten. The replica never timed it out, and ignored every pre-vote |
 
 Ten defects were then planted, one at a time, and run against the scripted tests and 100 seeds:
 

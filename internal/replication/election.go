@@ -89,10 +89,10 @@ func (g *group) checkElectionDeadline() {
 // suspectLeader makes the replica grant pre-votes and campaign in its turn. If
 // the suspicion is wrong, the next message from the leader ends it.
 func (g *group) suspectLeader() {
+	suspected := g.leader.getNode()
 	g.hasInput = true
 	mustSucceed(g.node.ForgetLeader())
-	suspected := g.leader.getNode()
-	g.leader = 0
+	g.processReady()
 	g.scheduleFirstCampaign(suspected)
 }
 

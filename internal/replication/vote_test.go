@@ -139,3 +139,15 @@ func TestReportCommitsMembershipChange(t *testing.T) {
 		t.Errorf("the status is %+v; expected index 2 to be applied, and no leader", status)
 	}
 }
+
+// Raft reports only net changes of the leader, and this cycle has none.
+func TestLeaderMessageAfterSuspicionInOneCycle(t *testing.T) {
+	n := newScriptedNode(t, 1)
+	heartbeat := newMessageFromNode2(raftpb.MsgHeartbeat, 2)
+	n.deliver(2, 2, 0, heartbeat)
+	n.host.OnConnectionReset(2)
+	n.deliver(2, 2, 0, heartbeat)
+	if leader := n.host.GetGroupStatus(0).Leader; leader != 2 {
+		t.Errorf("leader=%d; expected 2, or the replica would never time that leader out", leader)
+	}
+}
