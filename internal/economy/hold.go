@@ -68,12 +68,14 @@ func (s *State) createHold(request *command.Command, owner *playerRow, target ui
 }
 
 func (s *State) indexHold(owner *player, source *row[hold]) {
-	s.idSets.Put(&owner.holdIDs, source.key)
 	if source.value.quantity > 0 {
 		s.addToSum(&owner.held, source.value.currency, source.value.quantity)
 	}
 	if source.value.isPending {
+		s.idSets.Put(&owner.pendingHoldIDs, source.key)
 		s.changePendingCount(source.value.target, 1)
+	} else {
+		s.idSets.Put(&owner.leadingHoldIDs, source.key)
 	}
 }
 
@@ -163,8 +165,11 @@ func (s *State) applySettlement(settlement *message) {
 			result.Reference = held.target
 		}
 		s.completeRequest(target, owner, result)
+	} else {
+		s.idSets.Delete(&owner.value.leadingHoldIDs, target.key)
 	}
 	if isLeadingBid {
+		s.idSets.Put(&owner.value.leadingHoldIDs, target.key)
 		return
 	}
 	if !hasBought && held.operation.HasPayment() {
@@ -173,13 +178,13 @@ func (s *State) applySettlement(settlement *message) {
 	if held.quantity > 0 {
 		s.addToSum(&owner.value.held, held.currency, -held.quantity)
 	}
-	s.idSets.Delete(&owner.value.holdIDs, target.key)
 	s.holds.remove(target)
 }
 
 func (s *State) completeRequest(target *row[hold], owner *playerRow, result command.Result) {
 	held := &target.value
 	held.isPending = false
+	s.idSets.Delete(&owner.value.pendingHoldIDs, target.key)
 	s.changePendingCount(held.target, -1)
 	result.Operation, result.Version = held.operation, owner.value.version
 	if target.key == s.commandHoldID {

@@ -31,9 +31,11 @@ type player struct {
 	// held has the funds of the player's holds by currency, in State.sums.
 	held flat.Vector
 	// These are in State.idSets.
-	serials, claimableSerials, holdIDs, listingIDs flat.Vector
-	// A row is 128 bytes, so all that a transfer uses is in one cache line.
-	_ [8]byte
+	serials, claimableSerials, listingIDs flat.Vector
+	// The holds are in two sets, so that reading the few pending ones does not
+	// scan thousands of leading bids. They complete a row of 128 bytes, of which
+	// a transfer uses one cache line.
+	pendingHoldIDs, leadingHoldIDs flat.Vector
 }
 
 type playerRow = row[player]

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	defaultInventoryPageSize = 1000
+	// DefaultInventoryPageSize is the default of GetPlayerRequest.page_size.
+	DefaultInventoryPageSize = 1000
 	defaultPageSize          = 100
 	// maxScanCount bounds the records that one page examines. A page that
 	// reaches it is short, and has a next_page_token.
@@ -39,7 +40,7 @@ func (s *State) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.Re
 	}
 	slices.Sort(filter)
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{
-		Player: s.buildPlayer(owner, slices.Compact(filter), firstKey, int(cmp.Or(request.GetPageSize(), defaultInventoryPageSize))),
+		Player: s.buildPlayer(owner, slices.Compact(filter), firstKey, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize))),
 	}}
 }
 
@@ -56,17 +57,15 @@ func (s *State) buildPlayer(owner *playerRow, filter []catalog.AssetID, firstKey
 		}
 		response.Claimable = append(response.Claimable, s.getFormatter().buildAmount(s.readItem(serial)))
 	}
-	scanCount := 0
-	for holdID := range s.idSets.All(value.holdIDs) {
-		if scanCount++; len(response.PendingRequests) == pageSize || scanCount > maxScanCount {
+	for holdID := range s.idSets.All(value.pendingHoldIDs) {
+		if len(response.PendingRequests) == pageSize {
 			break
 		}
-		if held := &s.holds.find(holdID).value; held.isPending {
-			response.PendingRequests = append(response.PendingRequests, &sunreachv1.PendingRequest{
-				Operation: held.operation.String(), TargetId: held.target, Held: s.buildHeldAmount(held), Timestamp: int64(held.createdAt),
-				OwnerRegion: s.layout[held.decider.Region()].Name, OwnerShard: uint32(held.decider),
-			})
-		}
+		held := &s.holds.find(holdID).value
+		response.PendingRequests = append(response.PendingRequests, &sunreachv1.PendingRequest{
+			Operation: held.operation.String(), TargetId: held.target, Held: s.buildHeldAmount(held), Timestamp: int64(held.createdAt),
+			OwnerRegion: s.layout[held.decider.Region()].Name, OwnerShard: uint32(held.decider),
+		})
 	}
 	return response
 }
@@ -152,8 +151,8 @@ type pageRequest interface {
 	GetPageToken() string
 }
 
-// scanPage calls visit for the IDs of one page. visit reports whether it used the ID.
-func (s *State) scanPage(request pageRequest, getIDs func(*player) flat.Vector, visit func(id uint64) bool,
+// scanPage calls visit for the IDs of one page.
+func (s *State) scanPage(request pageRequest, getIDs func(*player) flat.Vector, visit func(id uint64),
 ) (nextPageToken string, failure *sunreachv1.ReadResponse) {
 	owner, failure := s.findQueriedPlayer(request.GetPlayer())
 	if failure != nil {
@@ -163,24 +162,22 @@ func (s *State) scanPage(request pageRequest, getIDs func(*player) flat.Vector, 
 	if failure != nil {
 		return "", failure
 	}
-	remainingCount, scanCount := cmp.Or(request.GetPageSize(), defaultPageSize), 0
+	remainingCount := cmp.Or(request.GetPageSize(), defaultPageSize)
 	for id := range s.idSets.AllFrom(getIDs(&owner.value), firstKey) {
-		if scanCount++; remainingCount == 0 || scanCount > maxScanCount {
+		if remainingCount == 0 {
 			return formatPageToken(id), nil
 		}
-		if visit(id) {
-			remainingCount--
-		}
+		visit(id)
+		remainingCount--
 	}
 	return "", nil
 }
 
 func (s *State) queryPlayerListings(request *sunreachv1.ListPlayerListingsRequest) *sunreachv1.ReadResponse {
 	page := &sunreachv1.ListingPage{ConsistencyToken: s.formatToken()}
-	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.listingIDs }, func(id uint64) bool {
+	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.listingIDs }, func(id uint64) {
 		image := s.readListing(s.listings.find(id))
 		page.Listings = append(page.Listings, s.getFormatter().BuildListing(&image))
-		return true
 	})
 	page.NextPageToken = nextPageToken
 	return cmp.Or(failure, &sunreachv1.ReadResponse{
@@ -190,12 +187,9 @@ func (s *State) queryPlayerListings(request *sunreachv1.ListPlayerListingsReques
 
 func (s *State) queryPlayerBids(request *sunreachv1.ListPlayerBidsRequest) *sunreachv1.ReadResponse {
 	page := &sunreachv1.BidPage{}
-	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.holdIDs }, func(id uint64) bool {
+	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.leadingHoldIDs }, func(id uint64) {
 		held := &s.holds.find(id).value
-		if !held.isPending {
-			page.Bids = append(page.Bids, &sunreachv1.LeadingBid{ListingId: held.target, Held: s.buildHeldAmount(held)})
-		}
-		return !held.isPending
+		page.Bids = append(page.Bids, &sunreachv1.LeadingBid{ListingId: held.target, Held: s.buildHeldAmount(held)})
 	})
 	page.NextPageToken = nextPageToken
 	return cmp.Or(failure, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_BidPage{BidPage: page}})

@@ -257,7 +257,7 @@ func (e *Engine) GetNextDeadline() time.Duration {
 			if leader.receiver.NeedsReport() {
 				deadline = min(deadline, e.nextReportAt)
 			}
-			if leader.hasConfirmedReads() {
+			if leader.reads.confirmed.Len() > 0 {
 				deadline = e.now
 			}
 		}

@@ -86,6 +86,7 @@ func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 		receiver:  relay.NewReceiver(replica.shard, replica.Inbox()),
 	}
 	l.queue = admission.NewQueue(admissionLimits, l.shedCall)
+	l.reads.confirmed = admission.NewQueue(admissionLimits, func(call *Call) { engine.failCall(call, command.CodeOverloaded) })
 	return l
 }
 

@@ -1,19 +1,27 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/admission"
 	"github.com/sulvane/sunreach/internal/deque"
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/executor"
 	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/routing"
 )
 
 const (
-	maxQueuedReadCount = 1 << 15
-	// maxReadsPerCycle bounds how long one shard's reads delay the next commit round.
-	maxReadsPerCycle = 256
+	maxQueuedReadCount = 1 << 16
+	// maxReadCostPerCycle bounds how long one shard's reads delay the next commit
+	// round. A read costs one unit, and one more per rowsPerCostUnit that it may return.
+	maxReadCostPerCycle = 1024
+	rowsPerCostUnit     = 50
 	// readRetryTimeout covers ReadIndex requests that Raft drops silently.
 	readRetryTimeout = 250 * time.Millisecond
 )
@@ -26,13 +34,15 @@ type ticketedRead struct {
 // readQueue holds reads until a quorum has confirmed, after they arrived, that
 // this node still leads. Confirming a ticket confirms all earlier ones.
 type readQueue struct {
-	unrequested     []*Call
-	requested       deque.Deque[ticketedRead]
-	requestedAt     time.Duration
-	confirmedTicket uint64
+	unrequested []*Call
+	requested   deque.Deque[ticketedRead]
+	requestedAt time.Duration
+	// confirmed is fair between keys, as the queue of writes is.
+	confirmed *admission.Queue[*Call]
 }
 
 func (q *readQueue) drain(visit func(*Call)) {
+	q.confirmed.Drain(visit)
 	for q.requested.Len() > 0 {
 		visit(q.requested.PopFront().call)
 	}
@@ -65,20 +75,36 @@ func (l *leader) requestReads() {
 	reads.unrequested = truncate(reads.unrequested)
 }
 
-func (l *leader) hasConfirmedReads() bool {
-	return l.reads.requested.Len() > 0 && l.reads.requested.At(0).ticket <= l.reads.confirmedTicket
+func (l *leader) serveReads(confirmedTicket uint64) {
+	reads := &l.reads
+	for reads.requested.Len() > 0 && reads.requested.At(0).ticket <= confirmedTicket {
+		call := reads.requested.PopFront().call
+		key := routing.GetReadKey(call.Query)
+		reads.confirmed.Enqueue(call, key.ObjectID^xxhash.Sum64String(key.Player), estimateReadCost(call.Query), l.engine.now)
+	}
+	reads.confirmed.Dequeue(maxReadCostPerCycle, l.engine.now, l.executeRead)
 }
 
-func (l *leader) serveReads(confirmedTicket uint64) {
-	l.reads.confirmedTicket = confirmedTicket
-	for count := 0; count < maxReadsPerCycle && l.hasConfirmedReads(); count++ {
-		call := l.reads.requested.PopFront().call
-		response, readDisk := l.replica.Query(call.Query)
-		if readDisk == nil {
-			l.completeRead(call, response)
-		} else {
-			l.startDiskRead(call, readDisk)
+func estimateReadCost(request *sunreachv1.ReadRequest) int {
+	var rowCount uint32
+	switch query := request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_GetPlayer:
+		if len(query.GetPlayer.GetAssets()) == 0 {
+			rowCount = cmp.Or(query.GetPlayer.GetPageSize(), economy.DefaultInventoryPageSize)
 		}
+	case *sunreachv1.ReadRequest_ListPlayerListings:
+		rowCount = query.ListPlayerListings.GetPageSize()
+	case *sunreachv1.ReadRequest_ListPlayerBids:
+		rowCount = query.ListPlayerBids.GetPageSize()
+	}
+	return 1 + int(rowCount/rowsPerCostUnit)
+}
+
+func (l *leader) executeRead(call *Call) {
+	if response, readDisk := l.replica.Query(call.Query); readDisk == nil {
+		l.completeRead(call, response)
+	} else {
+		l.startDiskRead(call, readDisk)
 	}
 }
 
