@@ -31,7 +31,7 @@ Alternating, 8,000 requests with 640 in flight:
 ## What was not a gap
 
 - No write costs more with a 50,000-item inventory than with two stacks.
-- An opaque key costs 1.1 to 1.9 times a UUIDv7, for its disk lookup.
+- An opaque key costs up to 2.6 times a UUIDv7, for its disk lookup.
 - Searching an item type with 200,000 listings costs about 50 µs for a page of 20.
 
 ## Found and not closed here
@@ -42,3 +42,7 @@ Alternating, 8,000 requests with 640 in flight:
 | `get_player`, 10,000 items, over HTTP | 62 ms alone, against 11 ms over gRPC | JSON through reflection, on both sides |
 | First `watch_drop` poll | 200 ms | It waits for the node's next refresh of the drop |
 | Unary gRPC and plain HTTP | 8 to 13 times the stream's server CPU | Wake-ups and system calls per request |
+
+For the ledger, the guess was that keeping every decoded entry of a page cost as much as decoding it. Keeping only the
+player's changed nothing: a page of 100 scattered entries took 2.0, 2.1 and 1.8 ms against 2.0, 1.7 and 2.1 ms
+(`BenchmarkHistory`), so the change was dropped.
