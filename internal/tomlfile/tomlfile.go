@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2/maybe"
@@ -18,6 +20,46 @@ import (
 
 // Decode parses data into target. Keys that data omits keep their values.
 func Decode(data []byte, target any) error {
+	if _, err := DecodeTable(data); err != nil {
+		return err
+	}
+	return decodeStrictly(data, target)
+}
+
+// DecodeTable parses data without a schema, and returns its keys in lower case,
+// because Decode matches keys to fields in any letter case.
+func DecodeTable(data []byte) (map[string]any, error) {
+	var table map[string]any
+	if err := decodeStrictly(data, &table); err != nil {
+		return nil, err
+	}
+	return table, convertKeysToLowerCase(table)
+}
+
+func convertKeysToLowerCase(value any) error {
+	var children []any
+	switch value := value.(type) {
+	case []any:
+		children = value
+	case map[string]any:
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			child, lowerCaseKey := value[key], strings.ToLower(key)
+			delete(value, key)
+			if _, exists := value[lowerCaseKey]; exists {
+				return fmt.Errorf("key %q is repeated in another letter case", key)
+			}
+			value[lowerCaseKey], children = child, append(children, child)
+		}
+	}
+	for _, child := range children {
+		if err := convertKeysToLowerCase(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeStrictly(data []byte, target any) error {
 	text := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
 	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(target)
 	if unknownKeys, found := errors.AsType[*toml.StrictMissingError](err); found {
@@ -34,8 +76,8 @@ func Decode(data []byte, target any) error {
 // DecodeVersioned is Decode for a document with a format_version key. It checks
 // that key first, so that a newer file is reported as such, not by its unknown keys.
 func DecodeVersioned(data []byte, supportedVersion int, target any) error {
-	var keys map[string]any
-	if err := Decode(data, &keys); err != nil {
+	keys, err := DecodeTable(data)
+	if err != nil {
 		return err
 	}
 	version, found := keys["format_version"]
@@ -45,7 +87,7 @@ func DecodeVersioned(data []byte, supportedVersion int, target any) error {
 	if version != int64(supportedVersion) {
 		return fmt.Errorf("format_version=%#v is not supported; this binary reads version %d", version, supportedVersion)
 	}
-	return Decode(data, target)
+	return decodeStrictly(data, target)
 }
 
 // Load applies Decode to the file at path.

@@ -24,6 +24,7 @@ func TestDecodeErrorsNameTheCause(t *testing.T) {
 		"format_version = 1\n[table]\ncuont = 3":     `line 3: unknown key "table.cuont"`,
 		"format_version = 1\n[table]\ncount = \"3\"": "line 3, column 9",
 		"format_version = 2\nfuture_key = 1":         "format_version=2 is not supported",
+		"[table]\ncount = 3\nCount = 4":              `key "Count" is repeated`,
 		"[table]\ncount = 3":                         "format_version is missing",
 	} {
 		if err := DecodeVersioned([]byte(text), 1, &document{}); err == nil || !strings.Contains(err.Error(), expected) {

@@ -57,7 +57,7 @@ func Load(reference string, overrides ...string) (*Scenario, error) {
 	}
 	loaded := &Scenario{}
 	if err = tomlfile.Decode(data, loaded); err == nil {
-		loaded.Name = strings.TrimSuffix(filepath.Base(reference), fileExtension)
+		loaded.Name = strings.TrimSuffix(filepath.Base(reference), filepath.Ext(reference))
 		err = loaded.Validate()
 	}
 	if err != nil {
@@ -80,9 +80,13 @@ func loadTable(reference, directory string, depth int) (table, error) {
 		return nil, err
 	}
 	// Decoding each file by itself reports errors with that file's line numbers.
-	decoded, own := &Scenario{}, table{}
-	if err := cmp.Or(tomlfile.Decode(data, decoded), tomlfile.Decode(data, &own)); err != nil {
+	decoded := &Scenario{}
+	own, err := tomlfile.DecodeTable(data)
+	if err := cmp.Or(err, tomlfile.Decode(data, decoded)); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", reference, err)
+	}
+	if len(own) == 0 {
+		return nil, fmt.Errorf("scenario %s: the file has no keys", reference)
 	}
 	delete(own, "base")
 	if reference == rootName {
@@ -98,7 +102,7 @@ func loadTable(reference, directory string, depth int) (table, error) {
 
 // readSource returns the text of reference and the directory of its bases.
 func readSource(reference, directory string) (data []byte, baseDirectory string, err error) {
-	if !strings.HasSuffix(reference, fileExtension) {
+	if !strings.EqualFold(filepath.Ext(reference), fileExtension) {
 		if data, err = scenarios.Files.ReadFile(reference + fileExtension); err != nil {
 			return nil, "", fmt.Errorf("scenario %q is neither a %s file nor one of: %s",
 				reference, fileExtension, strings.Join(ListBuiltins(), ", "))
@@ -134,7 +138,7 @@ func applyOverride(root table, override string) error {
 	if toml.Unmarshal([]byte("Value = "+text), &parsed) != nil {
 		parsed.Value = strings.TrimSpace(text)
 	}
-	_, err := setValue(root, strings.Split(strings.TrimSpace(path), "."), parsed.Value)
+	_, err := setValue(root, strings.Split(strings.ToLower(strings.TrimSpace(path)), "."), parsed.Value)
 	return err
 }
 

@@ -67,12 +67,24 @@ func TestFilesInheritAndOverridesApplyLast(t *testing.T) {
 	}
 }
 
+func TestKeysInAnyLetterCaseOverrideTheBase(t *testing.T) {
+	loaded, err := Load(writeFile(t, t.TempDir(), "typed.TOML", "Base = 'drop'\nDuration = '70s'\n[Background]\nWrites_Per_Second = 7"), "Warmup=9s")
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := []any{loaded.Name, len(loaded.Drops), loaded.Duration.Duration, loaded.Background.WritesPerSecond, loaded.Warmup.Duration}
+	if expected := []any{"typed", 1, 70 * time.Second, 7.0, 9 * time.Second}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("keys = %v, expected %v", actual, expected)
+	}
+}
+
 func TestErrorsNameTheKeyAndValue(t *testing.T) {
 	directory := t.TempDir()
 	for _, test := range []struct{ reference, override, expected string }{
 		{"dorp", "scale=1", `"dorp" is neither a .toml file nor one of: all-operations, backlog,`},
 		{writeFile(t, directory, "typo.toml", "\n[client]\ntimeuot = '1s'"), "scale=1", `line 3: unknown key "client.timeuot"`},
 		{writeFile(t, directory, "cycle.toml", "base = 'cycle.toml'"), "scale=1", "refers to itself"},
+		{writeFile(t, directory, "empty.toml", ""), "scale=1", "has no keys"},
 		{"drop", "scale", "path=value"},
 		{"drop", "scale=nan", "scale=NaN must be between"},
 		{"drop", "format_version=2", "format_version=2"},
