@@ -58,7 +58,7 @@ type Progress struct {
 func (i *Importer) CheckFile(ctx context.Context, source io.Reader) (Summary, error) {
 	var summary Summary
 	accounts := make([][]uint64, len(i.Layout))
-	err := i.readInventories(source, func(next *inventory) error {
+	err := i.readInventories(source, i.normalizeInventory, func(next *inventory) error {
 		summary.PlayerCount++
 		summary.RowCount += next.rowCount
 		accounts[next.player.Region] = append(accounts[next.player.Region], next.player.Account)
@@ -107,7 +107,7 @@ func (i *Importer) ImportFile(ctx context.Context, source io.Reader) (Progress, 
 		slot.done = make(chan struct{}, 1)
 		slot.call = client.Call{Timeout: requestTimeout, Done: func(*client.Call) { slot.done <- struct{}{} }}
 	}
-	err := i.readInventories(source, func(next *inventory) error { return run.submitInventory(ctx, next) })
+	err := i.readInventories(source, i.buildRequests, func(next *inventory) error { return run.submitInventory(ctx, next) })
 	for err == nil && run.retiredCount < run.submittedCount {
 		err = run.retireRequest(ctx)
 	}
@@ -119,24 +119,14 @@ func (r *importRun) submitInventory(ctx context.Context, next *inventory) error 
 		r.progress.PlayerCount++
 		return ctx.Err()
 	}
-	mints := next.splitMints()
-	requestCount := max(len(mints), 1)
-	for index := range requestCount {
+	for index, request := range next.requests {
 		if r.submittedCount-r.retiredCount == len(r.window) {
 			if err := r.retireRequest(ctx); err != nil {
 				return err
 			}
 		}
-		request := &sunreachv1.WriteRequest{
-			Player: r.Layout.FormatPlayer(next.player), IdempotencyKey: fmt.Sprintf("import:%s:%d", r.Name, index),
-		}
-		if len(mints) == 0 {
-			request.Operation = &sunreachv1.WriteRequest_CreatePlayer{CreatePlayer: &sunreachv1.CreatePlayer{}}
-		} else {
-			request.Operation = &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: mints[index], Reason: mintReason}}
-		}
 		slot := &r.window[r.submittedCount%len(r.window)]
-		slot.call.Write, slot.line, slot.isLastOfPlayer = request, next.firstLine, index == requestCount-1
+		slot.call.Write, slot.line, slot.isLastOfPlayer = request, next.firstLine, index == len(next.requests)-1
 		r.submittedCount++
 		r.Submit(next.player.Region, &slot.call)
 	}

@@ -1,10 +1,13 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
@@ -114,6 +117,66 @@ func TestLargeInventoryIsSplit(t *testing.T) {
 	if err != nil || progress.PlayerCount != 1 || len(r.requests) != 3 || r.requests[2] != "europe:1 import:test:2 phoenix_mount=1000" ||
 		strings.Count(strings.Join(r.requests, ""), "sunblade=1") != 300 {
 		t.Errorf("%d requests, progress = %+v, error = %v", len(r.requests), progress, err)
+	}
+}
+
+// newLargeFile spans several chunks. Its players have from 1 to 20,000 rows, some
+// with quoted line ends, so that chunks end within a player and within quotes.
+func newLargeFile() (text string, expectedRequests []string) {
+	lines := []string{"player,asset,quantity,attributes\n"}
+	for account := 1; account <= 12_000; account++ {
+		goldRowCount := 1 + account%3
+		if account%6000 == 0 {
+			goldRowCount = 20_000
+		}
+		lines = append(lines, strings.Repeat(fmt.Sprintf("europe:%d,gold,1,\n", account), goldRowCount),
+			fmt.Sprintf("europe:%d,sunblade,1,\"a\n\"\"b\"\"\neurope:1,gold,1\nc\"\n", account))
+		expectedRequests = append(expectedRequests,
+			fmt.Sprintf("europe:%d import:test:0 gold=%d sunblade=1a\n\"b\"\neurope:1,gold,1\nc", account, goldRowCount))
+	}
+	return strings.Join(lines, ""), expectedRequests
+}
+
+func TestLargeFileIsImportedInOrderAndResumes(t *testing.T) {
+	text, expected := newLargeFile()
+	r := newRecorder()
+	r.failingPlayer = "europe:9000"
+	progress, err := r.importText(t, text)
+	expectedLine := 1 + strings.Count(text[:strings.Index(text, "europe:9000,")], "\n")
+	if err == nil || progress != (Progress{PlayerCount: 8999, ResumeLine: expectedLine}) || !slices.Equal(r.requests[:9000], expected[:9000]) {
+		t.Fatalf("progress = %+v, error = %v, expected 8999 players in file order and line %d", progress, err, expectedLine)
+	}
+	resumed := newRecorder()
+	resumed.FromLine = progress.ResumeLine
+	if progress, err := resumed.importText(t, text); err != nil || progress.PlayerCount != len(expected) || !slices.Equal(resumed.requests, expected[8999:]) {
+		t.Errorf("%d requests, progress = %+v, error = %v", len(resumed.requests), progress, err)
+	}
+}
+
+func TestLargeFileReportsItsFirstError(t *testing.T) {
+	text, _ := newLargeFile()
+	offset := strings.Index(text, "europe:9000,")
+	line := 1 + strings.Count(text[:offset], "\n")
+	for _, testCase := range []struct{ inserted, expected string }{
+		{"oceania:1,glod,1\n", `line %d: asset "glod"`},
+		{"oceania:1,sunblade,1,5\" blade\n", `line %d, column 23: bare "`},
+		{"oceania:1,sunblade,1,\"unclosed\n", "record on line %d;"},
+		{"oceania:1,gold,1," + strings.Repeat(" ", chunkSizeBytes) + "\n", "line %d: the row exceeds the limit"},
+		{strings.Repeat("oceania:1,gold,900000000000000\n", 2), `line %d: player "oceania:1": the total`},
+	} {
+		r, expected := newRecorder(), fmt.Sprintf(testCase.expected, line)
+		_, err := r.importText(t, text[:offset]+testCase.inserted+text[offset:]+"mars:1,gold,1\n")
+		if err == nil || !strings.Contains(err.Error(), expected) || len(r.requests) > 0 {
+			t.Errorf("error = %v after %d requests, expected it to contain %q", err, len(r.requests), expected)
+		}
+	}
+}
+
+func TestReadErrorIsNotTheEndOfTheFile(t *testing.T) {
+	text, _ := newLargeFile()
+	source := io.MultiReader(strings.NewReader(text), iotest.ErrReader(io.ErrClosedPipe))
+	if _, err := newRecorder().CheckFile(t.Context(), source); !errors.Is(err, io.ErrClosedPipe) {
+		t.Errorf("error = %v, expected %v", err, io.ErrClosedPipe)
 	}
 }
 

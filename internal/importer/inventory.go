@@ -2,9 +2,7 @@ package importer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -18,43 +16,22 @@ type inventory struct {
 	player    topology.PlayerID
 	firstLine int
 	rowCount  int
-	// rows are sorted, without zero quantities, and with the rows of one
-	// currency or stack merged. The requests thus do not depend on the file's row order.
+	// rows have no zero quantities.
 	rows []row
+	// isFinished means that the goroutine that parsed the rows has also normalized them.
+	isFinished bool
+	requests   []*sunreachv1.WriteRequest
 }
 
-// readInventories calls visit for each run of adjacent rows of one player.
-func (i *Importer) readInventories(source io.Reader, visit func(*inventory) error) error {
-	reader, err := i.newRowReader(source)
-	if err != nil {
-		return err
+func (i *Importer) normalizeInventory(target *inventory) error {
+	if err := target.normalizeRows(i.Catalog.GetRules()); err != nil {
+		return fmt.Errorf("line %d: player %q: %w", target.firstLine, i.Layout.FormatPlayer(target.player), err)
 	}
-	var current inventory
-	for {
-		next, err := reader.readRow()
-		isEnd := errors.Is(err, io.EOF)
-		if err != nil && !isEnd {
-			return err
-		}
-		if current.rowCount > 0 && (isEnd || next.player != current.player) {
-			if err := current.normalizeRows(i.Catalog.GetRules()); err != nil {
-				return fmt.Errorf("line %d: player %q: %w", current.firstLine, i.Layout.FormatPlayer(current.player), err)
-			}
-			if err := visit(&current); err != nil {
-				return err
-			}
-			current = inventory{rows: current.rows[:0]}
-		}
-		if isEnd {
-			return nil
-		}
-		current.player, current.firstLine = next.player, cmp.Or(current.firstLine, next.line)
-		if current.rowCount++; next.quantity > 0 {
-			current.rows = append(current.rows, next)
-		}
-	}
+	return nil
 }
 
+// normalizeRows sorts the rows and merges those of one currency or stack. The
+// requests thus do not depend on the file's row order.
 func (v *inventory) normalizeRows(rules catalog.Rules) error {
 	slices.SortFunc(v.rows, func(a, b row) int {
 		if a.asset != b.asset {
@@ -94,17 +71,40 @@ func (v *inventory) normalizeRows(rules catalog.Rules) error {
 func (v *inventory) splitMints() [][]*sunreachv1.Amount {
 	var mints [][]*sunreachv1.Amount
 	var uniqueCount int64
-	for _, next := range v.rows {
+	amounts := make([]sunreachv1.Amount, len(v.rows))
+	for index, next := range v.rows {
 		var addedUniqueCount int64
 		if next.asset.Kind == catalog.KindUnique {
 			addedUniqueCount = next.quantity
 		}
 		if len(mints) == 0 || len(mints[len(mints)-1]) == command.MaxAmountCount || uniqueCount+addedUniqueCount > command.MaxUniqueMintCount {
-			mints, uniqueCount = append(mints, nil), 0
+			mints, uniqueCount = append(mints, make([]*sunreachv1.Amount, 0, min(len(v.rows)-index, command.MaxAmountCount))), 0
 		}
-		mints[len(mints)-1] = append(mints[len(mints)-1],
-			&sunreachv1.Amount{Asset: next.asset.Name, Quantity: next.quantity, Attributes: next.attributes})
+		amount := &amounts[index]
+		amount.Asset, amount.Quantity, amount.Attributes = next.asset.Name, next.quantity, next.attributes
+		mints[len(mints)-1] = append(mints[len(mints)-1], amount)
 		uniqueCount += addedUniqueCount
 	}
 	return mints
+}
+
+// buildRequests sets target.requests, unless FromLine skips the player.
+func (i *Importer) buildRequests(target *inventory) error {
+	if target.firstLine < i.FromLine {
+		return nil
+	}
+	if err := i.normalizeInventory(target); err != nil {
+		return err
+	}
+	mints, player := target.splitMints(), i.Layout.FormatPlayer(target.player)
+	for index := range max(len(mints), 1) {
+		request := &sunreachv1.WriteRequest{Player: player, IdempotencyKey: fmt.Sprintf("import:%s:%d", i.Name, index)}
+		if len(mints) == 0 {
+			request.Operation = &sunreachv1.WriteRequest_CreatePlayer{CreatePlayer: &sunreachv1.CreatePlayer{}}
+		} else {
+			request.Operation = &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: mints[index], Reason: mintReason}}
+		}
+		target.requests = append(target.requests, request)
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/csv"
 	"errors"
@@ -11,9 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -28,61 +24,96 @@ const (
 	columnCount
 )
 
-const readBufferSizeBytes = 64 << 10
-
 var columnNames = [columnCount]string{"player", "asset", "quantity", "attributes"}
 
-// row is one valid line of the file.
+// row is one valid line of the file, without its player.
 type row struct {
-	line       int
-	player     topology.PlayerID
 	asset      *catalog.Asset
 	quantity   int64
 	attributes string
 }
 
-type rowReader struct {
-	records *csv.Reader
-	layout  topology.Layout
-	assets  *catalog.Catalog
+// fileFormat is what the header says about the rows. Goroutines share it.
+type fileFormat struct {
+	layout    topology.Layout
+	assets    *catalog.Catalog
+	separator rune
 	// columns maps a field's index to its column, or to -1 if its heading is empty.
 	columns []int
-	// The previous row's player is usually the next one's too.
-	playerText string
-	player     topology.PlayerID
 }
 
-func (i *Importer) newRowReader(source io.Reader) (*rowReader, error) {
-	text := bufio.NewReaderSize(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), readBufferSizeBytes)
-	records := csv.NewReader(text)
-	records.FieldsPerRecord, records.ReuseRecord = -1, true
+type rowReader struct {
+	*fileFormat
+	records *csv.Reader
+	// lineOffset is the number of lines in the file before those of records.
+	lineOffset int
+	// player is that of the last parsed row, and usually of the next one too.
+	player     topology.PlayerID
+	playerText string
+}
+
+func (f *fileFormat) newRowReader(text []byte, firstLine int) *rowReader {
+	records := csv.NewReader(bytes.NewReader(text))
+	records.Comma, records.FieldsPerRecord, records.ReuseRecord = f.separator, -1, true
+	return &rowReader{fileFormat: f, records: records, lineOffset: firstLine - 1}
+}
+
+// parseHeader takes the start of a file, and returns the offset of its first row.
+func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int, err error) {
+	format = &fileFormat{layout: i.Layout, assets: i.Catalog, separator: ','}
 	// No heading contains a separator, so the first one in the file is the file's.
-	prefix, _ := text.Peek(readBufferSizeBytes)
 	if index := bytes.IndexAny(prefix, ",;\t"); index >= 0 {
-		records.Comma = rune(prefix[index])
+		format.separator = rune(prefix[index])
 	}
-	reader := &rowReader{records: records, layout: i.Layout, assets: i.Catalog}
+	reader := format.newRowReader(prefix, 1)
 	header, line, err := reader.readRecord()
 	if errors.Is(err, io.EOF) {
-		return nil, errors.New("the file is empty; expected the header player,asset,quantity")
+		return nil, 0, errors.New("the file is empty; expected the header player,asset,quantity")
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, heading := range header {
 		column := slices.Index(columnNames[:], strings.ToLower(strings.TrimSpace(heading)))
-		if column < 0 && !isBlank(heading) || column >= 0 && slices.Contains(reader.columns, column) {
-			return nil, fmt.Errorf("line %d: heading %.80q is unknown or repeated; expected %s",
+		if column < 0 && !isBlank(heading) || column >= 0 && slices.Contains(format.columns, column) {
+			return nil, 0, fmt.Errorf("line %d: heading %.80q is unknown or repeated; expected %s",
 				line, heading, strings.Join(columnNames[:], ", "))
 		}
-		reader.columns = append(reader.columns, column)
+		format.columns = append(format.columns, column)
 	}
 	for column, name := range columnNames[:columnAttributes] {
-		if !slices.Contains(reader.columns, column) {
-			return nil, fmt.Errorf("line %d: the header has no column %q", line, name)
+		if !slices.Contains(format.columns, column) {
+			return nil, 0, fmt.Errorf("line %d: the header has no column %q", line, name)
 		}
 	}
-	return reader, nil
+	return format, int(reader.records.InputOffset()), nil
+}
+
+// parseRows groups the rows of text by player, up to the first invalid one.
+func (f *fileFormat) parseRows(text []byte, firstLine int) ([]inventory, error) {
+	reader := f.newRowReader(text, firstLine)
+	var inventories []inventory
+	// The inventories share one array, which has an element for each line.
+	unusedRows := make([]row, bytes.Count(text, []byte{'\n'})+1)
+	for {
+		record, line, err := reader.readRecord()
+		if errors.Is(err, io.EOF) {
+			return inventories, nil
+		} else if err != nil {
+			return inventories, err
+		}
+		next, err := reader.parseRecord(record)
+		if err != nil {
+			return inventories, fmt.Errorf("line %d: %w", line, err)
+		}
+		if len(inventories) == 0 || inventories[len(inventories)-1].player != reader.player {
+			inventories = append(inventories, inventory{player: reader.player, firstLine: line, rows: unusedRows[:0]})
+		}
+		current := &inventories[len(inventories)-1]
+		if current.rowCount++; next.quantity > 0 {
+			current.rows, unusedRows = append(current.rows, next), unusedRows[1:]
+		}
+	}
 }
 
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
@@ -91,26 +122,17 @@ func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 func (r *rowReader) readRecord() (record []string, line int, err error) {
 	for {
 		if record, err = r.records.Read(); err != nil {
+			if syntaxError, found := errors.AsType[*csv.ParseError](err); found {
+				syntaxError.StartLine += r.lineOffset
+				syntaxError.Line += r.lineOffset
+			}
 			return nil, 0, err
 		}
 		if slices.ContainsFunc(record, func(field string) bool { return !isBlank(field) }) {
 			line, _ = r.records.FieldPos(0)
-			return record, line, nil
+			return record, r.lineOffset + line, nil
 		}
 	}
-}
-
-// readRow returns io.EOF after the last row.
-func (r *rowReader) readRow() (row, error) {
-	record, line, err := r.readRecord()
-	if err != nil {
-		return row{}, err
-	}
-	parsed, err := r.parseRecord(record)
-	if parsed.line = line; err != nil {
-		return row{}, fmt.Errorf("line %d: %w", line, err)
-	}
-	return parsed, nil
 }
 
 func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
@@ -128,7 +150,6 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 		}
 		r.playerText = text
 	}
-	parsed.player = r.player
 	if parsed.asset = r.assets.FindAsset(strings.ToLower(fields[columnAsset])); parsed.asset == nil {
 		return row{}, fmt.Errorf("asset %.80q is not in the catalog", fields[columnAsset])
 	}

@@ -1,0 +1,166 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// chunkSizeBytes is the unit of parallel parsing, and so the limit of one row.
+const chunkSizeBytes = 256 << 10
+
+// chunk is a sequence of whole rows, which one goroutine parses.
+type chunk struct {
+	text      []byte
+	firstLine int
+	// isTruncated means that text is only the start of one row.
+	isTruncated bool
+
+	// parsed is closed once the following fields are set.
+	parsed chan struct{}
+	// inventories are unfinished at both ends, where they may continue in another chunk.
+	inventories []inventory
+	// err follows the rows of inventories in the file.
+	err error
+}
+
+// chunkReader divides a file into chunks and parses several at a time.
+type chunkReader struct {
+	text     *bufio.Reader
+	format   *fileFormat
+	finish   func(*inventory) error
+	nextLine int
+	isAtEnd  bool
+	// started has the chunks that were read but not yet returned, in file order.
+	started []*chunk
+}
+
+// readInventories calls visit for each run of adjacent rows of one player, in
+// file order. finish is called for each before that, on any goroutine.
+func (i *Importer) readInventories(source io.Reader, finish, visit func(*inventory) error) error {
+	decoded := transform.NewReader(bufio.NewReaderSize(source, chunkSizeBytes), unicode.BOMOverride(transform.Nop))
+	reader := chunkReader{text: bufio.NewReaderSize(decoded, chunkSizeBytes), finish: finish, nextLine: 1}
+	prefix, _, err := reader.peekText()
+	if err != nil {
+		return err
+	}
+	var headerSizeBytes int
+	if reader.format, headerSizeBytes, err = i.parseHeader(prefix); err != nil {
+		return err
+	}
+	reader.discardText(prefix[:headerSizeBytes])
+	return reader.visitInventories(visit)
+}
+
+func (r *chunkReader) visitInventories(visit func(*inventory) error) error {
+	// current is the last inventory so far, to which the next chunk may add rows.
+	var current *inventory
+	visitCurrent := func() error {
+		if current == nil {
+			return nil
+		}
+		if !current.isFinished {
+			if err := r.finish(current); err != nil {
+				return err
+			}
+		}
+		return visit(current)
+	}
+	for {
+		next, err := r.readChunk()
+		if errors.Is(err, io.EOF) {
+			return visitCurrent()
+		} else if err != nil {
+			return err
+		}
+		for index := range next.inventories {
+			added := &next.inventories[index]
+			if current != nil && current.player == added.player {
+				current.rows, current.rowCount = append(current.rows, added.rows...), current.rowCount+added.rowCount
+				continue
+			}
+			if err := visitCurrent(); err != nil {
+				return err
+			}
+			current = added
+		}
+		if next.err != nil {
+			return next.err
+		}
+	}
+}
+
+// readChunk returns the next parsed chunk, or io.EOF.
+func (r *chunkReader) readChunk() (*chunk, error) {
+	for !r.isAtEnd && len(r.started) < 2*runtime.GOMAXPROCS(0) {
+		text, isLast, err := r.peekText()
+		if err != nil {
+			return nil, err
+		}
+		added := &chunk{firstLine: r.nextLine, parsed: make(chan struct{})}
+		if !isLast {
+			end := findLastRowEnd(text)
+			if added.isTruncated = end == 0; !added.isTruncated {
+				text = text[:end]
+			}
+		}
+		added.text = bytes.Clone(text)
+		r.discardText(text)
+		r.started, r.isAtEnd = append(r.started, added), isLast || added.isTruncated
+		go added.parse(r.format, r.finish)
+	}
+	if len(r.started) == 0 {
+		return nil, io.EOF
+	}
+	next := r.started[0]
+	r.started[0], r.started = nil, r.started[1:]
+	<-next.parsed
+	return next, nil
+}
+
+func (r *chunkReader) peekText() (text []byte, isLast bool, err error) {
+	if text, err = r.text.Peek(chunkSizeBytes); errors.Is(err, io.EOF) {
+		return text, true, nil
+	}
+	return text, false, err
+}
+
+// discardText consumes a prefix of what peekText returned.
+func (r *chunkReader) discardText(prefix []byte) {
+	r.nextLine += bytes.Count(prefix, []byte{'\n'})
+	_, _ = r.text.Discard(len(prefix)) // Discarding buffered bytes cannot fail.
+}
+
+// findLastRowEnd returns the offset after the last line end outside quotes, or
+// zero. In valid CSV, those are the line ends after an even number of quotes.
+func findLastRowEnd(text []byte) int {
+	quoteCount := bytes.Count(text, []byte{'"'})
+	for {
+		index := bytes.LastIndexByte(text, '\n')
+		if quoteCount -= bytes.Count(text[index+1:], []byte{'"'}); quoteCount%2 == 0 {
+			return index + 1
+		}
+		text = text[:index]
+	}
+}
+
+func (c *chunk) parse(format *fileFormat, finish func(*inventory) error) {
+	defer close(c.parsed)
+	c.inventories, c.err = format.parseRows(c.text, c.firstLine)
+	if c.isTruncated && c.err == nil {
+		c.err = fmt.Errorf("line %d: the row exceeds the limit of %d bytes", c.firstLine, chunkSizeBytes)
+	}
+	for index := 1; index < len(c.inventories)-1; index++ {
+		if err := finish(&c.inventories[index]); err != nil {
+			c.inventories, c.err = c.inventories[:index+1], err
+			return
+		}
+		c.inventories[index].isFinished = true
+	}
+}
