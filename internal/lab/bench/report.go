@@ -128,7 +128,9 @@ type FaultReport struct {
 func (r *Report) Err() error {
 	var failures []error
 	if r.ViolationCount > 0 {
-		failures = append(failures, fmt.Errorf("%d safety violations:\n%s", r.ViolationCount, strings.Join(r.Violations, "\n")))
+		const maxListedCount = 10
+		listed := r.Violations[:min(len(r.Violations), maxListedCount)]
+		failures = append(failures, fmt.Errorf("%d safety violations, such as:\n%s", r.ViolationCount, strings.Join(listed, "\n")))
 	}
 	if !r.Valid {
 		failures = append(failures, fmt.Errorf("the run is invalid: %s", strings.Join(r.InvalidReasons, "; ")))

@@ -13,8 +13,13 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// resolveDelay is the pause before a key with an uncertain outcome is sent again.
-const resolveDelay = 500 * time.Millisecond
+const (
+	// resolveDelay is the pause before a key with an uncertain outcome is sent again.
+	resolveDelay = 500 * time.Millisecond
+	// maxResolvingCount bounds a worker's calls for such keys. They are for the
+	// checker, and must not add an overload of their own to the scenario's.
+	maxResolvingCount = 512
+)
 
 // class decides how a request is retried and in which series it is timed.
 type class uint8
@@ -146,6 +151,17 @@ func (w *worker) sendCall(r *request, next *call) *call {
 	return next
 }
 
+// resolveNext repeats the oldest key without a final result, and reports whether it did.
+func (w *worker) resolveNext() bool {
+	if w.unresolved.Len() == 0 || w.resolvingCount >= maxResolvingCount {
+		return false
+	}
+	w.resolvingCount++
+	// A call with retries would occupy its slot through a whole partition.
+	w.sendCall(w.unresolved.PopFront(), &call{role: roleResolve}).MaxAttemptCount = 1
+	return true
+}
+
 // complete is the client's callback.
 func (c *call) complete(*client.Call) {
 	w, r := c.worker, c.request
@@ -156,6 +172,9 @@ func (c *call) complete(*client.Call) {
 		return
 	}
 	w.callCount--
+	if c.role == roleResolve {
+		w.resolvingCount--
+	}
 	if c.role == roleFirst {
 		r.route.Node = topology.NodeID(c.FirstNode)
 		if r.class < classPoll {
@@ -212,7 +231,7 @@ func (w *worker) completeWrite(c *call, now time.Duration) {
 		needsResult := outcome != sunreachv1.Outcome_OUTCOME_REFUSED || r.class >= classSetup || r.isRequired
 		if c.role == roleResolve || needsResult && !r.isResolving {
 			r.isResolving = true
-			w.addTimer(now+resolveDelay, func() { w.sendCall(r, &call{role: roleResolve}) })
+			w.addTimer(now+resolveDelay, func() { w.unresolved.PushBack(r) })
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/deque"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -54,8 +55,11 @@ type worker struct {
 	outgoing     []*call
 	callCount    int
 	emittedCount int
-	lastProgress time.Duration
-	lastFailure  string
+	// unresolved are the keys with an uncertain outcome that wait for their next call.
+	unresolved     deque.Deque[*request]
+	resolvingCount int
+	lastProgress   time.Duration
+	lastFailure    string
 	// ownListings are recent listings of this worker, for it to cancel.
 	ownListings []ownListing
 	// created collects the objects of a set-up phase.
@@ -120,6 +124,7 @@ func (w *worker) emitDue(now time.Duration) (hasMore bool) {
 		}
 		return isDue
 	})
+	emitSome(w.resolveNext)
 	for _, position := range w.cursors {
 		emitSome(func() bool { return w.callCount < maxCallCount && position.emitNext(w, now) })
 	}
@@ -131,12 +136,13 @@ func (w *worker) checkProgress(now time.Duration) (isDone bool, err error) {
 	if w.err != nil {
 		return true, w.err
 	}
-	if len(w.cursors) == 0 && (w.isCrashing || w.callCount+len(w.timers) == 0) {
+	remainingCount := w.callCount + len(w.timers) + w.unresolved.Len()
+	if len(w.cursors) == 0 && (w.isCrashing || remainingCount == 0) {
 		return true, nil
 	}
 	if now-max(w.lastProgress, w.scheduleEnd) > stallTimeout {
 		return true, fmt.Errorf("%w: %d in region %s after %v; the last ended with %s",
-			ErrUndecided, w.callCount+len(w.timers), w.layout[w.region].Name, stallTimeout, w.lastFailure)
+			ErrUndecided, remainingCount, w.layout[w.region].Name, stallTimeout, w.lastFailure)
 	}
 	return false, nil
 }
