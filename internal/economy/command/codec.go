@@ -42,7 +42,7 @@ func Peek(encoded []byte) Header {
 	if header.Operation >= operationCount {
 		return Header{}
 	}
-	if operations[header.Operation].fields&fieldTarget != 0 {
+	if header.Operation.getFields().contains(fieldTarget) {
 		header.Target = decoder.ReadUvarint()
 	}
 	header.FairnessKey = header.Player.Account
@@ -63,46 +63,47 @@ func (c *Command) Append(buffer []byte) []byte {
 	buffer = AppendPlayer(AppendKeyID(buffer, c.Key), c.Player)
 	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, c.LeaseEpoch), c.Caller)
 	buffer = append(buffer, byte(c.Operation))
-	if c.hasField(fieldTarget) {
+	fields := c.Operation.getFields()
+	if fields.contains(fieldTarget) {
 		buffer = binary.AppendUvarint(buffer, c.Target)
 	}
 	if buffer = wire.AppendBool(buffer, c.HasExpectedVersion); c.HasExpectedVersion {
 		buffer = binary.AppendUvarint(buffer, c.ExpectedVersion)
 	}
-	if c.hasField(fieldCounterparty) {
+	if fields.contains(fieldCounterparty) {
 		buffer = AppendPlayer(buffer, c.Counterparty)
 	}
-	if c.hasField(fieldDebits) {
+	if fields.contains(fieldDebits) {
 		buffer = AppendAmounts(buffer, c.Debits)
 	}
-	if c.hasField(fieldCredits) {
+	if fields.contains(fieldCredits) {
 		buffer = AppendAmounts(buffer, c.Credits)
 	}
-	if c.hasField(fieldReason) {
+	if fields.contains(fieldReason) {
 		buffer = wire.AppendBytes(buffer, c.Reason)
 	}
-	if c.hasField(fieldPrice) {
+	if fields.contains(fieldPrice) {
 		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(c.Currency)), c.Price)
 	}
-	if c.hasField(fieldQuantity) {
+	if fields.contains(fieldQuantity) {
 		buffer = binary.AppendVarint(buffer, c.Quantity)
 	}
-	if c.hasField(fieldAuction) {
+	if fields.contains(fieldAuction) {
 		buffer = c.Auction.Append(buffer)
 	}
-	if c.hasField(fieldDuration) {
+	if fields.contains(fieldDuration) {
 		buffer = binary.AppendUvarint(buffer, c.DurationMilliseconds)
 	}
-	if c.hasField(fieldOfferVersion) {
+	if fields.contains(fieldOfferVersion) {
 		buffer = binary.AppendUvarint(buffer, c.OfferVersion)
 	}
-	if c.hasField(fieldDrop) {
+	if fields.contains(fieldDrop) {
 		buffer = c.Drop.Append(buffer)
 	}
-	if c.hasField(fieldControl) {
+	if fields.contains(fieldControl) {
 		buffer = wire.AppendBool(append(buffer, byte(c.DropAction), byte(c.Feature)), c.IsEnabled)
 	}
-	if c.hasField(fieldText) {
+	if fields.contains(fieldText) {
 		buffer = wire.AppendBytes(buffer, c.Text)
 	}
 	return buffer
@@ -119,47 +120,48 @@ func (c *Command) Decode(encoded []byte) error {
 		c.Operation = 0
 		return wire.ErrMalformed
 	}
+	fields := c.Operation.getFields()
 	c.Target, c.Debits, c.Credits, c.Reason, c.Text = 0, c.Debits[:0], c.Credits[:0], nil, nil
-	if c.hasField(fieldTarget) {
+	if fields.contains(fieldTarget) {
 		c.Target = decoder.ReadUvarint()
 	}
 	if c.HasExpectedVersion = decoder.ReadBool(); c.HasExpectedVersion {
 		c.ExpectedVersion = decoder.ReadUvarint()
 	}
-	if c.hasField(fieldCounterparty) {
+	if fields.contains(fieldCounterparty) {
 		c.Counterparty = ReadPlayer(&decoder)
 	}
-	if c.hasField(fieldDebits) {
+	if fields.contains(fieldDebits) {
 		c.Debits = ReadAmounts(&decoder, c.Debits)
 	}
-	if c.hasField(fieldCredits) {
+	if fields.contains(fieldCredits) {
 		c.Credits = ReadAmounts(&decoder, c.Credits)
 	}
-	if c.hasField(fieldReason) {
+	if fields.contains(fieldReason) {
 		c.Reason = decoder.ReadBytes()
 	}
-	if c.hasField(fieldPrice) {
+	if fields.contains(fieldPrice) {
 		c.Currency, c.Price = catalog.AssetID(decoder.ReadUvarint()), decoder.ReadVarint()
 	}
-	if c.hasField(fieldQuantity) {
+	if fields.contains(fieldQuantity) {
 		c.Quantity = decoder.ReadVarint()
 	}
-	if c.hasField(fieldAuction) {
+	if fields.contains(fieldAuction) {
 		c.Auction.Decode(&decoder)
 	}
-	if c.hasField(fieldDuration) {
+	if fields.contains(fieldDuration) {
 		c.DurationMilliseconds = decoder.ReadUvarint()
 	}
-	if c.hasField(fieldOfferVersion) {
+	if fields.contains(fieldOfferVersion) {
 		c.OfferVersion = decoder.ReadUvarint()
 	}
-	if c.hasField(fieldDrop) {
+	if fields.contains(fieldDrop) {
 		c.Drop.Decode(&decoder)
 	}
-	if c.hasField(fieldControl) {
+	if fields.contains(fieldControl) {
 		c.DropAction, c.Feature, c.IsEnabled = DropAction(decoder.ReadUint8()), Feature(decoder.ReadUint8()), decoder.ReadBool()
 	}
-	if c.hasField(fieldText) {
+	if fields.contains(fieldText) {
 		c.Text = decoder.ReadBytes()
 	}
 	if decoder.Len() != 0 {

@@ -225,4 +225,6 @@ type Command struct {
 // Reset clears the command for reuse.
 func (c *Command) Reset() { *c = Command{Debits: c.Debits[:0], Credits: c.Credits[:0]} }
 
-func (c *Command) hasField(part field) bool { return operations[c.Operation].fields&part != 0 }
+func (o Operation) getFields() field { return operations[o].fields }
+
+func (f field) contains(part field) bool { return f&part != 0 }

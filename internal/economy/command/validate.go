@@ -6,14 +6,15 @@ import "github.com/sulvane/sunreach/internal/topology"
 // neither state nor catalog. The API explains violations to the client; this
 // check keeps a command that bypassed it from corrupting a shard.
 func (c *Command) IsValid(layout topology.Layout) bool {
+	fields := c.Operation.getFields()
 	switch {
 	case int(c.Player.Region) >= len(layout),
 		len(c.Reason) > MaxReasonSizeBytes,
 		!areAmountsValid(c.Debits), !areAmountsValid(c.Credits),
-		c.hasField(fieldCounterparty) && int(c.Counterparty.Region) >= len(layout),
-		c.hasField(fieldDuration) && c.DurationMilliseconds > MaxDurationMilliseconds,
-		c.hasField(fieldAuction) && !c.Auction.isValid(),
-		c.hasField(fieldDrop) && (c.Drop.OpensAt < 0 || c.Drop.OpensAt > MaxOpensAt):
+		fields.contains(fieldCounterparty) && int(c.Counterparty.Region) >= len(layout),
+		fields.contains(fieldDuration) && c.DurationMilliseconds > MaxDurationMilliseconds,
+		fields.contains(fieldAuction) && !c.Auction.isValid(),
+		fields.contains(fieldDrop) && (c.Drop.OpensAt < 0 || c.Drop.OpensAt > MaxOpensAt):
 		return false
 	}
 	isAuction := c.Auction.StartingBid > 0
