@@ -12,11 +12,13 @@ RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 build:
 	$(BUILD) -o bin/sunreach ./cmd/sunreach
 
+# Only a release is profile-guided, because that recompiles every dependency.
+# journal/write-path.md has the gain and how the profile was collected.
 release:
 	@[ -n "$(VERSION)" ] || { echo "usage: make release VERSION=v1.2.3"; exit 1; }
 	for platform in $(RELEASE_PLATFORMS); do \
 	  export GOOS=$${platform%/*} GOARCH=$${platform#*/}; \
-	  $(BUILD) -o dist/sunreach-$(VERSION)-$$GOOS-$$GOARCH ./cmd/sunreach || exit 1; \
+	  $(BUILD) -pgo=cmd/sunreach/node.pgo -o dist/sunreach-$(VERSION)-$$GOOS-$$GOARCH ./cmd/sunreach || exit 1; \
 	done
 	cd dist && sha256sum sunreach-$(VERSION)-* > SHA256SUMS
 
