@@ -1,0 +1,45 @@
+# Checking every answer at full load
+
+**Problem.** A run makes up to a million writes a second, for minutes, on 40M seeded players. The checker must derive the final
+state from what clients saw, without the product's totals, on the machine that ran the benchmark.
+
+## The record
+
+| Option | Result |
+| --- | --- |
+| A flat struct per call, with integer IDs | Not built. Every new operation would need a field and a converter, and a converter bug would look like a product bug |
+| The protobuf request and response, in compressed blocks | Chosen. 0.31 µs and 44 bytes per transfer with S2; 0.39 µs and 41 bytes with Snappy, which replaced it because S2 is deprecated (`BenchmarkRecordWrite`, on a busy machine). A real `transfer-peak` history took 50 bytes per write |
+| Recording the seeding | 800M stacks. The population is a pure function instead |
+
+Blocks are self-contained, so merging the generators' files is concatenation. The generator flags repeated calls of a key; only
+those keys are joined in memory.
+
+## Expected inventories
+
+A map of every player's every asset does not fit. Each player has one word instead: the sum of quantity × an odd hash of (asset,
+serial). It adds like the inventory does, in any order, so blocks are folded in parallel. Its weakness is that a mismatch says
+nothing, so the checker runs again with full detail for the first 20 mismatched players.
+
+Checking 6.0M transfers took 48 CPU-seconds, 8 s on 8 cores. About a sixth is protobuf decoding, and the rest is map lookups,
+allocation and the linearizability sample. That is outside the timed run, and was left.
+
+## Linearizability
+
+The plan was Porcupine on every key. Its search is exponential in the number of concurrent calls, and a hot auction has thousands.
+But a key's states are totally ordered, by version for a player and by timestamp for a listing. Each answer then gives an interval
+of states, and one sweep over real time finds any pair that cannot be ordered. That covers rejections too: `bid_too_low` must not
+complete before the bid that made it true was sent. Porcupine remains for players, whose model has content (balances, leases,
+freezes); each step carries its rank by version, so a correct history never backtracks.
+
+Credits from other players are not calls on the key. Modelling them as operations with open intervals would bring the exponential
+search back, so a gap in the versions makes the balances unknown until the next read.
+
+## Wrong guesses
+
+- A message with no object ID was taken for a transfer. Settlements have none either, so an auction that closed during the dump
+  was reported as an undelivered transfer (2 of the first 300 simulator seeds). The lane decides now.
+- Requests in one log entry have one timestamp. Two confirmations by one party and one by the other looked like a confirmation
+  after the commit (2 of 300).
+- The audit compared the counted value with `Totals.GetHeld`. That method later changed from "minted − sunk + received − sent" to a
+  count of the state, which made the check compare the state with itself. Every run stayed green; the planted-defect test, written
+  afterwards, failed. The audit now does that arithmetic itself.
