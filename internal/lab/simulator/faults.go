@@ -35,7 +35,6 @@ var faultKinds = []faultKind{
 	{"region_partition", (*faultInjector).cutRegion},
 	{"flapping_partition", (*faultInjector).flapLink},
 	{"lossy_network", (*faultInjector).degradeNetwork},
-	{"shard_move", (*faultInjector).moveShard},
 	{"machine_replacement", (*faultInjector).replaceMachine},
 }
 
@@ -64,6 +63,10 @@ func (f *faultInjector) start(duration time.Duration) {
 		if f.random.drawBool(0.4) {
 			kinds = append(kinds, kind)
 		}
+	}
+	// Few worlds have two cells in a region, so those move shards often.
+	for range 3 * (len(f.world.Cells) - len(f.world.Regions)) {
+		kinds = append(kinds, faultKind{"shard_move", (*faultInjector).moveShard})
 	}
 	maxInterval := drawElement(f.random, []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second})
 	for at := time.Duration(0); at < duration; at += f.random.drawDuration(0, maxInterval) {

@@ -34,12 +34,19 @@ func (f *faultInjector) republishWorld() {
 	}
 }
 
+// moveShard moves a shard of the first region to its other cell, if it has two.
+// The previous move need not have finished.
 func (f *faultInjector) moveShard(*machine) func() {
-	move := topology.Move{Shard: drawElement(f.random, f.world.Regions.ListShards()), Cell: drawElement(f.random, f.world.Cells).Name}
-	next, err := f.world.MoveShard(move)
-	if err != nil || f.world.FindShardCell(move.Shard).Name == move.Cell {
+	cells := f.world.Cells
+	if len(cells) < 2 || cells[1].Region != 0 {
 		return nil
 	}
+	move := topology.Move{Shard: topology.NewShardID(0, f.random.IntN(f.world.Regions[0].ShardCount)), Cell: cells[0].Name}
+	if slices.Contains(cells[0].Shards, move.Shard) {
+		move.Cell = cells[1].Name
+	}
+	next, err := f.world.MoveShard(move)
+	f.requireNoError(err)
 	f.logger.Info("moving a shard", "shard", move.Shard, "cell", move.Cell)
 	f.publishWorld(next)
 	return func() {}
