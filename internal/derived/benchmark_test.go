@@ -1,13 +1,13 @@
 package derived_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +52,8 @@ func (w *benchmarkWorld) submitCalls(count, rate int, newCall func(index int) *c
 		call := newCall(index)
 		call.Done = func(*client.Call) {
 			latencies[index] = time.Since(scheduledAt)
-			if call.WriteResponse.GetError() != nil || call.ReadResponse.GetError() != nil {
+			// Concurrent bids may be applied out of order.
+			if code := call.WriteResponse.GetError().GetCode(); code != "" && code != "bid_too_low" || call.ReadResponse.GetError() != nil {
 				w.Errorf("call %d failed: %v %v", index, call.WriteResponse.GetError(), call.ReadResponse.GetError())
 			}
 			<-window
@@ -137,24 +138,6 @@ func (w *benchmarkWorld) measureLoad(b *testing.B) {
 	b.ReportMetric((w.getCPUTime()-cpuTimeBefore).Seconds()/seconds, "cores")
 }
 
-func (w *benchmarkWorld) getOverHTTP(path string) error {
-	request, err := http.NewRequestWithContext(w.Context(), http.MethodGet, "http://"+w.cluster.GetWorld().ListNodes()[0].HTTPAddress+path, nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+w.cluster.GetProfile().Token)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: status=%d body=%s", path, response.StatusCode, body)
-	}
-	return err
-}
-
 // measureInterfaces times one request at a time through each interface.
 func (w *benchmarkWorld) measureInterfaces() {
 	connection, err := w.cluster.GetAdmin().GetConnection(w.cluster.GetWorld().ListNodes()[0].GRPCAddress)
@@ -163,7 +146,7 @@ func (w *benchmarkWorld) measureInterfaces() {
 	}
 	ctx, market, session := w.Context(), sunreachv1.NewMarketServiceClient(connection), w.economy.NewSession()
 	measure := func(name, path string, batch, unary func() error) {
-		for index, call := range []func() error{batch, unary, func() error { return w.getOverHTTP(path) }} {
+		for index, call := range []func() error{batch, unary, func() error { return dropResult(getOverHTTP(ctx, w.cluster, path)) }} {
 			w.Run(name+"/"+[]string{"batch", "unary", "http"}[index], func(b *testing.B) {
 				for b.Loop() {
 					if err := call(); err != nil {
@@ -185,6 +168,48 @@ func (w *benchmarkWorld) measureInterfaces() {
 		func() error { return dropResult(market.GetLeaderboard(ctx, request)) })
 }
 
+// measureViewers reports what 60,000 viewers of one auction cost, during 1,000 bids a second.
+func (w *benchmarkWorld) measureViewers(b *testing.B) {
+	const viewerCount, bidRate, seconds = 60_000, 1000, 5
+	request := w.newListingCall(0).Write
+	request.GetCreateListing().UnitPrice, request.GetCreateListing().Auction = 0, &sunreachv1.AuctionTerms{StartingBid: 1}
+	auction, err := w.economy.Write(b.Context(), request)
+	if err != nil {
+		b.Fatal(err)
+	}
+	audience, err := client.Connect(b.Context(), w.cluster.GetProfile().GetClientOptions())
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer audience.Close()
+	ctx, cancel := context.WithCancel(b.Context())
+	var viewers sync.WaitGroup
+	var updateCount atomic.Int64
+	for range viewerCount {
+		viewers.Go(func() {
+			for _, err := range audience.NewSession().WatchListing(ctx, auction.GetId()) {
+				if updateCount.Add(1); err != nil && ctx.Err() == nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+	time.Sleep(2 * time.Second)
+	cpuTimeBefore := w.getCPUTime()
+	updateCount.Store(0)
+	latencies := w.submitCalls(bidRate*seconds, bidRate, func(index int) *client.Call {
+		return &client.Call{Write: &sunreachv1.WriteRequest{Player: formatSeller(1), Operation: &sunreachv1.WriteRequest_Bid{
+			Bid: &sunreachv1.Bid{ListingId: auction.GetId(), Currency: "gold", Amount: int64(1 + index)},
+		}}}
+	})
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(updateCount.Load())/seconds, "updates/s")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "bid-p99-ms")
+	b.ReportMetric((w.getCPUTime()-cpuTimeBefore).Seconds()/seconds, "cores")
+	cancel()
+	viewers.Wait()
+}
+
 func dropResult[Result any](_ Result, err error) error { return err }
 
 // BenchmarkQueries runs on one cell of real processes that holds all the listings.
@@ -201,4 +226,5 @@ func BenchmarkQueries(b *testing.B) {
 	for range 3 {
 		b.Run("load", w.measureLoad)
 	}
+	b.Run("viewers", w.measureViewers)
 }

@@ -3,7 +3,10 @@ package derived_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,6 +126,24 @@ func (w *testWorld) waitForLeaderboard(nodes []topology.Node, request *sunreachv
 	})
 }
 
+func getOverHTTP(ctx context.Context, running *cluster.Cluster, path string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+running.GetWorld().ListNodes()[0].HTTPAddress+path, nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("Authorization", "Bearer "+running.GetProfile().Token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("GET %s: status=%d body=%s", path, response.StatusCode, body)
+	}
+	return string(body), err
+}
+
 func TestDerivedDataOnCluster(t *testing.T) {
 	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{
 		{Name: homeRegion, CellCount: 2, ShardCount: 4}, {Name: remoteRegion, ShardCount: 2},
@@ -143,6 +164,7 @@ func TestDerivedDataOnCluster(t *testing.T) {
 	}{
 		{"SearchReadsOwnWritesOnEveryNode", checkReadYourWrites},
 		{"WatchesFollowChanges", checkWatches},
+		{"HTTPServesEveryQuery", checkHTTP},
 		{"PartitionMarksDataAndHealCatchesUp", checkPartition},
 		{"RestartOfAllNodesRebuildsEverything", checkRebuild},
 	} {
@@ -210,6 +232,33 @@ func checkWatches(w *testWorld) {
 	}
 	if last.GetState() != "sold_out" || last.GetSoldCount() != 2 {
 		w.Errorf("last watched drop = %v, expected 2 copies sold out", last)
+	}
+}
+
+func checkHTTP(w *testWorld) {
+	const seller, buyer = remoteRegion + ":500", homeRegion + ":501"
+	w.mint(buyer, "gold", 100)
+	w.mint(seller, "cobalt_ore", 2)
+	fixedPriceID := w.createListing(seller, "cobalt_ore", 6)
+	auctionID := w.write(&sunreachv1.WriteRequest{Player: seller, Operation: &sunreachv1.WriteRequest_CreateListing{CreateListing: &sunreachv1.CreateListing{
+		Item: &sunreachv1.Amount{Asset: "cobalt_ore", Quantity: 2}, Currency: "gold", Auction: &sunreachv1.AuctionTerms{StartingBid: 2}, DurationMs: 3_600_000,
+	}}}).GetId()
+	w.requireListings("cobalt_ore", auctionID, fixedPriceID)
+	// 13 for two units rounds up to a unit price of 7.
+	w.write(&sunreachv1.WriteRequest{Player: buyer, Operation: &sunreachv1.WriteRequest_Bid{Bid: &sunreachv1.Bid{ListingId: auctionID, Currency: "gold", Amount: 13}}})
+	w.buy(buyer, fixedPriceID, 1)
+	w.requireListings("cobalt_ore", fixedPriceID, auctionID)
+	for path, expected := range map[string]string{
+		"/v1/listings?assets=cobalt_ore&min_unit_price=7&max_unit_price=7": `"highest_bidder":"` + buyer,
+		"/v1/assets/cobalt_ore/prices?currency=gold":                       `"average_unit_price":"6"`,
+		"/v1/leaderboards/richest?currency=gold":                           `"region":"` + remoteRegion,
+		fmt.Sprint("/v1/listings/", auctionID):                             `"consistency_token":`,
+		fmt.Sprint("/v1/listings/", auctionID, "/watch?after_version=1"):   `"highest_bid":"13"`,
+	} {
+		body, err := getOverHTTP(w.ctx, w.cluster, path)
+		if err != nil || !strings.Contains(strings.ReplaceAll(body, " ", ""), expected) {
+			w.Errorf("GET %s returned %s, expected it to contain %s: err=%v", path, body, expected, err)
+		}
 	}
 }
 

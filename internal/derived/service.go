@@ -52,6 +52,7 @@ type Service struct {
 	listingSignal changeSignal
 	ownerReads    readCoalescer
 	queryCount    atomic.Uint64
+	viewerCount   atomic.Int64
 }
 
 // New returns an empty Service. It uses backend only in Run and in queries.

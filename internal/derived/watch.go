@@ -2,6 +2,7 @@ package derived
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -13,6 +14,13 @@ import (
 
 // ownerReadTimeout bounds a shared read, which no one viewer's context may cancel.
 const ownerReadTimeout = 3 * time.Second
+
+// maxViewerCount leaves part of the server's limit on waiting queries to searches.
+const maxViewerCount = 100_000
+
+// spreadPerViewer spreads the answers to n viewers over n times this long. One
+// change wakes them all, and a burst of them would queue ahead of the event loop.
+const spreadPerViewer = 20 * time.Microsecond
 
 // completionSignal is the shard.Receiver of one call.
 type completionSignal chan struct{}
@@ -42,17 +50,40 @@ func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	return call.Response
 }
 
-// WatchDrop waits for a drop to pass a version. All of the node's viewers share
-// one read of the owner per watchInterval.
-func (s *Service) WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
+func (s *Service) runWatch(ctx context.Context, request *sunreachv1.WatchRequest,
+	wait func(context.Context, protocol.Watch) *sunreachv1.ReadResponse,
+) *sunreachv1.ReadResponse {
 	s.queryCount.Add(1)
 	watch, failure := s.newTranslator().TranslateWatch(request)
 	if failure != nil {
 		return buildFailure(failure)
 	}
+	defer s.viewerCount.Add(-1)
+	if s.viewerCount.Add(1) > maxViewerCount {
+		return protocol.BuildReadError(command.CodeOverloaded, "the node has reached its limit of %d watches", maxViewerCount)
+	}
+	return wait(ctx, watch)
+}
+
+// delayViewer sleeps for minimum plus a random share of the spread, or until ctx ends.
+func (s *Service) delayViewer(ctx context.Context, minimum time.Duration) {
+	select {
+	case <-time.After(minimum + rand.N(time.Duration(s.viewerCount.Load())*spreadPerViewer)):
+	case <-ctx.Done():
+	}
+}
+
+// WatchDrop waits for a drop to pass a version. All of the node's viewers share
+// one read of the owner per watchInterval.
+func (s *Service) WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
+	return s.runWatch(ctx, request, s.waitForDrop)
+}
+
+func (s *Service) waitForDrop(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
 	for deadline := time.Now().Add(watch.Wait); ; {
 		response := s.ownerReads.read(ctx, watchTarget{id: watch.ID, isDrop: true})
 		if response.GetError() != nil || watch.IsSatisfiedBy(response.GetDrop().GetVersion()) || !time.Now().Before(deadline) {
+			s.delayViewer(ctx, 0)
 			return response
 		}
 	}
@@ -61,18 +92,14 @@ func (s *Service) WatchDrop(ctx context.Context, request *sunreachv1.WatchReques
 // WatchListing waits for a listing to pass a version. An open listing comes
 // from the index, and costs its owner nothing.
 func (s *Service) WatchListing(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
-	s.queryCount.Add(1)
-	watch, failure := s.newTranslator().TranslateWatch(request)
-	if failure != nil {
-		return buildFailure(failure)
-	}
+	return s.runWatch(ctx, request, s.waitForListing)
+}
+
+func (s *Service) waitForListing(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
 	waitContext, cancel := context.WithTimeout(ctx, watch.Wait)
 	defer cancel()
 	if watch.AfterVersion != 0 {
-		select {
-		case <-time.After(watchInterval):
-		case <-waitContext.Done():
-		}
+		s.delayViewer(waitContext, watchInterval)
 	}
 	for {
 		changed, unsubscribe := s.listingSignal.subscribe(watch.ID)
@@ -81,6 +108,7 @@ func (s *Service) WatchListing(ctx context.Context, request *sunreachv1.WatchReq
 		if !isFinished {
 			select {
 			case <-changed:
+				s.delayViewer(waitContext, 0)
 			case <-waitContext.Done():
 			}
 		}

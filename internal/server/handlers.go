@@ -12,7 +12,7 @@ import (
 
 // maxRunningHandlerCount bounds a node's concurrent ReadHandler.Read calls,
 // most of which are waiting, not computing.
-const maxRunningHandlerCount = 1 << 16
+const maxRunningHandlerCount = 1 << 17
 
 // ReadHandler answers one kind of query without the Backend, for example from
 // a search index. It reports a failure in ReadResponse.Error, or as an error

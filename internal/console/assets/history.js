@@ -56,6 +56,7 @@ export class History {
         nodes,
         world: combineNodes(overview.nodes),
         regions: new Map(overview.regions.map((name) => [name, combineNodes(overview.nodes.filter((node) => node.region === name))])),
+        supply: new Map(overview.supply.map(({ asset, minted, sunk }) => [asset, Number(minted) - Number(sunk)])),
         undeliveredCount: sumBy(overview.links, (link) => link.unacknowledged_count),
       });
       this.samples = this.samples.slice(-MAX_SAMPLE_COUNT);

@@ -76,7 +76,8 @@ function createRegionsPanel(history) {
   );
 }
 
-function createSupplyPanel({ supply, conservation }) {
+function createSupplyPanel({ overview: { supply, conservation }, samples }) {
+  const chartedAsset = supply[0]?.asset;
   const violationCount = conservation.violations.length;
   const isComplete = conservation.checked_shard_count === conservation.shard_count;
   const aside =
@@ -100,6 +101,11 @@ function createSupplyPanel({ supply, conservation }) {
       supply,
       "Nothing has been minted.",
     ),
+    chartedAsset &&
+      createSparkline(
+        "ok",
+        samples.map((sample) => sample.supply.get(chartedAsset) ?? 0),
+      ),
     violationCount > 0 && createProblemList(conservation.violations),
     createNote("Each shard checks held = minted − sunk + received − sent for every asset."),
   );
@@ -155,7 +161,7 @@ export function createOverviewView({ history, assets }) {
     setChildren(
       below,
       createRegionsPanel(history),
-      createSupplyPanel(overview),
+      createSupplyPanel(history),
       createHotKeysPanel(overview),
       overview.problems.length > 0 && createPanel({ title: "Problems" }, createProblemList(overview.problems)),
     );
