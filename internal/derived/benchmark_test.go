@@ -1,7 +1,6 @@
 package derived_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -182,16 +181,26 @@ func (w *benchmarkWorld) measureViewers(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer audience.Close()
-	ctx, cancel := context.WithCancel(b.Context())
 	var viewers sync.WaitGroup
 	var updateCount atomic.Int64
+	var isStopping atomic.Bool
+	viewers.Add(viewerCount)
 	for range viewerCount {
-		viewers.Go(func() {
-			for _, err := range audience.NewSession().WatchListing(ctx, auction.GetId()) {
-				if updateCount.Add(1); err != nil && ctx.Err() == nil {
-					b.Error(err)
+		watch := &sunreachv1.WatchRequest{Id: auction.GetId()}
+		audience.Submit(&client.Call{
+			Read: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchListing{WatchListing: watch}},
+			Done: func(call *client.Call) {
+				if failure := call.ReadResponse.GetError(); failure != nil {
+					b.Error(failure)
 				}
-			}
+				if b.Failed() || isStopping.Load() {
+					viewers.Done()
+					return
+				}
+				updateCount.Add(1)
+				watch.AfterVersion = call.ReadResponse.GetListing().GetVersion()
+				audience.Submit(call)
+			},
 		})
 	}
 	time.Sleep(2 * time.Second)
@@ -206,7 +215,7 @@ func (w *benchmarkWorld) measureViewers(b *testing.B) {
 	b.ReportMetric(float64(updateCount.Load())/seconds, "updates/s")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "bid-p99-ms")
 	b.ReportMetric((w.getCPUTime()-cpuTimeBefore).Seconds()/seconds, "cores")
-	cancel()
+	isStopping.Store(true)
 	viewers.Wait()
 }
 

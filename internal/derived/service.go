@@ -47,37 +47,40 @@ type Service struct {
 	index   *search.Index
 	mirror  *feed.Mirror
 	// publishers has an element for each shard of the world, and is never modified.
-	publishers    map[topology.ShardID]*publisher
-	rankings      rankingCache
-	listingSignal changeSignal
-	ownerReads    readCoalescer
-	queryCount    atomic.Uint64
-	viewerCount   atomic.Int64
+	publishers map[topology.ShardID]*publisher
+	rankings   rankingCache
+	watches    watchHub
+	queryCount atomic.Uint64
 }
 
 // New returns an empty Service. It uses backend only in Run and in queries.
 func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
 	s := &Service{layout: layout, backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
-	s.index = search.NewIndex(layout, s.listingSignal.notify)
+	s.index = search.NewIndex(layout)
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
-	s.ownerReads.readFromOwner = s.readFromOwner
+	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, topics: map[watchTarget]*topic{}}
 	for _, shard := range layout.ListShards() {
 		s.publishers[shard] = &publisher{}
 	}
 	return s
 }
 
-// Run exchanges feeds with the other nodes and publishes leaderboards until ctx ends.
+// Run exchanges feeds with the other nodes, publishes leaderboards and answers watches until ctx ends.
 func (s *Service) Run(ctx context.Context, config feed.Config) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { feed.Run(ctx, s.mirror, config) })
-	ticker := time.NewTicker(summaryInterval)
+	group.Go(func() { runPeriodically(ctx, watchInterval, s.watches.runRound) })
+	runPeriodically(ctx, summaryInterval, func(time.Time) { s.publishSummaries(ctx, &group) })
+}
+
+func runPeriodically(ctx context.Context, interval time.Duration, task func(now time.Time)) {
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
-			s.publishSummaries(ctx, &group)
+			task(time.Now())
 		case <-ctx.Done():
 			return
 		}

@@ -1,26 +1,69 @@
 package derived
 
 import (
-	"context"
-	"math/rand/v2"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// ownerReadTimeout bounds a shared read, which no one viewer's context may cancel.
+// ownerReadTimeout bounds a read that the event loop no longer answers because it has stopped.
 const ownerReadTimeout = 3 * time.Second
 
-// maxViewerCount leaves part of the server's limit on waiting queries to searches.
-const maxViewerCount = 100_000
+// StartWatch begins a watch_listing or watch_drop query, and does not block. It
+// calls answer once: with a response that must not be modified, or with nil soon
+// after isCancelled has become true.
+func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
+	s.queryCount.Add(1)
+	parameters, isDrop := request.GetWatchListing(), request.GetWatchDrop() != nil
+	if isDrop {
+		parameters = request.GetWatchDrop()
+	}
+	watch, failure := s.newTranslator().TranslateWatch(parameters)
+	if failure != nil {
+		answer(buildFailure(failure))
+		return
+	}
+	now := time.Now()
+	added := &viewer{
+		afterVersion: watch.AfterVersion, required: hlc.Timestamp(watch.Token[topology.GetObjectShard(watch.ID).Region()]),
+		deadline: now.Add(watch.Wait), isCancelled: isCancelled, answer: answer,
+	}
+	if !s.watches.addViewer(watchTarget{watch.ID, isDrop}, added, now) {
+		answer(protocol.BuildReadError(command.CodeOverloaded, "the node has reached its limit of %d watches", maxViewerCount))
+	}
+}
 
-// spreadPerViewer spreads the answers to n viewers over n times this long. One
-// change wakes them all, and a burst of them would queue ahead of the event loop.
-const spreadPerViewer = 20 * time.Microsecond
+// observeIndex returns an open listing. The index has no closed listing and no drop.
+func (s *Service) observeIndex(target watchTarget) *observation {
+	owner := topology.GetObjectShard(target.id)
+	watermark := s.mirror.GetStatus(owner.Region()).Watermarks[owner.Index()]
+	document, exists := s.index.FindDocument(target.id)
+	listing := &sunreachv1.Listing{}
+	if target.isDrop || !exists || listing.UnmarshalVT(document) != nil {
+		return nil
+	}
+	listing.Unreachable = s.getStaleRegions(time.Now()).Contains(owner.Region())
+	listing.ConsistencyToken = token.Format(uint8(owner.Region()), int64(s.mirror.GetChangeTimestamp(owner.Region())))
+	response := &sunreachv1.ReadResponse{ConsistencyToken: listing.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: listing}}
+	return &observation{response: response, version: listing.GetVersion(), watermark: watermark}
+}
+
+func (s *Service) observeOwner(target watchTarget) *observation {
+	response := s.readFromOwner(target)
+	listing := response.GetListing()
+	if listing == nil {
+		return &observation{response: response, version: response.GetDrop().GetVersion()}
+	}
+	// A watch has one format, and the index has no history.
+	listing.History, listing.ConsistencyToken = nil, response.GetConsistencyToken()
+	return &observation{response: response, version: listing.GetVersion(), isFinal: listing.GetState() != sunreachv1.ListingState_LISTING_STATE_OPEN}
+}
 
 // completionSignal is the shard.Receiver of one call.
 type completionSignal chan struct{}
@@ -43,92 +86,5 @@ func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	if call.Response == nil {
 		return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, s.layout, s.backend.GetCatalog())}
 	}
-	if listing := call.Response.GetListing(); listing != nil {
-		// A watch has one format, and the index has no history.
-		listing.History, listing.ConsistencyToken = nil, call.Response.GetConsistencyToken()
-	}
 	return call.Response
-}
-
-func (s *Service) runWatch(ctx context.Context, request *sunreachv1.WatchRequest,
-	wait func(context.Context, protocol.Watch) *sunreachv1.ReadResponse,
-) *sunreachv1.ReadResponse {
-	s.queryCount.Add(1)
-	watch, failure := s.newTranslator().TranslateWatch(request)
-	if failure != nil {
-		return buildFailure(failure)
-	}
-	defer s.viewerCount.Add(-1)
-	if s.viewerCount.Add(1) > maxViewerCount {
-		return protocol.BuildReadError(command.CodeOverloaded, "the node has reached its limit of %d watches", maxViewerCount)
-	}
-	return wait(ctx, watch)
-}
-
-// delayViewer sleeps for minimum plus a random share of the spread, or until ctx ends.
-func (s *Service) delayViewer(ctx context.Context, minimum time.Duration) {
-	select {
-	case <-time.After(minimum + rand.N(time.Duration(s.viewerCount.Load())*spreadPerViewer)):
-	case <-ctx.Done():
-	}
-}
-
-// WatchDrop waits for a drop to pass a version. All of the node's viewers share
-// one read of the owner per watchInterval.
-func (s *Service) WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
-	return s.runWatch(ctx, request, s.waitForDrop)
-}
-
-func (s *Service) waitForDrop(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
-	for deadline := time.Now().Add(watch.Wait); ; {
-		response := s.ownerReads.read(ctx, watchTarget{id: watch.ID, isDrop: true})
-		if response.GetError() != nil || watch.IsSatisfiedBy(response.GetDrop().GetVersion()) || !time.Now().Before(deadline) {
-			s.delayViewer(ctx, 0)
-			return response
-		}
-	}
-}
-
-// WatchListing waits for a listing to pass a version. An open listing comes
-// from the index, and costs its owner nothing.
-func (s *Service) WatchListing(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse {
-	return s.runWatch(ctx, request, s.waitForListing)
-}
-
-func (s *Service) waitForListing(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
-	waitContext, cancel := context.WithTimeout(ctx, watch.Wait)
-	defer cancel()
-	if watch.AfterVersion != 0 {
-		s.delayViewer(waitContext, watchInterval)
-	}
-	for {
-		changed, unsubscribe := s.listingSignal.subscribe(watch.ID)
-		response := s.readListing(ctx, watch)
-		isFinished := response.GetError() != nil || watch.IsSatisfiedBy(response.GetListing().GetVersion()) || waitContext.Err() != nil
-		if !isFinished {
-			select {
-			case <-changed:
-				s.delayViewer(waitContext, 0)
-			case <-waitContext.Done():
-			}
-		}
-		if unsubscribe(); isFinished {
-			return response
-		}
-	}
-}
-
-// readListing asks the owner only if the listing is closed, or if the index is
-// behind what the viewer has seen.
-func (s *Service) readListing(ctx context.Context, watch protocol.Watch) *sunreachv1.ReadResponse {
-	owner := topology.GetObjectShard(watch.ID)
-	read := s.beginIndexRead(ctx, topology.RegionSet(0).With(owner.Region()), watch.Token)
-	document, exists := s.index.FindDocument(watch.ID)
-	message := &sunreachv1.Listing{}
-	if !exists || message.UnmarshalVT(document) != nil || message.GetVersion() < watch.AfterVersion || read.isShardExcluded(owner) {
-		return s.ownerReads.read(ctx, watchTarget{id: watch.ID})
-	}
-	message.Unreachable = s.getStaleRegions(time.Now()).Contains(owner.Region())
-	message.ConsistencyToken = s.finishIndexRead(read)
-	return &sunreachv1.ReadResponse{ConsistencyToken: message.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: message}}
 }

@@ -20,9 +20,7 @@ import (
 )
 
 const (
-	// DefaultWatchWait applies to a watch without wait_ms.
-	DefaultWatchWait = time.Second
-
+	defaultWatchWait         = time.Second
 	maxWatchWaitMilliseconds = 30_000
 	defaultSearchPageSize    = 20
 	maxSearchPageSize        = 200
@@ -203,11 +201,6 @@ type Watch struct {
 	Token            token.Token
 }
 
-// IsSatisfiedBy reports whether an object with version ends the wait.
-func (w *Watch) IsSatisfiedBy(version uint64) bool {
-	return w.AfterVersion == 0 || version > w.AfterVersion
-}
-
 // TranslateWatch validates request.
 func (t *Translator) TranslateWatch(request *sunreachv1.WatchRequest) (Watch, *Error) {
 	t.failure, t.scope = nil, ""
@@ -215,7 +208,7 @@ func (t *Translator) TranslateWatch(request *sunreachv1.WatchRequest) (Watch, *E
 	watch := Watch{
 		ID:           t.checkObjectID("id", request.GetId()),
 		AfterVersion: request.GetAfterVersion(),
-		Wait:         cmp.Or(wait, DefaultWatchWait),
+		Wait:         cmp.Or(wait, defaultWatchWait),
 		Token:        t.parseToken(request.GetConsistencyToken()),
 	}
 	return watch, t.failure

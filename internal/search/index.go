@@ -33,8 +33,6 @@ type shardContents struct {
 // interface specifies.
 type Index struct {
 	layout topology.Layout
-	// onChange is called with the Index locked for each changed listing.
-	onChange func(listingID uint64)
 
 	// Writers and wide searches, which take milliseconds, take wideMutex before
 	// mutex. A writer that waited for one on mutex would block all other searches.
@@ -47,10 +45,9 @@ type Index struct {
 	edits editBatch
 }
 
-// NewIndex returns an empty Index. It calls onChange for each listing that is
-// added, changed or removed. onChange must be quick and must not use the Index.
-func NewIndex(layout topology.Layout, onChange func(listingID uint64)) *Index {
-	index := &Index{layout: layout, onChange: onChange, books: map[catalog.AssetID][]*book{}, prices: priceTable{}}
+// NewIndex returns an empty Index.
+func NewIndex(layout topology.Layout) *Index {
+	index := &Index{layout: layout, books: map[catalog.AssetID][]*book{}, prices: priceTable{}}
 	for _, region := range layout {
 		shards := make([]shardContents, region.ShardCount)
 		for shardIndex := range shards {

@@ -20,7 +20,7 @@ import (
 
 var testLayout = topology.Layout{{Name: "east", ShardCount: 2}, {Name: "west", ShardCount: 2}}
 
-func newTestIndex() *Index { return NewIndex(testLayout, func(uint64) {}) }
+func newTestIndex() *Index { return NewIndex(testLayout) }
 
 func applyChanges(t testing.TB, index *Index, shard topology.ShardID, payload []byte) {
 	t.Helper()

@@ -103,7 +103,6 @@ func (w *writer) putListing(body []byte) error {
 		w.queueEdits(&listing, updated)
 	}
 	contents.listings[listing.ID] = storedListing{updated, contents.generation}
-	w.onChange(listing.ID)
 	return nil
 }
 
@@ -116,7 +115,6 @@ func (w *writer) removeListing(listingID uint64) {
 	w.queueEdits(&listing, location{})
 	w.contents.arena.free(stored.location)
 	delete(w.contents.listings, listingID)
-	w.onChange(listingID)
 }
 
 func hasSameEntries(a, b *Listing) bool {

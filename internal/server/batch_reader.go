@@ -125,7 +125,9 @@ func (s *batchStream) runHandlers(calls []*shard.Call) {
 	answered := calls[:0]
 	for _, call := range calls {
 		handler := s.server.findReadHandler(call.Query)
-		if !handler.tryRead(call) && s.server.acquireHandlerSlot(call) {
+		if handler.Start != nil {
+			s.server.startReadHandler(s.rpc.Context(), handler, call, s)
+		} else if !handler.tryRead(call) && s.server.acquireHandlerSlot(call) {
 			go func() {
 				s.server.runReadHandler(s.rpc.Context(), handler, call)
 				s.Complete([]*shard.Call{call})

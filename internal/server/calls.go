@@ -155,6 +155,14 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:
 		failCall(call, failure)
+	case handler != nil && handler.Start != nil:
+		done := make(completionSignal)
+		s.startReadHandler(ctx, handler, call, done)
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return nil, convertError(ctx.Err())
+		}
 	case handler != nil:
 		if !handler.tryRead(call) && s.acquireHandlerSlot(call) {
 			s.runReadHandler(ctx, handler, call)

@@ -12,7 +12,7 @@ import (
 
 // maxRunningHandlerCount bounds a node's concurrent ReadHandler.Read calls,
 // most of which are waiting, not computing.
-const maxRunningHandlerCount = 1 << 17
+const maxRunningHandlerCount = 1 << 16
 
 // ReadHandler answers one kind of query without the Backend, for example from
 // a search index. It reports a failure in ReadResponse.Error, or as an error
@@ -24,6 +24,10 @@ type ReadHandler struct {
 	// to fall back to Read. The queries of one batch share one goroutine and one
 	// response message, which saves a wake-up for each.
 	TryRead func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	// Start replaces Read for a query that waits without a goroutine, and bounds
+	// the number of those itself. It must not block. It calls answer once: with a
+	// response, or with nil soon after isCancelled has become true.
+	Start func(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
 }
 
 // RegisterReadHandler routes the reads whose Query has the type of query, such
@@ -42,6 +46,18 @@ func (h *ReadHandler) tryRead(call *shard.Call) bool {
 		call.Response = h.TryRead(call.Query)
 	}
 	return call.Response != nil
+}
+
+// startReadHandler passes call to receiver once handler.Start has answered it.
+func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *shard.Call, receiver shard.Receiver) {
+	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
+	handler.Start(call.Query, isCancelled, func(response *sunreachv1.ReadResponse) {
+		// A client that can still receive the answer was cancelled by a drain.
+		if call.Response = response; response == nil {
+			call.Response = &sunreachv1.ReadResponse{Error: describeError(errDraining)}
+		}
+		receiver.Complete([]*shard.Call{call})
+	})
 }
 
 // acquireHandlerSlot reserves a slot for runReadHandler, or refuses call.

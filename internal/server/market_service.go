@@ -14,8 +14,8 @@ type Market interface {
 	SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse
 	GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse
 	GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse
-	WatchListing(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse
-	WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) *sunreachv1.ReadResponse
+	// StartWatch is the ReadHandler.Start of watch_listing and watch_drop.
+	StartWatch(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
 }
 
 // RegisterMarket serves market's queries on every interface.
@@ -27,8 +27,8 @@ func (s *Server) RegisterMarket(market Market) {
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_SearchListings)(nil), search)
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetPriceHistory)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetGetPriceHistory, market.GetPriceHistory))
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetLeaderboard)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetGetLeaderboard, market.GetLeaderboard))
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_WatchListing)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetWatchListing, market.WatchListing))
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_WatchDrop)(nil), newMarketHandler((*sunreachv1.ReadRequest).GetWatchDrop, market.WatchDrop))
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_WatchListing)(nil), ReadHandler{Start: market.StartWatch})
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_WatchDrop)(nil), ReadHandler{Start: market.StartWatch})
 	sunreachv1.RegisterMarketServiceServer(s, &marketService{server: s})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterMarketServiceHandlerClient, sunreachv1.NewMarketServiceClient)
 }
