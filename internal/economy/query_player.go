@@ -57,17 +57,26 @@ func (s *State) buildPlayer(owner *playerRow, filter []catalog.AssetID, firstKey
 		}
 		response.Claimable = append(response.Claimable, s.getFormatter().buildAmount(s.readItem(serial)))
 	}
-	for holdID := range s.idSets.All(value.pendingHoldIDs) {
-		if len(response.PendingRequests) == pageSize {
-			break
-		}
-		held := &s.holds.find(holdID).value
-		response.PendingRequests = append(response.PendingRequests, &sunreachv1.PendingRequest{
-			Operation: held.operation.String(), TargetId: held.target, Held: s.buildHeldAmount(held), Timestamp: int64(held.createdAt),
-			OwnerRegion: s.layout[held.decider.Region()].Name, OwnerShard: uint32(held.decider),
-		})
+	if len(filter) == 0 {
+		response.PendingRequests = s.buildPendingRequests(value, min(pageSize, defaultPageSize))
 	}
 	return response
+}
+
+func (s *State) buildPendingRequests(owner *player, maxCount int) []*sunreachv1.PendingRequest {
+	// One allocation backs all requests.
+	storage := make([]sunreachv1.PendingRequest, min(owner.pendingHoldIDs.Len(), maxCount))
+	requests := make([]*sunreachv1.PendingRequest, 0, len(storage))
+	for holdID := range s.idSets.All(owner.pendingHoldIDs) {
+		if len(requests) == len(storage) {
+			break
+		}
+		held, request := &s.holds.find(holdID).value, &storage[len(requests)]
+		request.Operation, request.TargetId, request.Held = held.operation.String(), held.target, s.buildHeldAmount(held)
+		request.Timestamp, request.OwnerShard = int64(held.createdAt), uint32(held.decider)
+		request.OwnerRegion, requests = s.layout[held.decider.Region()].Name, append(requests, request)
+	}
+	return requests
 }
 
 // buildInventoryPage lists stacks by asset ID, and then unique items by serial.

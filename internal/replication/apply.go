@@ -9,7 +9,7 @@ import (
 )
 
 // parallelApplyBytes is the work above which waking other threads pays off.
-const parallelApplyBytes = 32 << 10
+const parallelApplyBytes = 12 << 10
 
 // applyTask is the part of a group's committed entries that one cycle applies.
 type applyTask struct {

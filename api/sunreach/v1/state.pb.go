@@ -81,7 +81,7 @@ func (ListingState) EnumDescriptor() ([]byte, []int) {
 type GetPlayerRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
-	// If set, available lists only these assets.
+	// If set, available lists only these assets, and pending_requests is left out.
 	Assets []string `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
 	// The most entries of available to return. The default is 1000.
 	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -157,7 +157,8 @@ type Player struct {
 	// Spendable currencies, stacks and unique items.
 	Available []*Amount `protobuf:"bytes,3,rep,name=available,proto3" json:"available,omitempty"`
 	// Funds behind pending requests and leading bids.
-	Held            []*Amount         `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
+	Held []*Amount `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
+	// The oldest ones, at most page_size and at most 100.
 	PendingRequests []*PendingRequest `protobuf:"bytes,5,rep,name=pending_requests,json=pendingRequests,proto3" json:"pending_requests,omitempty"`
 	// Deliveries that did not fit; see ClaimDeliveries.
 	Claimable     []*Amount `protobuf:"bytes,6,rep,name=claimable,proto3" json:"claimable,omitempty"`

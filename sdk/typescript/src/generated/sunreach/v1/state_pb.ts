@@ -28,7 +28,7 @@ export type GetPlayerRequest = Message<"sunreach.v1.GetPlayerRequest"> & {
   player: string;
 
   /**
-   * If set, available lists only these assets.
+   * If set, available lists only these assets, and pending_requests is left out.
    *
    * @generated from field: repeated string assets = 2;
    */
@@ -87,6 +87,8 @@ export type Player = Message<"sunreach.v1.Player"> & {
   held: Amount[];
 
   /**
+   * The oldest ones, at most page_size and at most 100.
+   *
    * @generated from field: repeated sunreach.v1.PendingRequest pending_requests = 5;
    */
   pendingRequests: PendingRequest[];
