@@ -14,7 +14,8 @@ type edit struct {
 // editBatch applies edits in groups. A lone edit waits for about ten cache
 // misses, one after the other. Those of different edits can overlap.
 type editBatch struct {
-	edits []edit
+	edits  []edit
+	leaves leafPool
 	// checksum keeps the compiler from removing the loads of prefetchLeaves.
 	checksum int64
 }
@@ -27,9 +28,9 @@ func (b *editBatch) apply() {
 	b.prefetchLeaves()
 	for index := range b.edits {
 		if current := &b.edits[index]; current.stored == (location{}) {
-			current.list.remove(current.Key)
+			current.list.remove(current.Key, &b.leaves)
 		} else {
-			current.list.insert(current.entry)
+			current.list.insert(current.entry, &b.leaves)
 		}
 	}
 	b.edits = b.edits[:0]

@@ -1,6 +1,10 @@
 package search
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/economy/flat"
+)
 
 const leafCapacity = 64
 
@@ -30,6 +34,28 @@ type leaf struct {
 	// of this one. It is unused in the first leaf.
 	lowerBound Key
 	entries    []entry
+}
+
+// leafPool holds the entries of all lists' full-size leaves in few heap objects.
+type leafPool struct {
+	allocator flat.Allocator[entry]
+	free      [][]entry
+}
+
+func (p *leafPool) allocate() []entry {
+	if last := len(p.free) - 1; last >= 0 {
+		entries := p.free[last]
+		p.free = p.free[:last]
+		return entries
+	}
+	return p.allocator.Allocate(leafCapacity)[:0]
+}
+
+func (p *leafPool) release(entries []entry) {
+	// The first leaf of a short list is smaller.
+	if cap(entries) == leafCapacity {
+		p.free = append(p.free, entries[:0])
+	}
 }
 
 // sortedList is a B+ tree of two levels. A list of 200,000 entries has about
@@ -63,13 +89,13 @@ func findEntry(entries []entry, key Key) int {
 	return len(entries)
 }
 
-func (s *sortedList) insert(added entry) {
+func (s *sortedList) insert(added entry, pool *leafPool) {
 	if len(s.leaves) == 0 {
 		s.leaves = []leaf{{}}
 	}
 	leafIndex := s.findLeaf(added.Key)
 	if full := s.leaves[leafIndex].entries; len(full) == leafCapacity {
-		upper := append(make([]entry, 0, leafCapacity), full[leafCapacity/2:]...)
+		upper := append(pool.allocate(), full[leafCapacity/2:]...)
 		s.leaves[leafIndex].entries = full[:leafCapacity/2]
 		s.leaves = slices.Insert(s.leaves, leafIndex+1, leaf{upper[0].Key, upper})
 		if !added.IsLess(upper[0].Key) {
@@ -82,7 +108,7 @@ func (s *sortedList) insert(added entry) {
 }
 
 // remove deletes the entry with key, which must be present.
-func (s *sortedList) remove(key Key) {
+func (s *sortedList) remove(key Key, pool *leafPool) {
 	leafIndex := s.findLeaf(key)
 	entries := &s.leaves[leafIndex].entries
 	index := findEntry(*entries, key)
@@ -90,11 +116,13 @@ func (s *sortedList) remove(key Key) {
 	s.length--
 	switch {
 	case len(*entries) == 0:
-		s.leaves = slices.Delete(s.leaves, leafIndex, leafIndex+1)
 	case leafIndex > 0 && len(s.leaves[leafIndex-1].entries)+len(*entries) <= leafCapacity/2:
 		s.leaves[leafIndex-1].entries = append(s.leaves[leafIndex-1].entries, *entries...)
-		s.leaves = slices.Delete(s.leaves, leafIndex, leafIndex+1)
+	default:
+		return
 	}
+	pool.release(*entries)
+	s.leaves = slices.Delete(s.leaves, leafIndex, leafIndex+1)
 }
 
 // estimateCount estimates the number of entries with keys in [lower, upper].

@@ -17,8 +17,9 @@ const (
 type Array[T any] struct {
 	// chunks are slices, because the nil check of a pointer to an array loads
 	// its first byte, which is a second cache miss for every element.
-	chunks [][]T
-	length int
+	chunks    [][]T
+	length    int
+	allocator Allocator[T]
 }
 
 // Len returns the number of elements.
@@ -32,7 +33,7 @@ func (a *Array[T]) Get(index int) *T {
 // Append adds value at the end.
 func (a *Array[T]) Append(value T) {
 	if a.length>>chunkBits == len(a.chunks) {
-		a.chunks = append(a.chunks, make([]T, chunkLength))
+		a.chunks = append(a.chunks, a.allocator.Allocate(chunkLength))
 	}
 	*a.Get(a.length) = value
 	a.length++

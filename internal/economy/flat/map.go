@@ -25,8 +25,9 @@ var hashSeed = maphash.MakeSeed()
 type Map[K comparable, V any] struct {
 	directory []segment[K, V]
 	// depth is the number of leading hash bits that index the directory.
-	depth  uint8
-	length int
+	depth     uint8
+	length    int
+	allocator Allocator[slot[K, V]]
 }
 
 type segment[K comparable, V any] struct {
@@ -62,8 +63,8 @@ func hashKey[K comparable](key K) uint32 {
 	return uint32(maphash.Comparable(hashSeed, key)) | occupiedBit
 }
 
-func newSegment[K comparable, V any](depth uint8) segment[K, V] {
-	return segment[K, V]{slots: make([]slot[K, V], segmentLength), header: &segmentHeader{depth: depth}}
+func (m *Map[K, V]) allocateSegment(depth uint8) segment[K, V] {
+	return segment[K, V]{slots: m.allocator.Allocate(segmentLength), header: &segmentHeader{depth: depth}}
 }
 
 // findSlot returns the index of the slot that holds key, or of the empty slot
@@ -109,7 +110,7 @@ func (m *Map[K, V]) Prefetch(key K) uint64 {
 // Set stores value under key.
 func (m *Map[K, V]) Set(key K, value V) {
 	if m.directory == nil {
-		m.directory = []segment[K, V]{newSegment[K, V](0)}
+		m.directory = []segment[K, V]{m.allocateSegment(0)}
 	}
 	hash := hashKey(key)
 	for m.getSegment(hash).header.count >= maxSegmentCount {
@@ -160,7 +161,7 @@ func (m *Map[K, V]) splitSegment(hash uint32) {
 		m.depth++
 	}
 	depth := lower.header.depth + 1
-	upper := newSegment[K, V](depth)
+	upper := m.allocateSegment(depth)
 	span := uint32(1) << (m.depth - depth)
 	upperStart := (hash>>(32-depth) | 1) * span
 	for index := range span {

@@ -48,6 +48,7 @@ type blockClass[K cmp.Ordered, V any] struct {
 	chunks     [][]vectorEntry[K, V]
 	blockCount uint32
 	free       Array[uint32]
+	allocator  Allocator[vectorEntry[K, V]]
 }
 
 // leaf is one non-empty block of a large Vector.
@@ -78,7 +79,7 @@ func (p *Pool[K, V]) allocateBlock(length uint32) Vector {
 		return Vector{handle: class.free.Pop(), length: length}
 	}
 	if class.blockCount%blocksPerChunk == 0 {
-		class.chunks = append(class.chunks, make([]vectorEntry[K, V], blocksPerChunk*(classIndex+1)*blockGranularity))
+		class.chunks = append(class.chunks, class.allocator.Allocate(int(blocksPerChunk*(classIndex+1)*blockGranularity)))
 	}
 	class.blockCount++
 	return Vector{handle: class.blockCount - 1, length: length}
