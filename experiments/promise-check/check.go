@@ -1,0 +1,192 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+const maxExampleCount = 2
+
+// decision is a key with its final result.
+type decision struct {
+	*write
+	result *sunreachv1.WriteResponse
+	// end is when a client first had the result.
+	end int64
+}
+
+func (d decision) getCode() string { return d.result.GetError().GetCode() }
+
+// verdict counts the cases of one rule.
+type verdict struct {
+	caseCount, violationCount int
+	examples                  []string
+}
+
+type checker struct {
+	*record
+	// verdicts is keyed by the rule, which starts with its promise.
+	verdicts  map[string]*verdict
+	decisions []decision
+	// byTarget has the decisions on each listing, drop and trade.
+	byTarget map[uint64][]decision
+	// expected is each player's final inventory, as the results imply it.
+	expected map[string]inventory
+	// listingRegions has the owning region of each player's listing and trade.
+	listingRegions map[uint64]int
+}
+
+func checkRecord(recorded *record) *checker {
+	c := &checker{
+		record: recorded, verdicts: map[string]*verdict{}, byTarget: map[uint64][]decision{},
+		expected: map[string]inventory{}, listingRegions: map[uint64]int{},
+	}
+	for _, current := range c.writes {
+		c.checkKey(current)
+		if result, end := current.getResult(); result != nil {
+			decided := decision{current, result, end}
+			c.decisions = append(c.decisions, decided)
+			c.byTarget[getTarget(current.request)] = append(c.byTarget[getTarget(current.request)], decided)
+		}
+	}
+	c.checkMarket()
+	c.checkPlayers()
+	c.checkPartitions()
+	return c
+}
+
+// getTarget returns the listing, drop or trade of a request, or zero.
+func getTarget(request *sunreachv1.WriteRequest) uint64 {
+	return max(request.GetBuy().GetListingId(), request.GetBid().GetListingId(), request.GetCancelListing().GetListingId(),
+		request.GetBuyDrop().GetDropId(), request.GetOfferTrade().GetTradeId(), request.GetConfirmTrade().GetTradeId(), request.GetCancelTrade().GetTradeId())
+}
+
+// expect counts one case of rule. details describes a violation.
+func (c *checker) expect(rule string, isMet bool, details ...any) {
+	current := c.verdicts[rule]
+	if current == nil {
+		current = &verdict{}
+		c.verdicts[rule] = current
+	}
+	if current.caseCount++; isMet {
+		return
+	}
+	if current.violationCount++; len(current.examples) < maxExampleCount {
+		current.examples = append(current.examples, strings.TrimSpace(fmt.Sprintln(details...)))
+	}
+}
+
+func (c *checker) printVerdicts() error {
+	violationCount := 0
+	for _, rule := range slices.Sorted(maps.Keys(c.verdicts)) {
+		current := c.verdicts[rule]
+		if violationCount += current.violationCount; current.violationCount == 0 {
+			fmt.Printf("pass %8d  %s\n", current.caseCount, rule)
+			continue
+		}
+		fmt.Printf("FAIL %8d  %s: violation_count=%d\n", current.caseCount, rule, current.violationCount)
+		for _, example := range current.examples {
+			fmt.Printf("    %.3000s\n", example)
+		}
+	}
+	if violationCount > 0 {
+		return fmt.Errorf("violation_count=%d", violationCount)
+	}
+	return nil
+}
+
+// checkKey compares the attempts of one key with each other.
+func (c *checker) checkKey(current *write) {
+	result, decidedAt := current.getResult()
+	var recordedAt int64
+	mayHaveEffect := false
+	for _, sent := range current.attempts {
+		outcome, code := sent.response.Outcome, sent.response.GetError().GetCode()
+		isRecorded := isFinal(sent.response) || outcome == outcomePending
+		if recordedAt != 0 && sent.start > recordedAt {
+			c.expect("G1 a recorded key is never forgotten", code != "key_not_found", current)
+			// Only a forwarding node can name the player's own region as unreachable.
+			isForwarded := getRegion(sent.response.GetError().GetRegion()) == getRegion(current.request.Player)
+			c.expect("G4 a recorded key gets no refusal or error from its shard", isForwarded ||
+				!slices.Contains([]string{"region_unreachable", "outbox_full", "stale_lease", "key_expired"}, code), current)
+		}
+		switch {
+		case sent.kind == attemptConflict:
+			c.expect("G4 another payload is never executed", !isRecorded, current)
+			continue
+		case isFinal(sent.response):
+			c.expect("G4 every final answer of a key is the same", proto.Equal(sent.response, result), current)
+		case outcome == outcomePending:
+			c.expect("G4 a decided key is not pending again", result == nil || sent.start < decidedAt, current)
+			c.expect("G7 every pending key is decided after the last repair", result != nil, current)
+		case outcome == outcomeRefused:
+			c.expect("G8 a refusal has retry_after_ms", sent.response.Error.GetRetryAfterMs() > 0, current)
+		case outcome == outcomeError && sent.kind == attemptWrite:
+			c.expect("G4 a valid request gets no error", code == "stale_lease" || code == "key_expired" && current.isExpired, current)
+		}
+		if isRecorded && recordedAt == 0 {
+			recordedAt = sent.end
+		}
+		// A later attempt cannot explain a record that has been observed.
+		isEarly := recordedAt == 0 || sent.start < recordedAt
+		mayHaveEffect = mayHaveEffect || isEarly && sent.kind == attemptWrite && outcome != outcomeRefused && outcome != outcomeError
+	}
+	if current.isExpired {
+		c.expect("G4 an expired key is never executed", recordedAt == 0, current)
+	} else if !mayHaveEffect {
+		c.expect("G8 refused attempts leave no record", recordedAt == 0, current)
+	}
+}
+
+// detectionTimeout is the documented 2 s, and slack for a loaded machine.
+const detectionTimeout = 3 * second
+
+// checkPartitions checks the requests that began during a cut between regions.
+func (c *checker) checkPartitions() {
+	for _, cut := range c.episodes {
+		isCut := func(from, to int) bool { return slices.Contains(cut.cuts, [2]int{from, to}) }
+		localCounts, queuedCounts := map[int]int{}, map[int]int{}
+		for _, current := range c.writes {
+			if current.start < cut.start || current.start > cut.end {
+				continue
+			}
+			home, first := getRegion(current.request.Player), current.attempts[0]
+			result, end := current.getResult()
+			isAccepted := result.GetOutcome() == outcomeOK && end < cut.end
+			isDetected := !cut.hasNodeFault && current.start > cut.start+detectionTimeout && first.end < cut.end
+			if owner, isKnown := c.listingRegions[getTarget(current.request)]; isKnown && isCut(home, owner) {
+				c.expect("G8 nothing is accepted across a cut", !isAccepted, current)
+				if isDetected {
+					c.expect("G8 a detected cut refuses instead of holding funds", first.response.Outcome != outcomePending, current)
+				}
+			}
+			if isAccepted && isDetected {
+				localCounts[home]++
+				if transfer := current.request.GetTransfer(); transfer != nil && isCut(home, getRegion(transfer.Recipient)) {
+					queuedCounts[home]++
+				}
+			}
+		}
+		if cut.hasNodeFault {
+			continue
+		}
+		for _, pair := range cut.cuts {
+			c.expect("G8 a cut-off region serves its players", localCounts[pair[0]] > 0, cut)
+			c.expect("G7 transfers across a cut are accepted", queuedCounts[pair[0]] > 0, cut)
+		}
+		for _, current := range c.reads {
+			for _, region := range current.response.GetLeaderboard().GetRegions() {
+				home := slices.IndexFunc(regionNames, func(name string) bool { return strings.Contains(current.route, name) })
+				if current.start > cut.start+detectionTimeout && current.end < cut.end && isCut(home, getRegion(region.Region)) {
+					c.expect("G7 leaderboards mark an unreachable region", region.Stale, current, region)
+				}
+			}
+		}
+	}
+}

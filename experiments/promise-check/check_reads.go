@@ -1,0 +1,129 @@
+package main
+
+import (
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+)
+
+// clockSlack is how far a timestamp may be ahead of this process's clock.
+const clockSlack = second / 2
+
+// sighting is what an earlier read has shown of a listing.
+type sighting struct {
+	read *read
+	// timestamp is the element of the read's token for the listing's region.
+	timestamp int64
+	version   uint64
+	isClosed  bool
+}
+
+func (c *checker) getTokenElement(text string, region int) int64 {
+	parsed, err := token.Parse(text)
+	if err != nil {
+		c.expect("G6 tokens are well-formed", false, err)
+	}
+	return parsed[region]
+}
+
+// checkObjectReads checks the reads of listings, drops and trades, and the searches.
+func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
+	versions, sightings, byAsset := map[uint64][]observation{}, map[uint64][]sighting{}, map[string][]*listingModel{}
+	for _, listing := range listings {
+		if listing.seller != "" {
+			byAsset[listing.Item.Asset] = append(byAsset[listing.Item.Asset], listing)
+		}
+	}
+	for _, current := range c.reads {
+		var id, version uint64
+		switch result := current.response.Result.(type) {
+		case *sunreachv1.ReadResponse_Listing:
+			id, version = result.Listing.ListingId, result.Listing.Version
+			c.checkListingRead(current, listings[id])
+			timestamp := c.getTokenElement(current.response.ConsistencyToken, c.listingRegions[id])
+			sightings[id] = append(sightings[id], sighting{current, timestamp, version, result.Listing.State != sunreachv1.ListingState_LISTING_STATE_OPEN})
+		case *sunreachv1.ReadResponse_Trade:
+			id, version = result.Trade.TradeId, result.Trade.OfferVersion
+		case *sunreachv1.ReadResponse_Drop:
+			id, version = result.Drop.DropId, uint64(result.Drop.SoldCount)
+			if !slices.ContainsFunc(result.Drop.Buckets, (*sunreachv1.DropBucket).GetStale) {
+				sales := slices.DeleteFunc(c.listAccepted(id), func(sale decision) bool { return sale.end >= current.start })
+				c.expect("G6 get_drop includes completed sales", int(version) >= len(sales), current, result.Drop, len(sales))
+			}
+		case *sunreachv1.ReadResponse_ListingPage:
+			for _, listing := range byAsset[current.request.GetSearchListings().Assets[0]] {
+				if listing.accepted[0].start < current.end && listing.endsAt > current.start-60*second {
+					sightings[listing.id] = c.checkSearch(current, listing, sightings[listing.id])
+				}
+			}
+		}
+		if id != 0 {
+			versions[id] = append(versions[id], observation{start: current.start, end: current.end, version: version, source: current})
+		}
+	}
+	for _, observed := range versions {
+		c.checkVersionOrder(observed)
+	}
+}
+
+// isBetween reports whether shown includes the requests that isRequired selects, and none that started after the read.
+func (l *listingModel) isBetween(shown *sunreachv1.Listing, current *read, isRequired func(decision) bool) bool {
+	maxQuantity, minBid := l.sumAccepted(isRequired)
+	minQuantity, maxBid := l.sumAccepted(func(accepted decision) bool { return accepted.start < current.end })
+	if l.Auction != nil {
+		return minBid <= shown.HighestBid && shown.HighestBid <= maxBid
+	}
+	return minQuantity <= shown.Item.GetQuantity() && shown.Item.GetQuantity() <= maxQuantity
+}
+
+// isClosedBy reports whether a request that isRequired selects has ended the listing.
+func (l *listingModel) isClosedBy(isRequired func(decision) bool) bool {
+	quantity, highestBid := l.sumAccepted(isRequired)
+	return quantity == 0 || highestBid > 0 && highestBid == l.Auction.GetBuyoutPrice() ||
+		slices.ContainsFunc(l.accepted, func(accepted decision) bool { return accepted.request.GetCancelListing() != nil && isRequired(accepted) })
+}
+
+func (c *checker) checkListingRead(current *read, listing *listingModel) {
+	shown, isCompleted := current.response.GetListing(), func(accepted decision) bool { return accepted.end < current.start }
+	if shown.State == sunreachv1.ListingState_LISTING_STATE_OPEN {
+		c.expect("G6 get_listing includes completed writes", listing.isBetween(shown, current, isCompleted) && !listing.isClosedBy(isCompleted), current, shown)
+		c.expect("G5 every listing ends", current.start < c.finalStart, shown)
+		return
+	}
+	isWon := listing.state == sunreachv1.ListingState_LISTING_STATE_SOLD
+	c.expect("G5 a closed listing has the expected state and winner", shown.State == listing.state && (!isWon || shown.HighestBidder == listing.winner),
+		shown, listing.state, listing.winner)
+}
+
+// checkSearch compares one listing in a search with the writes and reads that the
+// request's token covers. It returns sightings, with this search's.
+func (c *checker) checkSearch(current *read, listing *listingModel, sightings []sighting) []sighting {
+	page, region := current.response.GetListingPage(), c.listingRegions[listing.id]
+	required := c.getTokenElement(current.request.GetSearchListings().ConsistencyToken, region)
+	isCovered := func(accepted decision) bool {
+		return accepted.end < current.start && c.getTokenElement(accepted.result.ConsistencyToken, region) <= required
+	}
+	seen := sighting{read: current, timestamp: c.getTokenElement(current.response.ConsistencyToken, region)}
+	index := slices.IndexFunc(page.Listings, func(shown *sunreachv1.Listing) bool { return shown.ListingId == listing.id })
+	if index < 0 {
+		if !isCovered(listing.accepted[0]) || page.NextPageToken != "" || slices.Contains(page.MissingRegions, regionNames[region]) {
+			return sightings
+		}
+		c.expect("G6 a search includes the open listings that its token covers", listing.endsAt <= current.end+clockSlack, current, listing.accepted[0])
+		if seen.isClosed = true; listing.endsAt < current.start-5*second {
+			return sightings // Enough earlier searches have shown it.
+		}
+		return append(sightings, seen)
+	}
+	shown := page.Listings[index]
+	c.expect("G6 a search includes the writes that its token covers", listing.isBetween(shown, current, isCovered) && !listing.isClosedBy(isCovered), current, shown)
+	conflict := slices.IndexFunc(sightings, func(earlier sighting) bool {
+		return earlier.read.end < current.start && earlier.timestamp <= required && (earlier.isClosed || earlier.version > shown.Version)
+	})
+	c.expect("G6 a search is no older than the reads that its token covers", conflict < 0, current, shown, sightings[max(conflict, 0):min(conflict+1, len(sightings))])
+	seen.version = shown.Version
+	return append(sightings, seen)
+}
+
+func (s sighting) String() string { return s.read.String() + " " + s.read.response.ConsistencyToken }

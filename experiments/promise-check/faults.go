@@ -1,0 +1,211 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// injector starts the faults of one episode.
+type injector struct {
+	*cluster.Cluster
+	ctx     context.Context
+	random  *rand.Rand
+	episode episode
+	// repairs run at the end of the episode, before every cut is healed.
+	repairs []func() error
+}
+
+// A nodeFault gets one cell's nodes in random order. It stays within the fault model of docs/guarantees.md.
+type nodeFault func(i *injector, nodes []topology.NodeID) error
+
+var nodeFaults = map[string]nodeFault{
+	"kill":      func(i *injector, nodes []topology.NodeID) error { return i.stopNodes(i.Kill, nodes[0]) },
+	"kill-cell": func(i *injector, nodes []topology.NodeID) error { return i.stopNodes(i.Kill, nodes...) },
+	"handover": func(i *injector, nodes []topology.NodeID) error {
+		return i.stopNodes(func(id topology.NodeID) error { return i.Terminate(i.ctx, id) }, nodes[0])
+	},
+	"pause":     func(i *injector, nodes []topology.NodeID) error { return i.pauseNodes(nodes[0]) },
+	"pause-two": func(i *injector, nodes []topology.NodeID) error { return i.pauseNodes(nodes[:2]...) },
+	"wipe":      func(i *injector, nodes []topology.NodeID) error { return i.damageDisk(i.Wipe, nodes) },
+	"old-disk":  func(i *injector, nodes []topology.NodeID) error { return i.damageDisk(i.RestoreDisk, nodes) },
+	"flip-bit":  func(i *injector, nodes []topology.NodeID) error { return i.damageDisk(i.FlipBit, nodes) },
+	"tear-tail": func(i *injector, nodes []topology.NodeID) error { return i.damageDisk(i.TearTail, nodes) },
+	"kill-cell-and-wipe": func(i *injector, nodes []topology.NodeID) error {
+		return errors.Join(i.stopNodes(i.Kill, nodes...), i.Wipe(nodes[0]))
+	},
+	"isolate-node": func(i *injector, nodes []topology.NodeID) error { return i.cutNode(nodes[0], nodes[1:], true, true) },
+	"node-inbound": func(i *injector, nodes []topology.NodeID) error { return i.cutNode(nodes[0], nodes[1:], false, true) },
+	"node-outbound": func(i *injector, nodes []topology.NodeID) error {
+		return i.cutNode(nodes[0], nodes[1:], true, false)
+	},
+	"node-pair": func(i *injector, nodes []topology.NodeID) error { return i.cutNode(nodes[0], nodes[1:2], true, true) },
+}
+
+// A worldFault gets the regions in random order.
+type worldFault func(i *injector, regions []int) error
+
+var worldFaults = map[string]worldFault{
+	"isolate-region": func(i *injector, regions []int) error { return i.cutRegion(regions[0], regions[1:], true) },
+	"region-pair":    func(i *injector, regions []int) error { return i.cutRegion(regions[0], regions[1:2], true) },
+	"region-one-way": func(i *injector, regions []int) error { return i.cutRegion(regions[0], regions[1:], false) },
+	"region-flapping": func(i *injector, regions []int) error {
+		for step := range 8 {
+			i.GetEmulator().SetRegionCut(topology.RegionID(regions[0]), topology.RegionID(regions[1]), step%2 == 0)
+			i.sleepBetween(200, 2500)
+		}
+		return nil
+	},
+	"kill-world": func(i *injector, _ []int) error {
+		return i.stopNodes(i.Kill, listNodeIDs(i.GetWorld().ListNodes())...)
+	},
+}
+
+func listNodeIDs(nodes []topology.Node) (ids []topology.NodeID) {
+	for _, node := range nodes {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}
+
+func (i *injector) sleepBetween(minMilliseconds, maxMilliseconds int) {
+	time.Sleep(time.Duration(minMilliseconds+i.random.IntN(maxMilliseconds-minMilliseconds)) * time.Millisecond)
+}
+
+func (i *injector) stopNodes(stop func(topology.NodeID) error, ids ...topology.NodeID) (err error) {
+	i.episode.hasNodeFault = true
+	for _, id := range ids {
+		err = errors.Join(err, stop(id))
+		i.repairs = append(i.repairs, func() error { return i.Restart(id) })
+	}
+	return err
+}
+
+func (i *injector) pauseNodes(ids ...topology.NodeID) (err error) {
+	for _, id := range ids {
+		err = errors.Join(err, i.Pause(id))
+		i.repairs = append(i.repairs, func() error { return i.Resume(id) })
+	}
+	return err
+}
+
+// damageDisk lets a minority of the cell lag, and then restarts nodes[0] with a
+// damaged disk while it can reach only that minority.
+func (i *injector) damageDisk(damage func(topology.NodeID) error, nodes []topology.NodeID) error {
+	if err := errors.Join(i.SaveDisk(nodes[0]), i.Restart(nodes[0])); err != nil {
+		return err
+	}
+	i.sleepBetween(1000, 2000)
+	lagging, current := nodes[1:len(nodes)/2+1], nodes[len(nodes)/2+1:]
+	for _, id := range lagging {
+		_ = i.cutNode(id, nodes, true, true)
+	}
+	i.sleepBetween(1000, 2000)
+	err := errors.Join(damage(nodes[0]), i.pauseNodes(current...), i.Restart(nodes[0]))
+	for _, id := range lagging {
+		_ = i.cutNode(id, nodes, false, false)
+	}
+	return err
+}
+
+func (i *injector) cutNode(id topology.NodeID, peers []topology.NodeID, isOutboundCut, isInboundCut bool) error {
+	for _, peer := range peers {
+		i.GetEmulator().SetNodeCut(id, peer, isOutboundCut)
+		i.GetEmulator().SetNodeCut(peer, id, isInboundCut)
+	}
+	return nil
+}
+
+func (i *injector) cutRegion(region int, peers []int, isInboundCut bool) error {
+	for _, peer := range peers {
+		i.GetEmulator().SetRegionCut(topology.RegionID(region), topology.RegionID(peer), true)
+		i.GetEmulator().SetRegionCut(topology.RegionID(peer), topology.RegionID(region), isInboundCut)
+		i.episode.cuts = append(i.episode.cuts, [2]int{region, peer}, [2]int{peer, region})
+	}
+	return nil
+}
+
+// selectFaultKinds validates names, and returns all kinds if it is empty.
+func selectFaultKinds(names []string) ([]string, error) {
+	all := slices.Concat(slices.Sorted(maps.Keys(nodeFaults)), slices.Sorted(maps.Keys(worldFaults)))
+	for _, name := range names {
+		if !slices.Contains(all, name) {
+			return nil, fmt.Errorf("--faults: %q is not one of %v", name, all)
+		}
+	}
+	if len(names) == 0 {
+		return all, nil
+	}
+	return names, nil
+}
+
+// injectFaults runs episodes for duration. Each cycles through kinds in random
+// order: one world fault or none, and in two of three episodes one node fault per region.
+func injectFaults(ctx context.Context, world *cluster.Cluster, kinds []string, seed uint64, duration time.Duration) ([]episode, error) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
+	nodeKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return nodeFaults[kind] == nil })
+	worldKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return worldFaults[kind] == nil })
+	var episodes []episode
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		current := &injector{Cluster: world, ctx: ctx, random: random}
+		current.sleepBetween(1000, 3000)
+		hasNodeFaults := len(nodeKinds) > 0 && (len(episodes)%3 != 0 || len(worldKinds) == 0)
+		for _, region := range random.Perm(len(regionNames)) {
+			if hasNodeFaults {
+				nodes := listNodeIDs(world.GetWorld().ListRegionNodes(topology.RegionID(region)))
+				random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+				if err := nodeFaults[current.takeKind(nodeKinds)](current, nodes); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if len(worldKinds) > 0 && (!hasNodeFaults || worldKinds[0] != "kill-world" && random.IntN(2) == 0) {
+			if err := worldFaults[current.takeKind(worldKinds)](current, random.Perm(len(regionNames))); err != nil {
+				return nil, err
+			}
+		}
+		current.episode.hasNodeFault = current.episode.hasNodeFault || hasNodeFaults
+		if err := current.finishEpisode(); err != nil {
+			return nil, fmt.Errorf("after faults %v: %w", current.episode.kinds, err)
+		}
+		episodes = append(episodes, current.episode)
+	}
+	return episodes, nil
+}
+
+// takeKind rotates kinds by one, and returns the former first.
+func (i *injector) takeKind(kinds []string) string {
+	kind := kinds[0]
+	copy(kinds, kinds[1:])
+	kinds[len(kinds)-1] = kind
+	i.episode.kinds = append(i.episode.kinds, kind)
+	return kind
+}
+
+// finishEpisode holds the faults, repairs them, and waits until another disk may be damaged.
+func (i *injector) finishEpisode() (err error) {
+	if i.episode.start = getTime(); len(i.episode.cuts) > 0 {
+		i.sleepBetween(6000, 8000)
+	} else {
+		i.sleepBetween(1000, 4000)
+	}
+	i.episode.end = getTime()
+	for _, repair := range i.repairs {
+		err = errors.Join(err, repair())
+	}
+	i.GetEmulator().HealAll()
+	ctx, cancel := context.WithTimeout(i.ctx, time.Minute)
+	defer cancel()
+	err = errors.Join(err, i.WaitUntilHealthy(ctx))
+	log.Printf("%d..%d %v: healthy %d ms after the repair", i.episode.start, i.episode.end, i.episode.kinds, (getTime()-i.episode.end)/1000)
+	return err
+}

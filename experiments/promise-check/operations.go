@@ -1,0 +1,223 @@
+package main
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// maxLifetime bounds the time until a listing or trade ends, with extensions.
+const maxLifetime = 10 * time.Second
+
+// unknownPlayer never exists, so transfers to it return.
+const unknownPlayer = "oceania:999999"
+
+func newAmount(asset string, quantity int64) *sunreachv1.Amount {
+	return &sunreachv1.Amount{Asset: asset, Quantity: quantity}
+}
+
+func newMint(amounts ...*sunreachv1.Amount) *sunreachv1.WriteRequest_Mint {
+	return &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Reason: "loot", Amounts: amounts}}
+}
+
+func (s *session) runOperation() {
+	operations := []struct {
+		weight int
+		run    func()
+	}{
+		{12, s.mintAssets}, {6, s.sinkAssets}, {16, s.transferAssets}, {3, s.createListing}, {7, s.buyListing}, {8, s.placeBid},
+		{4, s.buyDrop}, {2, s.runTrade}, {2, s.changePlayer}, {14, s.replayWrite}, {20, s.readPlayer}, {6, s.readObject},
+	}
+	choice := s.IntN(100)
+	for _, operation := range operations {
+		if choice -= operation.weight; choice < 0 {
+			operation.run()
+			return
+		}
+	}
+}
+
+func (s *session) getSnapshot() *sunreachv1.Player {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.snapshots[s.player]
+}
+
+// selectGoods returns a stack or a unique item that the player may have.
+func (s *session) selectGoods() *sunreachv1.Amount {
+	if held := selectRecent(s.Rand, s.getSnapshot().GetAvailable(), 20); held.GetSerial() != 0 {
+		return &sunreachv1.Amount{Asset: held.Asset, Quantity: 1, Serial: held.Serial}
+	}
+	return newAmount(stackNames[s.IntN(len(stackNames))], 1+s.Int64N(8))
+}
+
+func (s *session) selectAmounts() []*sunreachv1.Amount {
+	return []*sunreachv1.Amount{newAmount("gold", 1+s.Int64N(400)), s.selectGoods()}[:1+s.IntN(2)]
+}
+
+func (s *session) selectPlayer() string { return s.players[s.IntN(1+s.IntN(len(s.players)))] }
+
+func (s *session) selectDuration() uint64 { return 500 + s.Uint64N(6000) }
+
+func (s *session) mintAssets() {
+	goods := newAmount(stackNames[s.IntN(len(stackNames))], 1+s.Int64N(10))
+	if s.IntN(8) == 0 {
+		goods = newAmount("sword", 1)
+	}
+	if serial := s.sendWrite(&sunreachv1.WriteRequest{Operation: newMint(newAmount("gold", 1+s.Int64N(200)), goods)}).GetSerial(); serial != 0 {
+		appendShared(s, &s.itemSerials, serial)
+	}
+	s.readPlayer()
+}
+
+func (s *session) sinkAssets() {
+	request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Sink{Sink: &sunreachv1.Sink{Reason: "vendor", Amounts: s.selectAmounts()}}}
+	if snapshot := s.getSnapshot(); snapshot != nil && s.IntN(3) == 0 {
+		request.ExpectedVersion = &snapshot.Version
+	} else {
+		request.LeaseEpoch = snapshot.GetLeaseEpoch()
+	}
+	s.sendWrite(request)
+}
+
+func (s *session) changePlayer() {
+	if s.IntN(2) == 0 {
+		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_AcquireLease{AcquireLease: &sunreachv1.AcquireLease{}}})
+	} else {
+		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}})
+	}
+}
+
+func (s *session) transferAssets() {
+	transfer := &sunreachv1.Transfer{Recipient: s.selectPlayer(), Amounts: s.selectAmounts()}
+	if s.IntN(30) == 0 {
+		transfer.Recipient = unknownPlayer
+	}
+	s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Transfer{Transfer: transfer}})
+}
+
+func (s *session) createListing() {
+	terms, pool := &sunreachv1.CreateListing{Item: s.selectGoods(), Currency: "gold", DurationMs: s.selectDuration()}, &s.offers
+	if s.IntN(3) > 0 {
+		terms.UnitPrice = 1 + s.Int64N(60)
+	} else {
+		pool, terms.Auction = &s.auctions, &sunreachv1.AuctionTerms{
+			StartingBid: 1 + s.Int64N(120), MinIncrement: 1 + s.Int64N(5), BuyoutPrice: s.Int64N(2) * 280, ReservePrice: s.Int64N(2) * 220,
+			ExtensionMs: 1000, MaxExtensionMs: 2000,
+		}
+	}
+	created := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateListing{CreateListing: terms}})
+	if created == nil {
+		return
+	}
+	listing := &sunreachv1.Listing{ListingId: created.Id, Item: terms.Item, UnitPrice: terms.UnitPrice}
+	appendShared(s, pool, listing)
+	if s.searchListings(listing); s.IntN(4) == 0 {
+		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CancelListing{CancelListing: &sunreachv1.CancelListing{ListingId: created.Id}}})
+		s.searchListings(listing)
+	}
+}
+
+func (s *session) buyListing() {
+	if listing := selectShared(s, &s.offers, 30); listing != nil {
+		buy := &sunreachv1.Buy{ListingId: listing.ListingId, Quantity: 1 + s.Int64N(2), Currency: "gold", MaxUnitPrice: listing.UnitPrice + s.Int64N(3)}
+		if s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Buy{Buy: buy}}) != nil {
+			s.searchListings(listing)
+		}
+	}
+}
+
+func (s *session) placeBid() {
+	if listing := selectShared(s, &s.auctions, 25); listing != nil {
+		bid := &sunreachv1.Bid{ListingId: listing.ListingId, Currency: "gold", Amount: 10 + 10*s.Int64N(29)}
+		if s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Bid{Bid: bid}}) != nil {
+			s.searchListings(listing)
+		}
+	}
+}
+
+// searchListings reads listing from its owner or searches for it, and searches again on another node.
+func (s *session) searchListings(listing *sunreachv1.Listing) {
+	if s.IntN(2) == 0 {
+		s.mergeToken(s.sendRead(s.ctx, getRegion(s.player), newGetListing(listing.ListingId)).GetConsistencyToken())
+	}
+	for range 1 + s.IntN(2) {
+		search := &sunreachv1.SearchListingsRequest{Assets: []string{listing.Item.Asset}, PageSize: 200, ConsistencyToken: s.token.String()}
+		response := s.sendRead(s.ctx, s.IntN(len(regionNames)), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: search}})
+		s.mergeToken(response.GetConsistencyToken())
+	}
+}
+
+func (s *session) createDrop() {
+	terms := &sunreachv1.CreateDrop{
+		Item: "crown", Currency: "gold", Price: 50, StockCount: 1 + s.Uint32N(60), PlayerLimit: 1 + s.Uint32N(2), BucketsPerRegion: 1 + s.Uint32N(3),
+		AuctionCount: 2, Auction: &sunreachv1.AuctionTerms{StartingBid: 10, MinIncrement: 1}, AuctionDurationMs: s.selectDuration(),
+	}
+	for _, region := range regionNames {
+		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: region, Weight: 1 + s.Uint32N(2)*20})
+	}
+	if created := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}); created != nil {
+		appendShared(s, &s.dropIDs, created.Id)
+		for _, id := range s.sendRead(s.ctx, getRegion(s.player), newGetDrop(created.Id)).GetDrop().GetAuctionListingIds() {
+			appendShared(s, &s.auctions, &sunreachv1.Listing{ListingId: id, Item: newAmount("crown", 1)})
+		}
+	}
+}
+
+func (s *session) buyDrop() {
+	if id := selectShared(s, &s.dropIDs, 3); id != 0 {
+		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: id}}})
+	}
+}
+
+// runTrade does not wait for pending requests, so offers, confirmations and cancellations race.
+func (s *session) runTrade() {
+	other := s.selectPlayer()
+	open := &sunreachv1.OpenTrade{Counterparty: other, Amounts: s.selectAmounts(), DurationMs: s.selectDuration()}
+	id, version := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_OpenTrade{OpenTrade: open}}).GetId(), uint64(1)
+	if id == 0 {
+		return
+	}
+	appendShared(s, &s.tradeIDs, id)
+	for step := range 5 {
+		s.player, other = other, s.player
+		request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ConfirmTrade{ConfirmTrade: &sunreachv1.ConfirmTrade{TradeId: id, OfferVersion: version}}}
+		if choice := s.IntN(15); step == 0 || choice < 3 {
+			request.Operation = &sunreachv1.WriteRequest_OfferTrade{OfferTrade: &sunreachv1.OfferTrade{TradeId: id, Amounts: s.selectAmounts()}}
+		} else if choice == 3 {
+			request.Operation = &sunreachv1.WriteRequest_CancelTrade{CancelTrade: &sunreachv1.CancelTrade{TradeId: id}}
+		}
+		version = max(version, s.sendWrite(request).GetOfferVersion())
+	}
+}
+
+func (s *session) readPlayer() { s.sendRead(s.ctx, getRegion(s.player), newGetPlayer(s.player)) }
+
+func (s *session) readObject() {
+	requests := []*sunreachv1.ReadRequest{
+		newGetListing(selectShared(s, &s.offers, 30).GetListingId()), newGetListing(selectShared(s, &s.auctions, 25).GetListingId()),
+		newGetDrop(selectShared(s, &s.dropIDs, 3)), newGetTrade(selectShared(s, &s.tradeIDs, 30)), newGetLeaderboard(),
+		{Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: s.player, PageSize: 20}}},
+	}
+	s.sendRead(s.ctx, getRegion(s.player), requests[s.IntN(len(requests))])
+}
+
+func newGetPlayer(player string) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player}}}
+}
+
+func newGetListing(id uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}}
+}
+
+func newGetDrop(id uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
+}
+
+func newGetTrade(id uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetTrade{GetTrade: &sunreachv1.GetTradeRequest{TradeId: id}}}
+}
+
+func newGetLeaderboard() *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: &sunreachv1.GetLeaderboardRequest{Kind: "richest", Currency: "gold"}}}
+}

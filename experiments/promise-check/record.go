@@ -1,0 +1,127 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+const (
+	outcomeOK       = sunreachv1.Outcome_OUTCOME_OK
+	outcomeRejected = sunreachv1.Outcome_OUTCOME_REJECTED
+	outcomeRefused  = sunreachv1.Outcome_OUTCOME_REFUSED
+	outcomePending  = sunreachv1.Outcome_OUTCOME_PENDING
+	outcomeUnknown  = sunreachv1.Outcome_OUTCOME_UNKNOWN
+	outcomeError    = sunreachv1.Outcome_OUTCOME_ERROR
+
+	// second is in the unit of all recorded times: microseconds since the Unix epoch.
+	second = int64(1e6)
+)
+
+var startTime = time.Now()
+
+// getTime is monotonic, and comparable with the timestamps of nodes on this machine.
+func getTime() int64 { return startTime.UnixMicro() + time.Since(startTime).Microseconds() }
+
+type attemptKind string
+
+const (
+	attemptWrite  attemptKind = "write"
+	attemptStatus attemptKind = "status"
+	// attemptConflict sends another payload under a key that is known to be recorded.
+	attemptConflict attemptKind = "conflict"
+)
+
+type attempt struct {
+	kind       attemptKind
+	start, end int64
+	// route names the interface and the node.
+	route    string
+	response *sunreachv1.WriteResponse
+}
+
+func isFinal(response *sunreachv1.WriteResponse) bool {
+	return response.GetOutcome() == outcomeOK || response.GetOutcome() == outcomeRejected
+}
+
+// write is every attempt with one idempotency key.
+type write struct {
+	request *sunreachv1.WriteRequest
+	// start precedes every attempt, and attempts is ordered by end.
+	start     int64
+	attempts  []attempt
+	isExpired bool
+}
+
+// getResult returns the first final response and the time of its arrival, or nil.
+func (w *write) getResult() (*sunreachv1.WriteResponse, int64) {
+	for _, current := range w.attempts {
+		if isFinal(current.response) && current.kind != attemptConflict {
+			return current.response, current.end
+		}
+	}
+	return nil, 0
+}
+
+func (w *write) String() string {
+	text := fmt.Sprintf("{%v}", w.request)
+	for _, current := range w.attempts {
+		text += fmt.Sprintf("\n        %s %s %d..%d {%v}", current.kind, current.route, current.start, current.end, current.response)
+	}
+	return text
+}
+
+// read is a successful read.
+type read struct {
+	start, end int64
+	route      string
+	request    *sunreachv1.ReadRequest
+	response   *sunreachv1.ReadResponse
+}
+
+func (r *read) String() string {
+	return fmt.Sprintf("%s %d..%d {%v}", r.route, r.start, r.end, r.request)
+}
+
+// episode is one interval with faults.
+type episode struct {
+	start, end   int64
+	kinds        []string
+	hasNodeFault bool
+	// cuts has the pairs of regions with a direction cut from start to end.
+	cuts [][2]int
+}
+
+// record is everything that the clients have observed.
+type record struct {
+	writes   []*write
+	reads    []*read
+	episodes []episode
+	// finalStart separates the reads of the final state from those of the load.
+	finalStart int64
+	// ledger is the export, and events is what the event streams delivered.
+	ledger, events []*sunreachv1.LedgerEntry
+}
+
+// getRegion returns the index of a player's region.
+func getRegion(player string) int {
+	name, _, _ := strings.Cut(player, ":")
+	return slices.Index(regionNames, name)
+}
+
+func (r *record) printSummary() {
+	counts := map[string]int{}
+	for _, current := range r.writes {
+		for _, sent := range current.attempts {
+			counts[strings.TrimSpace(fmt.Sprint(sent.response.Outcome, " ", sent.response.GetError().GetCode()))]++
+		}
+	}
+	fmt.Printf("keys=%d reads=%d ledger_entries=%d fault_episodes=%d; attempts:\n", len(r.writes), len(r.reads), len(r.ledger), len(r.episodes))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%9d %s\n", counts[name], name)
+	}
+}

@@ -1,0 +1,221 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/client"
+)
+
+const (
+	playersPerRegion = 60
+	// maxConcurrency bounds the operations in progress. Further ones are skipped.
+	maxConcurrency = 4000
+)
+
+// workload generates requests from what earlier responses have revealed.
+type workload struct {
+	nodes   *nodeSet
+	players []string
+
+	// mutex guards the remaining fields, and the attempts of every write.
+	mutex  sync.Mutex
+	record *record
+	// snapshots has the latest read of each player.
+	snapshots                      map[string]*sunreachv1.Player
+	offers, auctions               []*sunreachv1.Listing
+	dropIDs, tradeIDs, itemSerials []uint64
+}
+
+func newWorkload(nodes *nodeSet) *workload {
+	w := &workload{nodes: nodes, record: &record{}, snapshots: map[string]*sunreachv1.Player{}}
+	for account := 1; account <= playersPerRegion; account++ {
+		for _, region := range regionNames {
+			w.players = append(w.players, fmt.Sprintf("%s:%d", region, account))
+		}
+	}
+	return w
+}
+
+func (w *workload) createPlayers(ctx context.Context) error {
+	return runConcurrently(w.players, func(player string) error {
+		created := w.addWrite(&sunreachv1.WriteRequest{Player: player, IdempotencyKey: client.NewKey(), Operation: newMint(newAmount("gold", 2000))})
+		if result := w.retryWrite(ctx, created, 20); result.Outcome != outcomeOK {
+			return fmt.Errorf("create player %s: %v", player, result)
+		}
+		return nil
+	})
+}
+
+// runWorkers starts operations at a fixed rate until ctx ends, and waits for them.
+func (w *workload) runWorkers(ctx context.Context, seed uint64, rate int) {
+	var operations sync.WaitGroup
+	defer operations.Wait()
+	semaphore, start := make(chan struct{}, maxConcurrency), time.Now()
+	for index := 1; ctx.Err() == nil; index++ {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / time.Duration(rate))))
+		select {
+		case semaphore <- struct{}{}:
+			random := rand.New(rand.NewPCG(seed, uint64(index)))
+			// The first accounts are far busier than the rest.
+			current := &session{workload: w, ctx: ctx, Rand: random, player: w.players[random.IntN(1+random.IntN(len(w.players)))]}
+			operations.Go(func() {
+				defer func() { <-semaphore }()
+				if index%(2*rate) == 1 {
+					current.createDrop()
+				} else {
+					current.runOperation()
+				}
+			})
+		default:
+		}
+	}
+}
+
+func (w *workload) addWrite(request *sunreachv1.WriteRequest) *write {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	added := &write{request: request, start: getTime()}
+	w.record.writes = append(w.record.writes, added)
+	return added
+}
+
+// sendAttempt sends one attempt of the given kind and records it.
+func (w *workload) sendAttempt(ctx context.Context, target *write, kind attemptKind) *sunreachv1.WriteResponse {
+	sent, player, key := attempt{kind: kind, start: getTime()}, target.request.Player, target.request.IdempotencyKey
+	switch kind {
+	case attemptWrite:
+		sent.route, sent.response = w.nodes.sendWrite(ctx, target.request)
+	case attemptConflict:
+		sent.route, sent.response = w.nodes.sendWrite(ctx, &sunreachv1.WriteRequest{Player: player, IdempotencyKey: key, Operation: newMint(newAmount("gold", 1e6))})
+	case attemptStatus:
+		status := w.nodes.sendRead(ctx, getRegion(player), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{
+			GetRequestStatus: &sunreachv1.GetRequestStatusRequest{Player: player, IdempotencyKey: key},
+		}})
+		if sent.route, sent.response = status.route, status.response.GetRequestStatus(); sent.response == nil {
+			sent.response = &sunreachv1.WriteResponse{Outcome: outcomeError, Error: status.response.GetError()}
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	sent.end = getTime()
+	target.attempts = append(target.attempts, sent)
+	return sent.response
+}
+
+func (w *workload) retryWrite(ctx context.Context, target *write, maxAttemptCount int) *sunreachv1.WriteResponse {
+	for attemptCount := 1; ; attemptCount++ {
+		response := w.sendAttempt(ctx, target, attemptWrite)
+		if isFinal(response) || response.Outcome == outcomeError || attemptCount == maxAttemptCount || ctx.Err() != nil {
+			return response
+		}
+		time.Sleep(time.Duration(attemptCount) * 100 * time.Millisecond)
+	}
+}
+
+// sendRead records a successful read, and otherwise returns nil.
+func (w *workload) sendRead(ctx context.Context, region int, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	result := w.nodes.sendRead(ctx, region, request)
+	if result.response.GetResult() == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.record.reads = append(w.record.reads, result)
+	if player := result.response.GetPlayer(); player != nil {
+		w.snapshots[player.Player] = player
+	}
+	return result.response
+}
+
+// session is one player's sequence of dependent requests.
+type session struct {
+	*workload
+	*rand.Rand
+	ctx    context.Context
+	player string
+	token  token.Token
+}
+
+// newKey returns a recent, late, opaque or expired key.
+func (s *session) newKey() (key string, isExpired bool) {
+	name, age := fmt.Sprintf("receipt-%x", s.Uint64()), time.Duration(0)
+	switch choice := s.IntN(100); {
+	case choice < 15:
+		return name, false
+	case choice < 25: // It leaves the shard's memory while it is being retried.
+		age = 55*time.Second + time.Duration(s.Int64N(int64(6*time.Second)))
+	case choice < 35:
+		age = time.Duration(s.Int64N(int64(23 * time.Hour)))
+	case choice < 36:
+		age = 25 * time.Hour
+	}
+	return client.DeriveKey(time.Now().Add(-age), name), age > 24*time.Hour
+}
+
+// sendWrite sends request once, twice concurrently, or until it is final. It returns nil unless the outcome is ok.
+func (s *session) sendWrite(request *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+	var isExpired bool
+	request.IdempotencyKey, isExpired = s.newKey()
+	if request.Player = s.player; s.IntN(4) == 0 {
+		request.WaitMs = new(uint32(s.IntN(2) * 50))
+	}
+	target, maxAttemptCount := s.addWrite(request), 8
+	target.isExpired = isExpired
+	var duplicate sync.WaitGroup
+	defer duplicate.Wait()
+	switch s.IntN(4) {
+	case 0:
+		maxAttemptCount = 1
+	case 1:
+		duplicate.Go(func() { s.sendAttempt(s.ctx, target, attemptWrite) })
+	}
+	response := s.retryWrite(s.ctx, target, maxAttemptCount)
+	if s.mergeToken(response.ConsistencyToken); response.Outcome != outcomeOK {
+		return nil
+	}
+	return response
+}
+
+// replayWrite repeats an earlier key, which is recent half of the time.
+func (s *session) replayWrite() {
+	s.mutex.Lock()
+	target := selectRecent(s.Rand, s.record.writes, []int{500, len(s.record.writes)}[s.IntN(2)])
+	kinds := []attemptKind{attemptWrite, attemptStatus}
+	if len(target.attempts) > 0 && (isFinal(target.attempts[0].response) || target.attempts[0].response.Outcome == outcomePending) {
+		kinds = append(kinds, attemptConflict)
+	}
+	s.mutex.Unlock()
+	s.sendAttempt(s.ctx, target, kinds[s.IntN(len(kinds))])
+}
+
+func (s *session) mergeToken(text string) {
+	parsed, _ := token.Parse(text) // The checker reports a malformed token.
+	s.token.Merge(parsed)
+}
+
+// selectRecent returns one of the last maxCount values, or the zero value.
+func selectRecent[T any](random *rand.Rand, values []T, maxCount int) (value T) {
+	if len(values) == 0 {
+		return value
+	}
+	return values[len(values)-1-random.IntN(min(len(values), maxCount))]
+}
+
+// selectShared is selectRecent for a field of the workload.
+func selectShared[T any](s *session, values *[]T, maxCount int) T {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return selectRecent(s.Rand, *values, maxCount)
+}
+
+func appendShared[T any](s *session, values *[]T, value T) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*values = append(*values, value)
+}
