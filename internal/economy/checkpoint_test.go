@@ -181,7 +181,7 @@ func FuzzApplyCommand(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		w, _ := newPopulatedWorld(t)
 		w.shards[0].builder.AddCommand(encoded, nil)
-		w.shards[0].queuedKeys = append(w.shards[0].queuedKeys, command.PeekKey(encoded))
+		w.shards[0].queuedKeys = append(w.shards[0].queuedKeys, command.Peek(encoded).Key)
 		w.healNetwork()
 		w.advanceTime(time.Hour)
 		w.checkInvariants()

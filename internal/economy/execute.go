@@ -28,7 +28,7 @@ func (s *State) applyCommand(encoded, evidence []byte) command.Result {
 	s.caller, s.commandHoldID, s.commandResult = request.Caller, 0, passed
 	result := s.checkPlayer(request, owner)
 	if result.Code == 0 {
-		result = s.executeOperation(request, owner)
+		result = s.executeOperation(request, owner, evidence)
 	}
 	s.caller = nil
 	s.deliverLocalMessages()
@@ -60,6 +60,12 @@ func (s *State) applyCommand(encoded, evidence []byte) command.Result {
 
 // checkKey passes only if the command's key has never been used.
 func (s *State) checkKey(request *command.Command, evidence []byte) command.Result {
+	if request.Operation == command.OperationCompensate {
+		if len(evidence) == 0 {
+			return newResult(command.CodeNeedsLookup)
+		}
+		evidence = evidence[1:] // See prepareCompensationLookup.
+	}
 	record, status := s.keys.Check(request.Key, evidence)
 	switch status {
 	case idempotency.StatusNew:
@@ -91,11 +97,16 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 	}
 }
 
-// PrepareLookup returns nil if memory decides the command's key. Otherwise it
+// PrepareLookup returns nil if memory decides the command. Otherwise it
 // returns a function, safe to call on any goroutine, that reads the evidence
 // for EntryBuilder.AddCommand from disk.
 func (s *State) PrepareLookup(encoded []byte) func(kv.Reader) ([]byte, error) {
-	return s.keys.PrepareLookup(command.PeekKey(encoded))
+	header := command.Peek(encoded)
+	lookUpKey := s.keys.PrepareLookup(header.Key)
+	if header.Operation == command.OperationCompensate {
+		return s.prepareCompensationLookup(header, lookUpKey)
+	}
+	return lookUpKey
 }
 
 // checkPlayer applies the preconditions that all operations share. owner is
@@ -134,7 +145,7 @@ func canCreatePlayer(request *command.Command) bool {
 }
 
 // executeOperation changes the state only if it returns CodeOK or CodePending.
-func (s *State) executeOperation(request *command.Command, owner *playerRow) command.Result {
+func (s *State) executeOperation(request *command.Command, owner *playerRow, evidence []byte) command.Result {
 	switch request.Operation {
 	case command.OperationTransfer:
 		return s.executeTransfer(request, owner)
@@ -169,7 +180,7 @@ func (s *State) executeOperation(request *command.Command, owner *playerRow) com
 	case command.OperationSetSwitch:
 		return s.executeSetSwitch(request, owner)
 	case command.OperationCompensate:
-		return s.executeCompensate(request, owner)
+		return s.executeCompensate(request, owner, evidence)
 	case command.OperationUpdateCatalog:
 		return s.executeUpdateCatalog(request, owner)
 	}

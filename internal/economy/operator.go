@@ -44,14 +44,6 @@ func (s *State) executeFreezePlayer(request *command.Command, owner *playerRow) 
 	return succeeded
 }
 
-func (s *State) executeCompensate(request *command.Command, owner *playerRow) command.Result {
-	sequence := topology.GetObjectSequence(request.Target)
-	if topology.GetObjectShard(request.Target) != s.shard || sequence == 0 || sequence > owner.value.ledgerHead {
-		return newResult(command.CodeEntryNotFound)
-	}
-	return s.executeExchange(request, owner, sequence)
-}
-
 // executeOperatorRequest sends control_drop or remove_listing to the target's shard.
 func (s *State) executeOperatorRequest(request *command.Command, operator *playerRow) command.Result {
 	decider, isDropControl := topology.GetObjectShard(request.Target), request.Operation == command.OperationControlDrop

@@ -123,8 +123,15 @@ func (w *testWorld) executeWrite(request *sunreachv1.WriteRequest) command.Resul
 	}
 	translated.Caller = []byte("zone-1")
 	var builder economy.EntryBuilder
-	builder.AddCommand(translated.Append(nil), nil)
-	id := w.world.Regions.GetPlayerShard(translated.Player)
+	var evidence []byte
+	id, encoded := w.world.Regions.GetPlayerShard(translated.Player), translated.Append(nil)
+	if lookup := w.states[id].PrepareLookup(encoded); lookup != nil {
+		var err error
+		if evidence, err = lookup(w.stores[id]); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+	builder.AddCommand(encoded, evidence)
 	w.applyEntry(id, &economy.EntryBuilder{})
 	result := w.applyEntry(id, &builder).Results[0]
 	if result.Code != command.CodeOK && result.Code != command.CodePending {

@@ -52,12 +52,6 @@ func Peek(encoded []byte) Header {
 	return header
 }
 
-// PeekKey decodes only the key.
-func PeekKey(encoded []byte) KeyID {
-	decoder := wire.NewDecoder(encoded)
-	return ReadKeyID(&decoder)
-}
-
 // Append appends the command's encoding to buffer.
 func (c *Command) Append(buffer []byte) []byte {
 	buffer = AppendPlayer(AppendKeyID(buffer, c.Key), c.Player)

@@ -1,0 +1,48 @@
+package economy_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const compensateFormat = "compensate {corrected_entry_id: %d reason: 'exploit' sink {asset: 'gold' quantity: 1}}"
+
+func TestCompensationCorrectsOnlyThePlayersOwnEntry(t *testing.T) {
+	w := newWorld(t, topology.Layout{{Name: "europe", ShardCount: 1}}, 1)
+	const ana, kai = "europe:1", "europe:2"
+	for _, player := range []string{ana, kai, ana} {
+		w.requireWrite("ok", player, "mint {reason: 'loot' amounts {asset: 'gold' quantity: 100}}")
+	}
+	// The second pass reads the entries from the store.
+	for range 2 {
+		w.requireWrite("entry_not_found", ana, compensateFormat, 2)
+		w.requireWrite("entry_not_found", kai, compensateFormat, 1)
+		w.requireWrite("ok", ana, compensateFormat, 1)
+		w.requireWrite("ok", kai, compensateFormat, 2)
+		w.advanceTime(25 * time.Hour)
+		w.requireWrite("ok", ana, "claim_deliveries {}")
+		w.restartLeaders()
+	}
+	w.requireAssets(ana, "gold=198")
+	w.requireAssets(kai, "gold=98")
+
+	w.advanceTime(30 * 24 * time.Hour)
+	w.requireWrite("ok", ana, "claim_deliveries {}") // An idle shard prunes at its next write.
+	w.requireWrite("entry_not_found", ana, compensateFormat, 1)
+}
+
+func TestCompensationWithoutEvidenceDoesNotConsumeKey(t *testing.T) {
+	w := newWorld(t, topology.Layout{{Name: "europe", ShardCount: 1}}, 1)
+	w.requireWrite("ok", "europe:1", "mint {reason: 'loot' amounts {asset: 'gold' quantity: 100}}")
+	request, _ := w.translateWrite("europe:1", w.newKey(), fmt.Sprintf(compensateFormat, 1))
+	w.shards[0].builder.AddCommand(request.Append(nil), nil)
+	w.shards[0].queuedKeys = append(w.shards[0].queuedKeys, request.Key)
+	w.commitEntry(w.shards[0])
+	requireEqual(t, "code without evidence", w.results[request.Key].Code, command.CodeNeedsLookup)
+	w.commitEntry(w.queueCommand(request))
+	requireEqual(t, "code with evidence", w.results[request.Key].Code, command.CodeOK)
+}
