@@ -41,7 +41,7 @@ type attempt struct {
 	origin   topology.NodeID
 	hopCount uint8
 	// mayHaveEffect is set once a copy of the write was proposed or forwarded
-	// with no answer. From then on a refusal is reported as unknown.
+	// with no answer. From then on a transient failure is reported as unknown.
 	mayHaveEffect bool
 	hasWaited     bool
 }

@@ -166,9 +166,15 @@ func (e *Engine) failCall(call *Call, code command.Code) {
 	e.completeCall(call)
 }
 
+// isTransient reports whether a later copy of a write that got code can still execute.
+func isTransient(code command.Code) bool {
+	return code.Outcome() == command.OutcomeRefused ||
+		code == command.CodeStaleLease || code == command.CodeUnknownAsset || code == command.CodeKeyInFuture
+}
+
 func (e *Engine) completeCall(call *Call) {
 	e.callCount--
-	if call.mayHaveEffect && call.Result.Code.Outcome() == command.OutcomeRefused {
+	if call.mayHaveEffect && isTransient(call.Result.Code) {
 		call.Result = command.Result{Code: command.CodeUnknown, Region: call.Shard.Region()}
 	}
 	if call.origin != 0 {

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -205,4 +209,33 @@ func TestIsolatedRegionRefusesRemoteWritesAndServesItsOwn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An error promises that the attempt was not executed. A node that has forwarded
+// a write twice cannot promise that for the copy that a paused leader still holds.
+func TestErrorIsNotReportedWhileAnotherCopyMayExecute(t *testing.T) {
+	runCase(t, func(s *script) {
+		cell := s.getCell()
+		resume := s.pauseNode(cell[0])
+		transfer := &sunreachv1.Transfer{Recipient: s.receiver, Amounts: []*sunreachv1.Amount{{Asset: "gold", Quantity: 100}}}
+		request := s.requests.newRequest(&player{id: s.sender}, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Transfer{Transfer: transfer}})
+		request.LeaseEpoch = 1
+		translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog}
+		translated, _ := translator.TranslateWrite(request)
+		var code command.Code
+		invoked := s.getWallTime()
+		s.sendCall(cell[1], &shard.Call{Shard: s.shard, Command: translated.Append(nil)}, func(call *shard.Call) { code = call.Result.Code })
+		s.runUntil(s.now+time.Second, func() bool { return code != 0 })
+		s.writer.RecordWrite(request, nil, history.Call{Invoked: invoked, Completed: s.getWallTime()})
+		s.requireWrite(s.sender, `acquire_lease{}`)
+		resume()
+		s.runFor(time.Second)
+		var version uint64
+		s.startRead(cell[1], newPlayerQuery(s.sender), func(response *sunreachv1.ReadResponse) { version = response.GetPlayer().GetVersion() })
+		if s.runFor(time.Second); code != command.CodeUnknown {
+			s.failRun("the write has code=%s, expected unknown; the player has version=%d", code, version)
+		}
+		s.startWrite(write{request: request, isRepeat: true})
+		s.requireGold(s.sender, 900)
+	})
 }
