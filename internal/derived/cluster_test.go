@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -165,6 +166,7 @@ func TestDerivedDataOnCluster(t *testing.T) {
 		{"SearchReadsOwnWritesOnEveryNode", checkReadYourWrites},
 		{"WatchesFollowChanges", checkWatches},
 		{"HTTPServesEveryQuery", checkHTTP},
+		{"LeaderboardRecoversAfterAllLeadersFall", checkRescan},
 		{"PartitionMarksDataAndHealCatchesUp", checkPartition},
 		{"RestartOfAllNodesRebuildsEverything", checkRebuild},
 	} {
@@ -260,6 +262,33 @@ func checkHTTP(w *testWorld) {
 			w.Errorf("GET %s returned %s, expected it to contain %s: err=%v", path, body, expected, err)
 		}
 	}
+}
+
+// checkRescan fills each shard beyond what it tracks, and then empties every tracked balance.
+func checkRescan(w *testWorld) {
+	const firstAccount, playerCount, remainingCount = 10_000, 5000, 500
+	changeBalances := func(firstIndex int, isSink bool) {
+		var writes errgroup.Group
+		writes.SetLimit(1000)
+		for index := firstIndex; index < playerCount; index++ {
+			amounts := []*sunreachv1.Amount{{Asset: "honor", Quantity: int64(1 + index)}}
+			exchange := &sunreachv1.Exchange{Mint: amounts, Reason: "test"}
+			if isSink {
+				exchange.Mint, exchange.Sink = nil, amounts
+			}
+			writes.Go(func() error {
+				return dropResult(w.session.Write(w.ctx, &sunreachv1.WriteRequest{
+					Player: fmt.Sprintf("%s:%d", remoteRegion, firstAccount+index), Operation: &sunreachv1.WriteRequest_Exchange{Exchange: exchange},
+				}))
+			})
+		}
+		w.requireNoError(writes.Wait())
+	}
+	request := &sunreachv1.GetLeaderboardRequest{Kind: "richest", Currency: "honor", Limit: 1}
+	changeBalances(0, false)
+	w.waitForLeaderboard(w.nodes, request, fmt.Sprintf("%s:%d %d stale=false", remoteRegion, firstAccount+playerCount-1, playerCount))
+	changeBalances(remainingCount, true)
+	w.waitForLeaderboard(w.nodes, request, fmt.Sprintf("%s:%d %d stale=false", remoteRegion, firstAccount+remainingCount-1, remainingCount))
 }
 
 func checkPartition(w *testWorld) {
