@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -63,6 +64,10 @@ type write struct {
 	isRepeat bool
 	// acceptsRefusal makes the client give up if the first attempt is refused.
 	acceptsRefusal bool
+	// wait, if set, replaces the random wait for a pending result.
+	wait time.Duration
+	// onAttempt, if set, gets each attempt's response, which is nil after a timeout.
+	onAttempt func(*sunreachv1.WriteResponse)
 	// done, if set, gets the last response.
 	done func(*sunreachv1.WriteResponse)
 }
@@ -79,7 +84,8 @@ func (s *simulation) startWrite(pending write) {
 
 func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encoded []byte, backoff time.Duration) {
 	invoked := s.getWallTime()
-	call := &shard.Call{Shard: owner, Command: encoded, Wait: drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, 2 * time.Second})}
+	wait := cmp.Or(pending.wait, drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, 2 * time.Second}))
+	call := &shard.Call{Shard: owner, Command: encoded, Wait: wait}
 	s.sendCall(pending.entry, call, func(call *shard.Call) {
 		var response *sunreachv1.WriteResponse
 		if call != nil {
@@ -89,6 +95,9 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 		}
 		s.logger.Debug("write", "invoked", invoked-startTime, "shard", owner, "request", pending.request, "response", response)
 		s.writer.RecordWrite(pending.request, response, history.Call{Invoked: invoked, Completed: s.getWallTime(), IsRepeat: pending.isRepeat})
+		if pending.onAttempt != nil {
+			pending.onAttempt(response)
+		}
 		switch outcome := response.GetOutcome(); {
 		case outcome == sunreachv1.Outcome_OUTCOME_OK, outcome == sunreachv1.Outcome_OUTCOME_REJECTED, outcome == sunreachv1.Outcome_OUTCOME_ERROR,
 			outcome == sunreachv1.Outcome_OUTCOME_REFUSED && pending.acceptsRefusal:

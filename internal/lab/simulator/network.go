@@ -16,6 +16,8 @@ type network struct {
 	regionLatencies []time.Duration
 	// The probabilities apply to each frame. A fault raises them for a while.
 	lossProbability, duplicationProbability, reorderingProbability float64
+	// onFrame, if set, gets each frame that a node sends.
+	onFrame func(transport.Class, []byte)
 }
 
 // link is one direction between two machines.
@@ -59,6 +61,9 @@ func (n *network) getLink(from, to *machine) *link {
 
 func (n *network) sendFrame(from, to *machine, class transport.Class, frame []byte) {
 	n.traceEvent(uint64(from.id)<<16|uint64(to.id), frame)
+	if n.onFrame != nil {
+		n.onFrame(class, frame)
+	}
 	link := n.getLink(from, to)
 	deliver := func() {
 		switch process := to.process; {

@@ -29,19 +29,26 @@ func runCase(t *testing.T, body func(*script)) {
 	for index, name := range []string{"one shard", "two shards", "two regions"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			getRegions := func(source) []topology.RegionSpecification {
-				return []topology.RegionSpecification{newRegion(0, 6, 2), newRegion(1, 3, 1)}
-			}
-			result := runScript(Options{Seed: uint64(index)}, getRegions, func(s *simulation) {
-				current := &script{faultInjector: newFaultInjector(s), requests: &workload{simulation: s}}
-				current.sender = current.createPlayer(0, 0)
-				current.receiver = current.createPlayer([]topology.ShardID{0, 1, topology.NewShardID(1, 0)}[index], 1000)
-				body(current)
-			})
-			for _, failure := range result.Failures {
-				t.Error(failure)
-			}
+			reportFailures(t, runCaseVariant(index, body))
 		})
+	}
+}
+
+func runCaseVariant(index int, body func(*script)) (failures []string) {
+	getRegions := func(source) []topology.RegionSpecification {
+		return []topology.RegionSpecification{newRegion(0, 6, 2), newRegion(1, 3, 1)}
+	}
+	return runScript(Options{Seed: uint64(index)}, getRegions, func(s *simulation) {
+		current := &script{faultInjector: newFaultInjector(s), requests: &workload{simulation: s}}
+		current.sender = current.createPlayer(0, 0)
+		current.receiver = current.createPlayer([]topology.ShardID{0, 1, topology.NewShardID(1, 0)}[index], 1000)
+		body(current)
+	}).Failures
+}
+
+func reportFailures(t testing.TB, failures []string) {
+	for _, failure := range failures {
+		t.Error(failure)
 	}
 }
 
@@ -60,12 +67,16 @@ func (s *script) getShard(name string) topology.ShardID {
 	return s.world.Regions.GetPlayerShard(id)
 }
 
-// beginWrite returns a function that gives the write's final response, or nil while it has none.
-func (s *script) beginWrite(actor, format string, arguments ...any) func() *sunreachv1.WriteResponse {
+func (s *script) newRequest(actor, format string, arguments ...any) *sunreachv1.WriteRequest {
 	request := new(sunreachv1.WriteRequest)
 	s.requireNoError(prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), request))
+	return s.requests.newRequest(&player{id: actor}, request)
+}
+
+// beginWrite returns a function that gives the write's final response, or nil while it has none.
+func (s *script) beginWrite(actor, format string, arguments ...any) func() *sunreachv1.WriteResponse {
 	var final *sunreachv1.WriteResponse
-	s.startWrite(write{request: s.requests.newRequest(&player{id: actor}, request), done: func(response *sunreachv1.WriteResponse) { final = response }})
+	s.startWrite(write{request: s.newRequest(actor, format, arguments...), done: func(response *sunreachv1.WriteResponse) { final = response }})
 	return func() *sunreachv1.WriteResponse { return final }
 }
 

@@ -1,0 +1,106 @@
+package architecture
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const modulePrefix = "github.com/sulvane/sunreach/"
+
+var (
+	// The simulator replays a seed only if these have no clock, goroutine or I/O of their own.
+	deterministicDirectories = []string{"internal/admission", "internal/economy", "internal/relay", "internal/replication", "internal/shard"}
+	nondeterministicImports  = []string{"context", "crypto/rand", "crypto/tls", "golang.org/x/sync", "golang.org/x/sys", "google.golang.org/grpc", "net", "os", "syscall"}
+	nondeterministicSymbols  = []string{
+		"sync.Cond", "sync.WaitGroup", "time.After", "time.AfterFunc", "time.NewTicker", "time.NewTimer", "time.Now", "time.Since",
+		"time.Sleep", "time.Tick", "time.Until", "transport.New",
+	}
+)
+
+func isWithin(name string, directories ...string) bool {
+	return slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(name+"/", directory+"/") })
+}
+
+// findViolations checks one Go file, whose name is relative to the module.
+func findViolations(t *testing.T, name string, source []byte) (violations []string) {
+	positions := token.NewFileSet()
+	file, err := parser.ParseFile(positions, name, source, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isDeterministic, mayUseLab := isWithin(name, deterministicDirectories...), isWithin(name, "cmd", "experiments", "internal/lab")
+	ast.Inspect(file, func(node ast.Node) bool {
+		var violation string
+		switch node := node.(type) {
+		case *ast.ImportSpec:
+			imported, _ := strconv.Unquote(node.Path.Value) // The parser has checked the literal.
+			if !mayUseLab && isWithin(imported, modulePrefix+"internal/lab") || isDeterministic && isWithin(imported, nondeterministicImports...) {
+				violation = "imports " + imported
+			}
+		case *ast.GoStmt, *ast.ChanType:
+			if isDeterministic {
+				violation = "uses a goroutine or a channel"
+			}
+		case *ast.SelectorExpr:
+			if symbol := fmt.Sprintf("%v.%s", node.X, node.Sel.Name); isDeterministic && slices.Contains(nondeterministicSymbols, symbol) {
+				violation = "uses " + symbol
+			}
+		}
+		if violation != "" {
+			violations = append(violations, fmt.Sprintf("%s %s", positions.Position(node.Pos()), violation))
+		}
+		return true
+	})
+	return violations
+}
+
+func TestProductFollowsTheRules(t *testing.T) {
+	module := os.DirFS("../../..")
+	for _, directory := range deterministicDirectories {
+		if _, err := fs.Stat(module, directory); err != nil {
+			t.Error(err)
+		}
+	}
+	err := fs.WalkDir(module, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() && name != "." && (strings.HasPrefix(entry.Name(), ".") || entry.Name() == "node_modules") {
+			return fs.SkipDir
+		}
+		if path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return nil
+		}
+		source, err := fs.ReadFile(module, name)
+		if err != nil {
+			return err
+		}
+		for _, violation := range findViolations(t, name, source) {
+			t.Error(violation)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEachRuleIsDetected(t *testing.T) {
+	source := []byte(`package sample
+import ("net/http"; "` + modulePrefix + `internal/lab/wan")
+func run() { go time.Now() }`)
+	for name, expectedCount := range map[string]int{"internal/economy/flat/sample.go": 4, "client/sample.go": 1, "cmd/sunreach/sample.go": 0} {
+		if violations := findViolations(t, name, source); len(violations) != expectedCount {
+			t.Errorf("violations = %q, expected %d", violations, expectedCount)
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package simulator
+
+// These tests cover what shard.Engine answers to a single attempt.
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	outcomeOK      = sunreachv1.Outcome_OUTCOME_OK
+	outcomeRefused = sunreachv1.Outcome_OUTCOME_REFUSED
+	outcomePending = sunreachv1.Outcome_OUTCOME_PENDING
+	outcomeUnknown = sunreachv1.Outcome_OUTCOME_UNKNOWN
+)
+
+// firstAttempt is the result of a write's first attempt.
+type firstAttempt struct {
+	isFinished bool
+	response   *sunreachv1.WriteResponse
+	latency    time.Duration
+}
+
+// beginAttempt starts a write, which its client retries as usual.
+func (s *script) beginAttempt(pending write) *firstAttempt {
+	first, startedAt := new(firstAttempt), s.now
+	pending.onAttempt = func(response *sunreachv1.WriteResponse) {
+		if !first.isFinished {
+			*first = firstAttempt{true, response, s.now - startedAt}
+		}
+	}
+	s.startWrite(pending)
+	return first
+}
+
+// beginTransfer sends 100 gold through entry. A refusal of the first attempt ends it.
+func (s *script) beginTransfer(entry *machine) *firstAttempt {
+	return s.beginAttempt(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: entry, acceptsRefusal: true})
+}
+
+func (s *script) requireOutcome(first *firstAttempt, outcome sunreachv1.Outcome, code string) {
+	s.runUntil(s.now+recoveryTimeout, func() bool { return first.isFinished })
+	if first.response.GetOutcome() != outcome || first.response.GetError().GetCode() != code {
+		s.failRun("the first attempt has response {%v}, expected outcome=%v and code=%q", first.response, outcome, code)
+	}
+}
+
+func (s *script) requireLatency(first *firstAttempt, lower, upper time.Duration) {
+	if first.latency < lower || first.latency > upper {
+		s.failRun("response {%v} has latency=%v, expected %v to %v", first.response, first.latency, lower, upper)
+	}
+}
+
+// A node that stops receiving has sent the first transfer on, as a proposal or
+// as a forwarded call. Only the second one certainly has no effect.
+func TestIsolatedNodeRefusesOnlyWritesThatItNeverSent(t *testing.T) {
+	for name, index := range map[string]int{"proposed": 0, "forwarded": 1} {
+		t.Run(name, func(t *testing.T) {
+			runCase(t, func(s *script) {
+				entry := s.getCell()[index]
+				heal := s.network.cutLinks(s.machines, []*machine{entry}, true)
+				s.requireOutcome(s.beginTransfer(entry), outcomeUnknown, "unknown")
+				refused := s.beginTransfer(entry)
+				s.requireOutcome(refused, outcomeRefused, "unavailable")
+				s.requireLatency(refused, 0, 5*time.Millisecond)
+				heal()
+				s.requireGold(s.sender, 900)
+				s.requireGold(s.receiver, 1100)
+			})
+		})
+	}
+}
+
+func TestWriteForwardedToUnreachableRegionIsNotRefused(t *testing.T) {
+	runCase(t, func(s *script) {
+		s.awaitRecovery()
+		heal := s.network.cutLinks(s.machines[:6], s.machines[6:], true)
+		s.requireOutcome(s.beginTransfer(s.machines[6]), outcomeUnknown, "unknown")
+		s.requireOutcome(s.beginTransfer(s.machines[6]), outcomeRefused, "region_unreachable")
+		heal()
+		s.requireGold(s.sender, 900)
+	})
+}
+
+func TestForwardedWriteFollowsTheNextLeader(t *testing.T) {
+	runCase(t, func(s *script) {
+		cell := s.getCell()
+		resume := s.pauseNode(cell[0])
+		s.requireOutcome(s.beginTransfer(cell[1]), outcomeOK, "")
+		// The paused node still has its copy of the call.
+		resume()
+		s.requireGold(s.sender, 900)
+	})
+}
+
+func TestShedDuplicateGetsItsRecordedResult(t *testing.T) {
+	runCase(t, func(s *script) {
+		cell := s.getCell()
+		// A recent UUIDv7 needs no disk lookup, so the calls reach admission in order.
+		newTransfer := func(eventID string) write {
+			request := s.newRequest(s.sender, transferFormat, s.receiver, 100)
+			request.IdempotencyKey = client.DeriveKey(s.getWallTime().Time(), eventID)
+			return write{request: request, entry: cell[0]}
+		}
+		committed, flooding := newTransfer("committed"), newTransfer("flooding")
+		original := s.beginAttempt(committed)
+		s.requireOutcome(original, outcomeOK, "")
+
+		// Without followers nothing commits, so only shedding can answer.
+		resumes := []func(){s.pauseNode(cell[1]), s.pauseNode(cell[2])}
+		const floodCount = 17_000 // More than one player's admission queue holds.
+		var last *firstAttempt
+		for range floodCount {
+			last, flooding.isRepeat = s.beginAttempt(flooding), true
+		}
+		committed.isRepeat = true
+		duplicate := s.beginAttempt(committed)
+		s.requireOutcome(last, outcomeRefused, "overloaded")
+		if s.requireOutcome(duplicate, outcomeOK, ""); duplicate.response.Version != original.response.Version {
+			s.failRun("the duplicate has response {%v}, expected {%v}", duplicate.response, original.response)
+		}
+		for _, resume := range resumes {
+			resume()
+		}
+		s.requireGold(s.sender, 800)
+	})
+}
+
+func TestEachWaiterExpiresAsPendingOrGetsTheResult(t *testing.T) {
+	runCase(t, func(s *script) {
+		remoteShard := topology.NewShardID(1, 0)
+		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
+		s.awaitRecovery()
+		heal := s.cutRegions()
+		bid := write{request: s.newRequest(remote, `bid{listing_id:%d currency:"gold" amount:50}`, auction), entry: s.findLeader(remoteShard)}
+		// The waiter in the middle of the key's list expires first.
+		waits := []time.Duration{600 * time.Millisecond, 200 * time.Millisecond, 2900 * time.Millisecond}
+		var attempts []*firstAttempt
+		for index, wait := range waits {
+			bid.wait, bid.isRepeat = wait, index > 0
+			attempts = append(attempts, s.beginAttempt(bid))
+		}
+		for index, expired := range attempts[:2] {
+			s.requireOutcome(expired, outcomePending, "")
+			s.requireLatency(expired, waits[index], waits[index]+150*time.Millisecond)
+		}
+		heal()
+		s.requireOutcome(attempts[2], outcomeOK, "")
+		s.requireGold(remote, 950)
+	})
+}
+
+func (s *script) publishMove(entry *machine, shard topology.ShardID, cellIndex int) *topology.World {
+	next, err := s.world.MoveShard(topology.Move{Shard: shard, Cell: s.world.Cells[cellIndex].Name})
+	s.requireNoError(err)
+	entry.process.post(func() { entry.process.engine.PublishWorld(next) })
+	return next
+}
+
+func TestStoppedNodeLearnsTheTopologyByGossip(t *testing.T) {
+	runCase(t, func(s *script) {
+		stopped, previous := s.machines[7], s.world
+		restart := s.killNode(stopped)
+		s.world = s.publishMove(s.machines[0], s.shard, 1)
+		s.runFor(time.Second)
+		restart()
+		// Its outdated topology must not spread.
+		stopped.process.post(func() { stopped.process.engine.PublishWorld(previous) })
+		s.requireGold(s.sender, 1000)
+		for _, member := range s.machines {
+			if s.runFor(200 * time.Millisecond); member.disk.world.Version != s.world.Version {
+				s.failRun("node=%d stored version=%d, expected %d", member.id, member.disk.world.Version, s.world.Version)
+			}
+		}
+	})
+}
+
+func TestConcurrentTopologiesOfOneVersionConverge(t *testing.T) {
+	runCase(t, func(s *script) {
+		heal := s.cutRegions()
+		s.publishMove(s.machines[0], 0, 1)
+		s.publishMove(s.machines[6], 1, 0)
+		s.runFor(2 * time.Second)
+		heal()
+		s.runFor(3 * time.Second)
+		s.world = s.machines[0].process.engine.GetWorld()
+		for _, member := range s.machines {
+			if actual := member.process.engine.GetWorld(); !reflect.DeepEqual(actual, s.world) {
+				s.failRun("node=%d has topology %+v, expected %+v", member.id, actual, s.world)
+			}
+		}
+		s.requireWrite(s.sender, transferFormat, s.receiver, 100)
+		s.requireGold(s.receiver, 1100)
+	})
+}
