@@ -33,6 +33,7 @@ const (
 type Backend interface {
 	Submit(calls []*shard.Call)
 	GetWorld() *topology.World
+	// GetCatalog returns nil until the node has loaded a shard.
 	GetCatalog() *catalog.Catalog
 }
 

@@ -44,6 +44,9 @@ type update struct {
 }
 
 func newStream(reader *shardReader, cursorText string) (*stream, error) {
+	if reader.backend.GetCatalog() == nil {
+		return nil, protocol.NewErrorf(command.CodeUnavailable, "the node has not loaded the catalog yet")
+	}
 	world := reader.backend.GetWorld()
 	positions, err := parseCursor("cursor", cursorText, world)
 	return &stream{

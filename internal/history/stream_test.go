@@ -232,6 +232,22 @@ func TestStreamsRejectBadInput(t *testing.T) {
 	})
 }
 
+func TestStreamsAreRefusedUntilTheCatalogIsLoaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTestWorld(t)
+		w.mintAsset("europe:1", "gold", 1)
+		// A node with an empty disk has no catalog, but can read its peers' ledgers.
+		w.catalog = nil
+		for _, refused := range []*testStream{
+			openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1"}}),
+			openStream(t, w.service.ExportLedger, &sunreachv1.ExportLedgerRequest{}),
+		} {
+			checkQuantities(t, refused.receiveEntries(time.Second))
+			checkErrorCode(t, refused.err, command.CodeUnavailable, "catalog")
+		}
+	})
+}
+
 func FuzzParseCursor(f *testing.F) {
 	world := &topology.World{Epoch: -3, Regions: topology.Layout{{Name: "europe", ShardCount: 200}}}
 	f.Add(formatCursor(cursor{0: 1, 199: 1 << 40}, world))
