@@ -40,8 +40,9 @@ func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change 
 }
 
 // OnLoad implements shard.Observer. It runs off the event loop, so copying the
-// whole shard delays no write.
-func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) {
+// whole shard delays no write. The state is committed, so its listings are
+// published even if it is never installed.
+func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) (onInstall func()) {
 	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}}
 	encoder := listingEncoder{state: state}
 	state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
@@ -56,10 +57,12 @@ func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *eco
 	tracker := &leaderboard.Tracker{}
 	state.ScanScores(0, math.MaxInt32, func(change economy.ScoreChange) { updateTracker(tracker, shard, change) })
 
-	p := s.publishers[shard]
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.position, p.tracker, p.nextTracker, p.encoder = snapshot.Position, tracker, nil, encoder
+	p, position := s.publishers[shard], snapshot.Position
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.position, p.tracker, p.nextTracker, p.encoder = position, tracker, nil, encoder
+	}
 }
 
 // OnApply implements shard.Observer.
@@ -67,9 +70,6 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	p := s.publishers[shard]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.tracker == nil {
-		return
-	}
 	for _, change := range output.ScoreChanges {
 		if updateTracker(p.tracker, shard, change); p.nextTracker != nil {
 			updateTracker(p.nextTracker, shard, change)

@@ -39,7 +39,9 @@ const (
 // shard are ordered; calls for different shards may be concurrent.
 type Observer interface {
 	// OnLoad presents a state before its first entry, off the event loop.
-	OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State)
+	// The previous replica may still be applying, and the state may be discarded.
+	// If it is not, onInstall runs on the loop, after the previous one's OnReset.
+	OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) (onInstall func())
 	// OnApply presents an entry's output, which is valid only during the call.
 	OnApply(shard topology.ShardID, index uint64, output *economy.Output)
 	// OnReset says that the replica is removed or is being replaced.
@@ -289,6 +291,10 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 	}
 	if machine != nil {
 		route.replica = machine.(*replica)
+		for _, onInstall := range route.replica.installCallbacks {
+			onInstall()
+		}
+		route.replica.installCallbacks = nil
 		e.replicas = append(e.replicas, route.replica)
 		slices.SortFunc(e.replicas, func(left, right *replica) int { return int(left.shard) - int(right.shard) })
 	}

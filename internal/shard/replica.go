@@ -27,9 +27,10 @@ type waiter struct {
 // effects in completedCalls and repeatedCalls.
 type replica struct {
 	*economy.State
-	shard     topology.ShardID
-	observers []Observer
-	output    economy.Output
+	shard            topology.ShardID
+	observers        []Observer
+	installCallbacks []func()
+	output           economy.Output
 	// leader is nil unless this node leads the shard.
 	leader      *leader
 	knownLeader topology.NodeID
@@ -49,10 +50,11 @@ func loadReplica(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, 
 	if err != nil {
 		return nil, err
 	}
+	loaded := &replica{State: state, shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}
 	for _, observer := range observers {
-		observer.OnLoad(shard, appliedIndex, state)
+		loaded.installCallbacks = append(loaded.installCallbacks, observer.OnLoad(shard, appliedIndex, state))
 	}
-	return &replica{State: state, shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}, nil
+	return loaded, nil
 }
 
 // Apply implements replication.Machine.

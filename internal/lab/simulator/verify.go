@@ -36,8 +36,8 @@ type entryID struct {
 // replicaComparer checks that all replicas, in all their lives, compute the same at each index.
 type replicaComparer struct{ *process }
 
-func (replicaComparer) OnLoad(topology.ShardID, uint64, *economy.State) {}
-func (replicaComparer) OnReset(topology.ShardID)                        {}
+func (replicaComparer) OnLoad(topology.ShardID, uint64, *economy.State) func() { return func() {} }
+func (replicaComparer) OnReset(topology.ShardID)                               {}
 
 func (c replicaComparer) OnApply(shard topology.ShardID, index uint64, output *economy.Output) {
 	var encoded []byte
