@@ -9,15 +9,15 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// Ports come from below the kernel's ephemeral range, so that no outgoing
-// connection takes the port of a stopped node. A cluster locks a block against
-// other clusters by listening on the block's last port.
+// Ports come from below the kernel's ephemeral range, which on some hosts starts
+// at 16384, so that no outgoing connection takes the port of a stopped node. A
+// cluster locks a block against other clusters by listening on its last port.
 const (
 	loopbackHost   = "127.0.0.1"
 	portsPerBlock  = 100
 	portsPerMember = topology.PortsPerNode + 1 // The last one is the node's proxy.
-	minRandomPort  = 12000
-	maxPort        = 32000
+	minRandomPort  = 8000
+	maxPort        = 16000
 )
 
 type portAllocator struct {
