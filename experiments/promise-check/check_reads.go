@@ -39,10 +39,14 @@ func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
 		var id, version uint64
 		switch result := current.response.Result.(type) {
 		case *sunreachv1.ReadResponse_Listing:
-			id, version = result.Listing.ListingId, result.Listing.Version
-			c.checkListingRead(current, listings[id])
-			timestamp := c.getTokenElement(current.response.ConsistencyToken, c.listingRegions[id])
-			sightings[id] = append(sightings[id], sighting{current, timestamp, version, result.Listing.State != sunreachv1.ListingState_LISTING_STATE_OPEN})
+			listing := listings[result.Listing.ListingId]
+			if current.request.GetWatchListing() == nil {
+				id, version = listing.id, result.Listing.Version
+				c.checkListingRead(current, listing)
+			}
+			if listing.seller != "" {
+				sightings[listing.id] = c.checkTokenRead(current, result.Listing, listing, sightings[listing.id])
+			}
 		case *sunreachv1.ReadResponse_Trade:
 			id, version = result.Trade.TradeId, result.Trade.OfferVersion
 		case *sunreachv1.ReadResponse_Drop:
@@ -54,7 +58,11 @@ func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
 		case *sunreachv1.ReadResponse_ListingPage:
 			for _, listing := range byAsset[current.request.GetSearchListings().Assets[0]] {
 				if listing.accepted[0].start < current.end && listing.endsAt > current.start-60*second {
-					sightings[listing.id] = c.checkSearch(current, listing, sightings[listing.id])
+					var shown *sunreachv1.Listing
+					if index := slices.IndexFunc(result.ListingPage.Listings, listing.isShownAs); index >= 0 {
+						shown = result.ListingPage.Listings[index]
+					}
+					sightings[listing.id] = c.checkTokenRead(current, shown, listing, sightings[listing.id])
 				}
 			}
 		}
@@ -96,33 +104,37 @@ func (c *checker) checkListingRead(current *read, listing *listingModel) {
 		shown, listing.state, listing.winner)
 }
 
-// checkSearch compares one listing in a search with the writes and reads that the
-// request's token covers. It returns sightings, with this search's.
-func (c *checker) checkSearch(current *read, listing *listingModel, sightings []sighting) []sighting {
-	page, region := current.response.GetListingPage(), c.listingRegions[listing.id]
-	required := c.getTokenElement(current.request.GetSearchListings().ConsistencyToken, region)
+func (l *listingModel) isShownAs(shown *sunreachv1.Listing) bool { return shown.ListingId == l.id }
+
+// checkTokenRead compares what a read shows of listing with the writes and reads that its token
+// covers. shown is nil if a search omits the listing. It returns sightings, with this read's.
+func (c *checker) checkTokenRead(current *read, shown *sunreachv1.Listing, listing *listingModel, sightings []sighting) []sighting {
+	region := c.listingRegions[listing.id]
+	required := c.getTokenElement(current.request.GetSearchListings().GetConsistencyToken()+current.request.GetWatchListing().GetConsistencyToken(), region)
 	isCovered := func(accepted decision) bool {
 		return accepted.end < current.start && c.getTokenElement(accepted.result.ConsistencyToken, region) <= required
 	}
-	seen := sighting{read: current, timestamp: c.getTokenElement(current.response.ConsistencyToken, region)}
-	index := slices.IndexFunc(page.Listings, func(shown *sunreachv1.Listing) bool { return shown.ListingId == listing.id })
-	if index < 0 {
+	seen := sighting{
+		read: current, timestamp: c.getTokenElement(current.response.ConsistencyToken, region),
+		version: shown.GetVersion(), isClosed: shown.GetState() != sunreachv1.ListingState_LISTING_STATE_OPEN,
+	}
+	if page := current.response.GetListingPage(); shown == nil {
 		if !isCovered(listing.accepted[0]) || page.NextPageToken != "" || slices.Contains(page.MissingRegions, regionNames[region]) {
 			return sightings
 		}
 		c.expect("G6 a search includes the open listings that its token covers", listing.endsAt <= current.end+clockSlack, current, listing.accepted[0])
-		if seen.isClosed = true; listing.endsAt < current.start-5*second {
-			return sightings // Enough earlier searches have shown it.
-		}
-		return append(sightings, seen)
 	}
-	shown := page.Listings[index]
-	c.expect("G6 a search includes the writes that its token covers", listing.isBetween(shown, current, isCovered) && !listing.isClosedBy(isCovered), current, shown)
-	conflict := slices.IndexFunc(sightings, func(earlier sighting) bool {
-		return earlier.read.end < current.start && earlier.timestamp <= required && (earlier.isClosed || earlier.version > shown.Version)
-	})
-	c.expect("G6 a search is no older than the reads that its token covers", conflict < 0, current, shown, sightings[max(conflict, 0):min(conflict+1, len(sightings))])
-	seen.version = shown.Version
+	if !seen.isClosed {
+		c.expect("G6 a search or watch includes the writes that its token covers",
+			listing.isBetween(shown, current, isCovered) && !listing.isClosedBy(isCovered), current, shown)
+		conflict := slices.IndexFunc(sightings, func(earlier sighting) bool {
+			return earlier.read.end < current.start && earlier.timestamp <= required && (earlier.isClosed || earlier.version > shown.Version)
+		})
+		c.expect("G6 a search or watch is no older than the reads that its token covers", conflict < 0,
+			current, shown, sightings[max(conflict, 0):min(conflict+1, len(sightings))])
+	} else if listing.endsAt < current.start-5*second {
+		return sightings // Enough earlier reads have shown that it is closed.
+	}
 	return append(sightings, seen)
 }
 

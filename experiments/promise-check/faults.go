@@ -8,11 +8,18 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/provision"
 	"github.com/sulvane/sunreach/internal/topology"
 )
+
+// recoveryTimeout bounds the last episode, so that a world that stays unhealthy fails the run.
+const recoveryTimeout = time.Minute
 
 // injector starts the faults of one episode.
 type injector struct {
@@ -22,6 +29,9 @@ type injector struct {
 	episode episode
 	// repairs run at the end of the episode, before every cut is healed.
 	repairs []func() error
+	// background has the faults that continue until isOver is set.
+	background errgroup.Group
+	isOver     atomic.Bool
 }
 
 // A nodeFault gets one cell's nodes in random order. It stays within the fault model of docs/guarantees.md.
@@ -58,11 +68,22 @@ var worldFaults = map[string]worldFault{
 	"region-pair":    func(i *injector, regions []int) error { return i.cutRegion(regions[0], regions[1:2], true) },
 	"region-one-way": func(i *injector, regions []int) error { return i.cutRegion(regions[0], regions[1:], false) },
 	"region-flapping": func(i *injector, regions []int) error {
-		for step := range 8 {
-			i.GetEmulator().SetRegionCut(topology.RegionID(regions[0]), topology.RegionID(regions[1]), step%2 == 0)
-			i.sleepBetween(200, 2500)
-		}
-		return nil
+		period := time.Duration(300+i.random.IntN(2000)) * time.Millisecond
+		return i.repeatUntilOver(func() error {
+			for _, isCut := range []bool{true, false} {
+				i.GetEmulator().SetRegionCut(topology.RegionID(regions[0]), topology.RegionID(regions[1]), isCut)
+				time.Sleep(period)
+			}
+			return nil
+		})
+	},
+	"move-shards": func(i *injector, _ []int) error {
+		cell := i.GetWorld().Cells[i.random.IntN(2)].Name
+		return i.repeatUntilOver(func() error {
+			return i.EditTopology(i.ctx, func(editor *provision.Editor) error {
+				return errors.Join(editor.DrainCell(i.ctx, cell), editor.Rebalance(i.ctx, regionNames[0]))
+			})
+		})
 	},
 	"kill-world": func(i *injector, _ []int) error {
 		return i.stopNodes(i.Kill, listNodeIDs(i.GetWorld().ListNodes())...)
@@ -78,6 +99,16 @@ func listNodeIDs(nodes []topology.Node) (ids []topology.NodeID) {
 
 func (i *injector) sleepBetween(minMilliseconds, maxMilliseconds int) {
 	time.Sleep(time.Duration(minMilliseconds+i.random.IntN(maxMilliseconds-minMilliseconds)) * time.Millisecond)
+}
+
+func (i *injector) repeatUntilOver(step func() error) error {
+	i.background.Go(func() (err error) {
+		for err == nil && !i.isOver.Load() {
+			err = step()
+		}
+		return err
+	})
+	return nil
 }
 
 func (i *injector) stopNodes(stop func(topology.NodeID) error, ids ...topology.NodeID) (err error) {
@@ -147,30 +178,34 @@ func selectFaultKinds(names []string) ([]string, error) {
 	return names, nil
 }
 
-// injectFaults runs episodes for duration. Each cycles through kinds in random
-// order: one world fault or none, and in two of three episodes one node fault per region.
+// injectFaults runs episodes for duration. An episode has one world fault or none,
+// and in two of three episodes one node fault per region. Kinds repeat in a random order.
 func injectFaults(ctx context.Context, world *cluster.Cluster, kinds []string, seed uint64, duration time.Duration) ([]episode, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	nodeKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return nodeFaults[kind] == nil })
 	worldKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return worldFaults[kind] == nil })
+	ctx, cancel := context.WithTimeout(ctx, duration+recoveryTimeout)
+	defer cancel()
 	var episodes []episode
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && ctx.Err() == nil; {
 		current := &injector{Cluster: world, ctx: ctx, random: random}
 		current.sleepBetween(1000, 3000)
 		hasNodeFaults := len(nodeKinds) > 0 && (len(episodes)%3 != 0 || len(worldKinds) == 0)
+		if len(worldKinds) > 0 && (!hasNodeFaults || worldKinds[0] != "kill-world" && random.IntN(2) == 0) {
+			if err := worldFaults[current.takeKind(worldKinds)](current, random.Perm(len(regionNames))); err != nil {
+				return nil, err
+			}
+		}
 		for _, region := range random.Perm(len(regionNames)) {
 			if hasNodeFaults {
-				nodes := listNodeIDs(world.GetWorld().ListRegionNodes(topology.RegionID(region)))
+				candidates := world.GetWorld().ListRegionNodes(topology.RegionID(region))
+				_, cell := world.GetWorld().FindNode(candidates[random.IntN(len(candidates))].ID)
+				nodes := listNodeIDs(cell.Nodes)
 				random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 				if err := nodeFaults[current.takeKind(nodeKinds)](current, nodes); err != nil {
 					return nil, err
 				}
-			}
-		}
-		if len(worldKinds) > 0 && (!hasNodeFaults || worldKinds[0] != "kill-world" && random.IntN(2) == 0) {
-			if err := worldFaults[current.takeKind(worldKinds)](current, random.Perm(len(regionNames))); err != nil {
-				return nil, err
 			}
 		}
 		current.episode.hasNodeFault = current.episode.hasNodeFault || hasNodeFaults
@@ -199,13 +234,12 @@ func (i *injector) finishEpisode() (err error) {
 		i.sleepBetween(1000, 4000)
 	}
 	i.episode.end = getTime()
+	i.isOver.Store(true)
 	for _, repair := range i.repairs {
 		err = errors.Join(err, repair())
 	}
 	i.GetEmulator().HealAll()
-	ctx, cancel := context.WithTimeout(i.ctx, time.Minute)
-	defer cancel()
-	err = errors.Join(err, i.WaitUntilHealthy(ctx))
+	err = errors.Join(err, i.background.Wait(), i.WaitUntilHealthy(i.ctx))
 	log.Printf("%d..%d %v: healthy %d ms after the repair", i.episode.start, i.episode.end, i.episode.kinds, (getTime()-i.episode.end)/1000)
 	return err
 }

@@ -89,6 +89,7 @@ func recordRun(ctx context.Context, parsed options) (_ *record, err error) {
 	for _, name := range regionNames {
 		config.Regions = append(config.Regions, cluster.Region{Name: name, ReplicaCount: parsed.ReplicaCount, ShardCount: 4})
 	}
+	config.Regions[0].CellCount = 2 // For shard moves.
 	world, err := cluster.Start(ctx, config)
 	if err != nil {
 		return nil, err

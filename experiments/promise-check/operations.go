@@ -136,10 +136,14 @@ func (s *session) placeBid() {
 	}
 }
 
-// searchListings reads listing from its owner or searches for it, and searches again on another node.
+// searchListings may get or watch listing, and then searches on any node, with the session's token.
 func (s *session) searchListings(listing *sunreachv1.Listing) {
+	request := newGetListing(listing.ListingId)
 	if s.IntN(2) == 0 {
-		s.mergeToken(s.sendRead(s.ctx, getRegion(s.player), newGetListing(listing.ListingId)).GetConsistencyToken())
+		request.Query = &sunreachv1.ReadRequest_WatchListing{WatchListing: &sunreachv1.WatchRequest{Id: listing.ListingId, ConsistencyToken: s.token.String()}}
+	}
+	if s.IntN(3) > 0 {
+		s.mergeToken(s.sendRead(s.ctx, s.IntN(len(regionNames)), request).GetConsistencyToken())
 	}
 	for range 1 + s.IntN(2) {
 		search := &sunreachv1.SearchListingsRequest{Assets: []string{listing.Item.Asset}, PageSize: 200, ConsistencyToken: s.token.String()}

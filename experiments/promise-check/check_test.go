@@ -1,0 +1,113 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+)
+
+// findWrite returns the first write with outcome ok that matches, and its result.
+func findWrite(t *testing.T, recorded *record, matches func(*sunreachv1.WriteRequest) bool) (*write, *sunreachv1.WriteResponse) {
+	for _, current := range recorded.writes {
+		if result, _ := current.getResult(); result.GetOutcome() == outcomeOK && matches(current.request) {
+			return current, result
+		}
+	}
+	t.Fatal("the record has no such write")
+	return nil, nil
+}
+
+func isTransfer(request *sunreachv1.WriteRequest) bool {
+	return request.GetTransfer() != nil && request.GetTransfer().Recipient != unknownPlayer
+}
+
+// repeatWrite forges a second execution of a write.
+func repeatWrite(matches func(*sunreachv1.WriteRequest) bool) func(*testing.T, *record) {
+	return func(t *testing.T, recorded *record) {
+		original, _ := findWrite(t, recorded, matches)
+		recorded.writes = append(recorded.writes, original)
+	}
+}
+
+// appendAttempt forges a last attempt of a transfer.
+func appendAttempt(kind attemptKind, response *sunreachv1.WriteResponse) func(*testing.T, *record) {
+	return func(t *testing.T, recorded *record) {
+		original, _ := findWrite(t, recorded, isTransfer)
+		forged := *original
+		forged.attempts = append(slices.Clone(forged.attempts), attempt{kind: kind, start: getTime(), end: getTime(), response: response})
+		recorded.writes[slices.Index(recorded.writes, original)] = &forged
+	}
+}
+
+func deleteFirstEntry(entries []*sunreachv1.LedgerEntry, kind string) []*sunreachv1.LedgerEntry {
+	index := slices.IndexFunc(entries, func(entry *sunreachv1.LedgerEntry) bool { return entry.Kind == kind })
+	return slices.Delete(slices.Clone(entries), index, index+1)
+}
+
+// TestPlantedDefectsAreFound checks a short real run, and then falsified copies of its record.
+func TestPlantedDefectsAreFound(t *testing.T) {
+	original, err := recordRun(t.Context(), options{
+		Seed: 1, Duration: 5 * time.Second, Rate: 300, ReplicaCount: 3, Faults: []string{"kill"}, Executable: clustertest.BuildExecutable(t),
+	})
+	if err == nil {
+		err = checkRecord(original).printVerdicts()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rulePrefix, plant := range map[string]func(*testing.T, *record){
+		"G1 a recorded key":       appendAttempt(attemptStatus, &sunreachv1.WriteResponse{Outcome: outcomeError, Error: &sunreachv1.Error{Code: "key_not_found"}}),
+		"G2 a drop sells":         repeatWrite(func(request *sunreachv1.WriteRequest) bool { return request.GetBuyDrop() != nil }),
+		"G3 each final inventory": repeatWrite(isTransfer),
+		"G4 every final answer":   appendAttempt(attemptWrite, &sunreachv1.WriteResponse{Outcome: outcomeRejected}),
+		"G4 another payload":      appendAttempt(attemptConflict, &sunreachv1.WriteResponse{Outcome: outcomeOK}),
+		"G5 an accepted bid":      repeatWrite(func(request *sunreachv1.WriteRequest) bool { return request.GetBid() != nil }),
+		"G6 event streams":        func(_ *testing.T, recorded *record) { recorded.events = deleteFirstEntry(recorded.events, "mint") },
+		"G7 each transfer":        func(_ *testing.T, recorded *record) { recorded.ledger = deleteFirstEntry(recorded.ledger, "received") },
+		"G6 versions follow": func(_ *testing.T, recorded *record) {
+			stale := *recorded.reads[slices.IndexFunc(recorded.reads, func(current *read) bool { return current.response.GetPlayer() != nil })]
+			stale.response = proto.CloneOf(stale.response)
+			stale.response.GetPlayer().Version = 0
+			recorded.reads = append(recorded.reads, &stale)
+		},
+		"G6 a search includes": func(t *testing.T, recorded *record) {
+			created, result := findWrite(t, recorded, func(request *sunreachv1.WriteRequest) bool {
+				return request.GetCreateListing().GetDurationMs() > 3000 && request.GetCreateListing().GetAuction() != nil
+			})
+			// The creation moves before the forged search, which omits it.
+			early := write{request: created.request, attempts: []attempt{{kind: attemptWrite, response: result, end: result.Timestamp - 2*second}}}
+			recorded.writes[slices.Index(recorded.writes, created)] = &early
+			search := &sunreachv1.SearchListingsRequest{Assets: []string{created.request.GetCreateListing().Item.Asset}, ConsistencyToken: result.ConsistencyToken}
+			recorded.reads = append(recorded.reads, &read{
+				start: result.Timestamp - second, end: result.Timestamp - second,
+				request:  &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: search}},
+				response: &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: &sunreachv1.ListingPage{}}},
+			})
+		},
+		"G8 refused attempts": func(t *testing.T, recorded *record) {
+			executed, result := findWrite(t, recorded, isTransfer)
+			recorded.writes[slices.Index(recorded.writes, executed)] = &write{request: executed.request, attempts: []attempt{
+				{kind: attemptWrite, end: 1, response: &sunreachv1.WriteResponse{Outcome: outcomeRefused}},
+				{kind: attemptStatus, start: 2, end: getTime(), response: result},
+			}}
+		},
+	} {
+		t.Run(rulePrefix, func(t *testing.T) {
+			falsified := *original
+			falsified.writes, falsified.reads = slices.Clone(original.writes), slices.Clone(original.reads)
+			plant(t, &falsified)
+			for rule, result := range checkRecord(&falsified).verdicts {
+				if strings.HasPrefix(rule, rulePrefix) && result.violationCount > 0 {
+					return
+				}
+			}
+			t.Error("the rule reports no violation")
+		})
+	}
+}
