@@ -89,7 +89,9 @@ func (l *listingModel) isBetween(shown *sunreachv1.Listing, current *read, isReq
 func (l *listingModel) isClosedBy(isRequired func(decision) bool) bool {
 	quantity, highestBid := l.sumAccepted(isRequired)
 	return quantity == 0 || highestBid > 0 && highestBid == l.Auction.GetBuyoutPrice() ||
-		slices.ContainsFunc(l.accepted, func(accepted decision) bool { return accepted.request.GetCancelListing() != nil && isRequired(accepted) })
+		slices.ContainsFunc(l.accepted, func(accepted decision) bool {
+			return accepted.request.GetCancelListing() != nil && isRequired(accepted)
+		})
 }
 
 func (c *checker) checkListingRead(current *read, listing *listingModel) {
