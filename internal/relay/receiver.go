@@ -14,7 +14,7 @@ const (
 	maxLiveMessageCount = 4096
 	// The backlog gets what live work leaves of targetEntryCost, and at least
 	// minBacklogMessageCount messages of every entry.
-	targetEntryCost        = 1024
+	targetEntryCost        = 640
 	minBacklogMessageCount = 256
 )
 
