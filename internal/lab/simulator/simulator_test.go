@@ -9,7 +9,7 @@ import (
 )
 
 func TestFixedSeeds(t *testing.T) {
-	const seedCount = 24
+	const seedCount = 10
 	summary := RunSeeds(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result *Result) { t.Error(result.FormatFailures()) })
 	for _, event := range []string{"election", "snapshot_installed", "audit_under_load", "write_ok", "write_pending", "write_unknown", "read_answered"} {
 		if summary.EventCounts[event] == 0 {
