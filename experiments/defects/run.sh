@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Plants each defect, alone, in a copy of the last commit, and shows that the
-# simulator catches it. Arguments select patches; the default is all of them.
+# Plants each defect, alone, in a copy of COMMIT (default HEAD), and shows that
+# the simulator catches it. Arguments select patches; the default is all of them.
 set -euo pipefail
 cd "$(dirname "$0")"
 seed_count=${SEED_COUNT:-100}
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-git -C ../.. archive HEAD | tar -x -C "$copy"
+git -C ../.. archive "${COMMIT:-HEAD}" | tar -x -C "$copy"
 
 # Builds the copy and fails if any seed does.
 run_seeds() {
