@@ -291,6 +291,20 @@ func TestLateResponseDoesNotAnswerAnotherCall(t *testing.T) {
 	}
 }
 
+func TestAttemptTimeoutGrowsPastLatency(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	world.SetScript(func(node topology.NodeID, call *shard.Call) bool {
+		servertest.AnswerOK(node, call)
+		time.AfterFunc(200*time.Millisecond, func() { servertest.Complete(call) })
+		return false
+	})
+	call := &client.Call{Write: servertest.NewTransfer("europe:1", ""), AttemptTimeout: time.Millisecond, MaxAttemptCount: 8}
+	<-startCall(connect(t, world, client.Options{}), call)
+	if outcome := call.WriteResponse.GetOutcome(); outcome != sunreachv1.Outcome_OUTCOME_OK {
+		t.Errorf("outcome=%v after %d attempts, expected OK", outcome, call.AttemptCount)
+	}
+}
+
 func TestGracefulStopFailsNoAttempt(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
 		servertest.AnswerOK(node, call)

@@ -37,8 +37,8 @@ type Options struct {
 	SendWindow time.Duration
 	// Timeout bounds a call over all of its attempts. The default is 10 s.
 	Timeout time.Duration
-	// AttemptTimeout bounds one attempt. The default is 1 s plus the time that
-	// the server may wait for a pending result.
+	// AttemptTimeout bounds the first attempt, and quadruples after each timeout. The
+	// default is 1 s plus the time that the server may wait for a pending result.
 	AttemptTimeout time.Duration
 	// SilenceTimeout is the time without any message from a node after which its
 	// outstanding requests move to another node. A node with outstanding requests

@@ -17,6 +17,10 @@ const (
 	// maxBackoff is low because a failover takes a few hundred milliseconds. A
 	// server that needs a longer delay says so in retry_after_ms.
 	maxBackoff = 80 * time.Millisecond
+	// attemptTimeoutFactor lengthens a call's attempts after each timeout. With a
+	// constant timeout below the latency, no attempt succeeds and the retries keep
+	// the servers overloaded.
+	attemptTimeoutFactor = 4
 )
 
 // startAttempt sends call, or schedules it again if no node can take it.
@@ -90,6 +94,9 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 			call.uncertainOutcome = sunreachv1.Outcome_OUTCOME_UNKNOWN
 		}
 		call.avoidedNode, isRetryable = source.node, true
+		if duration >= call.attemptTimeout {
+			call.attemptTimeout *= attemptTimeoutFactor
+		}
 		if call.AttemptCount > 1 {
 			delay = max(0, getBackoff(call.AttemptCount-1)-duration)
 		}

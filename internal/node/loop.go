@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/shard"
@@ -17,6 +20,9 @@ import (
 // maxQueuedFrameBytes is where live and bulk connections stop being read until
 // the next cycle. Raft frames are bounded by Raft's own flow control.
 const maxQueuedFrameBytes = 32 << 20
+
+// slowCycleDuration is the length of a cycle that is worth a log line.
+const slowCycleDuration = 50 * time.Millisecond
 
 // ErrStopped means that the node's event loop has ended.
 var ErrStopped = errors.New("the node has stopped")
@@ -70,11 +76,12 @@ func newEventLoop() *eventLoop {
 }
 
 // run runs cycles until ctx is done. Calls that are then unanswered never complete.
-func (l *eventLoop) run(ctx context.Context) {
+func (l *eventLoop) run(ctx context.Context, logger *slog.Logger) {
 	startedAt := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var current inputs
+	slowCycleWarnings := rate.Sometimes{Interval: time.Second}
 	for ctx.Err() == nil {
 		l.mutex.Lock()
 		current, l.queued, l.isSleeping = l.queued, current, false
@@ -92,6 +99,11 @@ func (l *eventLoop) run(ctx context.Context) {
 		l.engine.Submit(current.calls)
 		l.engine.Flush()
 		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
+		if duration := time.Since(now); duration > slowCycleDuration {
+			slowCycleWarnings.Do(func() {
+				logger.Warn("slow event loop cycle", "duration", duration.String(), "call_count", len(current.calls), "frame_bytes", current.frameBytes)
+			})
+		}
 		current.reset()
 
 		if timeout := l.engine.GetNextDeadline() - time.Since(startedAt); timeout > 0 && l.beginSleep() {

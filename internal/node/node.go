@@ -150,7 +150,7 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 		stopLoop(nil)
 	}()
 	logger.Info("started", "peer_address", addresses.PeerAddress, "grpc_address", addresses.GRPCAddress, "http_address", addresses.HTTPAddress)
-	n.loop.run(loopContext)
+	n.loop.run(loopContext, logger)
 	n.loop.stop()
 	<-shutDown
 	if err := context.Cause(loopContext); !errors.Is(err, context.Canceled) {

@@ -6,6 +6,8 @@ import { type HttpCall, sleep, type Transport } from "./transport.js";
 
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 80;
+/** With a constant timeout below the latency, no attempt succeeds and the retries keep the servers overloaded. */
+const ATTEMPT_TIMEOUT_FACTOR = 4;
 
 /** Retries calls by the rules of the outcomes. */
 export class Caller {
@@ -26,8 +28,10 @@ export class Caller {
     const deadline = performance.now() + (call.timeoutMs ?? this.transport.timeoutMs);
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
+    let attemptTimeoutMs = this.transport.getAttemptTimeoutMs(call);
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const timeoutMs = Math.min(this.transport.getAttemptTimeoutMs(call), deadline - performance.now());
+      const attemptStart = performance.now();
+      const timeoutMs = Math.min(attemptTimeoutMs, deadline - attemptStart);
       const { outcome, detail, body } = await (call.key ? this.#writes : this.#reads).attempt(call, timeoutMs);
       if (body?.consistency_token) {
         observeToken(body.consistency_token);
@@ -40,6 +44,10 @@ export class Caller {
       }
       if (call.key && (outcome === Outcome.PENDING || (outcome === Outcome.UNKNOWN && !uncertainOutcome))) {
         uncertainOutcome = outcome;
+      }
+      // A timer can fire a millisecond early.
+      if (performance.now() - attemptStart >= attemptTimeoutMs - 1) {
+        attemptTimeoutMs *= ATTEMPT_TIMEOUT_FACTOR;
       }
       const isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
       // Jitter spreads the retries of requests that were refused together.
