@@ -119,14 +119,11 @@ func (s *State) FindItem(serial uint64) (Holding, bool) {
 type PlayerSummary struct {
 	ID                  topology.PlayerID
 	Version, LeaseEpoch uint64
-	// LedgerHead is the sequence number of the player's last ledger entry, or zero.
-	LedgerHead uint64
-	IsFrozen   bool
 }
 
 func (s *State) summarizePlayer(source *playerRow) PlayerSummary {
 	value := &source.value
-	return PlayerSummary{s.getPlayerID(source.key), value.version, value.leaseEpoch, value.ledgerHead, value.isFrozen}
+	return PlayerSummary{s.getPlayerID(source.key), value.version, value.leaseEpoch}
 }
 
 // FindPlayer returns the shard's player with the given account number.

@@ -40,8 +40,7 @@ func (s *Server) authenticate(authorization string) (*auth.Principal, error) {
 	return principal, nil
 }
 
-// AuthenticateHTTP returns the holder of the request's bearer token, for routes
-// added with HandleHTTP.
+// AuthenticateHTTP returns the holder of the request's bearer token.
 func (s *Server) AuthenticateHTTP(r *http.Request) (*auth.Principal, error) {
 	return s.authenticate(r.Header.Get(authorizationHeader))
 }

@@ -149,12 +149,6 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation a
 	s.localConnection.addService(description, implementation)
 }
 
-// HandleHTTP adds a plain HTTP route, with a pattern of http.ServeMux. The
-// handler does its own authorization; see AuthenticateHTTP.
-func (s *Server) HandleHTTP(pattern string, handler http.Handler) {
-	s.httpRoutes.Handle(pattern, handler)
-}
-
 // Serve accepts connections until Shutdown, or until a listener fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 	group, ctx := errgroup.WithContext(s.serving)
