@@ -20,17 +20,12 @@ type auditCommand struct {
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
-	clientProfile, err := c.loadProfile()
+	adminClient, world, err := c.connectAdmin(ctx)
 	if err != nil {
 		return err
 	}
-	client := admin.NewClient(clientProfile)
-	defer client.Close()
-	world, err := client.GetWorld(ctx)
-	if err != nil {
-		return err
-	}
-	report, err := new(audit.Auditor).AuditWorld(ctx, client, world, admin.ExportOptions{AllReplicas: c.Replicas, Concurrency: int(c.Parallelism)})
+	defer adminClient.Close()
+	report, err := new(audit.Auditor).AuditWorld(ctx, adminClient, world, admin.ExportOptions{AllReplicas: c.Replicas, Concurrency: int(c.Parallelism)})
 	if err != nil {
 		return err
 	}

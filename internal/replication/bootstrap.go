@@ -61,7 +61,7 @@ func Bootstrap(log *wal.Log, store storage.Store, node topology.NodeID, world *t
 
 func writeInitialCheckpoint(store storage.Store, state durableState, initial configuration, source ShardSource) error {
 	prefix := getPrefix(state.shard, state.generation)
-	if err := deleteRange(store, prefix, getPrefixEnd(prefix)); err != nil {
+	if err := deleteRange(store, prefix, kv.GetPrefixEnd(prefix)); err != nil {
 		return err
 	}
 	index, err := source(state.shard, func(batch *kv.Batch) error { return store.Write(prefix, batch) })

@@ -32,12 +32,6 @@ func getPrefix(shard topology.ShardID, generation uint16) []byte {
 	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, uint16(shard)), generation)
 }
 
-// getPrefixEnd returns the exclusive upper bound of the keys under prefix.
-// Generation math.MaxUint16 is never used, so the sum does not overflow.
-func getPrefixEnd(prefix []byte) []byte {
-	return binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(prefix)+1)
-}
-
 // checkpointMetadata is stored atomically with each checkpoint.
 type checkpointMetadata struct {
 	applied       position
@@ -101,7 +95,7 @@ func (r *prefixReader) Scan(lower, upper []byte, visit func(key, value []byte) b
 	if len(lower) == 0 || lower[0] == 0 {
 		lower = firstMachineKey
 	}
-	end := getPrefixEnd(r.prefix)
+	end := kv.GetPrefixEnd(r.prefix)
 	if upper != nil {
 		end = slices.Concat(r.prefix, upper)
 	}
@@ -200,7 +194,7 @@ func (h *Host) deleteData(data *replicaData) {
 	}
 	data.reader.isRetired.Store(true)
 	prefix := data.reader.prefix
-	h.runTask(executor.QueueStore, func() error { return deleteRange(h.config.Store, prefix, getPrefixEnd(prefix)) }, func() {
+	h.runTask(executor.QueueStore, func() error { return deleteRange(h.config.Store, prefix, kv.GetPrefixEnd(prefix)) }, func() {
 		h.checkpoints.hasUnflushedWrites = true
 	})
 }

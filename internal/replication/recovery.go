@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/storage/wal"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -129,12 +130,12 @@ func (h *Host) recoverGroup(log *recoveredLog) error {
 }
 
 func (h *Host) deleteUnusedGenerations() error {
-	lower := getPrefixEnd(identityPrefix)
+	lower := kv.GetPrefixEnd(identityPrefix)
 	for _, group := range h.groups {
 		if err := deleteRange(h.config.Store, lower, group.data.reader.prefix); err != nil {
 			return err
 		}
-		lower = getPrefixEnd(group.data.reader.prefix)
+		lower = kv.GetPrefixEnd(group.data.reader.prefix)
 	}
 	return deleteRange(h.config.Store, lower, getPrefix(math.MaxUint16, math.MaxUint16))
 }
