@@ -13,13 +13,13 @@ import (
 )
 
 type dropCommand struct {
-	Create     dropCreateCommand     `cmd:"" help:"Mint copies of a unique item and offer them in every region."`
+	Create     dropCreateCommand     `cmd:"" help:"Offer a limited number of copies of a unique item in every region."`
 	Show       dropShowCommand       `cmd:"" help:"Print a drop's definition and progress."`
 	Pause      dropControlCommand    `cmd:"" help:"Stop admission until resume."`
 	Resume     dropControlCommand    `cmd:"" help:"Continue a paused drop."`
 	Reschedule dropRescheduleCommand `cmd:"" help:"Change the opening time."`
 	Close      dropControlCommand    `cmd:"" help:"Stop admission. Waiting buyers still get copies."`
-	Cancel     dropControlCommand    `cmd:"" help:"Stop admission, refund waiting buyers and sink the unsold copies."`
+	Cancel     dropControlCommand    `cmd:"" help:"Stop admission, and refund waiting buyers and bidders."`
 }
 
 type dropCreateCommand struct {
