@@ -68,7 +68,7 @@ type ledgerEventsCommand struct {
 func (c *ledgerEventsCommand) Run(ctx context.Context) error {
 	region, _, _ := strings.Cut(c.Players[0], ":")
 	return c.printStream(ctx, region, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
-		return economy.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: c.Players, Cursor: cursor}, handle)
+		return ignoreInterrupt(economy.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: c.Players, Cursor: cursor}, handle))
 	})
 }
 
@@ -81,8 +81,20 @@ type ledgerExportCommand struct {
 func (c *ledgerExportCommand) Run(ctx context.Context) error {
 	return c.printStream(ctx, c.Region, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
 		request := &sunreachv1.ExportLedgerRequest{Regions: strings.Fields(c.Region), Cursor: cursor, Follow: c.Follow}
-		return economy.ExportLedger(ctx, request, handle)
+		err := economy.ExportLedger(ctx, request, handle)
+		if c.Follow {
+			return ignoreInterrupt(err)
+		}
+		return err
 	})
+}
+
+// ignoreInterrupt is for an endless stream, whose normal end is a signal.
+func ignoreInterrupt(err error) error {
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
 }
 
 // ledgerStreamFlags are embedded by the commands that print a stream of entries.
