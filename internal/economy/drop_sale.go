@@ -100,7 +100,7 @@ func (s *State) checkDropBid(listingID uint64, bidder *playerRow) command.Result
 	return s.checkPlayerLimit(target, bidder)
 }
 
-// executeBuyDrop is the first stage of the funnel. Nearly all requests of a
+// executeBuyDrop runs on the buyer's shard. Nearly all requests of a
 // drop end here, without a hold or a message.
 func (s *State) executeBuyDrop(request *command.Command, buyer *playerRow) command.Result {
 	target := s.drops.byID[request.Target]

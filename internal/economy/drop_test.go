@@ -86,7 +86,7 @@ func TestDropDuringPartition(t *testing.T) {
 }
 
 func TestDropLimitCountsCopiesRequestsAndBids(t *testing.T) {
-	runPlacements(t, func(t *testing.T, w *world, rival, buyer string) {
+	runPlacements(t, func(t *testing.T, w *world, otherBidder, buyer string) {
 		id := w.createDrop("stock_count: 9 player_limit: 2 " + dropAuctionTerms)
 		auctions := w.getDrop(id).GetAuctionListingIds()
 		w.requireWrite("insufficient_funds", w.addPlayer(0, 99), buyDropFormat, id)
@@ -97,14 +97,14 @@ func TestDropLimitCountsCopiesRequestsAndBids(t *testing.T) {
 		w.requireWrite("ok", buyer, bidFormat, auctions[1], 20)
 		w.requireWrite("player_limit", buyer, bidFormat, auctions[2], 10)
 		w.requireWrite("player_limit", buyer, buyDropFormat, id)
-		w.requireWrite("ok", rival, bidFormat, auctions[1], 30)
+		w.requireWrite("ok", otherBidder, bidFormat, auctions[1], 30)
 		w.requireWrite("ok", buyer, bidFormat, auctions[2], 10)
 		w.restartLeaders()
 		w.advanceTime(time.Minute)
 		w.requireWrite("player_limit", buyer, buyDropFormat, id)
 		w.requireAssets(buyer, "gold=890 sword=1 sword=1")
-		w.requireAssets(rival, "gold=970 sword=1")
-		requireEqual(t, "serial", w.getPlayer(rival).GetAvailable()[1].GetSerial(), w.getDrop(id).GetFirstSerial()+9+1)
+		w.requireAssets(otherBidder, "gold=970 sword=1")
+		requireEqual(t, "serial", w.getPlayer(otherBidder).GetAvailable()[1].GetSerial(), w.getDrop(id).GetFirstSerial()+9+1)
 	})
 }
 

@@ -72,15 +72,15 @@ func TestLargeQuantitiesDoNotOverflow(t *testing.T) {
 
 func TestBidIncrementDoesNotOverflow(t *testing.T) {
 	runPlacements(t, func(_ *testing.T, w *world, seller, bidder string) {
-		rival := w.addPlayer(westShard, 0)
+		otherBidder := w.addPlayer(westShard, 0)
 		w.mintAsset(seller, "ore", 1)
 		w.mintAsset(bidder, "gems", math.MaxInt64)
-		w.mintAsset(rival, "gems", math.MaxInt64)
+		w.mintAsset(otherBidder, "gems", math.MaxInt64)
 		id := w.requireWrite("ok", seller, "create_listing {item {asset: 'ore' quantity: 1} currency: 'gems' auction {starting_bid: 1} duration_ms: 5000}").Reference
 		const format = "bid {listing_id: %d currency: 'gems' amount: %d}"
 		w.requireWrite("ok", bidder, format, id, math.MaxInt64)
-		w.requireWrite("bid_too_low", rival, format, id, math.MaxInt64)
-		w.requireWrite("bid_too_low", rival, format, id, 5)
+		w.requireWrite("bid_too_low", otherBidder, format, id, math.MaxInt64)
+		w.requireWrite("bid_too_low", otherBidder, format, id, 5)
 	})
 }
 
@@ -143,21 +143,21 @@ func TestCancelRacesWithSale(t *testing.T) {
 
 func TestAuctionSurvivesRestartAndPaysOnce(t *testing.T) {
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
-		rival := w.addPlayer(westShard, 1000)
+		otherBidder := w.addPlayer(westShard, 1000)
 		id := w.listOre(seller, 5, "auction {starting_bid: 100 min_increment: 10}")
-		w.requireWrite("bid_too_low", rival, bidFormat, id, 99)
-		w.requireWrite("ok", rival, bidFormat, id, 100)
+		w.requireWrite("bid_too_low", otherBidder, bidFormat, id, 99)
+		w.requireWrite("ok", otherBidder, bidFormat, id, 100)
 		w.requireWrite("bid_too_low", bidder, bidFormat, id, 109)
 		w.requireWrite("ok", bidder, bidFormat, id, 110)
 		w.requireWrite("ok", bidder, bidFormat, id, 200)
-		w.requireWrite("bid_too_low", rival, bidFormat, id, 200)
+		w.requireWrite("bid_too_low", otherBidder, bidFormat, id, 200)
 		w.requireWrite("listing_has_bids", seller, cancelFormat, id)
 		w.restartLeaders()
 		w.requireAssets(bidder, "gold=800 held:gold=200")
 		requireEqual(t, "leading bid", w.sendQuery("list_player_bids {player: %q}", bidder).GetBidPage().GetBids()[0].GetListingId(), id)
 		w.advanceTime(time.Minute)
 		w.requireAssets(bidder, "gold=800 ore=5")
-		w.requireAssets(rival, "gold=1000")
+		w.requireAssets(otherBidder, "gold=1000")
 		w.requireAssets(seller, "gold=1190")
 		w.requireHistory(id, "sold:5@200 bid:5@200 bid:5@110 bid:5@100 created:5@100")
 	})
@@ -165,16 +165,16 @@ func TestAuctionSurvivesRestartAndPaysOnce(t *testing.T) {
 
 func TestBuyoutPaysBuyoutPrice(t *testing.T) {
 	runPlacements(t, func(t *testing.T, w *world, seller, bidder string) {
-		rival := w.addPlayer(westShard, 1000)
+		otherBidder := w.addPlayer(westShard, 1000)
 		serial := w.requireWrite("ok", seller, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1 attributes: 'keen'}}").Reference
 		id := w.requireWrite("ok", seller, `create_listing {item {asset: 'sword' quantity: 1 serial: %d} currency: 'gold' duration_ms: 5000
 			auction {starting_bid: 10 min_increment: 50 buyout_price: 100}}`, serial).Reference
 		requireEqual(t, "listed attributes", w.getListing(id).GetItem().GetAttributes(), "keen")
-		w.requireWrite("ok", rival, bidFormat, id, 90)
+		w.requireWrite("ok", otherBidder, bidFormat, id, 90)
 		result := w.requireWrite("ok", bidder, bidFormat, id, 120)
 		requireEqual(t, "price and serial", [2]uint64{uint64(result.Value), result.Reference}, [2]uint64{100, serial})
 		w.requireAssets(bidder, "gold=900 sword=1(keen)")
-		w.requireAssets(rival, "gold=1000")
+		w.requireAssets(otherBidder, "gold=1000")
 	})
 }
 

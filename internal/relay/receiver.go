@@ -110,7 +110,7 @@ func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.B
 	return count
 }
 
-// Drain gives up the queued messages, for the shard's next leader.
+// Drain removes the queued messages, for the shard's next leader.
 func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID)) {
 	for lane := range r.queues {
 		for queue := &r.queues[lane]; queue.Len() > 0; {

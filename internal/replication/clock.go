@@ -12,7 +12,7 @@ const (
 	// clockTolerance is the error of a clock estimate. Within it, the node
 	// prefers its own clock to the majority's.
 	clockTolerance = 100 * time.Millisecond
-	// maxClockSkew is the offset from the majority beyond which a node gives up
+	// maxClockSkew is the offset from the majority beyond which a node transfers
 	// its leaderships.
 	maxClockSkew = 500 * time.Millisecond
 	// clockWindow is the period after which old clock samples start to expire.

@@ -190,7 +190,7 @@ func (g *group) receiveFromLeader(message *raftpb.Message) {
 			g.replicatedIndex, g.leaderCommit = message.GetIndex(), message.GetRejectHint()
 		}
 	}
-	// Responses would pile up behind a stalled write. The leader sends again.
+	// Responses would accumulate behind a stalled write. The leader sends again.
 	if isHeartbeat || g.host.getLogWriteAge() < stalledDiskTimeout {
 		g.step(message)
 	}

@@ -225,7 +225,7 @@ func (l *leader) observeTimestamp(timestamp hlc.Timestamp) {
 	l.timestamp = max(l.timestamp, timestamp)
 }
 
-// drainCalls gives up every call at the end of the term. A proposed write may
+// drainCalls removes every call at the end of the term. A proposed write may
 // still commit; repeating it at the next leader returns its recorded result.
 func (l *leader) drainCalls(visit func(*Call)) {
 	for l.proposals.Len() > 0 {

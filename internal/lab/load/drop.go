@@ -21,7 +21,7 @@ import (
 const (
 	defaultDropPrice = 5000
 	// dropOpeningLead opens a drop just before its first participant, so that a
-	// small clock difference rejects nobody as early.
+	// small clock difference causes no drop_not_open.
 	dropOpeningLead = 50 * time.Millisecond
 	// dropAuctionGrace is how long a drop's auctions stay open after its last participant.
 	dropAuctionGrace = time.Second

@@ -23,7 +23,7 @@ import (
 
 const (
 	tickInterval = 20 * time.Millisecond
-	// requestTimeout keeps requests to a cut region from piling up.
+	// requestTimeout keeps requests to a cut region from accumulating.
 	requestTimeout = 3 * time.Second
 
 	floodDuration      = 15 * time.Second

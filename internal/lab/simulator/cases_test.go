@@ -14,14 +14,14 @@ import (
 
 func TestOutbidRefundArrivesAfterPartition(t *testing.T) {
 	runCase(t, func(s *script) {
-		rival, auction := s.createPlayer(1, 2000), s.requireAuction(time.Hour)
+		otherBidder, auction := s.createPlayer(1, 2000), s.requireAuction(time.Hour)
 		s.requireBid(s.receiver, auction, 50)
 		heal := s.cutRegions()
-		s.requireBid(rival, auction, 60)
+		s.requireBid(otherBidder, auction, 60)
 		s.runFor(5 * time.Second)
 		heal()
 		s.requireGold(s.receiver, 1000)
-		s.requireGold(rival, 940)
+		s.requireGold(otherBidder, 940)
 	})
 }
 
