@@ -61,3 +61,11 @@ Two mistakes surfaced in fault runs:
 The first design had one stream per node, for the largest batches. On 18 machines at full scale the servers' write p99 was
 under 65 ms while clients saw 150 to 900 ms: write results queued behind 80 to 150 MB/s of search pages per generator.
 Writes, shard reads and searches now have a connection each. The cost is up to three messages per window instead of one.
+
+## Retries that feed an overload
+
+`retry-storm` at scale 1 on 18 machines gives every request, the background's too, an attempt timeout of 60 ms. With a
+constant timeout the world collapsed: once the latency passed 60 ms no attempt could succeed, 180M duplicate attempts
+followed, and throughput averaged 47,000 of 150,000 writes/s and was near zero when the load ended. With a timeout that
+quadruples after each one, the same scenario made 14M duplicates and kept 146,000 writes/s, although its latency stayed far
+above the limit. One run each.
