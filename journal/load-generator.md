@@ -1,0 +1,46 @@
+# The load generator
+
+## Problem
+
+One process must send 510,000 requests/s and a burst on top, on part of a machine, time each from its scheduled time,
+and record each for the checker. On separate machines, several processes must do so together.
+
+## Decisions
+
+- **Every process derives the whole plan.** An arrival's time is a pure function of its index, so workers and machines
+  divide a traffic by index and exchange only object IDs and a start time. It also makes counts exact: a drop has
+  400,000 participants, not about that many. The cost is that arrivals are stratified rather than Poisson. With a 1 ms
+  tick and a 5 ms commit round, we did not expect that to show, and did not measure it.
+- **Requests are allocated, not pooled.** A pool would have to hold every variant of the protobuf request, and a key
+  can have several calls at once. In `transfer-peak` at 630,000 requests/s the whole process used 4.1 cores, or 6.5 µs
+  a request: a quarter in building requests, 18% in recording them, and 14% in the allocator. That was enough.
+- **Staleness is timed from outside.** The writer and the reader of a probe follow the same schedule in different
+  regions, and the reader polls. A delivery, a backlog's drain, a search and a leaderboard all use that one mechanism,
+  and none relies on a figure from the nodes. Polling adds up to one interval and one read to each lag.
+- **An exempt request is timed from the end of its exemption.** Leaving it out altogether would hide a failover of any length.
+- **An external node fault is observed, not taken as declared.** Its exemption lasts a second, and a script that
+  powers a machine off is not that punctual. We first planned to hold slow samples back for 2 s and classify them
+  later. That was needless: a status poll notices the failure before the failover lets any affected request complete.
+
+## What went wrong
+
+- **The generator caused a collapse of its own.** A key with an unknown outcome must be repeated until it has a result,
+  or the history cannot be checked. At first all such keys were retried at once. After an overload of six times a
+  cell's capacity, 1.6M of them kept the cell overloaded for good, and the run failed a minute later with 141,000
+  still outstanding in one worker. Each worker now has at most 512 such calls. The nodes' part in it remains: they do not
+  recover while clients keep several times their capacity outstanding.
+- **Timings on a shared machine were useless.** With compilers running beside it, `drop` had a bystander p99 of 860 and
+  1,600 ms; on a quiet machine `drop-burst` had 22 to 31 ms. The send lag flagged those runs as invalid, which is what
+  it is for. Raising the benchmark's priority did not help.
+- **`GOMAXPROCS=4` for the 15 local nodes** was expected to save wake-ups. It changed CPU from 15.3, 14.9 and 13.9
+  cores to 14.8, 14.3 and 13.6 in three scenarios, and the latencies by nothing that one run could show. We left it out.
+- **One export per run did not scale.** The export, audit and check took 18 s for 4M players on 32 cores, and grow with the
+  population rather than with the run. A series of runs can now share one.
+
+## What it found
+
+| Symptom | Cause |
+| --- | --- |
+| 230 ms for bystanders when a killed node restarted | The client kept its leader hint for the dead node, because a substitute that is itself the new leader sends none |
+| 84 to 324 ms on the healthy nodes when a paused node resumed | The leaders stalled while the node caught up |
+| 1.8 s of failover, and 2 s for bystanders, when a node lost its peers but not its clients | The node held requests instead of refusing them. It is now 450 to 630 ms |
