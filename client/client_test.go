@@ -308,6 +308,8 @@ func TestAttemptTimeoutGrowsPastLatency(t *testing.T) {
 func TestGracefulStopFailsNoAttempt(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
 		servertest.AnswerOK(node, call)
+		// Without hints, every shard would stay with the node that connected first.
+		call.Leader = topology.NodeID(1 + call.Shard.Index()%3)
 		time.AfterFunc(3*time.Millisecond, func() { servertest.Complete(call) })
 		return false
 	}})
