@@ -210,8 +210,9 @@ func (w *worker) completeWrite(c *call, now time.Duration) {
 	w.recordWrite(c, now)
 	outcome := response.GetOutcome()
 	// Lease epochs only rise, so no attempt of a fenced write can take effect any more.
+	// After an unknown attempt the outcome stays unknown, and a repetition resolves it.
 	isFinal := outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED ||
-		response.GetError().GetCode() == "stale_lease"
+		outcome == sunreachv1.Outcome_OUTCOME_ERROR && response.GetError().GetCode() == "stale_lease"
 	canLoseResponse := isFinal && c.role == roleFirst && r.class < classSetup && !w.isCrashing
 	if canLoseResponse && w.drawChance(w.scenario.Client.LostResponseShare) {
 		w.addTimer(c.invoked+c.AttemptTimeout, func() { w.sendCall(r, &call{role: roleRetry}) })
