@@ -28,6 +28,7 @@ const (
 	batchedFactor = 10
 	concurrency   = 64
 	callTimeout   = time.Minute
+	retryDelay    = 20 * time.Millisecond
 )
 
 // Options configures Run.
@@ -55,7 +56,7 @@ type Row struct {
 }
 
 // Run seeds running, which must be a new world with the region RegionName and the
-// sample catalog, and passes each row to report. Any outcome but OK is an error.
+// sample catalog, and passes each row to report. Any final outcome but OK is an error.
 func Run(ctx context.Context, running *cluster.Cluster, options Options, report func(Row)) (err error) {
 	clientOptions := running.GetProfile().GetClientOptions()
 	clientOptions.Timeout = callTimeout

@@ -11,12 +11,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -59,7 +61,7 @@ func openDrivers(ctx context.Context, connected *client.Client, options client.O
 			method, input := findMethod(request)
 			output := method.output.New().Interface()
 			if err := connection.Invoke(ctx, method.fullName, input, output); err != nil {
-				return err
+				return checkStatus(err)
 			}
 			return checkResponse(output)
 		})},
@@ -113,13 +115,34 @@ func findMethod(request proto.Message) (unaryMethod, proto.Message) {
 	return unaryMethods[strings.ReplaceAll(string(query.Name()), "_", "")], message.Get(query).Message().Interface()
 }
 
+// errRetryable marks a response after which the API tells a client to repeat its request.
+var errRetryable = errors.New("the result is not final")
+
+// isRetryable reports whether failure is a refusal or an unknown outcome.
+func isRetryable(failure *sunreachv1.Error) bool {
+	return failure.GetRetryAfterMs() > 0 || failure.GetCode() == command.CodeUnknown.String()
+}
+
 func checkResponse(response proto.Message) error {
 	write, isWrite := response.(*sunreachv1.WriteResponse)
 	read, _ := response.(*sunreachv1.ReadResponse)
+	if isRetryable(write.GetError()) || isRetryable(read.GetError()) || write.GetOutcome() == sunreachv1.Outcome_OUTCOME_PENDING {
+		return fmt.Errorf("%w: response is {%v}", errRetryable, response)
+	}
 	if isWrite && write.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK || read.GetError() != nil {
 		return fmt.Errorf("response is {%v}; expected OUTCOME_OK", response)
 	}
 	return nil
+}
+
+// checkStatus marks the error of a unary RPC that should be repeated.
+func checkStatus(err error) error {
+	for _, element := range status.Convert(err).Details() {
+		if failure, isFailure := element.(*sunreachv1.Error); isFailure && isRetryable(failure) {
+			return errors.Join(errRetryable, err)
+		}
+	}
+	return err
 }
 
 func getProcessCPU() time.Duration {
@@ -146,7 +169,10 @@ func runBlocking(send func(context.Context, proto.Message) error) runFunction {
 				group.Go(func() (err error) {
 					for index := nextIndex.Add(1) - 1; err == nil && int(index) < len(requests); index = nextIndex.Add(1) - 1 {
 						sentAt := time.Now()
-						err = send(ctx, requests[index])
+						for err = send(ctx, requests[index]); errors.Is(err, errRetryable) && time.Since(sentAt) < callTimeout; {
+							time.Sleep(retryDelay)
+							err = send(ctx, requests[index])
+						}
 						latencies[index] = time.Since(sentAt)
 					}
 					return err
@@ -177,19 +203,30 @@ func runStream(ctx context.Context, connection *grpc.ClientConn, requests []prot
 				}
 			}
 			response, err := stream.Recv()
-			for _, write := range response.GetWrites() {
-				err = errors.Join(err, checkResponse(write))
-			}
-			for _, read := range response.GetReads() {
-				err = errors.Join(err, checkResponse(read))
-			}
 			if err != nil {
 				return err
 			}
 			answeredAt := time.Since(startTime)
-			for _, id := range append(response.GetWriteIds(), response.GetReadIds()...) {
-				latencies[id] += answeredAt
-				answeredCount++
+			var retries sunreachv1.BatchRequest
+			for position, id := range append(response.GetWriteIds(), response.GetReadIds()...) {
+				if writeCount := len(response.GetWrites()); position < writeCount {
+					err = checkResponse(response.GetWrites()[position])
+				} else {
+					err = checkResponse(response.GetReads()[position-writeCount])
+				}
+				switch latency := latencies[id] + answeredAt; {
+				case err == nil:
+					latencies[id] = latency
+					answeredCount++
+				case errors.Is(err, errRetryable) && latency < callTimeout:
+					addRequest(&retries, id, requests[id])
+				default:
+					return err
+				}
+			}
+			if len(retries.Writes)+len(retries.Reads) > 0 {
+				time.Sleep(retryDelay)
+				_ = stream.Send(&retries)
 			}
 		}
 		return nil
@@ -199,12 +236,16 @@ func runStream(ctx context.Context, connection *grpc.ClientConn, requests []prot
 func buildBatch(requests []proto.Message, start, end int) *sunreachv1.BatchRequest {
 	batch := &sunreachv1.BatchRequest{}
 	for index := start; index < end; index++ {
-		switch request := requests[index].(type) {
-		case *sunreachv1.WriteRequest:
-			batch.WriteIds, batch.Writes = append(batch.WriteIds, uint64(index)), append(batch.Writes, request)
-		case *sunreachv1.ReadRequest:
-			batch.ReadIds, batch.Reads = append(batch.ReadIds, uint64(index)), append(batch.Reads, request)
-		}
+		addRequest(batch, uint64(index), requests[index])
 	}
 	return batch
+}
+
+func addRequest(batch *sunreachv1.BatchRequest, id uint64, request proto.Message) {
+	switch request := request.(type) {
+	case *sunreachv1.WriteRequest:
+		batch.WriteIds, batch.Writes = append(batch.WriteIds, id), append(batch.Writes, request)
+	case *sunreachv1.ReadRequest:
+		batch.ReadIds, batch.Reads = append(batch.ReadIds, id), append(batch.Reads, request)
+	}
 }

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/sulvane/sunreach/api"
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 )
 
@@ -38,15 +39,19 @@ var getPathTemplates = sync.OnceValues(func() (map[string]string, error) {
 	return templates, err
 })
 
-// httpDriver sends HTTP/JSON requests over TLS.
+// httpDriver sends HTTP/JSON requests, over TLS if the client options have it.
 type httpDriver struct {
 	client         *http.Client
-	address, token string
+	baseURL, token string
 }
 
 func newHTTPDriver(address string, options client.Options) *httpDriver {
 	transport := &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: concurrency}
-	return &httpDriver{client: &http.Client{Transport: transport}, address: address, token: options.Token}
+	baseURL := "https://" + address
+	if options.TLS == nil {
+		baseURL = "http://" + address
+	}
+	return &httpDriver{client: &http.Client{Transport: transport}, baseURL: baseURL, token: options.Token}
 }
 
 func (h *httpDriver) send(ctx context.Context, request proto.Message) error {
@@ -58,7 +63,7 @@ func (h *httpDriver) send(ctx context.Context, request proto.Message) error {
 	} else if verb = http.MethodPost; err == nil {
 		body, err = protojson.Marshal(input)
 	}
-	httpRequest, requestError := http.NewRequestWithContext(ctx, verb, "https://"+h.address+path, bytes.NewReader(body))
+	httpRequest, requestError := http.NewRequestWithContext(ctx, verb, h.baseURL+path, bytes.NewReader(body))
 	if err := errors.Join(err, requestError); err != nil {
 		return err
 	}
@@ -69,6 +74,10 @@ func (h *httpDriver) send(ctx context.Context, request proto.Message) error {
 	}
 	defer response.Body.Close()
 	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK {
+		// Every failure has the form of a WriteResponse.
+		if failure := new(sunreachv1.WriteResponse); err == nil && protojson.Unmarshal(body, failure) == nil {
+			err = checkResponse(failure)
+		}
 		return errors.Join(err, fmt.Errorf("%s %s: %s: %s", verb, path, response.Status, body))
 	}
 	return protojson.Unmarshal(body, method.output.New().Interface())
