@@ -40,6 +40,9 @@ func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
 		switch result := current.response.Result.(type) {
 		case *sunreachv1.ReadResponse_Listing:
 			listing := listings[result.Listing.ListingId]
+			if c.expect("G4 each listing comes from its key's one result", listing != nil, result.Listing); listing == nil {
+				continue
+			}
 			if current.request.GetWatchListing() == nil {
 				id, version = listing.id, result.Listing.Version
 				c.checkListingRead(current, listing)

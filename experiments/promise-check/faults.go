@@ -40,9 +40,7 @@ type nodeFault func(i *injector, nodes []topology.NodeID) error
 var nodeFaults = map[string]nodeFault{
 	"kill":      func(i *injector, nodes []topology.NodeID) error { return i.stopNodes(i.Kill, nodes[0]) },
 	"kill-cell": func(i *injector, nodes []topology.NodeID) error { return i.stopNodes(i.Kill, nodes...) },
-	"handover": func(i *injector, nodes []topology.NodeID) error {
-		return i.stopNodes(func(id topology.NodeID) error { return i.Terminate(i.ctx, id) }, nodes[0])
-	},
+	"handover":  func(i *injector, nodes []topology.NodeID) error { return i.stopNodes(i.terminateNode, nodes[0]) },
 	"pause":     func(i *injector, nodes []topology.NodeID) error { return i.pauseNodes(nodes[0]) },
 	"pause-two": func(i *injector, nodes []topology.NodeID) error { return i.pauseNodes(nodes[:2]...) },
 	"wipe":      func(i *injector, nodes []topology.NodeID) error { return i.damageDisk(i.Wipe, nodes) },
@@ -51,6 +49,13 @@ var nodeFaults = map[string]nodeFault{
 	"tear-tail": func(i *injector, nodes []topology.NodeID) error { return i.damageDisk(i.TearTail, nodes) },
 	"kill-cell-and-wipe": func(i *injector, nodes []topology.NodeID) error {
 		return errors.Join(i.stopNodes(i.Kill, nodes...), i.Wipe(nodes[0]))
+	},
+	"stop-cell": func(i *injector, nodes []topology.NodeID) error {
+		return i.stopNodes(i.terminateNode, nodes...)
+	},
+	"crash-loop": func(i *injector, nodes []topology.NodeID) error { return i.restartRepeatedly(nodes) },
+	"wipe-crash-loop": func(i *injector, nodes []topology.NodeID) error {
+		return errors.Join(i.Wipe(nodes[0]), i.restartRepeatedly(nodes[:1]))
 	},
 	"isolate-node": func(i *injector, nodes []topology.NodeID) error { return i.cutNode(nodes[0], nodes[1:], true, true) },
 	"node-inbound": func(i *injector, nodes []topology.NodeID) error { return i.cutNode(nodes[0], nodes[1:], false, true) },
@@ -118,6 +123,17 @@ func (i *injector) stopNodes(stop func(topology.NodeID) error, ids ...topology.N
 		i.repairs = append(i.repairs, func() error { return i.Restart(id) })
 	}
 	return err
+}
+
+func (i *injector) terminateNode(id topology.NodeID) error { return i.Terminate(i.ctx, id) }
+
+// restartRepeatedly kills nodes during their recovery, quarantine and snapshot transfers.
+func (i *injector) restartRepeatedly(ids []topology.NodeID) error {
+	random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
+	return i.repeatUntilOver(func() error {
+		defer time.Sleep(time.Duration(random.IntN(700)) * time.Millisecond)
+		return i.Restart(ids[random.IntN(len(ids))])
+	})
 }
 
 func (i *injector) pauseNodes(ids ...topology.NodeID) (err error) {

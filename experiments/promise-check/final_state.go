@@ -32,8 +32,10 @@ func (w *workload) startEventStreams(ctx context.Context, streams *sync.WaitGrou
 		request := &sunreachv1.StreamEventsRequest{
 			Players: slices.DeleteFunc(slices.Clone(w.players), func(player string) bool { return getRegion(player) != region }),
 		}
-		if err := w.receiveEvents(ctx, region, request, time.Second); request.Cursor == "" {
-			return fmt.Errorf("open the event stream of %s: %w", regionNames[region], err)
+		for attemptCount := 1; request.Cursor == ""; attemptCount++ {
+			if err := w.receiveEvents(ctx, region, request, time.Second); attemptCount > finalAttemptCount {
+				return fmt.Errorf("open the event stream of %s: %w", regionNames[region], err)
+			}
 		}
 		streams.Go(func() {
 			for ctx.Err() == nil {
