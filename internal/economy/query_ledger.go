@@ -93,6 +93,7 @@ func (s *State) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*s
 	query := s.newLedgerQuery()
 	result := &sunreachv1.ShardLedger{
 		FirstRetained: query.view.FirstSequence, NextSequence: query.view.NextSequence, Timestamp: int64(s.now),
+		AssetCount: uint32(len(s.catalog.ListAssets())),
 	}
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: result}}
 	if request.GetSerial() != 0 {

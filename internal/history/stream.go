@@ -8,6 +8,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -198,6 +199,7 @@ func (s *stream) applyUpdate(next update) error {
 		return fmt.Errorf("decode the ledger of shard %s: %w", next.shard, err)
 	}
 	accounts, assets := s.accounts[next.shard], s.reader.backend.GetCatalog()
+	isCatalogBehind := len(assets.ListAssets()) < int(next.GetAssetCount())
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Sequence < position || entry.Sequence >= next.endSequence {
@@ -205,6 +207,9 @@ func (s *stream) applyUpdate(next update) error {
 		}
 		if _, isSelected := accounts[entry.Account]; !isSelected && accounts != nil {
 			continue
+		}
+		if isCatalogBehind && entry.Asset != 0 && assets.GetAsset(catalog.AssetID(entry.Asset)) == nil {
+			return protocol.NewErrorf(command.CodeUnavailable, "the node's catalog is older than that of shard %s, and lacks asset id=%d", next.shard, entry.Asset)
 		}
 		s.entries = append(s.entries, protocol.BuildLedgerEntry(entry, next.shard, s.world.Regions, assets))
 		if len(s.entries) == maxBatchEntryCount {

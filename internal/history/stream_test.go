@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -245,6 +246,26 @@ func TestStreamsAreRefusedUntilTheCatalogIsLoaded(t *testing.T) {
 			checkQuantities(t, refused.receiveEntries(time.Second))
 			checkErrorCode(t, refused.err, command.CodeUnavailable, "catalog")
 		}
+	})
+}
+
+func TestNodeWithOlderCatalogStreamsNoUnnamedAsset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTestWorld(t)
+		w.mintAsset("europe:1", "gems", 1)
+		current := w.catalog
+		var err error
+		if w.catalog, err = catalog.Parse([]byte(`format_version = 1
+assets = [{ id = 1, name = "gold", kind = "currency" }]`)); err != nil {
+			t.Fatal(err)
+		}
+		export := openStream(t, w.service.ExportLedger, &sunreachv1.ExportLedgerRequest{})
+		checkQuantities(t, export.receiveEntries(time.Second))
+		checkErrorCode(t, export.err, command.CodeUnavailable, "catalog")
+
+		w.catalog = current
+		export = openStream(t, w.service.ExportLedger, &sunreachv1.ExportLedgerRequest{})
+		checkQuantities(t, export.receiveEntries(time.Second), 1)
 	})
 }
 

@@ -815,6 +815,8 @@ type ShardLedger struct {
 	ItemEntries   []*LedgerEntry `protobuf:"bytes,6,rep,name=item_entries,json=itemEntries,proto3" json:"item_entries,omitempty"`
 	LastItemEntry *LedgerEntry   `protobuf:"bytes,7,opt,name=last_item_entry,json=lastItemEntry,proto3" json:"last_item_entry,omitempty"`
 	ItemLocation  *ItemLocation  `protobuf:"bytes,8,opt,name=item_location,json=itemLocation,proto3" json:"item_location,omitempty"`
+	// The size of the shard's catalog, which only grows.
+	AssetCount    uint32 `protobuf:"varint,9,opt,name=asset_count,json=assetCount,proto3" json:"asset_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +907,13 @@ func (x *ShardLedger) GetItemLocation() *ItemLocation {
 	return nil
 }
 
+func (x *ShardLedger) GetAssetCount() uint32 {
+	if x != nil {
+		return x.AssetCount
+	}
+	return 0
+}
+
 var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
@@ -968,7 +977,7 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xef\x02\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x90\x03\n" +
 	"\vShardLedger\x12%\n" +
 	"\x0efirst_retained\x18\x01 \x01(\x04R\rfirstRetained\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x1c\n" +
@@ -977,7 +986,9 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\fend_sequence\x18\x05 \x01(\x04R\vendSequence\x12;\n" +
 	"\fitem_entries\x18\x06 \x03(\v2\x18.sunreach.v1.LedgerEntryR\vitemEntries\x12@\n" +
 	"\x0flast_item_entry\x18\a \x01(\v2\x18.sunreach.v1.LedgerEntryR\rlastItemEntry\x12>\n" +
-	"\ritem_location\x18\b \x01(\v2\x19.sunreach.v1.ItemLocationR\fitemLocation2\xd6\x02\n" +
+	"\ritem_location\x18\b \x01(\v2\x19.sunreach.v1.ItemLocationR\fitemLocation\x12\x1f\n" +
+	"\vasset_count\x18\t \x01(\rR\n" +
+	"assetCount2\xd6\x02\n" +
 	"\x0eHistoryService\x12X\n" +
 	"\x11ListLedgerEntries\x12%.sunreach.v1.ListLedgerEntriesRequest\x1a\x1c.sunreach.v1.LedgerEntryPage\x12N\n" +
 	"\x0eGetItemHistory\x12\".sunreach.v1.GetItemHistoryRequest\x1a\x18.sunreach.v1.ItemHistory\x12L\n" +

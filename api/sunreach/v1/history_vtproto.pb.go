@@ -702,6 +702,11 @@ func (m *ShardLedger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AssetCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssetCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ItemLocation != nil {
 		size, err := m.ItemLocation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1082,6 +1087,9 @@ func (m *ShardLedger) SizeVT() (n int) {
 	if m.ItemLocation != nil {
 		l = m.ItemLocation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AssetCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AssetCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3081,6 +3089,25 @@ func (m *ShardLedger) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssetCount", wireType)
+			}
+			m.AssetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AssetCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5184,6 +5211,25 @@ func (m *ShardLedger) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssetCount", wireType)
+			}
+			m.AssetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AssetCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
