@@ -15,7 +15,7 @@ into the *next* checkpoint's batch as they happen, and rows are added only once 
 as most holds, needs no deletion.
 
 A missing call of `edit` before a change is the defect that this design invites. The test harness therefore runs a second replica that
-checkpoints and restarts at random, and compares hashes. It caught all five omissions of this kind that we planted.
+checkpoints and restarts at random, and compares hashes. It caught all five omitted edits, dirty marks and deletions that we planted.
 Of three other planted defects, two survived until we added tests (the window of listing events, and a credit that overtakes its
 catalog). The third, a bucket that sells again after it has said `sold_out`, has no test; it would not oversell.
 

@@ -36,7 +36,7 @@ column below is a round and only figures in one column of one table are comparab
 **Huge pages.** With `transparent_hugepage=madvise`, the Go heap gets none. Advice given in advance is lost, because the runtime maps each new part of
 the heap afresh just before it uses it. So the node collapses what has grown, once a second. That is expensive while the heap grows: 14% of all CPU in
 a run with 3 s of warm-up on a busy machine. It is paid once per byte of heap, which is why the runs above warm up longer. We had expected the
-prefetch to gain most; its share barely moved, and system calls and `memmove` halved instead, so much of the gain is fewer page faults.
+prefetch to gain most; its share barely moved, and system calls and `memmove` nearly halved in the pair that we compared, so much of the gain is probably fewer page faults.
 
 **Profile-guided builds** recompile every dependency, about 6 CPU-minutes, so only `make release` uses one. `cmd/sunreach/node.pgo` is
 `go tool pprof -proto` of 8 s of `/debug/pprof/profile` from every node during `transfer-peak` and `drop`, with file paths reduced to base names.
