@@ -1,9 +1,12 @@
 package audit
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -12,6 +15,12 @@ import (
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/topology"
 )
+
+// maxLoadedRecordBytes bounds the records of the replicas that the process has
+// loaded at once. A loaded replica takes several times the size of its records.
+const maxLoadedRecordBytes = 1 << 30
+
+var loadedRecordBytes = semaphore.NewWeighted(maxLoadedRecordBytes)
 
 // shardSummary is what the world-wide checks need to know about one shard.
 type shardSummary struct {
@@ -80,18 +89,26 @@ func FingerprintHolding(asset uint32, serial uint64, isSetAside bool, quantity i
 // auditReplica keeps the closed listings and trades only for visit, which may be nil.
 func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) (*shardSummary, error) {
 	records, replay := kv.NewMemory(), &ledgerReplay{fingerprints: map[uint64]uint64{}}
+	var sizeBytes int64
 	err := replica.ReadRecords(func(key, value []byte) error {
 		switch {
 		case ledger.IsPageKey(key):
 			return ledger.VisitPage(value, replay.addEntry)
 		case len(key) > 0 && key[0] == kv.SpaceState, visit != nil && economy.IsArchiveKey(key):
 			records.Set(key, value)
+			sizeBytes += int64(len(key) + len(value))
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	// A replica above the whole budget is loaded alone.
+	weight := min(sizeBytes, maxLoadedRecordBytes)
+	if err := loadedRecordBytes.Acquire(context.Background(), weight); err != nil {
+		return nil, err
+	}
+	defer loadedRecordBytes.Release(weight)
 	state, err := economy.Load(replica.Shard, records)
 	if err != nil {
 		return nil, err

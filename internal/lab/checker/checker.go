@@ -16,6 +16,7 @@ import (
 	"math/bits"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,7 @@ import (
 )
 
 // sampleSizeBytes is the compressed size of the calls above which only a sample
-// of the players is checked for linearizability. Results are checked for all.
+// of the players and listings has its reads checked. Results are checked for all.
 const sampleSizeBytes = 256 << 20
 
 // checker is the state of one check.
@@ -38,8 +39,8 @@ type checker struct {
 	final       *history.Dump
 	// catalog is the final one, which has every asset.
 	catalog *catalog.Catalog
-	// playerSamplingInterval selects the players that have timelines.
-	playerSamplingInterval uint32
+	// samplingInterval selects the players that have timelines, and the listings that have views.
+	samplingInterval uint32
 
 	violationList
 	coverage Coverage
@@ -78,7 +79,18 @@ func CheckFile(path string) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open history %s: %w", path, err)
 	}
+	defer limitHeapGrowth()()
 	return Check(recorded, runtime.GOMAXPROCS(0))
+}
+
+// limitHeapGrowth frees what the previous phase left, and keeps the heap within
+// 1.5 times the live data, which reaches gigabytes at full scale. A load
+// generator runs with a far higher ratio.
+func limitHeapGrowth() (restore func()) {
+	const gcPercent = 50
+	previous := debug.SetGCPercent(gcPercent)
+	debug.FreeOSMemory()
+	return func() { debug.SetGCPercent(previous) }
 }
 
 // Check checks a history that has a final dump, on workerCount goroutines.
@@ -130,7 +142,8 @@ func (c *checker) loadSetup() (err error) {
 			return fmt.Errorf("catalog of the setup record: %w", err)
 		}
 	}
-	c.playerSamplingInterval = 1 << bits.Len64(uint64(c.history.GetCallSizeBytes()/sampleSizeBytes))
+	c.samplingInterval = 1 << bits.Len64(uint64(c.history.GetCallSizeBytes()/sampleSizeBytes))
+	c.coverage.SamplingInterval = int64(c.samplingInterval)
 	c.coverage.ReplicaCount = int64(c.final.ReplicaCount)
 	for _, dump := range c.history.Dumps {
 		for _, violation := range dump.AuditViolations {
@@ -204,6 +217,8 @@ func (c *checker) scanReads() error {
 
 // settleObjects applies to the accounts what listings, drops and trades owe them.
 func (c *checker) settleObjects() error {
+	// Only the reads needed these.
+	c.repeatedKeys, c.offers = table[string, keyCalls]{}, table[offerKey, []offer]{}
 	err := c.history.ScanObjects(history.PhaseFinal, c.workerCount, func(_ int, object *sunreachv1.ReadResponse) {
 		switch result := object.Result.(type) {
 		case *sunreachv1.ReadResponse_Listing:

@@ -75,6 +75,9 @@ func (c *checker) addCachedViews(read history.Read, requestToken string, listing
 		required[region] = max(required[region], watermark)
 	}
 	for _, source := range listings {
+		if !c.isListingSampled(source.GetListingId()) {
+			continue
+		}
 		region := topology.GetObjectShard(source.GetListingId()).Region()
 		view := cachedView{c.summarizeListing(source), hlc.Timestamp(required[region]), hlc.Timestamp(covered[region])}
 		view.Call = read.Call

@@ -23,6 +23,7 @@ import (
 func RecordState(ctx context.Context, recorder *history.Recorder, phase history.Phase,
 	client *admin.Client, world *topology.World, options admin.ExportOptions,
 ) error {
+	defer limitHeapGrowth()()
 	report, err := NewDumpAuditor(recorder, phase).AuditWorld(ctx, client, world, options)
 	if err != nil {
 		return err

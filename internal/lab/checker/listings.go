@@ -148,9 +148,13 @@ func (c *checker) addListingRequest(decided operation, id uint64, request listin
 	})
 }
 
+func (c *checker) isListingSampled(id uint64) bool {
+	return history.HashObject(id)%c.samplingInterval == 0
+}
+
 func (c *checker) addListingRead(id uint64, read history.Read) {
 	source := read.Response.GetListing()
-	if source == nil && !hasCode(read.Response.Error, command.CodeListingNotFound) {
+	if !c.isListingSampled(id) || source == nil && !hasCode(read.Response.Error, command.CodeListingNotFound) {
 		return
 	}
 	view := c.summarizeListing(source)

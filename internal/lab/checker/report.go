@@ -80,6 +80,9 @@ type Coverage struct {
 	DropStockCount int64 `json:"drop_stock_count"`
 	DropSoldCount  int64 `json:"drop_sold_count"`
 	ReplicaCount   int64 `json:"replica_count"`
+	// SamplingInterval says that one in this many players is linearized, and one
+	// in this many listings has its recorded reads and search results checked.
+	SamplingInterval int64 `json:"sampling_interval"`
 	// LinearizedCount counts the operations in players' linearizability checks.
 	LinearizedCount int64 `json:"linearized_count"`
 }
@@ -121,8 +124,8 @@ func (c *checker) buildReport() *Report {
 // WriteText writes a verdict for each guarantee, then the violations.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d writes (%d ok, %d refused, %d repeated calls), %d reads, %d operations linearized\n",
-		r.WriteCount, r.OKCount, r.RefusedCount, r.RepeatCount, r.ReadCount, r.LinearizedCount)
+	fmt.Fprintf(table, "%d writes (%d ok, %d refused, %d repeated calls), %d reads, %d operations linearized (1 in %d keys)\n",
+		r.WriteCount, r.OKCount, r.RefusedCount, r.RepeatCount, r.ReadCount, r.LinearizedCount, r.SamplingInterval)
 	fmt.Fprintf(table, "%d players (%d undetermined), %d listings, %d of %d drop copies sold, %d replicas compared\n",
 		r.PlayerCount, r.UndeterminedPlayerCount, r.ListingCount, r.DropSoldCount, r.DropStockCount, r.ReplicaCount)
 	if len(r.FaultCounts) > 0 {

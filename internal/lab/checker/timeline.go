@@ -64,7 +64,7 @@ type controlStep struct {
 }
 
 func (c *checker) isSampled(player string) bool {
-	return history.HashPlayer(player)%c.playerSamplingInterval == 0
+	return history.HashPlayer(player)%c.samplingInterval == 0
 }
 
 // findTrackedCurrency returns an asset's index in balances, or -1.
