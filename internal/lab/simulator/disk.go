@@ -15,8 +15,7 @@ const sectorSizeBytes = 512
 
 // fileSystem is one directory on a disk with a page cache. It implements the
 // part of vfs.FS that the write-ahead log uses. Pebble's crashable file system
-// does not serve here: it consumes randomness in map order, so a seed would
-// not replay, and it has no model of a failed fsync.
+// does not serve here, because it has no model of a failed fsync.
 type fileSystem struct {
 	// FS supplies only the path functions.
 	vfs.FS

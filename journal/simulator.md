@@ -1,0 +1,73 @@
+# The deterministic simulator
+
+**Problem.** The quarantine protocol, membership repair and the outbox were reasoned, not proven. Real processes give about 30
+faults in a 70 s run, and a failure does not repeat.
+
+## Design
+
+The engine has no goroutine, clock or socket, so the simulator drives the production code through the same `Advance`, `Receive`,
+`Submit` and `Flush` as a node. A seed costs 0.3 CPU-seconds, with about 16 faults.
+
+| Question | Choice |
+| --- | --- |
+| Disk | An own 200-line file system under the real log. Pebble's crashable one has no failed `fsync` that leaves clean pages in the cache, which the log has code for |
+| Checkpoint store | The in-memory one. Pebble has goroutines; `chaos` covers it |
+| Oracle | The audit and history checker of real runs, plus a digest of every applied entry. So 10,000 seeds also test the checker for false alarms |
+| Mix | Each seed omits a random subset of the faults and of the requests, and draws tiny log segments and retention, so that 10 s reach truncation and snapshots |
+| Rare schedules | Losing a write without a quarantine needs a lagging peer, a rollback and a partition in the right order. That schedule is one kind of fault, so it does not depend on chance |
+
+## What it found
+
+No safety violation of the product, in any run. The replication package had been through its own seeded faults before.
+
+| Finding | Seeds | Resolution |
+| --- | --- | --- |
+| A snapshot livelock: the leader truncated its log past a snapshot while the follower loaded it, for ever | 8 of 2,000 | The leader keeps the log until the follower has caught up |
+| A node refuses peers that are not in its topology, so gossip cannot reach one that knows no live node with the new version | 3 of 10,000 | A limit in `docs/guarantees.md`. The simulated operator publishes to exactly those nodes |
+| A restart while another replica is gone for good blocks the cell | Common | The documented cost of the quarantine. The simulated operator overrides it, only when `status` waits for replaced nodes alone |
+| "Unexplained corruption" | 5 of 10,000 | A defect of the simulator: it restored a copy of a disk in which it had flipped a bit, and had forgotten that |
+
+The counts showed gaps that passing runs hid. The first version never produced `overloaded`, and a later one moved a shard only
+530 times in 10,000 seeds. A burst against a stalled disk, and more moves in worlds that allow them, closed both.
+
+## 10,000 seeds
+
+`sunreach simulate --seed-count 10000` at commit c6182ff: no failure; the slowest recovery took 13 simulated seconds. The runs had
+148,699 elections, 68,587 installed snapshots and 7,590 audits under load.
+
+| Fault | Count | Fault | Count |
+| --- | --- | --- | --- |
+| Kill | 7,439 | Clock step | 5,459 |
+| Handover and stop | 7,442 | Node partition | 8,574 |
+| Pause | 7,498 | One-way partition | 8,446 |
+| Power loss | 8,308 | Partial partition | 8,181 |
+| Power loss during a write | 7,281 | Region partition | 6,586 |
+| Power loss of a region or the world | 8,323 | Flapping partition | 8,248 |
+| Empty disk | 5,099 | 70 s partition | 126 |
+| Old disk | 7,397 | Lossy network | 7,999 |
+| Flipped bit | 5,190 | Frames lost | 636,022 |
+| Disk loss with a lagging peer | 8,130 | Frames duplicated | 329,986 |
+| Full disk | 8,140 | Frames reordered | 590,144 |
+| Stalled disk | 7,857 | Shard move | 11,335 |
+| Failed `fsync` | 7,723 | Machine replacement | 4,984 |
+| Overload | 443 | | |
+
+## Planted defects
+
+`experiments/defects/run.sh` at the same commit, on seeds 1 to 100:
+
+| Defect | Seeds that fail | One of the symptoms |
+| --- | --- | --- |
+| Answering before `fsync` | 34 | The log is corrupt after a power loss |
+| No quarantine | 22 | Raft panics with `tocommit out of range` |
+| No inbox deduplication | 71 | Replicas compute different states |
+| No idempotency record | 100 | A decided key is not found |
+| A stale leader serves reads | 11 | A player's version goes back |
+| A hold is released by timeout | 24 | A drop sold a copy that no buyer was told of |
+| A refusal with an effect | 36 | An inventory that the results do not explain |
+| `sold_out` from one empty bucket | 42 | `sold_out` with stock left |
+
+A search that ignores its token gave 29 G6 violations in 10 s of `bench steady --scale 0.005`.
+
+The scripted case "pause C, commit on A and B, cut B's power, pause A" passes even without `fsync`, because the quarantine makes B
+wait for A. Only the cases that cut the power of every node catch that defect.
