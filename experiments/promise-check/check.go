@@ -64,7 +64,8 @@ func checkRecord(recorded *record) *checker {
 // getTarget returns the listing, drop or trade of a request, or zero.
 func getTarget(request *sunreachv1.WriteRequest) uint64 {
 	return max(request.GetBuy().GetListingId(), request.GetBid().GetListingId(), request.GetCancelListing().GetListingId(),
-		request.GetBuyDrop().GetDropId(), request.GetOfferTrade().GetTradeId(), request.GetConfirmTrade().GetTradeId(), request.GetCancelTrade().GetTradeId())
+		request.GetRemoveListing().GetListingId(), request.GetBuyDrop().GetDropId(),
+		request.GetOfferTrade().GetTradeId(), request.GetConfirmTrade().GetTradeId(), request.GetCancelTrade().GetTradeId())
 }
 
 // expect counts one case of rule. details describes a violation.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -54,10 +55,21 @@ func (c *checker) checkMarket() {
 	c.checkObjectReads(listings)
 }
 
+func (d decision) isCancellation() bool {
+	return d.request.GetCancelListing() != nil || d.request.GetRemoveListing() != nil
+}
+
 func (c *checker) listAccepted(target uint64) []decision {
 	accepted := slices.DeleteFunc(slices.Clone(c.byTarget[target]), func(decided decision) bool { return decided.result.Outcome != outcomeOK })
+	// Within one timestamp, bids rise and a cancellation comes last.
+	getRank := func(decided decision) int64 {
+		if decided.isCancellation() {
+			return math.MaxInt64
+		}
+		return decided.request.GetBid().GetAmount()
+	}
 	slices.SortFunc(accepted, func(a, b decision) int {
-		return cmp.Or(cmp.Compare(a.result.Timestamp, b.result.Timestamp), cmp.Compare(a.request.GetBid().GetAmount(), b.request.GetBid().GetAmount()))
+		return cmp.Or(cmp.Compare(a.result.Timestamp, b.result.Timestamp), cmp.Compare(getRank(a), getRank(b)))
 	})
 	return accepted
 }
@@ -68,7 +80,9 @@ func (l *listingModel) sumAccepted(isIncluded func(decision) bool) (quantity, hi
 	for _, accepted := range l.accepted {
 		if isIncluded(accepted) {
 			quantity -= accepted.request.GetBuy().GetQuantity()
-			highestBid = max(highestBid, cmp.Or(accepted.result.Price, accepted.request.GetBid().GetAmount())*min(accepted.request.GetBid().GetAmount(), 1))
+			if bid := accepted.request.GetBid(); bid != nil {
+				highestBid = max(highestBid, cmp.Or(accepted.result.Price, bid.Amount)) // A buyout has a price.
+			}
 		}
 	}
 	return quantity, highestBid
@@ -93,6 +107,7 @@ func (c *checker) checkListing(listing *listingModel) {
 		remaining -= quantity
 	}
 	var highestBid int64
+	deposit := (listing.UnitPrice*listing.Item.Quantity + auction.GetStartingBid()) * depositPercent / 100
 	listing.state = sunreachv1.ListingState_LISTING_STATE_EXPIRED
 	closesAt := listing.endsAt
 	for _, accepted := range c.listAccepted(listing.id) {
@@ -112,6 +127,9 @@ func (c *checker) checkListing(listing *listingModel) {
 			}
 		default:
 			listing.state, listing.endsAt = sunreachv1.ListingState_LISTING_STATE_CANCELLED, timestamp
+			if accepted.request.GetRemoveListing() != nil {
+				highestBid, deposit = 0, 0
+			}
 		}
 		if remaining == 0 {
 			listing.endsAt = timestamp
@@ -123,7 +141,6 @@ func (c *checker) checkListing(listing *listingModel) {
 	if remaining == 0 {
 		listing.state = sunreachv1.ListingState_LISTING_STATE_SOLD
 	} else {
-		deposit := (listing.UnitPrice*listing.Item.Quantity + auction.GetStartingBid()) * depositPercent / 100
 		c.moveAmounts(listing.seller, "", newAmount("gold", deposit))
 	}
 	for _, decided := range c.byTarget[listing.id] {
@@ -154,7 +171,7 @@ func (c *checker) checkDrop(terms *sunreachv1.CreateDrop, final *sunreachv1.Drop
 		c.moveAmounts(player, "", newAmount("gold", terms.Price))
 	}
 	for _, decided := range c.byTarget[final.DropId] {
-		if decided.getCode() != "sold_out" {
+		if decided.getCode() != "sold_out" || final.State == "cancelled" {
 			continue
 		}
 		claimCount := 0

@@ -93,7 +93,7 @@ func (l *listingModel) isClosedBy(isRequired func(decision) bool) bool {
 	quantity, highestBid := l.sumAccepted(isRequired)
 	return quantity == 0 || highestBid > 0 && highestBid == l.Auction.GetBuyoutPrice() ||
 		slices.ContainsFunc(l.accepted, func(accepted decision) bool {
-			return accepted.request.GetCancelListing() != nil && isRequired(accepted)
+			return accepted.isCancellation() && isRequired(accepted)
 		})
 }
 

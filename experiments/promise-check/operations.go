@@ -12,6 +12,11 @@ const maxLifetime = 10 * time.Second
 // unknownPlayer never exists, so transfers to it return.
 const unknownPlayer = "oceania:999999"
 
+var dropActions = []sunreachv1.DropAction{
+	sunreachv1.DropAction_DROP_ACTION_PAUSE, sunreachv1.DropAction_DROP_ACTION_RESUME,
+	sunreachv1.DropAction_DROP_ACTION_CLOSE, sunreachv1.DropAction_DROP_ACTION_CANCEL,
+}
+
 func newAmount(asset string, quantity int64) *sunreachv1.Amount {
 	return &sunreachv1.Amount{Asset: asset, Quantity: quantity}
 }
@@ -26,7 +31,8 @@ func (s *session) runOperation() {
 		run    func()
 	}{
 		{12, s.mintAssets}, {6, s.sinkAssets}, {16, s.transferAssets}, {3, s.createListing}, {7, s.buyListing}, {8, s.placeBid},
-		{4, s.buyDrop}, {2, s.runTrade}, {2, s.changePlayer}, {14, s.replayWrite}, {20, s.readPlayer}, {6, s.readObject},
+		{4, s.buyDrop}, {2, s.runTrade}, {2, s.changePlayer}, {14, s.replayWrite}, {19, s.readPlayer}, {6, s.readObject},
+		{1, s.removeListing},
 	}
 	choice := s.IntN(100)
 	for _, operation := range operations {
@@ -136,6 +142,13 @@ func (s *session) placeBid() {
 	}
 }
 
+func (s *session) removeListing() {
+	if listing := selectShared(s, []*[]*sunreachv1.Listing{&s.offers, &s.auctions}[s.IntN(2)], 60); listing != nil {
+		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_RemoveListing{RemoveListing: &sunreachv1.RemoveListing{ListingId: listing.ListingId}}})
+		s.searchListings(listing)
+	}
+}
+
 // searchListings may get or watch listing, and then searches on any node, with the session's token.
 func (s *session) searchListings(listing *sunreachv1.Listing) {
 	request := newGetListing(listing.ListingId)
@@ -152,19 +165,30 @@ func (s *session) searchListings(listing *sunreachv1.Listing) {
 	}
 }
 
+// createDrop either adds auctioned copies, or later pauses, resumes, closes or cancels the drop.
 func (s *session) createDrop() {
 	terms := &sunreachv1.CreateDrop{
 		Item: "crown", Currency: "gold", Price: 50, StockCount: 1 + s.Uint32N(60), PlayerLimit: 1 + s.Uint32N(2), BucketsPerRegion: 1 + s.Uint32N(3),
-		AuctionCount: 2, Auction: &sunreachv1.AuctionTerms{StartingBid: 10, MinIncrement: 1}, AuctionDurationMs: s.selectDuration(),
+	}
+	if s.IntN(2) == 0 {
+		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, &sunreachv1.AuctionTerms{StartingBid: 10, MinIncrement: 1}, s.selectDuration()
 	}
 	for _, region := range regionNames {
 		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: region, Weight: 1 + s.Uint32N(2)*20})
 	}
-	if created := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}); created != nil {
-		appendShared(s, &s.dropIDs, created.Id)
-		for _, id := range s.sendRead(s.ctx, getRegion(s.player), newGetDrop(created.Id)).GetDrop().GetAuctionListingIds() {
-			appendShared(s, &s.auctions, &sunreachv1.Listing{ListingId: id, Item: newAmount("crown", 1)})
-		}
+	created := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}})
+	if created == nil {
+		return
+	}
+	appendShared(s, &s.dropIDs, created.Id)
+	for _, id := range s.sendRead(s.ctx, getRegion(s.player), newGetDrop(created.Id)).GetDrop().GetAuctionListingIds() {
+		appendShared(s, &s.auctions, &sunreachv1.Listing{ListingId: id, Item: newAmount("crown", 1)})
+	}
+	for terms.AuctionCount == 0 && s.IntN(3) > 0 {
+		time.Sleep(time.Duration(s.IntN(1500)) * time.Millisecond)
+		s.player = s.selectPlayer()
+		control := &sunreachv1.ControlDrop{DropId: created.Id, Action: dropActions[s.IntN(len(dropActions))]}
+		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
 	}
 }
 
