@@ -7,7 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// requestKinds has every kind of write, with its relative frequency.
+// requestKinds has the kinds of write, with their relative frequencies.
 var requestKinds = []struct {
 	weight int
 	issue  func(*workload, *player)
@@ -16,7 +16,7 @@ var requestKinds = []struct {
 	{8, (*workload).issueListing}, {30, (*workload).issueOffer}, {2, (*workload).issueCancellation},
 	{1, (*workload).issueDrop}, {15, (*workload).issueDropPurchase}, {1, (*workload).issueDropControl},
 	{2, (*workload).issueTrade}, {12, (*workload).issueTradeStep},
-	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting},
+	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting}, {2, (*workload).issueCompensation},
 }
 
 type knownListing struct {
@@ -229,6 +229,21 @@ func (w *workload) issueToggle(actor *player, build func(isRestricted bool) *sun
 func (w *workload) issueFreeze(actor *player) {
 	w.issueToggle(actor, func(isRestricted bool) *sunreachv1.WriteRequest {
 		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: isRestricted}}}
+	})
+}
+
+// issueCompensation corrects one of a player's recent ledger entries, which may be pruned meanwhile.
+func (w *workload) issueCompensation(actor *player) {
+	query := &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: actor.id}}
+	w.unfinishedCount++
+	w.startRead(nil, &sunreachv1.ReadRequest{Query: query}, func(response *sunreachv1.ReadResponse) {
+		w.unfinishedCount--
+		if entries := response.GetLedgerEntryPage().GetEntries(); len(entries) > 0 {
+			w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Compensate{Compensate: &sunreachv1.Compensate{
+				CorrectedEntryId: drawElement(w.random, entries).Id, Reason: "support",
+				Sink: []*sunreachv1.Amount{w.drawAmount(actor)}, Mint: []*sunreachv1.Amount{w.drawAmount(&player{})},
+			}}}, func(*sunreachv1.WriteResponse) { w.result.EventCounts["compensation"]++ })
+		}
 	})
 }
 
