@@ -35,7 +35,7 @@ func measureProcedure(b *testing.B, procedure func(context.Context, *cluster.Clu
 	}
 	var p99s []float64
 	for _, window := range report.Windows {
-		p99s = append(p99s, max(window.WriteP99, window.ReadP99))
+		p99s = append(p99s, max(window.WriteP99, window.ReadP99, window.HotShardP99))
 	}
 	b.Logf("p99 in ms of each window: %.0f", p99s)
 	if err := report.Err(); err != nil || end > described.Duration.Duration {
