@@ -23,6 +23,15 @@ nothing, so the checker runs again with full detail for the first 20 mismatched 
 Checking 6.0M transfers took 48 CPU-seconds, 8 s on 8 cores. About a sixth is protobuf decoding, and the rest is map lookups,
 allocation and the linearizability sample. That is outside the timed run, and was left.
 
+## Memory at full scale
+
+The first export of a 40M-player world exhausted a 32 GiB machine. It ran inside the load generator and inherited its `GOGC` of
+400, and it loaded one shard per core whatever its size. The checker would also have kept every listing of every recorded search.
+Now both phases run at `GOGC` 50, loads are bounded by bytes, and listings' reads are sampled by key. The three changes were not
+measured separately. With 4M players in 6 shards, the export peaks at 3.5 GiB and takes 11 s; checking that run's 645,000 writes
+and 830,000 reads takes 1.6 GiB and 8 s on 8 cores. The checker still keeps about 500 bytes per listing, by estimate, so its
+memory grows with the length of a run.
+
 ## Linearizability
 
 The plan was Porcupine on every key. Its search is exponential in the number of concurrent calls, and a hot auction has thousands.
