@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -15,11 +16,15 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
 
-const finalAttemptCount = 10
+const (
+	finalAttemptCount = 10
+	// finalConcurrencyPerCore is low for the same reason as maxConcurrencyPerCore.
+	finalConcurrencyPerCore = 16
+)
 
 func runConcurrently[T any](values []T, run func(T) error) error {
 	var group errgroup.Group
-	group.SetLimit(500)
+	group.SetLimit(finalConcurrencyPerCore * runtime.GOMAXPROCS(0))
 	for _, value := range values {
 		group.Go(func() error { return run(value) })
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 
 const (
 	playersPerRegion = 60
-	// maxConcurrency bounds the operations in progress. Further ones are skipped.
-	maxConcurrency = 4000
+	// maxConcurrencyPerCore bounds the operations in progress. Further ones are
+	// skipped. The WAN emulator runs in this process, so a workload that saturates
+	// its cores also cuts every link.
+	maxConcurrencyPerCore = 125
 )
 
 // workload generates requests from what earlier responses have revealed.
@@ -56,7 +59,7 @@ func (w *workload) createPlayers(ctx context.Context) error {
 func (w *workload) runWorkers(ctx context.Context, seed uint64, rate int) {
 	var operations sync.WaitGroup
 	defer operations.Wait()
-	semaphore, start := make(chan struct{}, maxConcurrency), time.Now()
+	semaphore, start := make(chan struct{}, maxConcurrencyPerCore*runtime.GOMAXPROCS(0)), time.Now()
 	for index := 1; ctx.Err() == nil; index++ {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / time.Duration(rate))))
 		select {
