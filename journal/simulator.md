@@ -23,7 +23,7 @@ No safety violation of the product, in any run. The replication package had been
 | Finding | Seeds | Resolution |
 | --- | --- | --- |
 | A snapshot livelock: the leader truncated its log past a snapshot while the follower loaded it, for ever | 8 of 2,000 | The leader keeps the log until the follower has caught up |
-| A node refuses peers that are not in its topology, so gossip cannot reach one that knows no live node with the new version | 3 of 10,000 | A limit in `docs/guarantees.md`. The simulated operator publishes to exactly those nodes |
+| A node refuses peers that are not in its topology, so gossip cannot reach one that knows no live node with the new version | 3 of 10,000 | Every `topology` command now sends the version to outdated nodes. The simulated operator does so only for those that gossip cannot reach |
 | A restart while another replica is gone for good blocks the cell | Common | The documented cost of the quarantine. The simulated operator overrides it, only when `status` waits for replaced nodes alone |
 | "Unexplained corruption" | 5 of 10,000 | A defect of the simulator: it restored a copy of a disk in which it had flipped a bit, and had forgotten that |
 

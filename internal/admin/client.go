@@ -123,7 +123,7 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 	return newest, nil
 }
 
-// PublishWorld sends world to nodes. One node is enough, because nodes spread the highest version.
+// PublishWorld sends world to nodes. One node is enough for all that know it, because nodes spread the highest version.
 func (c *Client) PublishWorld(ctx context.Context, world *topology.World, nodes []topology.Node) error {
 	encoded, err := topology.EncodeWorld(world)
 	if err != nil {

@@ -72,7 +72,7 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 	case node.Status.ClockSkewed:
 		s.addProblem("node %s has a clock %.0f ms off its cell's", node.Name, node.Status.ClockOffsetMs)
 	case node.Status.TopologyVersion != s.TopologyVersion:
-		s.addProblem("node %s has topology version %d, expected %d", node.Name, node.Status.TopologyVersion, s.TopologyVersion)
+		s.addProblem("node %s has topology version %d, expected %d; if that lasts, any `sunreach topology` change sends it again", node.Name, node.Status.TopologyVersion, s.TopologyVersion)
 	}
 	for _, link := range node.Status.GetLinks() {
 		if s.FindLink(node.Status.Region, link.Region) == nil {

@@ -81,9 +81,30 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 		return e.client.PublishWorld(ctx, e.world, running.ListNodes())
 	case running.Version > e.world.Version:
 		e.world = running
-		return e.directory.updateWorld(running)
+		if err := e.directory.updateWorld(running); err != nil {
+			return err
+		}
 	}
+	e.updateOutdatedNodes(ctx)
 	return nil
+}
+
+// updateOutdatedNodes reaches the nodes that gossip cannot: a node accepts only
+// the peers of its own topology, and may know none that has the current one.
+func (e *Editor) updateOutdatedNodes(ctx context.Context) {
+	var outdated []topology.Node
+	for _, node := range e.client.GetStatus(ctx, e.world).Nodes {
+		if node.Status != nil && node.Status.TopologyVersion < e.world.Version {
+			outdated = append(outdated, node.Node)
+		}
+	}
+	if len(outdated) == 0 {
+		return
+	}
+	// A node that has learned the version by gossip meanwhile refuses it.
+	if err := e.client.PublishWorld(ctx, e.world, outdated); err != nil {
+		e.reportProgress(err.Error())
+	}
 }
 
 // commitWorld writes the directories of next's new nodes, then records and publishes next.
