@@ -1,6 +1,8 @@
 package economy
 
 import (
+	"fmt"
+
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -133,6 +135,14 @@ func (s *State) sendSettlement(settlement *message) {
 	}
 	settlement.result.Timestamp, settlement.result.Region = s.now, s.shard.Region()
 	s.sendMessage(s.layout.GetPlayerShard(settlement.player), outbox.LaneMarket, settlement)
+}
+
+// checkHoldExists can fail only if this shard has lost committed entries.
+func (s *State) checkHoldExists(holdID uint64) error {
+	if s.holds.find(holdID) == nil {
+		return fmt.Errorf("hold_id=%d does not exist; the shard has lost committed entries", holdID)
+	}
+	return nil
 }
 
 // applySettlement applies the owner's decision on the player's shard. An

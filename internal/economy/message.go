@@ -150,6 +150,7 @@ func (s *State) applyMessage(source topology.ShardID, encoded []byte) {
 	case messageRequest:
 		s.applyRequest(incoming)
 	case messageSettlement:
+		s.requireValidMessage(source, s.checkHoldExists(incoming.holdID))
 		s.applySettlement(incoming)
 	case messageSetting:
 		s.requireValidMessage(source, s.applySetting(incoming.payload))
