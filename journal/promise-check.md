@@ -1,0 +1,80 @@
+# An independent check of the promises
+
+**Problem.** The simulator and the history checker were written with the product, so they can share its misreadings, and the
+simulator has no gRPC, Pebble, event streams or search index. This check was done by a language model that wrote none of them. It
+took its rules from the requirements and from `docs/`, and also read the safety-critical code. It is not a human review.
+
+## Method
+
+[experiments/promise-check](../experiments/promise-check/README.md) runs 12 or 20 real nodes in three regions, with 180 players.
+
+- **Attempts are raw.** Four of five go once to a random node over HTTP, unary gRPC or a batch stream, because the Go client's
+  retries hide what `refused` and unknown mean. A quarter of the keys are never retried, a quarter are sent twice at once, and old
+  keys are replayed, polled and reused with another payload. Keys are recent, late, about to leave memory, opaque or expired.
+- **Faults overlap:** 23 kinds, up to one per region plus one of the world. A damaged disk restarts while it reaches only a
+  lagging peer.
+- **The oracle is the results alone.** From each key's final result, a model of the documented rules computes every inventory,
+  winner and trade. The servers' ledger is compared with that, and then every read with the ledger at its version.
+
+| Promise | Rules |
+| --- | --- |
+| G1 Durability | No recorded key is forgotten; each ledger page read during the run is in the final ledger |
+| G2 No oversell, no undersell | Quantities, serials and player limits; `sold_out` follows enough claims, and every copy then sells; rejections are true at their timestamp |
+| G3 Conservation | Final inventories, mints, sinks, fees and item locations equal the model's; no balance is negative; trades swap only on both confirmations |
+| G4 Idempotency | One final answer per key, on every node and interface; conflicting and expired keys never execute; a recorded key is not refused by its shard |
+| G5 One winner | Accepted bids rise and precede the close; the winner, reserve, buyout and extension are the model's; nothing stays held |
+| G6 Monotonic reads | Versions follow real time; searches and watches cover their tokens; leases and `expected_version` fence; resumed event streams equal the export |
+| G7 Delay, never loss | Each transfer arrives once, within 30 s of the next repair; pending keys end; leaderboards converge, and mark a cut region |
+| G8 Refuse rather than fork | A key with only refused attempts has no record; nothing is accepted across a cut; a detected cut refuses; a cut-off region keeps serving |
+
+**Not checked here:** G9 and all other latencies, since the machine was shared; power loss, full disks and wrong clocks, since a
+killed process keeps its page cache; overload and five-minute backlogs; backup, authorization, price history, freezes, switches
+and machine replacement. The simulator, the scenarios and the packages' tests have those.
+
+## Can it fail?
+
+Its test falsifies a real record in 11 ways, at least one per promise. It also ran once against builds with a planted defect:
+
+| Defect | Result |
+| --- | --- |
+| `no-idempotency-record` | 18 rules fail; 173 of 180 final inventories are wrong |
+| `refusal-with-effect` | 195 of 622 keys with only refusals have a record |
+| `sold-out-bucket` | 615 of 775 `sold_out` answers are false |
+| `stale-leader-reads` | 4 of 27,684 versions go back in time. So a rare stale read needs long runs |
+| Searches ignore their token | All three search rules fail, 4,440 times |
+| `no-quarantine`, `no-inbox-deduplication` | The run fails before its rules: nodes panic while they apply or read the damaged state |
+| `hold-timeout` | The run fails before its rules: the nodes' own conservation check keeps the world unhealthy |
+
+## Findings
+
+Each has a test that failed before its fix.
+
+| Found by | Defect | Test |
+| --- | --- | --- |
+| The third fault run | A node that was rebuilding a corrupt disk **crashed** when an event stream resumed on it. It read its peers' ledgers before it had a catalog | `TestStreamsAreRefusedUntilTheCatalogIsLoaded` |
+| Reading that crash's code | A node with an older catalog streamed a new asset as `#ID`, and the cursor moved past it. The stream now ends with `unavailable` | `TestNodeWithOlderCatalogStreamsNoUnnamedAsset` |
+| Reading the forwarding code | A write that a node had forwarded twice could answer `stale_lease`, which means "not executed", and then **commit** from a resumed leader's copy. Only refusals were turned into unknown; `unknown_asset` and `key_in_future` had the same gap | `TestErrorIsNotReportedWhileAnotherCopyMayExecute` |
+| A known gap | `compensate` accepted another player's entry. The leader now looks the entry up and logs the answer as evidence. A pruned entry can no longer be named | `TestCompensationCorrectsOnlyThePlayersOwnEntry` |
+
+Left as they are, from reading and not reproduced: a deposed leader that sheds a retry can answer `pending` for a key that its
+successor has decided, which only causes another retry; and `key_conflict` compares a 32-bit checksum, so one different payload in
+2^32, or a crafted one, gets the first request's result. It is still not executed.
+
+Two failures were the check's own:
+
+- Its first rule forbade every `region_unreachable` for a recorded key. A forwarding node that cannot reach the player's region
+  may answer that, as `docs/guarantees.md` says. The rule now exempts only a refusal that names the player's own region.
+- On two contended cores with the race detector, transfers took 38 s. The WAN emulator runs in the check's process, and 4,000
+  operations in progress starved it, which cut every link. Concurrency now scales with the cores; no rule or deadline changed.
+
+## Verdicts
+
+Runs had about 60 s of faults at 500 to 1,000 operations a second. Round 1 ran while the product was still changing: 16 completed
+runs, three with cells of five and one with the race detector in the nodes, besides the run that crashed.
+
+| | Round 1 |
+| --- | --- |
+| Keys; successful reads; fault episodes | 564,538; 381,472; 106 |
+| Attempts refused; unknown; pending | 135,934; 199,915; 48,380 |
+| G1 to G8 | No violation |
+| G9 | Not checked |
