@@ -38,6 +38,9 @@ func (n *Node) GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error) {
 		return nil, err
 	}
 	status.Version, status.StartedAt = version.Get(), n.startedAt.UnixMicro()
+	for _, replica := range status.Replicas {
+		replica.Ready = replica.Ready && n.isStoreTrusted.Load()
+	}
 	statistics := n.transport.GetStatistics()
 	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
 	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)

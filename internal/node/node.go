@@ -40,6 +40,9 @@ type Node struct {
 	transport *transport.Transport
 	derived   *derived.Service
 
+	// isStoreTrusted is set by startScrubbing.
+	isStoreTrusted atomic.Bool
+
 	// Copies of the Engine's state, for other goroutines.
 	world   atomic.Pointer[topology.World]
 	catalog atomic.Pointer[catalog.Catalog]
@@ -123,6 +126,7 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 	defer n.loop.engine.Host().Close()
 	defer n.workers.close()
 	defer n.startFeeds()()
+	defer n.startScrubbing(disk)()
 	if addresses.MonitoringAddress != "" {
 		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sulvane/sunreach/internal/kv"
@@ -27,7 +28,8 @@ const (
 // pebbleStore is the Store of a real node.
 type pebbleStore struct {
 	pebbleReader
-	database *pebble.DB
+	database      *pebble.DB
+	readerOptions sstable.ReaderOptions
 }
 
 // openPebble tunes for what checkpoints write: mostly history pages of several
@@ -73,7 +75,8 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 	if err != nil {
 		return nil, err
 	}
-	return &pebbleStore{pebbleReader: pebbleReader{database, failure}, database: database}, nil
+	options.EnsureDefaults()
+	return &pebbleStore{pebbleReader: pebbleReader{database, failure}, database: database, readerOptions: options.MakeReaderOptions()}, nil
 }
 
 func classifyPebbleError(err error) error {
