@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -8,11 +10,38 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // keyCalls has all calls of a key that was used more than once.
-type keyCalls struct{ calls []history.Write }
+// They stay encoded, because a retry storm has millions and decoded ones take
+// five times the memory.
+type keyCalls struct{ encoded []byte }
+
+func (k *keyCalls) add(write history.Write) {
+	// Neither message has a field that can fail to encode.
+	request, _ := write.Request.MarshalVT()
+	response, _ := write.Response.MarshalVT()
+	record := binary.AppendVarint(binary.AppendVarint(nil, int64(write.Invoked)), int64(write.Completed))
+	k.encoded = slices.Concat(k.encoded, wire.AppendBytes(wire.AppendBytes(record, request), response))
+}
+
+// decode returns the calls in the order of their completion.
+func (k *keyCalls) decode() []history.Write {
+	var calls []history.Write
+	for decoder := wire.NewDecoder(k.encoded); decoder.Len() > 0; {
+		write := history.Write{Request: new(sunreachv1.WriteRequest), Response: new(sunreachv1.WriteResponse)}
+		write.Invoked, write.Completed = hlc.Timestamp(decoder.ReadVarint()), hlc.Timestamp(decoder.ReadVarint())
+		if err := errors.Join(write.Request.UnmarshalVT(decoder.ReadBytes()), write.Response.UnmarshalVT(decoder.ReadBytes())); err != nil {
+			panic(err)
+		}
+		calls = append(calls, write)
+	}
+	slices.SortFunc(calls, func(a, b history.Write) int { return int(a.Completed - b.Completed) })
+	return calls
+}
 
 func formatKey(player, key string) string { return player + " " + key }
 
@@ -45,12 +74,12 @@ func (c *checker) scanWrites() error {
 			c.applyOperation(&write)
 		}
 	})
-	c.repeatedKeys.visitAll(c.workerCount, func(_ string, key *keyCalls) { c.applyOperation(c.mergeCalls(key.calls)) })
+	c.repeatedKeys.visitAll(c.workerCount, func(_ string, key *keyCalls) { c.applyOperation(c.mergeCalls(key.decode())) })
 	return err
 }
 
 func (c *checker) addRepeatedCall(write history.Write) {
-	c.repeatedKeys.update(formatKey(write.Request.Player, write.Request.IdempotencyKey), func(key *keyCalls) { key.calls = append(key.calls, write) })
+	c.repeatedKeys.update(formatKey(write.Request.Player, write.Request.IdempotencyKey), func(key *keyCalls) { key.add(write) })
 }
 
 // hashPayload hashes the fields of a request that key_conflict compares.
@@ -83,7 +112,6 @@ func rankOutcome(response *sunreachv1.WriteResponse) int {
 // mergeCalls checks that the calls of one key agree. It returns the operation
 // that they amount to, from the first invocation to the first final result.
 func (c *checker) mergeCalls(calls []history.Write) *history.Write {
-	slices.SortFunc(calls, func(a, b history.Write) int { return int(a.Completed - b.Completed) })
 	decisive := &calls[0]
 	for index := range calls {
 		if rankOutcome(calls[index].Response) > rankOutcome(decisive.Response) {
@@ -138,11 +166,12 @@ func (c *checker) checkRequestStatus(query *sunreachv1.GetRequestStatusRequest, 
 	if key == nil {
 		return
 	}
-	index := slices.IndexFunc(key.calls, func(call history.Write) bool { return isFinal(call.Response) })
+	calls := key.decode()
+	index := slices.IndexFunc(calls, func(call history.Write) bool { return isFinal(call.Response) })
 	if index < 0 {
 		return
 	}
-	decisive, status := &key.calls[index], read.Response.GetRequestStatus()
+	decisive, status := &calls[index], read.Response.GetRequestStatus()
 	if hasCode(read.Response.Error, command.CodeKeyNotFound) && c.isBefore(decisive.Call, read.Call) {
 		c.addViolation(Durability, "get_request_status invoked=%d did not find a decided key: %s", read.Invoked, describeWrite(decisive))
 	} else if status != nil {
