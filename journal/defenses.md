@@ -1,0 +1,56 @@
+# What each defense against the three failures gains
+
+## Method
+
+Each patch in `experiments/defenses` removes one defense. It ran alternately with the unpatched build, at the default scale
+on a quiet 32-vCPU machine, with the same seed. There is one pair of runs for each row, so only large differences mean
+anything. None of these runs had a violation.
+
+| Defense | Scenario | Figure | Without | With |
+| --- | --- | --- | --- | --- |
+| Rejection on facts | `drop-burst` | Worst bystander p99 | 51 ms | 22 ms |
+| | | Participants' p99 | 62 ms | 22 ms |
+| Per-key queues | `hot-saturation` at 160,000/s | Hot shard p99 | 45 ms | 40 ms |
+| | at 320,000/s | Hot shard p99 | 3,572 ms | 71 ms |
+| | at 640,000/s | Hot shard p99 | 3,539 ms | 483 ms |
+| A lane for the backlog | `backlog` | Worst bystander p99; drain | 84 ms; 2.0 s | 36 ms; 2.7 s |
+| Pacing the drain | `backlog` | Worst bystander p99; drain | 311 ms; 2.0 s | 113 ms; 3.0 s |
+
+The run without per-key queues was invalid: the generator lagged by 311 ms at p99, and the host was busy. Its 3.5 s
+is an order of magnitude, not a figure.
+
+Without the idempotency record, `retry-storm` at scale 0.005 with 20,000 participants had 115,696 violations after 188,563
+duplicate attempts, and told only 198 of the 200 winners that they had won. With it, 2.1M duplicates cause none.
+
+## What surprised us
+
+- **40,000 requests/s on one key does not need the queues.** Up to 160,000/s the shard keeps up, so there is no queue to be
+  unfair. Batching does that work. The queues matter only near the ceiling, which is why the ablation uses `hot-saturation`.
+- **The drop stays under 150 ms without facts too.** Each region has its own bucket, so a loser costs a hold and two local
+  messages instead of one command. Facts halve the latency at this scale; the buckets are what avoid the WAN.
+- **Lanes did not show in the requests over the healed link.** Their excess p99 was 1.4 s with one lane and 1.3 s with lanes.
+  Both are the time to reconnect and to be retried, and the unpaced backlog is nearly gone by then. We expect lanes to
+  show on a slow link, and did not measure that.
+
+## The drain's share of an entry
+
+The backlog gets what live work leaves of a target cost per entry. Every node applies all six shards of its cell, so a
+target of 1,024 is 6,144 credits in each 5 ms round, and rounds began to overrun.
+
+| Target cost | Bystander p99 during the drain, by run | Drain |
+| --- | --- | --- |
+| Unlimited | 311 ms | 2.0 s |
+| 1,024 | 36, 113 ms | 2.7, 3.0 s |
+| 640 | 24, 25, 28 ms | 3.7, 4.0, 3.8 s |
+
+We chose 640: it is within 10 ms of the 19 ms baseline, and within the 5 s target. About 1.2 s of each drain is reconnection.
+
+## Not solved
+
+- **Transfers into a hot account are never shed.** Admission sees them under their senders' keys. At 640,000 requests/s offered, 390,000
+  messages queued up, and the credits filled the hot shard's entries. We considered shedding a transfer whose recipient is
+  frequent and whose channel is long. A limit low enough to help is close to the channel lengths of `transfer-peak`, whose
+  Zipf recipients are frequent too, so it needs a measurement of both. It was not built.
+- **Goodput under overload** falls from 200,000 to about 137,000 writes/s at twice the capacity of three cores. A request is
+  decrypted, decoded and routed before its shard sheds it, and we assume that this cost is the difference. Refusing whole batches at the
+  stream would be the next thing to try.
