@@ -17,7 +17,7 @@ import (
 
 // keyCalls has all calls of a key that was used more than once.
 // They stay encoded, because a retry storm has millions and decoded ones take
-// five times the memory.
+// several times the memory.
 type keyCalls struct{ encoded []byte }
 
 func (k *keyCalls) add(write history.Write) {
