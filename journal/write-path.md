@@ -4,6 +4,7 @@
 
 The target for `transfer-peak` is 135,000 transfers per CPU-second (7.4 µs each) and 800,000 per second on 12 cores. The baseline
 needed 16 to 20 µs. We reached about 12 µs and 680,000 per second, so **both targets are missed**.
+A run of five minutes, on another instance of the machine, needed 13.4 µs, with no trend over time.
 
 ## Method
 
