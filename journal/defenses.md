@@ -45,12 +45,33 @@ target of 1,024 is 6,144 credits in each 5 ms round, and rounds began to overrun
 
 We chose 640: it is within 10 ms of the 19 ms baseline, and within the 5 s target. About 1.2 s of each drain is reconnection.
 
+A fixed share of 256 messages an entry drained 2M in 3.9 s, at scale 0.01 with a 15 s cut. Three variants of `backlog` took 3.0 to 3.7 s
+with the adaptive share under those settings. That is one run each and a small difference. We kept the adaptive share, which falls to the
+same 256 under load.
+
+## Shrinking entries under overload
+
+`adaptive-entries.patch` adds two things. A transfer queues under its recipient if that gets 5,000 or more a second from the
+shard. And an entry's budget falls from 2,048 towards 256 while rounds take over 15 ms, so that the wait moves into the
+fair queue. We ran shortened scenarios in the order without, with, with, without, on a machine that had other work.
+
+| | Without | With |
+| --- | --- | --- |
+| 640,000/s on one account: worst bystander p99 | 385, 713 ms | 147, 229 ms |
+| Answers/s to that account | About 370,000, 330,000 | About 280,000, 250,000 |
+| Most messages queued | 292,000, 554,000 | 49,000, 115,000 |
+| `overload`: committed writes/s | 81,000, 69,000 | 48,000, 86,000 |
+| `transfer-peak`: writes/s | 554,000, 544,000 | 564,000, 524,000 |
+| `transfer-peak`: p99 | 62, 62 ms | 59, 77 ms |
+
+It protects bystanders far better at twice the ceiling, at the cost of a quarter of that ceiling. It does not help uniform overload,
+where smaller entries only lose batching, and these runs cannot show that it is harmless to `transfer-peak`. It is not merged. The next step
+is to shrink entries only while a key is hot, and to measure that on a quiet machine. The two changes were not measured separately.
+
 ## Not solved
 
 - **Transfers into a hot account are never shed.** Admission sees them under their senders' keys. At 640,000 requests/s offered, 390,000
-  messages queued up, and the credits filled the hot shard's entries. We considered shedding a transfer whose recipient is
-  frequent and whose channel is long. A limit low enough to help is close to the channel lengths of `transfer-peak`, whose
-  Zipf recipients are frequent too, so it needs a measurement of both. It was not built.
+  messages queued up, and the credits filled the hot shard's entries. The patch above is the closest that we came.
 - **Goodput under overload** falls from 200,000 to about 137,000 writes/s at twice the capacity of three cores. A request is
   decrypted, decoded and routed before its shard sheds it, and we assume that this cost is the difference. Refusing whole batches at the
   stream would be the next thing to try.
