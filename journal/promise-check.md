@@ -69,12 +69,20 @@ Two failures were the check's own:
 
 ## Verdicts
 
-Runs had about 60 s of faults at 500 to 1,000 operations a second. Round 1 ran while the product was still changing: 16 completed
-runs, three with cells of five and one with the race detector in the nodes, besides the run that crashed.
+Runs had about 60 s of faults at 500 to 1,500 operations a second, several at once on a shared 32-core machine. Round 1 ran while
+the product was still changing, and excludes the run that crashed. Round 2 ran on `ea8891b`, after the fixes, with seeds 101 to 108.
+Each round had all 23 kinds of fault, and one run with the race detector in the nodes.
 
-| | Round 1 |
-| --- | --- |
-| Keys; successful reads; fault episodes | 564,538; 381,472; 106 |
-| Attempts refused; unknown; pending | 135,934; 199,915; 48,380 |
-| G1 to G8 | No violation |
-| G9 | Not checked |
+| | Round 1 | Round 2 |
+| --- | --- | --- |
+| Runs; with cells of five | 19; 4 | 8; 2 |
+| Keys; successful reads; fault episodes | 756,794; 526,932; 129 | 320,114; 208,968; 50 |
+| Attempts refused; unknown; pending | 160,971; 219,937; 64,204 | 76,089; 161,997; 28,282 |
+| Keys with only refusals or errors, all without a record | 16,072 | 6,864 |
+| G1, G2, G3, G4, G5, G6, G7, G8 | No violation | No violation |
+| Node crashes, data races | The one crash above | None |
+| G9 | Not checked | Not checked |
+| Longest time from a repair to a healthy world | 7.8 s | 10.5 s, and 29.7 s with the race detector |
+
+Both slow recoveries fell in one minute in which the machine's load average rose to about 190. Their node logs were not kept, so
+starvation is the likely cause and not a proven one.
