@@ -86,3 +86,4 @@ Each round had all 23 kinds of fault, and one run with the race detector in the 
 
 Both slow recoveries fell in one minute in which the machine's load average rose to about 190. Their node logs were not kept, so
 starvation is the likely cause and not a proven one.
+The same three faults on the same race-detector build, run alone afterwards (seed 109), recovered in 0.7 to 1.1 s, five times of five.
