@@ -25,7 +25,7 @@ func (k *keyCalls) add(write history.Write) {
 	request, _ := write.Request.MarshalVT()
 	response, _ := write.Response.MarshalVT()
 	record := binary.AppendVarint(binary.AppendVarint(nil, int64(write.Invoked)), int64(write.Completed))
-	k.encoded = slices.Concat(k.encoded, wire.AppendBytes(wire.AppendBytes(record, request), response))
+	k.encoded = append(k.encoded, wire.AppendBytes(wire.AppendBytes(record, request), response)...)
 }
 
 // decode returns the calls in the order of their completion.
