@@ -15,3 +15,5 @@ had never shown this, and neither can the simulator, whose store is not Pebble.
 
 A scan alone is not enough: it reads no Bloom filter, and skips blocks under a range deletion. So the scrub validates every block of
 every table, and then scans for the values in blob files.
+
+With the scrub, the same seed ran its 30 minutes and 895 faults with every cell recovering, and so did seed 72.
