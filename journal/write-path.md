@@ -65,4 +65,3 @@ ledger a ninth; no function exceeds 4% of the node. With apply at its floor, the
   comparison of independently computed state hashes.
 - Pinning each shard to a core. Shards move between threads from cycle to cycle, so their hot rows start cold.
 - Other shard counts, and more requests in flight. The closed loop of 16,384 keeps about 8.5 of the 12 cores busy; more would raise the p99, which is near its limit.
-- Running the peers side by side. Their figures come from another day, so we claim no ratio.
