@@ -82,7 +82,7 @@ type Tuning struct {
 	// RetainedLogBytes is how much checkpointed log a shard keeps in memory for
 	// a lagging replica before that needs a snapshot. The default is 32 MiB.
 	RetainedLogBytes int
-	// SnapshotChunkBytes is the size of a snapshot frame. The default is 256 KiB.
+	// SnapshotChunkBytes is the size of a snapshot frame. The default is 64 KiB.
 	SnapshotChunkBytes int
 }
 
@@ -91,6 +91,6 @@ func (t Tuning) withDefaults() Tuning {
 		CheckpointInterval: cmp.Or(t.CheckpointInterval, 10*time.Second),
 		CheckpointLogBytes: cmp.Or(t.CheckpointLogBytes, 256<<20),
 		RetainedLogBytes:   cmp.Or(t.RetainedLogBytes, 32<<20),
-		SnapshotChunkBytes: cmp.Or(t.SnapshotChunkBytes, 256<<10),
+		SnapshotChunkBytes: cmp.Or(t.SnapshotChunkBytes, 64<<10),
 	}
 }

@@ -98,6 +98,26 @@ func TestLeadersSpreadAgainAfterRestart(t *testing.T) {
 	c.waitUntilBalanced()
 }
 
+func TestRebuiltNodeLeadsNothingUntilAllShardsAreLoaded(t *testing.T) {
+	t.Parallel()
+	c := newBalancedCluster(t, 1)
+	wiped, unreachable := c.getNode(1), c.getNode(3)
+	wiped.kill()
+	c.runFor(4 * time.Second)
+	c.cutBothWays(wiped, unreachable)
+	wiped.disk = newDisk()
+	wiped.start()
+	c.runFor(10 * time.Second)
+	if count := wiped.process.host.GetStatus().SnapshotCount; count != 3 {
+		c.failf("the node installed %d snapshots; expected the 3 of its reachable peer", count)
+	}
+	if count := wiped.countLeaderships(); count != 0 {
+		c.failf("the node leads %d shards while it lacks others; expected none", count)
+	}
+	clear(c.cutLinks)
+	c.waitUntilBalanced()
+}
+
 func TestRollingRestartKeepsWriting(t *testing.T) {
 	t.Parallel()
 	c := newBalancedCluster(t, 1)

@@ -14,9 +14,11 @@ import (
 
 // Raft's flow control, per group.
 const (
-	maxAppendBytes      = 512 << 10
-	maxInflightCount    = 1024
-	maxInflightBytes    = 4 << 20
+	maxAppendBytes   = 128 << 10
+	maxInflightCount = 1024
+	// maxInflightBytes bounds the delay that a follower's catch-up adds to the
+	// leader's other traffic, when the network is the bottleneck.
+	maxInflightBytes    = 512 << 10
 	maxUncommittedBytes = 32 << 20
 	// maxApplyBytes bounds the time that one cycle spends on one machine.
 	maxApplyBytes = 512 << 10

@@ -81,11 +81,20 @@ func (g *group) findPreferredSuccessor() *follower {
 			break
 		}
 		follower := g.findFollower(findReplica(g.data.configuration.voters, node))
-		if g.canSucceed(follower) && now-follower.fitSince >= rebalanceDelay && follower.match >= g.recentCommit {
+		if g.canSucceed(follower) && follower.match >= g.recentCommit &&
+			now-max(follower.fitSince, g.host.getPeer(node).recoveringAt) >= rebalanceDelay {
 			return follower
 		}
 	}
 	return nil
+}
+
+// isRecovering reports whether a replica is being loaded or received, which
+// takes the CPU and network capacity that leading another shard would need.
+func (h *Host) isRecovering() bool {
+	return slices.ContainsFunc(h.groups, func(group *group) bool {
+		return group.data.machine == nil || group.snapshotReceiver != nil && group.snapshotReceiver.data != nil
+	})
 }
 
 // canHandOver reports whether this replica leads and a handover is in progress

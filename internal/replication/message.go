@@ -14,7 +14,7 @@ import (
 // A frame is a frameHeader followed by messages, each led by its kind.
 const (
 	frameVersion         = 1
-	frameHeaderSizeBytes = 41
+	frameHeaderSizeBytes = 42
 	// messageOverheadBytes is an estimate of a message's size without its data.
 	messageOverheadBytes = 48
 	// readContextSizeBytes is the length of the context of Raft's heartbeats.
@@ -29,11 +29,12 @@ const (
 	kindSnapshotAcknowledgement
 )
 
-// frameHeader carries the session handshake (see peer) and the sender's clock.
+// frameHeader carries the session handshake (see peer) and the sender's condition.
 type frameHeader struct {
 	senderIncarnation, receiverIncarnation uint64
 	challenge, echoedChallenge             uint64
 	wall                                   hlc.Timestamp
+	isRecovering                           bool
 }
 
 func (f frameHeader) appendTo(buffer []byte) []byte {
@@ -41,7 +42,7 @@ func (f frameHeader) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{f.senderIncarnation, f.receiverIncarnation, f.challenge, f.echoedChallenge, uint64(f.wall)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
 	}
-	return buffer
+	return wire.AppendBool(buffer, f.isRecovering)
 }
 
 // message is one unit of a frame.
@@ -61,6 +62,7 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 		challenge:           decoder.ReadUint64(),
 		echoedChallenge:     decoder.ReadUint64(),
 		wall:                hlc.Timestamp(decoder.ReadUint64()),
+		isRecovering:        decoder.ReadBool(),
 	}
 	var messages []message
 	for decoder.Len() > 0 {

@@ -35,7 +35,9 @@ type peer struct {
 	hasReadAcknowledgement bool
 	pendingResponseCount   int
 
-	clock         peerClock
+	clock peerClock
+	// recoveringAt is the last time that the peer reported Host.isRecovering.
+	recoveringAt  time.Duration
 	lastWarningAt time.Duration
 }
 
@@ -96,6 +98,7 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 		challenge:           to.challenge,
 		echoedChallenge:     to.echoedChallenge,
 		wall:                h.clock.localWall,
+		isRecovering:        h.isRecovering(),
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
 
@@ -143,6 +146,9 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	peer.clock.addSample(header.wall)
+	if header.isRecovering {
+		peer.recoveringAt = h.now
+	}
 	for _, received := range messages {
 		received.deliver(h, peer)
 	}

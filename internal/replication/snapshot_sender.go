@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// snapshotWindow is the number of chunks that may be unacknowledged.
-	snapshotWindow          = 8
+	// snapshotWindow is the number of chunks that may be unacknowledged. Bytes
+	// beyond what the path carries would queue in the network, ahead of live traffic.
+	snapshotWindow          = 4
 	snapshotRetransmitDelay = 300 * time.Millisecond
 	// snapshotTimeout is the silence after which either side gives a transfer up.
 	snapshotTimeout = 5 * time.Second
