@@ -233,8 +233,8 @@ func measurePlayerBytes(t testing.TB, playerCount int) (*cell, float64) {
 
 func TestPlayerFitsMemoryBudget(t *testing.T) {
 	c, sizeBytes := measurePlayerBytes(t, 30_000)
-	if runtime.KeepAlive(c); sizeBytes > 600 {
-		t.Errorf("a player with %d stacks takes %.0f bytes, expected at most 600", benchmarkStackCount, sizeBytes)
+	if runtime.KeepAlive(c); sizeBytes > 350 {
+		t.Errorf("a player with %d stacks takes %.0f bytes, expected at most 350", benchmarkStackCount, sizeBytes)
 	}
 }
 

@@ -70,12 +70,12 @@ func (s *State) changeDropCount(owner *playerRow, target uint64, change int32) {
 	if parent == nil {
 		return
 	}
-	count := s.counts.Put(&owner.value.dropCounts, target)
+	count := s.counts.Put(&s.editExtension(&owner.value).dropCounts, target)
 	previous := *count
 	*count += uint32(change)
 	isReleased := *count == 0
 	if isReleased {
-		s.counts.Delete(&owner.value.dropCounts, target)
+		s.counts.Delete(&s.editExtension(&owner.value).dropCounts, target)
 	}
 	if target != parent.id && (previous == 0 || isReleased) {
 		s.changeDropCount(owner, parent.id, change)
@@ -83,7 +83,7 @@ func (s *State) changeDropCount(owner *playerRow, target uint64, change int32) {
 }
 
 func (s *State) checkPlayerLimit(target *drop, owner *playerRow) command.Result {
-	if count := s.counts.Get(owner.value.dropCounts, target.id); count != nil && *count >= target.terms.PlayerLimit {
+	if count := s.counts.Get(s.getExtension(&owner.value).dropCounts, target.id); count != nil && *count >= target.terms.PlayerLimit {
 		return command.Result{Code: command.CodePlayerLimit, Value: int64(target.terms.PlayerLimit)}
 	}
 	return passed
@@ -94,7 +94,7 @@ func (s *State) checkDropBid(listingID uint64, bidder *playerRow) command.Result
 	if target == nil {
 		return newResult(command.CodeListingNotFound)
 	}
-	if result := s.checkDropOpen(target); result.Code != 0 || s.counts.Get(bidder.value.dropCounts, listingID) != nil {
+	if result := s.checkDropOpen(target); result.Code != 0 || s.counts.Get(s.getExtension(&bidder.value).dropCounts, listingID) != nil {
 		return result
 	}
 	return s.checkPlayerLimit(target, bidder)

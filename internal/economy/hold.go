@@ -71,13 +71,13 @@ func (s *State) createHold(request *command.Command, owner *playerRow, target ui
 
 func (s *State) indexHold(owner *player, source *row[hold]) {
 	if source.value.quantity > 0 {
-		s.addToSum(&owner.held, source.value.currency, source.value.quantity)
+		s.addToSum(&s.editExtension(owner).held, source.value.currency, source.value.quantity)
 	}
 	if source.value.isPending {
-		s.idSets.Put(&owner.pendingHoldIDs, source.key)
+		s.idSets.Put(&s.editExtension(owner).pendingHoldIDs, source.key)
 		s.changePendingCount(source.value.target, 1)
 	} else {
-		s.idSets.Put(&owner.leadingHoldIDs, source.key)
+		s.idSets.Put(&s.editExtension(owner).leadingHoldIDs, source.key)
 	}
 }
 
@@ -176,17 +176,17 @@ func (s *State) applySettlement(settlement *message) {
 		}
 		s.completeRequest(target, owner, result)
 	} else {
-		s.idSets.Delete(&owner.value.leadingHoldIDs, target.key)
+		s.idSets.Delete(&s.editExtension(&owner.value).leadingHoldIDs, target.key)
 	}
 	if isLeadingBid {
-		s.idSets.Put(&owner.value.leadingHoldIDs, target.key)
+		s.idSets.Put(&s.editExtension(&owner.value).leadingHoldIDs, target.key)
 		return
 	}
 	if !hasBought && held.operation.HasPayment() {
 		s.changeDropCount(owner, held.target, -1)
 	}
 	if held.quantity > 0 {
-		s.addToSum(&owner.value.held, held.currency, -held.quantity)
+		s.addToSum(&s.editExtension(&owner.value).held, held.currency, -held.quantity)
 	}
 	s.holds.remove(target)
 }
@@ -194,7 +194,7 @@ func (s *State) applySettlement(settlement *message) {
 func (s *State) completeRequest(target *row[hold], owner *playerRow, result command.Result) {
 	held := &target.value
 	held.isPending = false
-	s.idSets.Delete(&owner.value.pendingHoldIDs, target.key)
+	s.idSets.Delete(&s.editExtension(&owner.value).pendingHoldIDs, target.key)
 	s.changePendingCount(held.target, -1)
 	result.Operation, result.Version = held.operation, owner.value.version
 	if target.key == s.commandHoldID {

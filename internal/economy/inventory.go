@@ -69,12 +69,10 @@ func (s *State) checkAssetKind(id catalog.AssetID, kind catalog.Kind) command.Re
 
 // getBalance returns zero if owner is nil.
 func (s *State) getBalance(owner *playerRow, asset catalog.AssetID) int64 {
-	if owner != nil {
-		if balance := s.stacks.Get(owner.value.stacks, asset); balance != nil {
-			return *balance
-		}
+	if owner == nil {
+		return 0
 	}
-	return 0
+	return s.quantities.unpack(s.stacks.Get(owner.value.stacks, asset))
 }
 
 // sumQuantities returns the total of asset in amounts, which must not overflow.
@@ -139,8 +137,7 @@ func (s *State) debitAmounts(owner *playerRow, amounts []command.Amount, why *ca
 			s.idSets.Delete(&owner.value.serials, amount.Serial)
 		} else {
 			balance := s.stacks.Get(owner.value.stacks, amount.Asset)
-			s.changeBalance(owner, amount.Asset, balance, -amount.Quantity)
-			if remaining = *balance; remaining == 0 {
+			if remaining = s.changeBalance(owner, amount.Asset, balance, -amount.Quantity); remaining == 0 {
 				s.stacks.Delete(&owner.value.stacks, amount.Asset)
 			}
 		}
@@ -164,7 +161,7 @@ func (s *State) creditAmount(owner *playerRow, amount *command.Amount, why *caus
 	if amount.Serial != 0 {
 		location, holding, serials := LocationAvailable, ledger.HoldingAvailable, &value.serials
 		if !s.hasFreeSlot(value) {
-			location, holding, serials = LocationClaimable, ledger.HoldingClaimable, &value.claimableSerials
+			location, holding, serials = LocationClaimable, ledger.HoldingClaimable, &s.editExtension(value).claimableSerials
 		}
 		s.storeItem(amount, location, s.getPlayerID(owner.key), 0)
 		s.idSets.Put(serials, amount.Serial)
@@ -180,16 +177,15 @@ func (s *State) creditAmount(owner *playerRow, amount *command.Amount, why *caus
 	if balance == nil {
 		balance = s.stacks.Put(&value.stacks, amount.Asset)
 	}
-	s.changeBalance(owner, amount.Asset, balance, amount.Quantity)
-	s.recordMovement(owner, why, ledger.HoldingAvailable, amount, 1, *balance)
+	s.recordMovement(owner, why, ledger.HoldingAvailable, amount, 1, s.changeBalance(owner, amount.Asset, balance, amount.Quantity))
 }
 
 // getHeadroom returns the greatest credit that fits. balance is nil if the
 // player has none of asset.
-func (s *State) getHeadroom(owner *player, asset *catalog.Asset, balance *int64) int64 {
+func (s *State) getHeadroom(owner *player, asset *catalog.Asset, balance *packedQuantity) int64 {
 	switch {
 	case balance != nil:
-		return asset.BalanceLimit - *balance
+		return asset.BalanceLimit - s.quantities.unpack(balance)
 	case asset.Kind == catalog.KindCurrency || s.hasFreeSlot(owner):
 		return asset.BalanceLimit
 	}
@@ -206,16 +202,19 @@ func (s *State) hasFreeSlot(owner *player) bool {
 	return freeCount > 0
 }
 
-func (s *State) changeBalance(owner *playerRow, asset catalog.AssetID, balance *int64, change int64) {
-	*balance += change
+// changeBalance returns the new balance.
+func (s *State) changeBalance(owner *playerRow, asset catalog.AssetID, stored *packedQuantity, change int64) int64 {
+	balance := s.quantities.unpack(stored) + change
+	s.quantities.pack(stored, balance)
 	s.held.addQuantity(asset, change)
 	if s.getAsset(asset).Kind == catalog.KindCurrency {
-		s.output.ScoreChanges = append(s.output.ScoreChanges, ScoreChange{owner.key, asset, ScoreBalance, *balance - change, *balance})
+		s.output.ScoreChanges = append(s.output.ScoreChanges, ScoreChange{owner.key, asset, ScoreBalance, balance - change, balance})
 	}
+	return balance
 }
 
 func (s *State) changeClaimable(owner *player, asset catalog.AssetID, change int64) {
-	s.addToSum(&owner.claimableStacks, asset, change)
+	s.addToSum(&s.editExtension(owner).claimableStacks, asset, change)
 	s.held.addQuantity(asset, change)
 }
 
@@ -223,7 +222,7 @@ func (s *State) changeClaimable(owner *player, asset catalog.AssetID, change int
 func (s *State) executeClaimDeliveries(owner *playerRow) command.Result {
 	value, why := &s.changePlayer(owner).value, cause{kind: ledger.KindClaimed}
 	var candidates []command.Amount
-	for asset, sum := range s.sums.All(value.claimableStacks) {
+	for asset, sum := range s.sums.All(s.getExtension(value).claimableStacks) {
 		if s.getHeadroom(value, s.getAsset(asset), s.stacks.Get(value.stacks, asset)) <= 0 {
 			continue
 		}
@@ -232,7 +231,7 @@ func (s *State) executeClaimDeliveries(owner *playerRow) command.Result {
 		}
 	}
 	stackCount := len(candidates)
-	for serial := range s.idSets.All(value.claimableSerials) {
+	for serial := range s.idSets.All(s.getExtension(value).claimableSerials) {
 		amount := command.Amount{Asset: s.items.find(serial).value.asset, Quantity: 1, Serial: serial}
 		if candidates = append(candidates, amount); len(candidates) == stackCount+maxClaimCount {
 			break
@@ -250,7 +249,7 @@ func (s *State) executeClaimDeliveries(owner *playerRow) command.Result {
 				break
 			}
 			s.takeItem(&amount)
-			s.idSets.Delete(&value.claimableSerials, amount.Serial)
+			s.idSets.Delete(&s.editExtension(value).claimableSerials, amount.Serial)
 		}
 		s.recordMovement(owner, &why, ledger.HoldingClaimable, &amount, -1, 0)
 		s.creditAmount(owner, &amount, &why)

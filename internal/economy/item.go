@@ -107,6 +107,6 @@ func (s *State) loadItem(decoder *wire.Decoder, target *row[item]) {
 	case LocationAvailable:
 		s.idSets.Put(&s.findLoadedPlayer(decoder, value.owner.Account).serials, target.key)
 	case LocationClaimable:
-		s.idSets.Put(&s.findLoadedPlayer(decoder, value.owner.Account).claimableSerials, target.key)
+		s.idSets.Put(&s.editExtension(s.findLoadedPlayer(decoder, value.owner.Account)).claimableSerials, target.key)
 	}
 }

@@ -179,7 +179,7 @@ func (s *State) closeListing(target *listingRow, state ListingState, attributes 
 	s.publishListing(value, attributes)
 	s.timers.Remove(value.timer)
 	if value.DropID == 0 {
-		s.idSets.Delete(&s.findPlayer(value.Seller.Account).value.listingIDs, value.ID)
+		s.idSets.Delete(&s.editExtension(&s.findPlayer(value.Seller.Account).value).listingIDs, value.ID)
 	}
 	s.checkpoint.valueBuffer = s.appendListingReport(s.checkpoint.valueBuffer[:0], target, attributes)
 	s.archiveObject(value.ID, s.checkpoint.valueBuffer)
@@ -235,6 +235,6 @@ func (s *State) loadListing(decoder *wire.Decoder, target *listingRow) {
 	s.setListingDeadline(value, value.ClosesAt)
 	s.countListingEscrow(value)
 	if value.DropID == 0 {
-		s.idSets.Put(&s.findLoadedPlayer(decoder, value.Seller.Account).listingIDs, value.ID)
+		s.idSets.Put(&s.editExtension(s.findLoadedPlayer(decoder, value.Seller.Account)).listingIDs, value.ID)
 	}
 }

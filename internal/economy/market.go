@@ -57,7 +57,7 @@ func (s *State) executeCreateListing(request *command.Command, seller *playerRow
 	s.debitAmounts(s.changePlayer(seller), request.Debits[:1], &cause{kind: ledger.KindListed, reference: id})
 	s.debitAmounts(seller, request.Debits[1:], &cause{kind: ledger.KindHeld, reference: id, reason: reasonListingDeposit})
 	s.storeItem(goods, LocationListing, request.Player, id)
-	s.idSets.Put(&seller.value.listingIDs, id)
+	s.idSets.Put(&s.editExtension(&seller.value).listingIDs, id)
 	created := s.listings.insert(id)
 	created.value = listing{deposit: deposit, saleFee: rules.SaleFee, Listing: Listing{
 		Seller: request.Player, Asset: goods.Asset, Quantity: goods.Quantity, Serial: goods.Serial,
@@ -259,8 +259,9 @@ func (s *State) paySeller(value *listing, sold sale) {
 		s.refundDeposit(seller, value)
 	}
 
-	total := s.stacks.Put(&seller.value.sales, value.Currency)
-	previous := *total
-	*total += min(sold.price, math.MaxInt64-previous)
-	s.output.ScoreChanges = append(s.output.ScoreChanges, ScoreChange{seller.key, value.Currency, ScoreSales, previous, *total})
+	stored := s.stacks.Put(&s.editExtension(&seller.value).sales, value.Currency)
+	previous := s.quantities.unpack(stored)
+	total := previous + min(sold.price, math.MaxInt64-previous)
+	s.quantities.pack(stored, total)
+	s.output.ScoreChanges = append(s.output.ScoreChanges, ScoreChange{seller.key, value.Currency, ScoreSales, previous, total})
 }

@@ -9,16 +9,23 @@ import (
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
-// player is keyed by account number.
+// player is keyed by account number. Its row is 64 bytes, one cache line.
 type player struct {
 	version    uint64
 	leaseEpoch uint64
 	// ledgerHead is the sequence number of the player's last ledger entry.
 	ledgerHead uint64
-	isFrozen   bool
-
 	// stacks has the positive balances of currencies and stackable items.
 	stacks flat.Vector
+	// serials is in State.idSets. It is an index that Load rebuilds from the items.
+	serials flat.Vector
+	// extension is in State.extensions, or zero until the player needs one.
+	extension flat.Handle
+	isFrozen  bool
+}
+
+// playerExtension has the vectors that are empty for most players.
+type playerExtension struct {
 	// claimableStacks is in State.sums.
 	claimableStacks flat.Vector
 	// sales has the lifetime proceeds by currency, in State.stacks.
@@ -31,11 +38,29 @@ type player struct {
 	// held has the funds of the player's holds by currency, in State.sums.
 	held flat.Vector
 	// These are in State.idSets.
-	serials, claimableSerials, listingIDs flat.Vector
+	claimableSerials, listingIDs flat.Vector
 	// The holds are in two sets, so that reading the few pending ones does not
-	// scan thousands of leading bids. They complete a row of 128 bytes, of which
-	// a transfer uses one cache line.
+	// scan thousands of leading bids.
 	pendingHoldIDs, leadingHoldIDs flat.Vector
+}
+
+// emptyExtension never changes.
+var emptyExtension playerExtension
+
+// getExtension returns the extension of owner, for reading only.
+func (s *State) getExtension(owner *player) *playerExtension {
+	if owner.extension == 0 {
+		return &emptyExtension
+	}
+	return s.extensions.Get(owner.extension)
+}
+
+// editExtension returns the extension of owner, which it allocates on first use.
+func (s *State) editExtension(owner *player) *playerExtension {
+	if owner.extension == 0 {
+		owner.extension, _ = s.extensions.Allocate()
+	}
+	return s.extensions.Get(owner.extension)
 }
 
 type playerRow = row[player]
@@ -78,15 +103,15 @@ func (s *State) executeAcquireLease(owner *playerRow) command.Result {
 }
 
 func (s *State) appendPlayer(buffer []byte, source *playerRow) []byte {
-	value := &source.value
+	value, extension := &source.value, s.getExtension(&source.value)
 	buffer = wire.AppendBool(appendIntegers(buffer, value.version, value.leaseEpoch, value.ledgerHead), value.isFrozen)
-	buffer = s.appendStacks(s.appendStacks(buffer, value.stacks), value.sales)
-	buffer = binary.AppendUvarint(buffer, uint64(value.claimableStacks.Len()))
-	for asset, sum := range s.sums.All(value.claimableStacks) {
+	buffer = s.appendStacks(s.appendStacks(buffer, value.stacks), extension.sales)
+	buffer = binary.AppendUvarint(buffer, uint64(extension.claimableStacks.Len()))
+	for asset, sum := range s.sums.All(extension.claimableStacks) {
 		buffer = sum.append(binary.AppendUvarint(buffer, uint64(asset)))
 	}
-	buffer = binary.AppendUvarint(buffer, uint64(value.dropCounts.Len()))
-	for id, count := range s.counts.All(value.dropCounts) {
+	buffer = binary.AppendUvarint(buffer, uint64(extension.dropCounts.Len()))
+	for id, count := range s.counts.All(extension.dropCounts) {
 		buffer = appendIntegers(buffer, id, uint64(*count))
 	}
 	return buffer
@@ -96,18 +121,20 @@ func (s *State) loadPlayer(decoder *wire.Decoder, target *playerRow) {
 	value := &target.value
 	value.version, value.leaseEpoch, value.ledgerHead = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	value.isFrozen = decoder.ReadBool()
-	s.loadStacks(decoder, &value.stacks)
+	value.stacks = s.loadStacks(decoder)
 	for asset, balance := range s.stacks.All(value.stacks) {
-		s.held.addQuantity(asset, *balance)
+		s.held.addQuantity(asset, s.quantities.unpack(balance))
 	}
-	s.loadStacks(decoder, &value.sales)
+	if sales := s.loadStacks(decoder); sales.Len() > 0 {
+		s.editExtension(value).sales = sales
+	}
 	for range decoder.ReadCount() {
 		asset, sum := catalog.AssetID(decoder.ReadUvarint()), readSum(decoder)
-		*s.sums.Put(&value.claimableStacks, asset) = sum
+		*s.sums.Put(&s.editExtension(value).claimableStacks, asset) = sum
 		s.held.addSum(asset, sum)
 	}
 	for range decoder.ReadCount() {
-		readInteger(decoder, s.counts.Put(&value.dropCounts, decoder.ReadUvarint()))
+		readInteger(decoder, s.counts.Put(&s.editExtension(value).dropCounts, decoder.ReadUvarint()))
 	}
 }
 
@@ -116,18 +143,22 @@ func (s *State) appendStacks(buffer []byte, stacks flat.Vector) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(stacks.Len()))
 	var previous catalog.AssetID
 	for asset, quantity := range s.stacks.All(stacks) {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(asset-previous)), uint64(*quantity))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(asset-previous)), uint64(s.quantities.unpack(quantity)))
 		previous = asset
 	}
 	return buffer
 }
 
-func (s *State) loadStacks(decoder *wire.Decoder, stacks *flat.Vector) {
+func (s *State) loadStacks(decoder *wire.Decoder) flat.Vector {
 	var asset catalog.AssetID
-	for range decoder.ReadCount() {
-		asset += catalog.AssetID(decoder.ReadUvarint())
-		*s.stacks.Put(stacks, asset) = int64(decoder.ReadUvarint())
-	}
+	return s.stacks.Build(decoder.ReadCount(), func() (_ catalog.AssetID, quantity packedQuantity) {
+		previous := asset
+		if asset += catalog.AssetID(decoder.ReadUvarint()); asset <= previous {
+			decoder.Fail()
+		}
+		s.quantities.pack(&quantity, int64(decoder.ReadUvarint()))
+		return asset, quantity
+	})
 }
 
 // findLoadedPlayer returns the player that another record refers to. If there

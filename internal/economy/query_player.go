@@ -45,25 +45,25 @@ func (s *State) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.Re
 }
 
 func (s *State) buildPlayer(owner *playerRow, filter []catalog.AssetID, firstKey uint64, pageSize int) *sunreachv1.Player {
-	value := &owner.value
+	value, extension := &owner.value, s.getExtension(&owner.value)
 	response := &sunreachv1.Player{
 		Player: s.layout.FormatPlayer(s.getPlayerID(owner.key)), Version: value.version, Frozen: value.isFrozen, LeaseEpoch: value.leaseEpoch,
-		Held: s.buildSums(value.held, math.MaxInt), Claimable: s.buildSums(value.claimableStacks, pageSize),
+		Held: s.buildSums(extension.held, math.MaxInt), Claimable: s.buildSums(extension.claimableStacks, pageSize),
 	}
 	response.Available, response.NextPageToken = s.buildInventoryPage(value, filter, firstKey, pageSize)
-	for serial := range s.idSets.All(value.claimableSerials) {
+	for serial := range s.idSets.All(extension.claimableSerials) {
 		if len(response.Claimable) >= pageSize {
 			break
 		}
 		response.Claimable = append(response.Claimable, s.getFormatter().buildAmount(s.readItem(serial)))
 	}
 	if len(filter) == 0 {
-		response.PendingRequests = s.buildPendingRequests(value, min(pageSize, defaultPageSize))
+		response.PendingRequests = s.buildPendingRequests(extension, min(pageSize, defaultPageSize))
 	}
 	return response
 }
 
-func (s *State) buildPendingRequests(owner *player, maxCount int) []*sunreachv1.PendingRequest {
+func (s *State) buildPendingRequests(owner *playerExtension, maxCount int) []*sunreachv1.PendingRequest {
 	// One allocation backs all requests.
 	storage := make([]sunreachv1.PendingRequest, min(owner.pendingHoldIDs.Len(), maxCount))
 	requests := make([]*sunreachv1.PendingRequest, 0, len(storage))
@@ -89,7 +89,7 @@ func (s *State) buildInventoryPage(owner *player, filter []catalog.AssetID, firs
 		if !hasUniqueTypes {
 			capacity = len(filter)
 		}
-		stacks = func(yield func(catalog.AssetID, *int64) bool) {
+		stacks = func(yield func(catalog.AssetID, *packedQuantity) bool) {
 			for _, asset := range filter {
 				if quantity := s.stacks.Get(owner.stacks, asset); quantity != nil && !yield(asset, quantity) {
 					return
@@ -112,7 +112,7 @@ func (s *State) buildInventoryPage(owner *player, filter []catalog.AssetID, firs
 		if len(page) == pageSize {
 			return page, formatPageToken(uint64(asset))
 		}
-		appendAmount(asset, *quantity)
+		appendAmount(asset, s.quantities.unpack(quantity))
 	}
 	if !hasUniqueTypes {
 		return page, ""
@@ -161,7 +161,7 @@ type pageRequest interface {
 }
 
 // scanPage calls visit for the IDs of one page.
-func (s *State) scanPage(request pageRequest, getIDs func(*player) flat.Vector, visit func(id uint64),
+func (s *State) scanPage(request pageRequest, getIDs func(*playerExtension) flat.Vector, visit func(id uint64),
 ) (nextPageToken string, failure *sunreachv1.ReadResponse) {
 	owner, failure := s.findQueriedPlayer(request.GetPlayer())
 	if failure != nil {
@@ -172,7 +172,7 @@ func (s *State) scanPage(request pageRequest, getIDs func(*player) flat.Vector, 
 		return "", failure
 	}
 	remainingCount := cmp.Or(request.GetPageSize(), defaultPageSize)
-	for id := range s.idSets.AllFrom(getIDs(&owner.value), firstKey) {
+	for id := range s.idSets.AllFrom(getIDs(s.getExtension(&owner.value)), firstKey) {
 		if remainingCount == 0 {
 			return formatPageToken(id), nil
 		}
@@ -184,7 +184,7 @@ func (s *State) scanPage(request pageRequest, getIDs func(*player) flat.Vector, 
 
 func (s *State) queryPlayerListings(request *sunreachv1.ListPlayerListingsRequest) *sunreachv1.ReadResponse {
 	page := &sunreachv1.ListingPage{ConsistencyToken: s.formatToken()}
-	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.listingIDs }, func(id uint64) {
+	nextPageToken, failure := s.scanPage(request, func(owner *playerExtension) flat.Vector { return owner.listingIDs }, func(id uint64) {
 		image := s.readListing(s.listings.find(id))
 		page.Listings = append(page.Listings, s.getFormatter().BuildListing(&image))
 	})
@@ -196,7 +196,7 @@ func (s *State) queryPlayerListings(request *sunreachv1.ListPlayerListingsReques
 
 func (s *State) queryPlayerBids(request *sunreachv1.ListPlayerBidsRequest) *sunreachv1.ReadResponse {
 	page := &sunreachv1.BidPage{}
-	nextPageToken, failure := s.scanPage(request, func(owner *player) flat.Vector { return owner.leadingHoldIDs }, func(id uint64) {
+	nextPageToken, failure := s.scanPage(request, func(owner *playerExtension) flat.Vector { return owner.leadingHoldIDs }, func(id uint64) {
 		held := &s.holds.find(id).value
 		page.Bids = append(page.Bids, &sunreachv1.LeadingBid{ListingId: held.target, Held: s.buildHeldAmount(held)})
 	})

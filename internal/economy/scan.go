@@ -74,15 +74,16 @@ func (s *State) VisitHoldings(visit func(Holding)) error {
 }
 
 func (s *State) visitInventory(owner *playerRow, visit func(Location, command.Amount)) {
+	extension := s.getExtension(&owner.value)
 	for asset, quantity := range s.stacks.All(owner.value.stacks) {
-		visit(LocationAvailable, command.Amount{Asset: asset, Quantity: *quantity})
+		visit(LocationAvailable, command.Amount{Asset: asset, Quantity: s.quantities.unpack(quantity)})
 	}
-	for asset, sum := range s.sums.All(owner.value.claimableStacks) {
+	for asset, sum := range s.sums.All(extension.claimableStacks) {
 		for quantity := range sum.portions {
 			visit(LocationClaimable, command.Amount{Asset: asset, Quantity: quantity})
 		}
 	}
-	for _, serials := range [...]flat.Vector{owner.value.serials, owner.value.claimableSerials} {
+	for _, serials := range [...]flat.Vector{owner.value.serials, extension.claimableSerials} {
 		for serial := range s.idSets.All(serials) {
 			stored := &s.items.find(serial).value
 			visit(stored.location, command.Amount{Asset: stored.asset, Quantity: 1, Serial: serial})
@@ -206,8 +207,8 @@ func (s *State) ScanScores(cursor, maxPlayerCount int, visit func(ScoreChange)) 
 				visit(ScoreChange{Account: owner.key, Asset: currency, Kind: ScoreBalance, Value: balance})
 			}
 		}
-		for currency, total := range s.stacks.All(owner.value.sales) {
-			visit(ScoreChange{Account: owner.key, Asset: currency, Kind: ScoreSales, Value: *total})
+		for currency, total := range s.stacks.All(s.getExtension(&owner.value).sales) {
+			visit(ScoreChange{Account: owner.key, Asset: currency, Kind: ScoreSales, Value: s.quantities.unpack(total)})
 		}
 	})
 }

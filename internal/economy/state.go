@@ -70,14 +70,16 @@ type State struct {
 	// tables lists the tables in the order in which they must be loaded.
 	tables []storedTable
 
-	stacks flat.Pool[catalog.AssetID, int64]
-	sums   flat.Pool[catalog.AssetID, Sum]
-	idSets flat.Pool[uint64, struct{}]
-	counts flat.Pool[uint64, uint32]
-	events flat.Pool[uint64, listingEvent]
-	blobs  blobStore
-	timers flat.TimerHeap
-	held   heldSums
+	extensions flat.Slab[playerExtension]
+	stacks     flat.Pool[catalog.AssetID, packedQuantity]
+	quantities quantityStore
+	sums       flat.Pool[catalog.AssetID, Sum]
+	idSets     flat.Pool[uint64, struct{}]
+	counts     flat.Pool[uint64, uint32]
+	events     flat.Pool[uint64, listingEvent]
+	blobs      blobStore
+	timers     flat.TimerHeap
+	held       heldSums
 	// pendingCounts has the number of pending holds of each target.
 	pendingCounts flat.Map[uint64, int32]
 

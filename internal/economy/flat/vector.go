@@ -176,6 +176,21 @@ func (p *Pool[K, V]) Put(vector *Vector, key K) *V {
 	return p.insertIntoBlock(&(*leaves)[searchLeaves(*leaves, key)].block, key)
 }
 
+// Build returns a vector of length entries, which readEntry returns in
+// ascending order of their keys.
+func (p *Pool[K, V]) Build(length int, readEntry func() (K, V)) Vector {
+	vector := p.allocateBlock(uint32(min(length, maxBlockLength)))
+	entries := p.getBlock(vector)
+	for index := range entries {
+		entries[index].key, entries[index].value = readEntry()
+	}
+	for range length - len(entries) {
+		key, value := readEntry()
+		*p.Put(&vector, key) = value
+	}
+	return vector
+}
+
 func (p *Pool[K, V]) insertIntoBlock(block *Vector, key K) *V {
 	index, _ := searchBlock(p.getBlock(*block), key)
 	p.resizeBlock(block, block.length+1)
