@@ -19,7 +19,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.Check {
-		go heap.Tune(ctx)
+		heap.StartTuning(ctx)
 		return node.Run(ctx, config)
 	}
 	world, err := config.LoadWorld()

@@ -15,7 +15,7 @@ import (
 
 const (
 	// The headroom is targetHeadroomBytes, within these percentages of the live heap.
-	targetHeadroomBytes    = 128 << 20
+	targetHeadroomBytes    = 512 << 20
 	minPercent, maxPercent = 20, 100
 
 	adjustmentInterval = time.Second
@@ -25,14 +25,18 @@ func computePercent(liveBytes uint64) int {
 	return int(min(max(100*targetHeadroomBytes/max(liveBytes, 1), minPercent), maxPercent))
 }
 
-// Tune follows the heap until ctx ends. It asks for huge pages and, unless the
-// operator has set GOGC, adjusts the collector's target percentage.
-func Tune(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}}
+// StartTuning reserves huge pages for the heap, and then follows it until ctx
+// ends. Call it once, before the heap grows.
+func StartTuning(ctx context.Context) { go followHeap(ctx, reserveAddresses()) }
+
+// followHeap adjusts the collector's target percentage, unless the operator has
+// set GOGC, and keeps resident the memory that the heap will use before the next
+// collection. In a virtual machine the first touch of a huge page can take 10 ms,
+// during which the thread also holds up any stop of the world.
+func followHeap(ctx context.Context, reserved reservation) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	ticker := time.NewTicker(adjustmentInterval)
 	defer ticker.Stop()
-	var advisor hugePageAdvisor
-	var advisedBytes uint64
 	for currentPercent, hasFixedPercent := maxPercent, os.Getenv("GOGC") != ""; ; {
 		select {
 		case <-ctx.Done():
@@ -40,14 +44,14 @@ func Tune(ctx context.Context) {
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
+		liveBytes, goalBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		// SetGCPercent stops the world, so small changes are skipped.
-		if percent := computePercent(samples[0].Value.Uint64()) / 10 * 10; percent != currentPercent && !hasFixedPercent {
+		if percent := computePercent(liveBytes) / 10 * 10; percent != currentPercent && !hasFixedPercent {
 			currentPercent = percent
 			debug.SetGCPercent(percent)
 		}
-		if mappedBytes := samples[1].Value.Uint64(); mappedBytes > advisedBytes {
-			advisedBytes = mappedBytes
-			advisor.adviseGrowth()
-		}
+		// The goal is unbounded with GOGC=off. The margin covers stacks and fragmentation.
+		goalBytes = min(goalBytes, liveBytes+liveBytes*uint64(currentPercent)/100)
+		reserved.prefault(goalBytes + goalBytes/16)
 	}
 }

@@ -1,67 +1,67 @@
+//go:build !race
+
 package heap
 
 import (
 	"bytes"
-	"fmt"
 	"os"
-	"reflect"
+	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const hugePageSizeBytes = 2 << 20
+const (
+	hugePageSizeBytes = 2 << 20
+	// maxReservationBytes costs 17 MiB of the runtime's metadata, and holds about
+	// 40M players. A larger heap continues in small pages.
+	maxReservationBytes = 16 << 30
+)
 
-// firstObject is allocated at start, so its address is in the heap's first mapping.
-var firstObject = new([64]byte)
+// reservation is a range of addresses that the heap grows into, from its start.
+// The runtime has mapped it, and the kernel backs it with transparent huge
+// pages. Random access to a large shard otherwise misses the TLB on nearly
+// every record.
+type reservation struct{ start, sizeBytes uintptr }
 
-// hugePageAdvisor backs the heap with transparent huge pages. Random access to
-// a large shard otherwise misses the TLB on nearly every record.
+// reserveAddresses returns an empty reservation if the kernel would count it as
+// used memory.
 //
-// The runtime maps memory just before it uses it, and does not ask for huge
-// pages, so each new part of the heap is collapsed afterwards.
-type hugePageAdvisor struct {
-	// advisedEnd is the end of the addresses that have been handled.
-	advisedEnd uintptr
+// The runtime maps addresses when the heap first grows into them, which discards
+// earlier advice, and it never unmaps them. So one large object is allocated,
+// advised and freed, without being touched.
+func reserveAddresses() reservation {
+	const strictOvercommitMode = "2"
+	var system unix.Sysinfo_t
+	mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	if err != nil || string(bytes.TrimSpace(mode)) == strictOvercommitMode || unix.Sysinfo(&system) != nil {
+		return reservation{}
+	}
+	sizeBytes := uintptr(min(uint64(system.Totalram)*uint64(system.Unit)/4*3, maxReservationBytes)) //nolint:unconvert // Its type depends on the architecture.
+	start := (allocateUntouched(int(sizeBytes)) + hugePageSizeBytes - 1) &^ (hugePageSizeBytes - 1)
+	reserved := reservation{start, (sizeBytes - hugePageSizeBytes) &^ (hugePageSizeBytes - 1)}
+	// A kernel without huge pages returns an error, and uses small ones.
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, reserved.start, reserved.sizeBytes, unix.MADV_HUGEPAGE)
+	debug.FreeOSMemory()
+	return reserved
 }
 
-// adviseGrowth ignores errors: a kernel that has no huge pages, or none to
-// spare, leaves the memory as it is.
-func (a *hugePageAdvisor) adviseGrowth() {
-	mappings, err := os.ReadFile("/proc/self/maps")
-	if err != nil {
-		return
-	}
-	start, end := findWritableRange(mappings, reflect.ValueOf(firstObject).Pointer())
-	start, end = max((start+hugePageSizeBytes-1)&^(hugePageSizeBytes-1), a.advisedEnd), end&^(hugePageSizeBytes-1)
-	if start >= end {
-		return
-	}
-	a.advisedEnd = end
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
-	for ; start < end; start += hugePageSizeBytes {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugePageSizeBytes, unix.MADV_COLLAPSE)
-	}
+// allocateUntouched returns the address of an unreachable object. Unlike make,
+// a Builder does not zero its memory.
+func allocateUntouched(sizeBytes int) uintptr {
+	var builder strings.Builder
+	builder.Grow(sizeBytes)
+	builder.WriteByte(0)
+	return uintptr(unsafe.Pointer(unsafe.StringData(builder.String())))
 }
 
-// findWritableRange returns the adjacent writable mappings of a /proc/PID/maps
-// file that include address, or zeros.
-func findWritableRange(mappings []byte, address uintptr) (start, end uintptr) {
-	for line := range bytes.Lines(mappings) {
-		var lower, upper uintptr
-		var permissions string
-		if _, err := fmt.Sscanf(string(line), "%x-%x %s", &lower, &upper, &permissions); err != nil || permissions != "rw-p" {
-			continue
+// prefault makes the first sizeBytes resident, and changes none of their contents.
+// Each call covers one page, because it holds the address space's lock for reading.
+func (r reservation) prefault(sizeBytes uint64) {
+	for offset := uintptr(0); offset < min(uintptr(sizeBytes), r.sizeBytes); offset += hugePageSizeBytes {
+		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+offset, hugePageSizeBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+			return // Linux before 5.14 faults on first use instead.
 		}
-		if lower != end {
-			if end > address {
-				break
-			}
-			start = lower
-		}
-		end = upper
 	}
-	if address < start || address >= end {
-		return 0, 0
-	}
-	return start, end
 }

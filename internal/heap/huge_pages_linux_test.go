@@ -1,18 +1,41 @@
+//go:build !race
+
 package heap
 
-import "testing"
+import (
+	"bytes"
+	"reflect"
+	"testing"
 
-func TestFindWritableRange(t *testing.T) {
-	const mappings = `1000-2000 rw-p 00000000 00:00 0
-4000-5000 ---p 00000000 00:00 0
-5000-6000 rw-p 00000000 00:00 0 [anon: Go: heap]
-6000-8000 rw-p 00000000 00:00 0 [anon: Go: heap]
-8000-9000 ---p 00000000 00:00 0
-9000-a000 rw-p 00000000 00:00 0
-`
-	for address, expected := range map[uintptr][2]uintptr{0x5000: {0x5000, 0x8000}, 0x7fff: {0x5000, 0x8000}, 0x8000: {}, 0xb000: {}} {
-		if start, end := findWritableRange([]byte(mappings), address); [2]uintptr{start, end} != expected {
-			t.Errorf("range of address %#x = [%#x, %#x), expected %#x", address, start, end, expected)
-		}
+	"golang.org/x/sys/unix"
+)
+
+func getPeakResidentBytes(t *testing.T) int64 {
+	t.Helper()
+	var usage unix.Rusage
+	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+		t.Fatal(err)
+	}
+	return usage.Maxrss << 10
+}
+
+// This checks the assumptions about the runtime, which a new Go release could break.
+func TestHeapGrowsIntoUntouchedReservation(t *testing.T) {
+	const objectSizeBytes = 16 << 20
+	previousBytes := getPeakResidentBytes(t)
+	reserved := reserveAddresses()
+	if reserved.sizeBytes == 0 {
+		t.Skip("the kernel does not overcommit memory")
+	}
+	if growthBytes := getPeakResidentBytes(t) - previousBytes; growthBytes > 64<<20 {
+		t.Errorf("reserving %d bytes made %d resident, expected at most 64 MiB", reserved.sizeBytes, growthBytes)
+	}
+	object := bytes.Repeat([]byte{1}, objectSizeBytes)
+	if end := reflect.ValueOf(object).Pointer() + objectSizeBytes; end-reserved.start > 2*objectSizeBytes {
+		t.Errorf("a new object ends at %#x, expected it at the start of the reservation %#x", end, reserved.start)
+	}
+	reserved.prefault(2 * objectSizeBytes)
+	if count := bytes.Count(object, []byte{1}); count != objectSizeBytes {
+		t.Errorf("%d bytes kept their value through prefault, expected %d", count, objectSizeBytes)
 	}
 }

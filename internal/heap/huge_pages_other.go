@@ -1,8 +1,11 @@
-//go:build !linux
+//go:build !linux || race
 
 package heap
 
-// hugePageAdvisor does nothing, because only Linux has transparent huge pages.
-type hugePageAdvisor struct{}
+// reservation is empty. Only Linux has transparent huge pages, and the race
+// detector would allocate shadow memory for all of it.
+type reservation struct{}
 
-func (*hugePageAdvisor) adviseGrowth() {}
+func reserveAddresses() reservation { return reservation{} }
+
+func (reservation) prefault(uint64) {}
