@@ -115,13 +115,22 @@ func (l *leader) enqueueWrite(call *Call) {
 	l.queue.Enqueue(call, header.FairnessKey, 1+len(call.Command)/costUnitSizeBytes, l.engine.now)
 }
 
-// shedCall refuses a write, unless its key already has a result.
+// shedCall refuses a write, unless its key already has a result. A final result
+// never changes, but a later leader may have decided a key that is pending here.
 func (l *leader) shedCall(call *Call) {
 	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
-	if !isRecorded {
+	switch {
+	case !isRecorded:
 		l.shedCount++
-		result = command.Result{Code: command.CodeOverloaded}
+		l.completeWrite(call, command.Result{Code: command.CodeOverloaded})
+	case result.Code == command.CodePending:
+		l.enqueueRead(call)
+	default:
+		l.completeWrite(call, result)
 	}
+}
+
+func (l *leader) completeWrite(call *Call, result command.Result) {
 	call.Result = result
 	l.replica.completedCalls = append(l.replica.completedCalls, call)
 }

@@ -52,12 +52,16 @@ func (q *readQueue) drain(visit func(*Call)) {
 	q.unrequested = nil
 }
 
+// enqueueRead queues a read, or a shed write whose key is pending in the local state.
 func (l *leader) enqueueRead(call *Call) {
-	if len(l.reads.unrequested)+l.reads.requested.Len() >= maxQueuedReadCount {
+	switch {
+	case len(l.reads.unrequested)+l.reads.requested.Len() < maxQueuedReadCount:
+		l.reads.unrequested = append(l.reads.unrequested, call)
+	case call.Command != nil:
+		l.engine.failCall(call, command.CodeUnknown) // A recorded key is never refused.
+	default:
 		l.engine.failCall(call, command.CodeOverloaded)
-		return
 	}
-	l.reads.unrequested = append(l.reads.unrequested, call)
 }
 
 // requestReads starts one ReadIndex round for all reads that have arrived.
@@ -79,10 +83,25 @@ func (l *leader) serveReads(confirmedTicket uint64) {
 	reads := &l.reads
 	for reads.requested.Len() > 0 && reads.requested.At(0).ticket <= confirmedTicket {
 		call := reads.requested.PopFront().call
+		if call.Command != nil {
+			l.readRecordedResult(call)
+			continue
+		}
 		key := routing.GetReadKey(call.Query)
 		reads.confirmed.Enqueue(call, key.ObjectID^xxhash.Sum64String(key.Player), estimateReadCost(call.Query), l.engine.now)
 	}
 	reads.confirmed.Dequeue(maxReadCostPerCycle, l.engine.now, l.executeRead)
+}
+
+// readRecordedResult answers a shed write, once leadership is confirmed.
+func (l *leader) readRecordedResult(call *Call) {
+	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
+	if !isRecorded {
+		l.acceptCall(call) // The key has left memory, and needs a lookup.
+		return
+	}
+	call.Result, call.Leader = result, l.engine.self
+	l.engine.completeCall(call)
 }
 
 func estimateReadCost(request *sunreachv1.ReadRequest) int {

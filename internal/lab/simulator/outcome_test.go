@@ -19,6 +19,9 @@ const (
 	outcomeUnknown = sunreachv1.Outcome_OUTCOME_UNKNOWN
 )
 
+// floodCount is more than the admission queue of one key holds.
+const floodCount = 17_000
+
 // firstAttempt is the result of a write's first attempt.
 type firstAttempt struct {
 	isFinished bool
@@ -113,7 +116,6 @@ func TestShedDuplicateGetsItsRecordedResult(t *testing.T) {
 
 		// Without followers nothing commits, so only shedding can answer.
 		resumes := []func(){s.pauseNode(cell[1]), s.pauseNode(cell[2])}
-		const floodCount = 17_000 // More than one player's admission queue holds.
 		var last *firstAttempt
 		for range floodCount {
 			last, flooding.isRepeat = s.beginAttempt(flooding), true
@@ -196,5 +198,60 @@ func TestConcurrentTopologiesOfOneVersionConverge(t *testing.T) {
 		}
 		s.requireWrite(s.sender, transferFormat, s.receiver, 100)
 		s.requireGold(s.receiver, 1100)
+	})
+}
+
+// A deposed leader's state still has a key as pending after the next leader has decided it.
+func TestDeposedLeaderDoesNotShedDecidedKeyAsPending(t *testing.T) {
+	runCase(t, func(s *script) {
+		remoteShard := topology.NewShardID(1, 0)
+		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
+		s.awaitRecovery()
+		deposed, healRegions := s.findLeader(remoteShard), s.cutRegions()
+		request := s.newRequest(remote, `bid{listing_id:%d currency:"gold" amount:50}`, auction)
+		request.IdempotencyKey = client.DeriveKey(s.getWallTime().Time(), "bid")
+		s.requireOutcome(s.beginAttempt(write{request: request, entry: deposed, wait: time.Millisecond}), outcomePending, "")
+
+		resume := s.pauseNode(deposed)
+		s.runFor(10 * time.Millisecond)
+		healNode := s.isolateNode(deposed)
+		healRegions()
+		isDecided := false
+		s.startWrite(write{request: request, isRepeat: true, done: func(*sunreachv1.WriteResponse) { isDecided = true }})
+		if s.runUntil(s.now+recoveryTimeout, func() bool { return isDecided }); !isDecided {
+			s.failRun("the next leader did not decide the bid")
+		}
+		for range floodCount {
+			s.startWrite(write{request: request, entry: deposed, isRepeat: true, onAttempt: func(response *sunreachv1.WriteResponse) {
+				if response.GetOutcome() == outcomePending {
+					s.failRun("the deposed leader answered {%v} for a decided key", response)
+				}
+			}})
+		}
+		resume()
+		s.runFor(time.Second)
+		healNode()
+		s.requireGold(remote, 950)
+	})
+}
+
+func TestShedDuplicateOfPendingKeyIsPending(t *testing.T) {
+	runCase(t, func(s *script) {
+		remoteShard := topology.NewShardID(1, 0)
+		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
+		s.awaitRecovery()
+		heal := s.cutRegions()
+		bid := write{request: s.newRequest(remote, `bid{listing_id:%d currency:"gold" amount:50}`, auction), entry: s.findLeader(remoteShard), wait: time.Millisecond}
+		bid.request.IdempotencyKey = client.DeriveKey(s.getWallTime().Time(), "bid")
+		s.requireOutcome(s.beginAttempt(bid), outcomePending, "")
+		var duplicates []*firstAttempt
+		for bid.isRepeat = true; len(duplicates) < floodCount; {
+			duplicates = append(duplicates, s.beginAttempt(bid))
+		}
+		for _, duplicate := range duplicates {
+			s.requireOutcome(duplicate, outcomePending, "")
+		}
+		heal()
+		s.requireGold(remote, 950)
 	})
 }
