@@ -25,6 +25,8 @@ const (
 	maxLookupCount = 1 << 16
 	// lookupBatchSize is the number of lookups in one executor task.
 	lookupBatchSize = 64
+	// minRetryAge is the age of a UUIDv7 key from which its write may be a retry.
+	minRetryAge = 30 * time.Millisecond
 )
 
 var admissionLimits = admission.Limits{MaxDelay: 100 * time.Millisecond, MaxKeyLength: 1 << 14, MaxLength: 1 << 17}
@@ -112,27 +114,42 @@ func (l *leader) enqueueWrite(call *Call) {
 	header := command.Peek(call.Command)
 	call.key = header.Key
 	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
+	if l.isLikelyDuplicate(call) && l.answerDuplicate(call) {
+		return
+	}
 	l.queue.Enqueue(call, header.FairnessKey, 1+len(call.Command)/costUnitSizeBytes, l.engine.now)
 }
 
-// shedCall refuses a write, unless its key already has a result. A final result
-// never changes, but a later leader may have decided a key that is pending here.
-func (l *leader) shedCall(call *Call) {
+// isLikelyDuplicate spares first attempts a lookup on the event loop. Clients
+// send those to the leader, with a new key. Apply finds any other duplicate.
+func (l *leader) isLikelyDuplicate(call *Call) bool {
+	return call.origin != 0 || !call.key.IsTimed() || call.key.GetTimestamp().Add(minRetryAge) < l.timestamp
+}
+
+// answerDuplicate takes a write whose key has a result, without a log entry. A
+// final result never changes, but a later leader may have decided a key that is
+// pending here, so that answer is a read.
+func (l *leader) answerDuplicate(call *Call) (isRecorded bool) {
 	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
-	switch {
-	case !isRecorded:
+	if result.Code == command.CodePending {
+		l.enqueueRead(call)
+	} else if isRecorded {
+		l.completeWrite(call, result)
+	}
+	return isRecorded
+}
+
+// shedCall refuses a write, unless its key already has a result.
+func (l *leader) shedCall(call *Call) {
+	if !l.answerDuplicate(call) {
 		l.shedCount++
 		l.completeWrite(call, command.Result{Code: command.CodeOverloaded})
-	case result.Code == command.CodePending:
-		l.enqueueRead(call)
-	default:
-		l.completeWrite(call, result)
 	}
 }
 
 func (l *leader) completeWrite(call *Call, result command.Result) {
-	call.Result = result
-	l.replica.completedCalls = append(l.replica.completedCalls, call)
+	call.Result, call.Leader = result, l.engine.self
+	l.engine.completeCall(call)
 }
 
 func (l *leader) startLookups() {

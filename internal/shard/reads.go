@@ -52,7 +52,7 @@ func (q *readQueue) drain(visit func(*Call)) {
 	q.unrequested = nil
 }
 
-// enqueueRead queues a read, or a shed write whose key is pending in the local state.
+// enqueueRead queues a read, or a duplicate write whose key is pending in the local state.
 func (l *leader) enqueueRead(call *Call) {
 	switch {
 	case len(l.reads.unrequested)+l.reads.requested.Len() < maxQueuedReadCount:
@@ -90,18 +90,18 @@ func (l *leader) serveReads(confirmedTicket uint64) {
 		key := routing.GetReadKey(call.Query)
 		reads.confirmed.Enqueue(call, key.ObjectID^xxhash.Sum64String(key.Player), estimateReadCost(call.Query), l.engine.now)
 	}
+	l.engine.drainCalls(l.replica)
 	reads.confirmed.Dequeue(maxReadCostPerCycle, l.engine.now, l.executeRead)
 }
 
-// readRecordedResult answers a shed write, once leadership is confirmed.
+// readRecordedResult resolves a duplicate write, once leadership is confirmed.
 func (l *leader) readRecordedResult(call *Call) {
 	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
 	if !isRecorded {
-		l.acceptCall(call) // The key has left memory, and needs a lookup.
-		return
+		result.Code = command.CodeNeedsLookup // The key has left memory.
 	}
-	call.Result, call.Leader = result, l.engine.self
-	l.engine.completeCall(call)
+	call.Result = result
+	l.replica.resolveCall(call)
 }
 
 func estimateReadCost(request *sunreachv1.ReadRequest) int {

@@ -18,8 +18,8 @@ const maxDuration = time.Duration(math.MaxInt64)
 type waiter struct {
 	call     *Call
 	deadline time.Duration
-	// next is another waiter for the same key.
-	next *waiter
+	// The waiters for one key form a list.
+	previous, next *waiter
 }
 
 // replica is the local copy of one shard, and its replication.Machine. Replicas
@@ -88,6 +88,9 @@ func (r *replica) resolveCall(call *Call) {
 	case call.Result.Code == command.CodePending && call.Wait > 0:
 		call.hasWaited = true
 		added := &waiter{call: call, deadline: call.submittedAt + call.Wait, next: r.waitersByKey[call.key]}
+		if added.next != nil {
+			added.next.previous = added
+		}
 		r.waitersByKey[call.key] = added
 		r.waiters = append(r.waiters, added)
 	default:
@@ -117,15 +120,15 @@ func (r *replica) expireWaiters(now time.Duration) {
 }
 
 func (r *replica) unlinkWaiter(removed *waiter) {
-	key := removed.call.key
-	head := r.waitersByKey[key]
-	link := &head
-	for *link != removed {
-		link = &(*link).next
+	if removed.next != nil {
+		removed.next.previous = removed.previous
 	}
-	if *link = removed.next; head == nil {
+	switch key := removed.call.key; {
+	case removed.previous != nil:
+		removed.previous.next = removed.next
+	case removed.next != nil:
+		r.waitersByKey[key] = removed.next
+	default:
 		delete(r.waitersByKey, key)
-	} else {
-		r.waitersByKey[key] = head
 	}
 }

@@ -235,7 +235,7 @@ func TestDeposedLeaderDoesNotShedDecidedKeyAsPending(t *testing.T) {
 	})
 }
 
-func TestShedDuplicateOfPendingKeyIsPending(t *testing.T) {
+func TestDuplicatesOfPendingKeyAreNeverRefused(t *testing.T) {
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
