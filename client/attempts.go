@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-// slotIndexBits can address maxCallCount slots.
-const slotIndexBits = 20
+// slotIndexBits can address every attempt of maxCallCount calls.
+const slotIndexBits = 24
 
 // attemptTable holds a stream's outstanding attempts. An attempt's ID is its
-// slot index and the slot's generation, so a late response matches nothing.
+// slot index and the slot's generation, so a response to a removed attempt
+// matches nothing.
 type attemptTable struct {
 	slots       []attemptSlot
 	freeIndexes []uint32
@@ -18,8 +19,16 @@ type attemptTable struct {
 	earliestDeadline time.Duration
 }
 
+// recipient receives an attempt's response. At most one field is set.
+type recipient struct {
+	// call is set for the latest attempt of a call.
+	call *Call
+	// hedge is set for an attempt that a retry has superseded.
+	hedge *hedge
+}
+
 type attemptSlot struct {
-	call       *Call
+	recipient
 	generation uint64
 	deadline   time.Duration
 }
@@ -38,40 +47,39 @@ func (t *attemptTable) add(call *Call, deadline time.Duration) uint64 {
 	return slot.generation<<slotIndexBits | uint64(index)
 }
 
-// remove returns the call of the attempt with the given ID, or nil.
-func (t *attemptTable) remove(id uint64) *Call {
+// remove returns the recipient of the attempt with the given ID, or the zero recipient.
+func (t *attemptTable) remove(id uint64) recipient {
 	index := uint32(id & (1<<slotIndexBits - 1))
-	if int(index) >= len(t.slots) || t.slots[index].generation != id>>slotIndexBits || t.slots[index].call == nil {
-		return nil
+	if int(index) >= len(t.slots) || t.slots[index].generation != id>>slotIndexBits || t.slots[index].recipient == (recipient{}) {
+		return recipient{}
 	}
 	return t.releaseSlot(index)
 }
 
-func (t *attemptTable) releaseSlot(index uint32) *Call {
+func (t *attemptTable) releaseSlot(index uint32) recipient {
 	slot := &t.slots[index]
-	call := slot.call
-	slot.call = nil
+	removed := slot.recipient
+	slot.recipient = recipient{}
 	slot.generation++
 	t.count--
 	t.freeIndexes = append(t.freeIndexes, index)
-	return call
+	return removed
 }
 
-// removeExpired returns the calls of the attempts whose deadline is not after cutoff.
-func (t *attemptTable) removeExpired(cutoff time.Duration) []*Call {
+// removeExpired removes the attempts whose deadline is not after cutoff, except
+// those for which renew, which may change the slot, returns true.
+func (t *attemptTable) removeExpired(cutoff time.Duration, renew func(*attemptSlot) bool) {
 	if cutoff < t.earliestDeadline {
-		return nil
+		return
 	}
-	var calls []*Call
 	t.earliestDeadline = math.MaxInt64
 	for index := range t.slots {
 		switch slot := &t.slots[index]; {
-		case slot.call == nil:
-		case slot.deadline <= cutoff:
-			calls = append(calls, t.releaseSlot(uint32(index)))
+		case slot.recipient == (recipient{}):
+		case slot.deadline <= cutoff && !renew(slot):
+			t.releaseSlot(uint32(index))
 		default:
 			t.earliestDeadline = min(t.earliestDeadline, slot.deadline)
 		}
 	}
-	return calls
 }

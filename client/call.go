@@ -82,6 +82,10 @@ type callState struct {
 	attemptTimeout time.Duration
 	// avoidedNode could not answer the previous attempt.
 	avoidedNode *node
+	// hedge is set once an attempt has been superseded.
+	hedge *hedge
+	// holdsRetryToken is true if the attempt retries a refusal from the retry budget.
+	holdsRetryToken bool
 }
 
 // Attempt describes one finished attempt of a call.
@@ -192,6 +196,23 @@ func (call *Call) setFailure(outcome sunreachv1.Outcome, code, message string) {
 	} else {
 		call.ReadResponse = &sunreachv1.ReadResponse{Error: detail}
 	}
+}
+
+// recordOutcome updates uncertainOutcome from the stored response.
+func (call *Call) recordOutcome() {
+	switch outcome, _ := call.getOutcome(); outcome {
+	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED:
+		call.uncertainOutcome = sunreachv1.Outcome_OUTCOME_UNSPECIFIED
+	case sunreachv1.Outcome_OUTCOME_ERROR, sunreachv1.Outcome_OUTCOME_REFUSED:
+	case sunreachv1.Outcome_OUTCOME_PENDING:
+		call.uncertainOutcome = outcome
+	default:
+		call.uncertainOutcome = cmp.Or(call.uncertainOutcome, sunreachv1.Outcome_OUTCOME_UNKNOWN)
+	}
+}
+
+func (call *Call) hasAttemptsLeft() bool {
+	return call.MaxAttemptCount <= 0 || call.AttemptCount < call.MaxAttemptCount
 }
 
 func (call *Call) getOutcome() (sunreachv1.Outcome, *sunreachv1.Error) {

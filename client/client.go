@@ -35,6 +35,7 @@ type Client struct {
 	// refreshSignal asks the refresh goroutine to fetch the routes again.
 	refreshSignal  chan struct{}
 	callCount      atomic.Int64
+	retryBudget    retryBudget
 	defaultSession *Session
 }
 

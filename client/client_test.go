@@ -305,6 +305,58 @@ func TestAttemptTimeoutGrowsPastLatency(t *testing.T) {
 	}
 }
 
+func TestLateResponseCompletesRetriedCall(t *testing.T) {
+	script, held := holdCalls(0)
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 2, Script: script}), client.Options{})
+	for _, call := range []*client.Call{{Write: servertest.NewTransfer("europe:1", "")}, {Read: servertest.NewGetPlayer("europe:1")}} {
+		call.AttemptTimeout = time.Millisecond
+		done := startCall(connected, call)
+		attempts := [3]*shard.Call{}
+		for index := range attempts {
+			// A retry of the previous call may still arrive.
+			for attempts[index] == nil || (attempts[index].Query == nil) != (call.Read == nil) {
+				attempts[index] = <-held
+			}
+		}
+		attempts[0].Result.Code, attempts[0].Response = command.CodeOverloaded, nil
+		servertest.Complete(attempts[0])
+		servertest.Complete(attempts[1])
+		if <-done; call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK && call.ReadResponse.GetPlayer() == nil {
+			t.Errorf("responses = %v, %v; expected the result of the second attempt", &call.WriteResponse, call.ReadResponse)
+		}
+	}
+}
+
+func TestRetriesStayWithinBudget(t *testing.T) {
+	const callCount = 20_000
+	for name, script := range map[string]servertest.Script{
+		"timeout": func(topology.NodeID, *shard.Call) bool { return false },
+		"refusal": servertest.AnswerCode(command.CodeOverloaded),
+	} {
+		t.Run(name, func(t *testing.T) {
+			startedAt := time.Now()
+			connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 2, Script: script}), client.Options{})
+			var outstanding sync.WaitGroup
+			var retryCount atomic.Int64
+			outstanding.Add(callCount)
+			for range callCount {
+				connected.Submit(&client.Call{
+					Write: servertest.NewTransfer("europe:1", ""), AttemptTimeout: 50 * time.Millisecond, Timeout: time.Second,
+					Done: func(call *client.Call) {
+						retryCount.Add(int64(call.AttemptCount - 1))
+						outstanding.Done()
+					},
+				})
+			}
+			outstanding.Wait()
+			// The budget starts with 1,000 tokens and gains 100 a second.
+			if limit := int64(1000 + 100*time.Since(startedAt).Seconds()); retryCount.Load() > limit {
+				t.Errorf("retry count = %d, expected at most %d", retryCount.Load(), limit)
+			}
+		})
+	}
+}
+
 func TestGracefulStopFailsNoAttempt(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
 		servertest.AnswerOK(node, call)

@@ -33,12 +33,15 @@ type Options struct {
 	// loopback addresses.
 	TLS *tls.Config
 	// SendWindow is the minimum interval between two batches to one busy node.
-	// A longer window costs latency and saves CPU. The default is 1 ms.
+	// A longer window costs latency and saves CPU. The default is 1 ms. The client
+	// lengthens it to an eighth of a node's lowest recent latency, up to 10 ms.
 	SendWindow time.Duration
 	// Timeout bounds a call over all of its attempts. The default is 10 s.
 	Timeout time.Duration
-	// AttemptTimeout bounds the first attempt, and quadruples after each timeout. The
-	// default is 1 s plus the time that the server may wait for a pending result.
+	// AttemptTimeout is the time after which an unanswered request is also sent to
+	// another node, if the retry budget allows. It quadruples after each such retry,
+	// and a late response still completes the call. The default is 1 s plus the time
+	// that the server may wait for a pending result.
 	AttemptTimeout time.Duration
 	// SilenceTimeout is the time without any message from a node after which its
 	// outstanding requests move to another node. A node with outstanding requests

@@ -17,16 +17,17 @@ const (
 	// maxBackoff is low because a failover takes a few hundred milliseconds. A
 	// server that needs a longer delay says so in retry_after_ms.
 	maxBackoff = 80 * time.Millisecond
-	// attemptTimeoutFactor lengthens a call's attempts after each timeout. With a
-	// constant timeout below the latency, no attempt succeeds and the retries keep
-	// the servers overloaded.
+	// maxBudgetBackoff bounds the interval at which a call polls an empty retry budget.
+	maxBudgetBackoff = time.Second
+	// attemptTimeoutFactor lengthens a call's attempts after each timeout, so that
+	// a slow call makes few of them.
 	attemptTimeoutFactor = 4
 )
 
 // startAttempt sends call, or schedules it again if no node can take it.
 func (c *Client) startAttempt(call *Call, now time.Duration) {
 	table := c.routes.Load()
-	if target := table.selectStream(call); target != nil && now < call.deadline && target.enqueue(call, now) {
+	if target := table.selectStream(call); target != nil && now < call.deadline && call.enqueueOn(target, now) {
 		return
 	}
 	failure := table.findFailure(call.lane)
@@ -46,6 +47,15 @@ func (c *Client) startAttempt(call *Call, now time.Duration) {
 	c.scheduleAttempt(call, now, minRetryDelay)
 }
 
+// enqueueOn reports whether call needs no other stream than target.
+func (call *Call) enqueueOn(target *stream, now time.Duration) bool {
+	if call.hedge != nil {
+		return call.hedge.enqueue(target, call, now)
+	}
+	_, isEnqueued := target.enqueue(call, now)
+	return isEnqueued
+}
+
 // scheduleAttempt starts an attempt after delay, or completes call with its
 // stored response if that would be too late.
 func (c *Client) scheduleAttempt(call *Call, now, delay time.Duration) {
@@ -57,6 +67,23 @@ func (c *Client) scheduleAttempt(call *Call, now, delay time.Duration) {
 	default:
 		time.AfterFunc(delay, func() { c.scheduleAttempt(call, c.getTime(), 0) })
 	}
+}
+
+// scheduleBudgetedAttempt is scheduleAttempt for a retry that needs a token. It
+// doubles delay each time that the retry budget is empty.
+func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
+	if now+delay >= call.deadline || c.isAbandoned(call) {
+		c.completeCall(call)
+		return
+	}
+	time.AfterFunc(delay, func() {
+		now := c.getTime()
+		if call.holdsRetryToken = c.retryBudget.take(now); call.holdsRetryToken {
+			c.scheduleAttempt(call, now, 0)
+		} else {
+			c.scheduleBudgetedAttempt(call, now, addJitter(min(2*delay, maxBudgetBackoff)))
+		}
+	})
 }
 
 func (c *Client) isAbandoned(call *Call) bool {
@@ -72,41 +99,41 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	}
 	var isRetryable bool
 	var delay time.Duration
-	call.avoidedNode = nil
+	call.avoidedNode, call.holdsRetryToken = nil, false
+	call.recordOutcome()
 	switch outcome {
 	case sunreachv1.Outcome_OUTCOME_OK, sunreachv1.Outcome_OUTCOME_REJECTED:
-		call.uncertainOutcome = sunreachv1.Outcome_OUTCOME_UNSPECIFIED
 	case sunreachv1.Outcome_OUTCOME_ERROR:
 		// A node drains a stream whose token has expired; the next one has a fresh token.
 		isRetryable, delay = detail.GetCode() == codeUnauthenticated && source.isRetired(), minRetryDelay
 	case sunreachv1.Outcome_OUTCOME_PENDING:
-		call.uncertainOutcome = outcome
 		isRetryable, delay = call.waitsForPending, max(0, getBackoff(call.AttemptCount)-duration)
 	case sunreachv1.Outcome_OUTCOME_REFUSED:
 		if detail.GetCode() == codeUnavailable {
 			call.avoidedNode = source.node
 		}
-		delay = max(getRetryAfter(detail), getBackoff(call.AttemptCount))
-		// Jitter spreads the retries of requests that were refused together.
-		isRetryable, delay = true, delay+rand.N(delay/4)
+		isRetryable, delay = true, addJitter(max(getRetryAfter(detail), getBackoff(call.AttemptCount)))
 	default:
-		if call.uncertainOutcome != sunreachv1.Outcome_OUTCOME_PENDING {
-			call.uncertainOutcome = sunreachv1.Outcome_OUTCOME_UNKNOWN
-		}
 		call.avoidedNode, isRetryable = source.node, true
 		if duration >= call.attemptTimeout {
 			call.attemptTimeout *= attemptTimeoutFactor
 		}
 		if call.AttemptCount > 1 {
-			delay = max(0, getBackoff(call.AttemptCount-1)-duration)
+			delay = max(0, addJitter(getBackoff(call.AttemptCount-1))-duration)
 		}
 	}
-	if isRetryable && (call.MaxAttemptCount <= 0 || call.AttemptCount < call.MaxAttemptCount) {
-		c.scheduleAttempt(call, now, delay)
-	} else {
+	switch {
+	case !isRetryable || !call.hasAttemptsLeft():
 		c.completeCall(call)
+	case detail.GetCode() == codeOverloaded:
+		c.scheduleBudgetedAttempt(call, now, delay)
+	default:
+		c.scheduleAttempt(call, now, delay)
 	}
 }
+
+// addJitter spreads the retries of requests that failed together.
+func addJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/4) }
 
 func getBackoff(attemptCount int) time.Duration {
 	return min(minRetryDelay<<min(attemptCount-1, 8), maxBackoff)

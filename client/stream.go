@@ -23,6 +23,10 @@ const (
 	batchRequestCount = 2048
 	// maxUnsentSizeBytes bounds the requests that wait for flow control.
 	maxUnsentSizeBytes = 32 << 20
+
+	latencyPerSendWindow   = 8
+	maxAdaptiveSendWindow  = 10 * time.Millisecond
+	baseLatencySampleCount = 16
 )
 
 // stream is one Batch RPC on a connection of its own.
@@ -40,6 +44,9 @@ type stream struct {
 	sendSignal chan struct{}
 	// isDispatching is true while the receiver runs callbacks instead of reading.
 	isDispatching atomic.Bool
+	// baseLatency follows the fastest responses, downwards at once and upwards as a
+	// moving average, so that requests that wait for other regions do not raise it.
+	baseLatency atomic.Int64
 
 	mutex    sync.Mutex
 	attempts attemptTable
@@ -85,7 +92,7 @@ func openStream(ctx context.Context, member *node, class lane) (*stream, error) 
 		cancel(s.runReceiver())
 		_ = connection.Close()
 		s.retire()
-		s.failAttempts(math.MaxInt64, fmt.Sprintf("the stream to %s ended: %v", member.address, context.Cause(ctx)))
+		s.failAttempts(math.MaxInt64, abandonAttempt, fmt.Sprintf("the stream to %s ended: %v", member.address, context.Cause(ctx)))
 	})
 	return s, nil
 }
@@ -110,19 +117,19 @@ func (s *stream) isRetired() bool {
 	}
 }
 
-// enqueue starts an attempt of call, and reports whether the stream took it.
-func (s *stream) enqueue(call *Call, now time.Duration) bool {
+// enqueue starts an attempt of call, unless the stream cannot take it.
+func (s *stream) enqueue(call *Call, now time.Duration) (id uint64, isEnqueued bool) {
 	s.mutex.Lock()
 	unsent := &s.unsent
 	if !s.isUsable.Load() || len(unsent.data) > maxUnsentSizeBytes {
 		s.mutex.Unlock()
-		return false
+		return 0, false
 	}
 	call.attemptStart = now
 	if call.AttemptCount++; call.AttemptCount == 1 {
 		call.FirstNode = s.node.id
 	}
-	id := s.attempts.add(call, min(now+call.attemptTimeout, call.deadline))
+	id = s.attempts.add(call, min(now+call.attemptTimeout, call.deadline))
 	needsSignal := len(unsent.data) == 0
 	unsent.data = grpccodec.AppendElement(unsent.data, call.kind, id, call.encoded)
 	unsent.openBatchCount++
@@ -138,7 +145,7 @@ func (s *stream) enqueue(call *Call, now time.Duration) bool {
 		default:
 		}
 	}
-	return true
+	return id, true
 }
 
 // runSender sends at most one batch per send window, unless batches fill up.
@@ -159,7 +166,7 @@ func (s *stream) runSender() {
 			case <-s.sendSignal:
 			}
 		}
-		windowEnd = s.client.getTime() + s.client.options.SendWindow
+		windowEnd = s.client.getTime() + s.getSendWindow()
 		s.mutex.Lock()
 		sending, s.unsent = s.unsent, sendBuffer{data: sending.data[:0], batchEnds: sending.batchEnds[:0]}
 		s.mutex.Unlock()
@@ -175,6 +182,19 @@ func (s *stream) runSender() {
 	_ = s.rpc.CloseSend()
 }
 
+// getSendWindow returns the minimum interval between two batches. A batch costs
+// both sides as much CPU as tens of requests, so a distant or overloaded node
+// gets fewer of them, for a small share of its latency.
+func (s *stream) getSendWindow() time.Duration {
+	return max(s.client.options.SendWindow, min(time.Duration(s.baseLatency.Load())/latencyPerSendWindow, maxAdaptiveSendWindow))
+}
+
+// observeLatency records the lowest latency in one response message.
+func (s *stream) observeLatency(latency time.Duration) {
+	current := s.baseLatency.Load()
+	s.baseLatency.Store(min(int64(latency), current+(int64(latency)-current)/baseLatencySampleCount))
+}
+
 // shouldWaitForWindow is false if a batch is full, or if the caller sends one
 // request at a time, because waiting would then add nothing to the batch.
 func (s *stream) shouldWaitForWindow(previous *sendBuffer) bool {
@@ -188,7 +208,7 @@ func (s *stream) shouldWaitForWindow(previous *sendBuffer) bool {
 func (s *stream) runReceiver() error {
 	var frame grpccodec.Frame
 	var batch grpccodec.Batch
-	var calls []*Call
+	var recipients []recipient
 	for {
 		s.isDispatching.Store(false)
 		if err := s.rpc.RecvMsg(&frame); errors.Is(err, io.EOF) {
@@ -203,30 +223,43 @@ func (s *stream) runReceiver() error {
 		}
 		s.applyControlFields(&control)
 
-		calls = calls[:0]
+		recipients = recipients[:0]
 		s.mutex.Lock()
 		s.recordMessage()
 		for _, ids := range batch.IDs {
 			for _, id := range ids {
-				calls = append(calls, s.attempts.remove(id))
+				recipients = append(recipients, s.attempts.remove(id))
 			}
 		}
 		s.mutex.Unlock()
-		now, index := s.client.getTime(), 0
-		for _, elements := range batch.Elements {
-			for _, element := range elements {
-				// The call is nil if its attempt has timed out or moved to another node.
-				if call := calls[index]; call != nil {
-					call.decodeResponse(element)
-					if _, detail := call.getOutcome(); detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown {
-						s.client.routes.Load().suspectNode(s.node, call, now)
-					}
-					s.client.finishAttempt(call, s, now)
+		s.dispatchResponses(&batch, recipients)
+		clear(recipients)
+	}
+}
+
+// dispatchResponses passes each element of batch to its recipient, if it has one.
+func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipient) {
+	now, retryTokenCount, latestStart := s.client.getTime(), 0.0, time.Duration(0)
+	for kind, elements := range batch.Elements {
+		for index, element := range elements {
+			if call := recipients[index].call; call != nil {
+				call.decodeResponse(element)
+				_, detail := call.getOutcome()
+				if detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown {
+					s.client.routes.Load().suspectNode(s.node, call, now)
 				}
-				index++
+				retryTokenCount += call.getRetryTokens(detail.GetCode())
+				latestStart = max(latestStart, call.attemptStart)
+				s.client.finishAttempt(call, s, now)
+			} else if hedge := recipients[index].hedge; hedge != nil {
+				hedge.receiveResponse(grpccodec.Kind(kind), element, now)
 			}
 		}
-		clear(calls)
+		recipients = recipients[len(elements):]
+	}
+	if latestStart > 0 {
+		s.client.retryBudget.add(retryTokenCount)
+		s.observeLatency(now - latestStart)
 	}
 }
 
@@ -239,18 +272,5 @@ func (s *stream) applyControlFields(response *sunreachv1.BatchResponse) {
 	}
 	if response.GetDraining() {
 		s.retire()
-	}
-}
-
-// failAttempts gives the outcome unknown to the attempts whose deadline is not
-// after cutoff.
-func (s *stream) failAttempts(cutoff time.Duration, message string) {
-	s.mutex.Lock()
-	calls := s.attempts.removeExpired(cutoff)
-	s.mutex.Unlock()
-	now := s.client.getTime()
-	for _, call := range calls {
-		call.setFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, codeUnknown, message)
-		s.client.finishAttempt(call, s, now)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
 
 const (
@@ -76,8 +78,55 @@ func (s *stream) checkProgress() {
 	case silence >= silenceTimeout+deadStreamTimeout:
 		s.cancel(fmt.Errorf("no message for %v", silence))
 	case shouldFailOver:
-		s.failAttempts(math.MaxInt64, fmt.Sprintf("no message from %s for %v", s.node.address, silence))
+		s.failAttempts(math.MaxInt64, supersedeAttempt, fmt.Sprintf("no message from %s for %v", s.node.address, silence))
 	default:
-		s.failAttempts(s.client.getTime(), "no response before the timeout")
+		now := s.client.getTime()
+		s.failAttempts(now, func(slot *attemptSlot) bool { return s.client.renewAttempt(slot, now) }, "no response before the timeout")
+	}
+}
+
+// renewAttempt handles the timeout of a call's latest attempt. The stream is
+// reliable and its node is not silent, so the response is probably only late:
+// the attempt stays outstanding, and is retried only within the retry budget.
+func (c *Client) renewAttempt(slot *attemptSlot, now time.Duration) bool {
+	switch call := slot.call; {
+	case now >= call.deadline || !call.hasAttemptsLeft() || c.isAbandoned(call):
+		return false
+	case c.retryBudget.take(now):
+		slot.supersede()
+	default:
+		slot.deadline = min(now+call.attemptTimeout, call.deadline)
+	}
+	return true
+}
+
+func supersedeAttempt(slot *attemptSlot) bool {
+	slot.supersede()
+	return true
+}
+
+func abandonAttempt(*attemptSlot) bool { return false }
+
+// failAttempts passes to renew each call's latest attempt whose deadline is not
+// after cutoff. Those that it rejects or supersedes get the outcome unknown.
+func (s *stream) failAttempts(cutoff time.Duration, renew func(*attemptSlot) bool, message string) {
+	var calls []*Call
+	s.mutex.Lock()
+	now := s.client.getTime()
+	s.attempts.removeExpired(cutoff, func(slot *attemptSlot) bool {
+		call := slot.call
+		if call == nil {
+			return now < slot.deadline
+		}
+		isRenewed := renew(slot)
+		if !isRenewed || slot.call == nil {
+			calls = append(calls, call)
+		}
+		return isRenewed
+	})
+	s.mutex.Unlock()
+	for _, call := range calls {
+		call.setFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, codeUnknown, message)
+		s.client.finishAttempt(call, s, now)
 	}
 }
