@@ -51,6 +51,12 @@ flushes and compactions (22%). Packed runs would avoid one store key per write, 
 own. We did not build that for the less common kind of key. Once the filters (10 bits per key) outgrow the cache, at roughly
 100M opaque keys per node, lookups will slow down again; we did not measure that size.
 
+## The fingerprint
+
+`key_conflict` first compared a CRC-32C of the payload, so one reuse of a key in 2^32 got the first request's result instead of an
+error. It is now a 64-bit xxHash. That is not a cryptographic hash, but a crafted collision executes nothing, and only misleads the
+caller that crafted it. The four extra bytes are recovered by storing a result's timestamp relative to the time of its UUIDv7.
+
 ## Tests
 
 `TestReplicasAgreeWithModel` runs three replicas with independent checkpoints and restarts, and delayed lookups, against a map.

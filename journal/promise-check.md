@@ -56,9 +56,9 @@ Each has a test that failed before its fix.
 | Reading the forwarding code | A write that a node had forwarded twice could answer `stale_lease`, which means "not executed", and then **commit** from a resumed leader's copy. Only refusals were turned into unknown; `unknown_asset` and `key_in_future` had the same gap | `TestErrorIsNotReportedWhileAnotherCopyMayExecute` |
 | A known gap | `compensate` accepted another player's entry. The leader now looks the entry up and logs the answer as evidence. A pruned entry can no longer be named | `TestCompensationCorrectsOnlyThePlayersOwnEntry` |
 
-Left as they are, from reading and not reproduced: a deposed leader that sheds a retry can answer `pending` for a key that its
-successor has decided, which only causes another retry; and `key_conflict` compares a 32-bit checksum, so one different payload in
-2^32, or a crafted one, gets the first request's result. It is still not executed.
+Left as it is, from reading and not reproduced: a deposed leader that sheds a retry can answer `pending` for a key that its
+successor has decided, which only causes another retry. `key_conflict` compared a 32-bit checksum; it now has
+[64 bits](idempotency-keys.md#the-fingerprint).
 
 Two failures were the check's own:
 

@@ -2,7 +2,8 @@ package command
 
 import (
 	"encoding/binary"
-	"hash/crc32"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -13,8 +14,6 @@ import (
 // An encoded command is the key, the player, the lease epoch, the caller, and
 // then the fingerprinted part: the operation and its fields. The log entry or
 // frame that contains it carries the format version.
-
-var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Header is what routing and admission need to know about a command.
 type Header struct {
@@ -108,7 +107,7 @@ func (c *Command) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
 	c.Key, c.Player = ReadKeyID(&decoder), ReadPlayer(&decoder)
 	c.LeaseEpoch, c.Caller = decoder.ReadUvarint(), decoder.ReadBytes()
-	c.Fingerprint = crc32.Checksum(encoded[len(encoded)-decoder.Len():], fingerprintTable)
+	c.Fingerprint = xxhash.Sum64(encoded[len(encoded)-decoder.Len():])
 	c.Operation = Operation(decoder.ReadUint8())
 	if c.Operation == 0 || c.Operation >= operationCount {
 		c.Operation = 0

@@ -219,7 +219,7 @@ type Command struct {
 	Text                 []byte
 
 	// Fingerprint is a hash of the operation and its parameters. Decode sets it.
-	Fingerprint uint32
+	Fingerprint uint64
 }
 
 // Reset clears the command for reuse.

@@ -3,6 +3,8 @@ package command
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,6 +75,27 @@ func TestFingerprintCoversOnlyThePayload(t *testing.T) {
 		if isSame := decodeCommand(t, modified.Append(nil)).Fingerprint == original; isSame != test.isSamePayload {
 			t.Errorf("after a change of the %s, fingerprints are equal = %t, expected %t", name, isSame, test.isSamePayload)
 		}
+	}
+}
+
+// A 32-bit hash would have about 32 collisions among these payloads.
+func TestDistinctPayloadsHaveDistinctFingerprints(t *testing.T) {
+	const payloadCount = 1 << 19
+	random, transfer := rand.New(rand.NewPCG(1, 2)), newFullCommand(OperationTransfer)
+	fingerprints := make([]uint64, payloadCount)
+	var encoded []byte
+	var decoded Command
+	for index := range fingerprints {
+		transfer.Counterparty.Account, transfer.Debits[0].Quantity = random.Uint64(), int64(index)
+		encoded = transfer.Append(encoded[:0])
+		if err := decoded.Decode(encoded); err != nil {
+			t.Fatal(err)
+		}
+		fingerprints[index] = decoded.Fingerprint
+	}
+	slices.Sort(fingerprints)
+	if distinctCount := len(slices.Compact(fingerprints)); distinctCount != payloadCount {
+		t.Errorf("%d payloads have %d distinct fingerprints", payloadCount, distinctCount)
 	}
 }
 

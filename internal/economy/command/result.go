@@ -46,7 +46,7 @@ const (
 func (r *Result) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.Code), byte(r.Operation), byte(r.Region))
 	flagsIndex := len(buffer) - 1
-	buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(r.Timestamp)), r.Version)
+	buffer = binary.AppendUvarint(binary.AppendVarint(buffer, int64(r.Timestamp)), r.Version)
 	if r.Reference != 0 {
 		buffer[flagsIndex] |= flagReference
 		buffer = binary.AppendUvarint(buffer, r.Reference)
@@ -70,7 +70,7 @@ func (r *Result) Decode(decoder *wire.Decoder) {
 	*r = Result{Code: Code(decoder.ReadUint8()), Operation: Operation(decoder.ReadUint8())}
 	flags := decoder.ReadUint8()
 	r.Region, r.IsFromFact = topology.RegionID(flags%topology.MaxRegionCount), flags&flagFromFact != 0
-	r.Timestamp, r.Version = hlc.Timestamp(decoder.ReadUint64()), decoder.ReadUvarint()
+	r.Timestamp, r.Version = hlc.Timestamp(decoder.ReadVarint()), decoder.ReadUvarint()
 	if flags&flagReference != 0 {
 		r.Reference = decoder.ReadUvarint()
 	}

@@ -159,7 +159,7 @@ func (s *keySet) insertRecord(key command.KeyID, record *Record) {
 	chunk := s.reserveRow(key.Hash())
 	lengthOffset := len(*chunk) + s.keySizeBytes
 	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(*chunk, key.Low), key.High)
-	data = record.appendEncoding(data[:lengthOffset+1])
+	data = record.appendEncoding(data[:lengthOffset+1], key)
 	data[lengthOffset] = byte(len(data) - lengthOffset - 1)
 	*chunk = data
 }

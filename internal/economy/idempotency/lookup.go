@@ -41,7 +41,7 @@ func (t *Table) Find(key command.KeyID) (Record, Status, func(kv.Reader) (Record
 		if err != nil {
 			return Record{}, StatusNeedsLookup, err
 		}
-		record, status := interpretValue(value)
+		record, status := interpretValue(value, key)
 		return record, status, nil
 	}
 }
@@ -63,7 +63,7 @@ func (t *Table) prepareRead(key command.KeyID) func(kv.Reader) ([]byte, error) {
 	return func(reader kv.Reader) ([]byte, error) {
 		value, err := readStoredValue(reader, key)
 		if err == nil && value != nil {
-			_, err = decodeRecord(value)
+			_, err = decodeRecord(value, key)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read idempotency key %016x%016x: %w", key.High, key.Low, err)

@@ -63,5 +63,5 @@ func (p *pendingSet) writeEntry(handle flat.Handle, batch *kv.Batch) {
 	entry.isStored = true
 	var value [maxRowSizeBytes]byte
 	key := makeRecordKey(pendingPrefix, entry.key)
-	batch.Set(key[:], entry.record.appendEncoding(value[:0]))
+	batch.Set(key[:], entry.record.appendEncoding(value[:0], entry.key))
 }

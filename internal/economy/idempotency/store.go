@@ -118,13 +118,13 @@ func (t *Table) loadRecords(reader kv.Reader) error {
 		return err
 	}
 	return kv.ScanPrefix(reader, pendingPrefix[:], func(suffix, value []byte) error {
-		record, err := decodeRecord(value)
-		if err != nil || len(suffix) != fullKeySizeBytes {
+		if len(suffix) != fullKeySizeBytes {
 			return wire.ErrMalformed
 		}
 		key := command.KeyID{High: binary.BigEndian.Uint64(suffix), Low: binary.BigEndian.Uint64(suffix[8:])}
+		record, err := decodeRecord(value, key)
 		t.pending.insertEntry(pendingEntry{key: key, record: record, isStored: true})
-		return nil
+		return err
 	})
 }
 

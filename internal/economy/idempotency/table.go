@@ -65,21 +65,30 @@ var defaultLimits = limits{
 // Record is what is remembered about a key.
 type Record struct {
 	// Fingerprint is a hash of the request's payload.
-	Fingerprint uint32
+	Fingerprint uint64
 	Result      command.Result
 }
 
-func (r *Record) appendEncoding(buffer []byte) []byte {
-	return r.Result.Append(binary.LittleEndian.AppendUint32(buffer, r.Fingerprint))
+// getBaseTimestamp returns the time that the result of key is stored relative
+// to. A UUIDv7 is usually decided within milliseconds of its own time.
+func getBaseTimestamp(key command.KeyID) hlc.Timestamp {
+	if key.IsTimed() {
+		return key.GetTimestamp()
+	}
+	return 0
 }
 
-func decodeRecord(value []byte) (Record, error) {
-	if len(value) < 4 {
-		return Record{}, wire.ErrMalformed
-	}
-	record := Record{Fingerprint: binary.LittleEndian.Uint32(value)}
-	decoder := wire.NewDecoder(value[4:])
+func (r *Record) appendEncoding(buffer []byte, key command.KeyID) []byte {
+	stored := r.Result
+	stored.Timestamp -= getBaseTimestamp(key)
+	return stored.Append(binary.LittleEndian.AppendUint64(buffer, r.Fingerprint))
+}
+
+func decodeRecord(value []byte, key command.KeyID) (Record, error) {
+	decoder := wire.NewDecoder(value)
+	record := Record{Fingerprint: decoder.ReadUint64()}
 	record.Result.Decode(&decoder)
+	record.Result.Timestamp += getBaseTimestamp(key)
 	return record, decoder.Err()
 }
 
@@ -223,11 +232,11 @@ func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
 		if generation == nil {
 			return Record{}, StatusNew
 		}
-		return interpretValue(generation.findValue(key))
+		return interpretValue(generation.findValue(key), key)
 	}
 	for _, epoch := range [...]*keySet{t.currentEpoch, t.previousEpoch} {
 		if value := epoch.findValue(key); value != nil {
-			return interpretValue(value)
+			return interpretValue(value, key)
 		}
 	}
 	if key.IsTimed() && getGeneration(key) < t.firstRetained {
@@ -237,7 +246,7 @@ func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
 	if length <= 0 || epoch != t.epoch && epoch != t.epoch-1 {
 		return Record{}, StatusNeedsLookup
 	}
-	return interpretValue(evidence[length:])
+	return interpretValue(evidence[length:], key)
 }
 
 // Prefetch is like flat.Map.Prefetch, for a Check of key.
@@ -253,11 +262,11 @@ func (t *Table) Prefetch(key command.KeyID) uint64 {
 }
 
 // interpretValue decodes a record. An empty value means that there is none.
-func interpretValue(value []byte) (Record, Status) {
+func interpretValue(value []byte, key command.KeyID) (Record, Status) {
 	if len(value) == 0 {
 		return Record{}, StatusNew
 	}
-	record, err := decodeRecord(value)
+	record, err := decodeRecord(value, key)
 	if err != nil {
 		return Record{}, StatusNeedsLookup
 	}
@@ -303,7 +312,7 @@ func mixHash(hash, value uint64) uint64 {
 
 func (t *Table) updateHash(key command.KeyID, record *Record) {
 	result := &record.Result
-	t.hash = mixHash(t.hash, key.Low^uint64(record.Fingerprint)^uint64(result.Code)<<56)
+	t.hash = mixHash(t.hash, key.Low^record.Fingerprint^uint64(result.Code)<<56)
 	t.hash = mixHash(t.hash, result.Version<<32^result.Reference^uint64(result.Value)<<16)
 }
 

@@ -24,7 +24,7 @@ func makeOpaqueKey(random *rand.Rand) command.KeyID {
 }
 
 func makeRecord(key command.KeyID, now hlc.Timestamp) Record {
-	return Record{Fingerprint: uint32(key.Low >> 8), Result: command.Result{Version: key.Low % 1000, Timestamp: now}}
+	return Record{Fingerprint: ^key.Low, Result: command.Result{Version: key.Low % 1000, Timestamp: now}}
 }
 
 // writeCheckpoint runs a whole checkpoint and returns its batch.
