@@ -112,7 +112,9 @@ export class Batcher {
       clearTimeout(timer);
       call.signal?.removeEventListener("abort", abort);
       if (result) {
-        this.transport.recordResult(endpointIndex, result);
+        if (!call.signal?.aborted) {
+          this.transport.recordResult(endpointIndex, result);
+        }
         finish(result);
       }
       return true;

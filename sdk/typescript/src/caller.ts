@@ -2,18 +2,31 @@ import type { JsonValue } from "@bufbuild/protobuf";
 import { Batcher } from "./batcher.js";
 import { SunreachError } from "./error.js";
 import { Outcome } from "./generated/sunreach/v1/common_pb.js";
-import { type HttpCall, sleep, type Transport } from "./transport.js";
+import { RetryBudget } from "./retry-budget.js";
+import { type AttemptResult, describeFailure, type HttpCall, sleep, type Transport } from "./transport.js";
 
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 80;
-/** With a constant timeout below the latency, no attempt succeeds and the retries keep the servers overloaded. */
+/** Bounds the interval at which a call polls an empty retry budget. */
+const MAX_BUDGET_BACKOFF_MS = 1000;
+/** Lengthens a call's attempts after each timeout, so that a slow call makes few of them. */
 const ATTEMPT_TIMEOUT_FACTOR = 4;
+
+/** The state of one call over its attempts. */
+interface Execution {
+  call: HttpCall;
+  deadline: number;
+  attemptTimeoutMs: number;
+  /** Each resolves if an attempt that a retry has superseded gets a final result. */
+  lateResults: Promise<AttemptResult>[];
+}
 
 /** Retries calls by the rules of the outcomes. */
 export class Caller {
   // Writes have batches of their own, so that large responses never delay them.
   readonly #writes: Batcher;
   readonly #reads: Batcher;
+  readonly #budget = new RetryBudget();
 
   constructor(readonly transport: Transport) {
     this.#writes = new Batcher(transport, "write");
@@ -25,14 +38,33 @@ export class Caller {
    * response, a rejection's too, to observeToken.
    */
   async execute(call: HttpCall, observeToken: (token: string) => void): Promise<JsonValue> {
-    const deadline = performance.now() + (call.timeoutMs ?? this.transport.timeoutMs);
+    const completion = new AbortController();
+    const execution: Execution = {
+      call: { ...call, signal: call.signal ? AbortSignal.any([call.signal, completion.signal]) : completion.signal },
+      deadline: performance.now() + (call.timeoutMs ?? this.transport.timeoutMs),
+      attemptTimeoutMs: this.transport.getAttemptTimeoutMs(call),
+      lateResults: [],
+    };
+    try {
+      return await this.#runAttempts(execution, observeToken);
+    } finally {
+      if (execution.lateResults.length > 0) {
+        completion.abort();
+      }
+    }
+  }
+
+  async #runAttempts(execution: Execution, observeToken: (token: string) => void): Promise<JsonValue> {
+    const { call } = execution;
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
-    let attemptTimeoutMs = this.transport.getAttemptTimeoutMs(call);
+    let holdsToken = false;
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const attemptStart = performance.now();
-      const timeoutMs = Math.min(attemptTimeoutMs, deadline - attemptStart);
-      const { outcome, detail, body } = await (call.key ? this.#writes : this.#reads).attempt(call, timeoutMs);
+      const { outcome, detail, body } = await this.#runAttempt(execution);
+      const isOverloaded = detail?.code === "overloaded";
+      if (body || isOverloaded) {
+        this.#budget.recordAnswer(isOverloaded, holdsToken);
+      }
       if (body?.consistency_token) {
         observeToken(body.consistency_token);
       }
@@ -45,16 +77,53 @@ export class Caller {
       if (call.key && (outcome === Outcome.PENDING || (outcome === Outcome.UNKNOWN && !uncertainOutcome))) {
         uncertainOutcome = outcome;
       }
-      // A timer can fire a millisecond early.
-      if (performance.now() - attemptStart >= attemptTimeoutMs - 1) {
-        attemptTimeoutMs *= ATTEMPT_TIMEOUT_FACTOR;
-      }
       const isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
-      // Jitter spreads the retries of requests that were refused together.
-      const delayMs = Math.max(detail?.retryAfterMs ?? 0, backoffMs) * (1 + Math.random() / 4);
-      if (!isRetryable || performance.now() + delayMs >= deadline || !(await sleep(delayMs, call.signal))) {
+      holdsToken = isOverloaded;
+      const delayMs = Math.max(detail?.retryAfterMs ?? 0, backoffMs);
+      if (!isRetryable || !(await this.#waitForRetry(execution, delayMs, holdsToken))) {
         throw new SunreachError(uncertainOutcome ?? outcome, detail, call.key);
       }
     }
   }
+
+  /**
+   * Returns the result of a new attempt, or the final result of a superseded one. After its timeout the attempt stays
+   * outstanding, and counts as unknown only if the retry budget allows a retry.
+   */
+  async #runAttempt(execution: Execution): Promise<AttemptResult> {
+    const { call, deadline, lateResults } = execution;
+    const { endpointIndex } = this.transport;
+    const attempt = (call.key ? this.#writes : this.#reads).attempt(call, deadline - performance.now());
+    let timer: ReturnType<typeof setInterval> | undefined;
+    const timeout = new Promise<undefined>((resolve) => {
+      timer = setInterval(() => this.#budget.takeToken() && resolve(undefined), execution.attemptTimeoutMs);
+    });
+    const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => clearInterval(timer));
+    if (result) {
+      return result;
+    }
+    lateResults.push(new Promise((resolve) => attempt.then((late) => isFinal(late) && resolve(late))));
+    execution.attemptTimeoutMs *= ATTEMPT_TIMEOUT_FACTOR;
+    const failure = describeFailure("no response before the timeout", true);
+    this.transport.recordResult(endpointIndex, failure);
+    return failure;
+  }
+
+  /** Returns false if the call ends before its retry may start. It doubles delayMs while a needed token is missing. */
+  async #waitForRetry({ call, deadline }: Execution, delayMs: number, needsToken: boolean): Promise<boolean> {
+    for (let baseMs = delayMs; ; baseMs = Math.min(2 * baseMs, MAX_BUDGET_BACKOFF_MS)) {
+      // Jitter spreads the retries of requests that failed together.
+      const jitteredMs = baseMs * (1 + Math.random() / 4);
+      if (performance.now() + jitteredMs >= deadline || !(await sleep(jitteredMs, call.signal))) {
+        return false;
+      }
+      if (!needsToken || this.#budget.takeToken()) {
+        return true;
+      }
+    }
+  }
+}
+
+function isFinal({ outcome }: AttemptResult): boolean {
+  return outcome === Outcome.OK || outcome === Outcome.REJECTED;
 }

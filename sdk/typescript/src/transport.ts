@@ -8,7 +8,10 @@ export interface ClientOptions {
   token: string | (() => string | Promise<string>);
   /** Bounds a call over all of its attempts. The default is 10,000. */
   timeoutMs?: number;
-  /** Bounds one attempt. The default is 1,000 plus the time that the server may wait for a result. */
+  /**
+   * The time after which an unanswered request is also sent to another node, if the retry budget allows. The default is
+   * 1,000 plus the time that the server may wait for a result.
+   */
   attemptTimeoutMs?: number;
   /** Replaces the global fetch. */
   fetch?: typeof fetch;
@@ -107,7 +110,9 @@ export class Transport {
     } finally {
       clearTimeout(timer);
     }
-    this.recordResult(index, result);
+    if (!call.signal?.aborted) {
+      this.recordResult(index, result);
+    }
     return result;
   }
 

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, type ClientOptions, deriveKey, Outcome, SunreachError } from "../src/index.js";
+import { RetryBudget } from "../src/retry-budget.js";
 
 type Answer = [status: number, body: unknown];
-type Reply = Answer | Error | "silence";
+type Reply = Answer | Promise<Answer> | Error | "silence";
 
 const OK: Answer = [200, { outcome: "OUTCOME_OK", version: "3" }];
 const PENDING: Reply = [202, { outcome: "OUTCOME_PENDING" }];
@@ -21,9 +22,10 @@ const purchase = { player: "europe:1", operation: { case: "buyDrop", value: { dr
 function createClient(replies: Reply[], options?: Partial<ClientOptions>) {
   const requests: { url: URL; authorization: string | null; body: Record<string, unknown> }[] = [];
   const send: typeof fetch = async (url, init) => {
-    const reply = replies[requests.length] ?? assert.fail("unexpected attempt");
+    const planned = replies[requests.length] ?? assert.fail("unexpected attempt");
     const authorization = new Headers(init?.headers).get("authorization");
     requests.push({ url: new URL(String(url)), authorization, body: JSON.parse(String(init?.body ?? "{}")) });
+    const reply = planned instanceof Promise ? await planned : planned;
     if (reply === "silence") {
       return new Promise((_, reject) => init?.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
     }
@@ -67,6 +69,37 @@ test("a silent node is left for another, with a fresh token", async () => {
   assert.equal((await client.write(purchase)).version, 3n);
   assert.notEqual(requests[0]?.url.host, requests[1]?.url.host);
   assert.equal(requests[1]?.authorization, "Bearer t2");
+});
+
+test("the late response to a timed-out attempt completes the call", async () => {
+  let answer = (_: Answer) => {};
+  const late = new Promise<Answer>((resolve) => {
+    answer = resolve;
+  });
+  const replies = [late, ...Array<Reply>(10).fill("silence")];
+  const { client, requests } = createClient(replies, { attemptTimeoutMs: 1 });
+  const write = client.write(purchase);
+  while (requests.length < 2) {
+    await new Promise(setImmediate);
+  }
+  answer(OK);
+  assert.equal((await write).version, 3n);
+});
+
+test("refusals empty the retry budget, and answers refill it", (context) => {
+  context.mock.method(performance, "now", () => 0);
+  const budget = new RetryBudget();
+  const recordAnswers = (count: number, isOverloaded: boolean) => {
+    for (let index = 0; index < count; index++) {
+      budget.recordAnswer(isOverloaded, false);
+    }
+  };
+  recordAnswers(1000, true);
+  assert.equal(budget.takeToken(), false);
+  recordAnswers(15, false);
+  assert.deepEqual([budget.takeToken(), budget.takeToken()], [true, false]);
+  budget.recordAnswer(false, true);
+  assert.equal(budget.takeToken(), true);
 });
 
 test("waitMs 0 reports pending, and an abort after sending reports unknown", async () => {
