@@ -12,7 +12,6 @@ import (
 
 	"github.com/sulvane/sunreach/internal/lab/bench"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
-	"github.com/sulvane/sunreach/internal/lab/load"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 	"github.com/sulvane/sunreach/internal/profile"
 	"github.com/sulvane/sunreach/internal/provision"
@@ -25,11 +24,12 @@ type benchCommand struct {
 	Set      []string `sep:"none" placeholder:"PATH=VALUE" help:"Override a key of the scenario, such as drops.0.stock_count=20."`
 	Print    bool     `help:"Print the scenario with all of its keys instead of running it."`
 
-	Report  string `group:"Output" placeholder:"FILE" help:"Write the report as JSON."`
-	Windows bool   `group:"Output" help:"Include each second's figures in the report."`
-	History string `group:"Output" placeholder:"FILE" help:"Keep the history, for sunreach check."`
-	Quiet   bool   `group:"Output" help:"Print no progress."`
-	Keep    string `group:"Output" xor:"world" placeholder:"DIRECTORY" help:"Create the world in this new directory, and keep its data and logs."`
+	Report    string `group:"Output" placeholder:"FILE" help:"Write the report as JSON."`
+	Windows   bool   `group:"Output" help:"Include each second's figures in the report."`
+	History   string `group:"Output" placeholder:"FILE" help:"Keep the history, for sunreach check."`
+	SkipCheck bool   `group:"Output" help:"End the --history with the final export, and leave its check to sunreach check."`
+	Quiet     bool   `group:"Output" help:"Print no progress."`
+	Keep      string `group:"Output" xor:"world" placeholder:"DIRECTORY" help:"Create the world in this new directory, and keep its data and logs."`
 
 	Directory    string `group:"Running world" xor:"world" placeholder:"DIRECTORY" help:"Use the world that sunreach dev runs in this directory."`
 	Profile      string `group:"Running world" xor:"world" placeholder:"FILE" help:"Use the world of this client profile."`
@@ -41,6 +41,7 @@ type benchCommand struct {
 	StartAt      int64  `group:"Running world" placeholder:"UNIX_SECONDS" help:"End the warm-up at this time, so that external faults can be timed."`
 	PartIndex    int    `group:"Running world" help:"This process's index among those that generate the load."`
 	PartCount    int    `group:"Running world" default:"1" help:"The number of processes that generate the load."`
+	PartRegion   string `group:"Running world" placeholder:"NAME" help:"The region whose load this part shares (default: its index modulo the region count)."`
 	Coordinator  string `group:"Running world" placeholder:"HOST:PORT" help:"The address at which part 0 listens for the other parts."`
 }
 
@@ -73,8 +74,8 @@ func (c *benchCommand) Run(ctx context.Context) error {
 func (c *benchCommand) newOptions() (options bench.Options, err error) {
 	options = bench.Options{
 		Seed: c.Seed, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep}, ReusesPlayers: c.ReusePlayers,
-		DefersCheck: c.DeferCheck, AppendsHistory: c.Append, ExportsOneReplica: c.OneReplica,
-		Part: load.Part{Index: c.PartIndex, Count: c.PartCount}, CoordinatorAddress: c.Coordinator,
+		SkipsCheck: c.SkipCheck, DefersCheck: c.DeferCheck, AppendsHistory: c.Append, ExportsOneReplica: c.OneReplica,
+		Part: bench.Part{Index: c.PartIndex, Count: c.PartCount, Region: c.PartRegion}, CoordinatorAddress: c.Coordinator,
 	}
 	if c.Scale != nil {
 		c.Set = append(c.Set, fmt.Sprintf("scale=%e", *c.Scale))

@@ -102,18 +102,22 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	limitWait := sync.OnceFunc(func() { time.AfterFunc(lateAnswerTimeout, cancel) })
-	worlds, errs := callNodes(ctx, c, c.profile.Addresses,
-		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*topology.World, error) {
+	documents, errs := callNodes(ctx, c, c.profile.Addresses,
+		func(ctx context.Context, service sunreachv1.AdminServiceClient) (string, error) {
 			document, err := service.GetWorld(ctx, &sunreachv1.GetWorldRequest{})
-			if err != nil {
-				return nil, err
+			if err == nil {
+				limitWait()
 			}
-			limitWait()
-			return topology.ParseWorld([]byte(document.WorldToml))
+			return document.GetWorldToml(), err
 		})
 	var newest *topology.World
-	for _, world := range worlds {
-		if world != nil && (newest == nil || world.Version > newest.Version) {
+	for index, document := range documents {
+		// Hundreds of nodes send the same large document.
+		if errs[index] != nil || slices.Index(documents, document) < index {
+			continue
+		}
+		var world *topology.World
+		if world, errs[index] = topology.ParseWorld([]byte(document)); errs[index] == nil && (newest == nil || world.Version > newest.Version) {
 			newest = world
 		}
 	}

@@ -35,6 +35,26 @@ type ExportOptions struct {
 	AllReplicas bool
 	// Concurrency bounds the calls of consume in progress. The default is 8.
 	Concurrency int
+	// Group, if set, divides the export among several processes.
+	Group ExportGroup
+}
+
+// ExportGroup is the processes that each export some shards of one cut.
+type ExportGroup interface {
+	// OwnsShard reports whether this process exports shard.
+	OwnsShard(shard topology.ShardID) bool
+	// Agree waits until every process has called it. It returns the latest of
+	// their cuts, and an error if any of them passed a failure.
+	Agree(ctx context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error)
+}
+
+// soleExporter is the ExportGroup of one process.
+type soleExporter struct{}
+
+func (soleExporter) OwnsShard(topology.ShardID) bool { return true }
+
+func (soleExporter) Agree(_ context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error) {
+	return cut, failure
 }
 
 // ShardExport is one replica's records at the cut.
@@ -56,10 +76,15 @@ type ShardExport struct {
 func (c *Client) ExportWorld(ctx context.Context, world *topology.World, options ExportOptions, consume func(*ShardExport) error) (hlc.Timestamp, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	exports, cut, err := c.captureWorld(ctx, world, options, firstCutDelay)
+	// A group's agreement takes round trips too.
+	delay := 2 * firstCutDelay
+	if options.Group == nil {
+		delay, options.Group = firstCutDelay, soleExporter{}
+	}
+	exports, cut, err := c.captureWorld(ctx, world, options, delay)
 	for attempt := 1; err != nil && ctx.Err() == nil && attempt < maxCutAttemptCount; attempt++ {
 		time.Sleep(firstCutDelay)
-		exports, cut, err = c.captureWorld(ctx, world, options, firstCutDelay<<attempt)
+		exports, cut, err = c.captureWorld(ctx, world, options, delay<<attempt)
 	}
 	if err != nil {
 		return 0, err
@@ -78,12 +103,17 @@ func (c *Client) ExportWorld(ctx context.Context, world *topology.World, options
 
 // captureWorld returns once every selected replica holds a snapshot at the cut.
 func (c *Client) captureWorld(ctx context.Context, world *topology.World, options ExportOptions, delay time.Duration) ([]*ShardExport, hlc.Timestamp, error) {
-	requestedAt := time.Now()
-	status := c.GetStatus(ctx, world)
-	exports, err := selectReplicas(status, options.AllReplicas)
-	if err != nil {
-		return nil, 0, err
+	shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return !options.Group.OwnsShard(shard) })
+	// A shard that is moving can have its only ready replicas in another cell of its region.
+	var nodes []topology.Node
+	for index, shard := range shards {
+		if index == 0 || shard.Region() != shards[index-1].Region() {
+			nodes = append(nodes, world.ListRegionNodes(shard.Region())...)
+		}
 	}
+	requestedAt := time.Now()
+	status := &WorldStatus{World: world, Nodes: c.collectReports(ctx, nodes, withoutTotals)}
+	exports, err := selectReplicas(status, shards, options.AllReplicas)
 	var cut hlc.Timestamp
 	for _, node := range status.Nodes {
 		// A node without a ready replica may not have heard its cell's clocks.
@@ -91,7 +121,9 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 			cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
 		}
 	}
-	cut = cut.Add(time.Since(requestedAt) + delay)
+	if cut, err = options.Group.Agree(ctx, cut.Add(time.Since(requestedAt)+delay), err); err != nil {
+		return nil, 0, err
+	}
 
 	var captures errgroup.Group
 	for _, export := range exports {
@@ -100,7 +132,7 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 		request := &sunreachv1.ExportShardRequest{Shard: uint32(export.Shard), CutTimestamp: int64(cut), IncludeHistory: options.IncludeHistory}
 		captures.Go(func() error { return export.wrapError(export.open(streamContext, c, request)) })
 	}
-	if err := captures.Wait(); err != nil {
+	if _, err := options.Group.Agree(ctx, cut, captures.Wait()); err != nil {
 		for _, export := range exports {
 			export.cancel()
 		}
@@ -110,7 +142,7 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 }
 
 // selectReplicas prefers followers, which have less to do.
-func selectReplicas(status *WorldStatus, allReplicas bool) ([]*ShardExport, error) {
+func selectReplicas(status *WorldStatus, shards []topology.ShardID, allReplicas bool) ([]*ShardExport, error) {
 	followers, leaders := map[topology.ShardID][]*ShardExport{}, map[topology.ShardID][]*ShardExport{}
 	for _, node := range status.Nodes {
 		for _, replica := range node.Status.GetReplicas() {
@@ -123,7 +155,7 @@ func selectReplicas(status *WorldStatus, allReplicas bool) ([]*ShardExport, erro
 		}
 	}
 	var selected []*ShardExport
-	for _, shard := range status.World.Regions.ListShards() {
+	for _, shard := range shards {
 		candidates := slices.Concat(followers[shard], leaders[shard])
 		switch {
 		case len(candidates) == 0:

@@ -37,7 +37,7 @@ func (r RollingRestart) Run(ctx context.Context, client *Client, world *topology
 }
 
 func (r RollingRestart) restartNode(ctx context.Context, client *Client, node topology.Node) error {
-	before := client.collectReports(ctx, []topology.Node{node})[0]
+	before := client.collectReports(ctx, []topology.Node{node}, withTotals)[0]
 	if before.Status == nil {
 		return fmt.Errorf("no status: %s", before.Error)
 	}
@@ -51,7 +51,7 @@ func (r RollingRestart) restartNode(ctx context.Context, client *Client, node to
 	}
 	// RestartNode may return while the old process still answers.
 	return PollUntil(ctx, func() error {
-		after := client.collectReports(ctx, []topology.Node{node})[0]
+		after := client.collectReports(ctx, []topology.Node{node}, withTotals)[0]
 		if after.Status == nil {
 			return fmt.Errorf("no status: %s", after.Error)
 		}

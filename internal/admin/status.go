@@ -75,20 +75,28 @@ type LinkReport struct {
 // GetStatus asks every node of world for its status. A node that does not
 // answer is a problem in the result, not an error.
 func (c *Client) GetStatus(ctx context.Context, world *topology.World) *WorldStatus {
-	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes()))
+	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes(), withTotals))
+}
+
+// GetBriefStatus is GetStatus without the replicas' asset totals, which are
+// nearly all of its size, and so without their check.
+func (c *Client) GetBriefStatus(ctx context.Context, world *topology.World) *WorldStatus {
+	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes(), withoutTotals))
 }
 
 // GetRegionStatus is GetStatus for one region's nodes and shards. An
 // unreachable link is not a problem in it.
 func (c *Client) GetRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
 	shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
-	return summarizeShards(world, c.collectReports(ctx, world.ListRegionNodes(region)), shards)
+	return summarizeShards(world, c.collectReports(ctx, world.ListRegionNodes(region), withTotals), shards)
 }
 
-func (c *Client) collectReports(ctx context.Context, nodes []topology.Node) []NodeReport {
+var withTotals, withoutTotals = &sunreachv1.GetNodeStatusRequest{}, &sunreachv1.GetNodeStatusRequest{OmitTotals: true}
+
+func (c *Client) collectReports(ctx context.Context, nodes []topology.Node, request *sunreachv1.GetNodeStatusRequest) []NodeReport {
 	statuses, errs := callNodes(ctx, c, listGRPCAddresses(nodes),
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.NodeStatus, error) {
-			return service.GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{})
+			return service.GetNodeStatus(ctx, request)
 		})
 	reports := make([]NodeReport, len(nodes))
 	for index, node := range nodes {

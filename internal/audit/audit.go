@@ -5,9 +5,9 @@
 // totals and its ledger. It also checks that each unique item is in one
 // location, that both ends of each channel agree, and that replicas are equal.
 //
-// Memory is bounded by the state of the replicas being read, plus a few
-// words for each unique item and each unacknowledged message. The ledger is
-// streamed.
+// Memory is bounded by the compressed records of the replicas being read, plus
+// a few words for each unique item and each unacknowledged message. The ledger
+// is streamed, and players are loaded a few thousand at a time.
 package audit
 
 import (
@@ -41,14 +41,23 @@ type Replica struct {
 
 // Auditor audits the replicas of one cut. It is safe for concurrent use.
 type Auditor struct {
-	// VisitShard, if set, is called once for each shard, possibly concurrently,
-	// with its state and a reader that has its closed listings and trades.
-	VisitShard func(state *economy.State, archive kv.Reader) error
+	// VisitPart, if set, is the visitor of economy.LoadParts for one replica of each
+	// shard. archive has the part's closed listings and trades. Shards are visited concurrently.
+	VisitPart func(part *economy.State, archive kv.Reader) error
 
-	mutex  sync.Mutex
-	report Report
-	// summaries has the first replica of each shard, or nil while that is read.
-	summaries map[topology.ShardID]*shardSummary
+	mutex sync.Mutex
+	// isClaimed has the shards whose first replica has been or is being read.
+	isClaimed map[topology.ShardID]bool
+	findings  Findings
+}
+
+// Findings is what an Auditor has learned from its replicas. Processes that audit
+// different shards of one cut send theirs, in encoding/gob, to one of them.
+type Findings struct {
+	Shards         []ShardSummary
+	Replicas       []ReplicaHash
+	Violations     []string
+	ViolationCount int
 }
 
 // Report is the result of an audit. The world is sound if ViolationCount is zero.
@@ -98,63 +107,90 @@ func (r *Report) addViolation(format string, arguments ...any) {
 // AuditWorld audits a running world, which keeps serving meanwhile. An error
 // means that the audit could not be completed.
 func (a *Auditor) AuditWorld(ctx context.Context, client *admin.Client, world *topology.World, options admin.ExportOptions) (*Report, error) {
-	options.IncludeHistory = true
-	cut, err := client.ExportWorld(ctx, world, options, func(export *admin.ShardExport) error {
-		return a.AddReplica(Replica{export.Shard, export.Node.ID, export.AppliedIndex, export.ReadRecords})
-	})
+	cut, err := a.AddExports(ctx, client, world, options)
 	if err != nil {
 		return nil, err
 	}
 	return a.Finish(world.Regions, cut)
 }
 
+// AddExports adds the replicas of a running world that options selects, and returns their cut.
+func (a *Auditor) AddExports(ctx context.Context, client *admin.Client, world *topology.World, options admin.ExportOptions) (hlc.Timestamp, error) {
+	options.IncludeHistory = true
+	return client.ExportWorld(ctx, world, options, func(export *admin.ShardExport) error {
+		return a.AddReplica(Replica{export.Shard, export.Node.ID, export.AppliedIndex, export.ReadRecords})
+	})
+}
+
 // AddReplica reads a replica and runs the checks that need no other shard.
 func (a *Auditor) AddReplica(replica Replica) error {
-	a.mutex.Lock()
-	_, isClaimed := a.summaries[replica.Shard]
-	visit := a.VisitShard
-	if isClaimed {
+	isFirst, visit := a.claimShard(replica.Shard), a.VisitPart
+	if !isFirst {
 		visit = nil
-	} else if a.summaries == nil {
-		a.summaries = map[topology.ShardID]*shardSummary{replica.Shard: nil}
-	} else {
-		a.summaries[replica.Shard] = nil
 	}
-	a.mutex.Unlock()
-	summary, err := auditReplica(replica, visit)
+	result, err := auditReplica(replica, visit)
 	if err != nil {
 		return err
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !isClaimed {
-		a.summaries[replica.Shard] = summary
+	findings := Findings{
+		Replicas: []ReplicaHash{{replica.Shard, replica.Node, replica.Index, fmt.Sprintf("%016x", result.hash)}}, ViolationCount: len(result.violations),
 	}
-	a.report.Replicas = append(a.report.Replicas, ReplicaHash{replica.Shard, replica.Node, replica.Index, fmt.Sprintf("%016x", summary.hash)})
-	for _, violation := range summary.violations {
-		a.report.addViolation("shard=%s node=%d: %s", replica.Shard, replica.Node, violation)
+	if isFirst {
+		findings.Shards = []ShardSummary{result.ShardSummary}
 	}
+	for _, violation := range result.violations {
+		findings.Violations = append(findings.Violations, fmt.Sprintf("shard=%s node=%d: %s", replica.Shard, replica.Node, violation))
+	}
+	a.AddFindings(findings)
 	return nil
 }
 
+// claimShard reports whether it is called for the first time with shard.
+func (a *Auditor) claimShard(shard topology.ShardID) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isClaimed == nil {
+		a.isClaimed = map[topology.ShardID]bool{}
+	}
+	isFirst := !a.isClaimed[shard]
+	a.isClaimed[shard] = true
+	return isFirst
+}
+
+// GetFindings returns the findings so far. No replica may be being added.
+func (a *Auditor) GetFindings() Findings { return a.findings }
+
+// AddFindings adds the findings of an Auditor that read other shards.
+func (a *Auditor) AddFindings(other Findings) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	own := &a.findings
+	own.Shards, own.Replicas = append(own.Shards, other.Shards...), append(own.Replicas, other.Replicas...)
+	own.Violations = append(own.Violations, other.Violations[:min(len(other.Violations), maxListedViolations-len(own.Violations))]...)
+	own.ViolationCount += other.ViolationCount
+}
+
 // Finish runs the world-wide checks, once a replica of every shard is added.
-func (a *Auditor) Finish(layout topology.Layout, cut hlc.Timestamp) (*Report, error) {
-	report := a.report
-	var summaries []*shardSummary
+func (a *Auditor) Finish(layout topology.Layout, cut hlc.Timestamp) (_ *Report, err error) {
+	findings := &a.findings
+	report := Report{Cut: cut, Replicas: findings.Replicas, ViolationCount: findings.ViolationCount, Violations: append([]string{}, findings.Violations...)}
+	var summaries []*ShardSummary
 	for _, shard := range layout.ListShards() {
-		summary := a.summaries[shard]
-		if summary == nil {
+		index := slices.IndexFunc(findings.Shards, func(summary ShardSummary) bool { return summary.Shard == shard })
+		if index < 0 {
 			return nil, fmt.Errorf("no replica of shard=%s was added", shard)
 		}
+		summary := &findings.Shards[index]
 		summaries = append(summaries, summary)
-		report.PlayerCount += summary.counts.Players
-		report.ListingCount += summary.counts.Listings
-		report.LedgerEntryCount += summary.ledgerEntryCount
-		if report.Catalog == nil || len(summary.catalog.ListAssets()) > len(report.Catalog.ListAssets()) {
-			report.Catalog = summary.catalog
-		}
+		report.PlayerCount += summary.PlayerCount
+		report.ListingCount += summary.ListingCount
+		report.LedgerEntryCount += summary.LedgerEntryCount
 	}
-	report.Cut, report.ShardCount, report.Violations = cut, len(summaries), append([]string{}, report.Violations...)
+	newest := slices.MaxFunc(summaries, func(a, b *ShardSummary) int { return cmp.Compare(a.AssetCount, b.AssetCount) })
+	if report.Catalog, err = catalog.Decode(newest.Catalog); err != nil {
+		return nil, fmt.Errorf("catalog of shard=%s: %w", newest.Shard, err)
+	}
+	report.ShardCount = len(summaries)
 	report.checkReplicas()
 	report.checkChannels(summaries)
 	report.checkSerials(summaries)
@@ -181,26 +217,26 @@ type channelID struct {
 
 // checkChannels verifies that each receiver's high-water mark is within the
 // sender's unacknowledged range, and collects the value beyond the marks.
-func (r *Report) checkChannels(summaries []*shardSummary) {
+func (r *Report) checkChannels(summaries []*ShardSummary) {
 	marks, ranges := map[channelID]uint64{}, map[channelID]outbox.Channel{}
 	var channels []channelID
 	for _, summary := range summaries {
-		for _, inbound := range summary.inbound {
-			marks[channelID{inbound.Source, summary.shard, inbound.Lane}] = inbound.HighWaterMark
+		for _, inbound := range summary.Inbound {
+			marks[channelID{inbound.Source, summary.Shard, inbound.Lane}] = inbound.HighWaterMark
 		}
-		for _, outbound := range summary.outbound {
-			id := channelID{summary.shard, outbound.Destination, outbound.Lane}
+		for _, outbound := range summary.Outbound {
+			id := channelID{summary.Shard, outbound.Destination, outbound.Lane}
 			ranges[id], channels = outbound, append(channels, id)
 		}
 	}
 	for _, summary := range summaries {
-		for _, inbound := range summary.inbound {
-			if id := (channelID{inbound.Source, summary.shard, inbound.Lane}); ranges[id].Last == 0 {
+		for _, inbound := range summary.Inbound {
+			if id := (channelID{inbound.Source, summary.Shard, inbound.Lane}); ranges[id].Last == 0 {
 				channels = append(channels, id)
 			}
 		}
-		for _, message := range summary.messages {
-			if message.Sequence > marks[channelID{summary.shard, message.Destination, message.Lane}] {
+		for _, message := range summary.Messages {
+			if message.Sequence > marks[channelID{summary.Shard, message.Destination, message.Lane}] {
 				r.InTransit = append(r.InTransit, message)
 			}
 		}
@@ -213,27 +249,27 @@ func (r *Report) checkChannels(summaries []*shardSummary) {
 	}
 }
 
-func (r *Report) checkSerials(summaries []*shardSummary) {
+func (r *Report) checkSerials(summaries []*ShardSummary) {
 	var items []itemLocation
 	for _, summary := range summaries {
-		items = append(items, summary.items...)
+		items = append(items, summary.Items...)
 	}
 	for _, message := range r.InTransit {
 		if message.Serial != 0 {
 			items = append(items, itemLocation{message.Serial, message.Destination, message.Location})
 		}
 	}
-	slices.SortStableFunc(items, func(a, b itemLocation) int { return cmp.Compare(a.serial, b.serial) })
+	slices.SortStableFunc(items, func(a, b itemLocation) int { return cmp.Compare(a.Serial, b.Serial) })
 	r.UniqueItemCount = len(items)
 	for index := 1; index < len(items); index++ {
-		if a, b := items[index-1], items[index]; a.serial == b.serial {
-			r.addViolation("serial=%d is in two locations: %s on shard=%s and %s on shard=%s", a.serial, a.location, a.shard, b.location, b.shard)
+		if a, b := items[index-1], items[index]; a.Serial == b.Serial {
+			r.addViolation("serial=%d is in two locations: %s on shard=%s and %s on shard=%s", a.Serial, a.Location, a.Shard, b.Location, b.Shard)
 		}
 	}
 }
 
 // checkSupply verifies, for each asset, that what exists is what was minted and not sunk.
-func (r *Report) checkSupply(summaries []*shardSummary) {
+func (r *Report) checkSupply(summaries []*ShardSummary) {
 	supplies := map[catalog.AssetID]*AssetReport{}
 	getSupply := func(asset catalog.AssetID) *AssetReport {
 		if supplies[asset] == nil {
@@ -244,13 +280,13 @@ func (r *Report) checkSupply(summaries []*shardSummary) {
 		return supplies[asset]
 	}
 	for _, summary := range summaries {
-		for asset, sums := range summary.assets {
+		for asset, sums := range summary.Assets {
 			supply := getSupply(asset)
-			supply.Minted.Add(supply.Minted, sums.totals.Minted.ToBigInt())
-			supply.Sunk.Add(supply.Sunk, sums.totals.Sunk.ToBigInt())
-			supply.Available.Add(supply.Available, sums.available.ToBigInt())
-			supply.Claimable.Add(supply.Claimable, sums.claimable.ToBigInt())
-			supply.Escrow.Add(supply.Escrow, sums.escrow.ToBigInt())
+			supply.Minted.Add(supply.Minted, sums.Totals.Minted.ToBigInt())
+			supply.Sunk.Add(supply.Sunk, sums.Totals.Sunk.ToBigInt())
+			supply.Available.Add(supply.Available, sums.Available.ToBigInt())
+			supply.Claimable.Add(supply.Claimable, sums.Claimable.ToBigInt())
+			supply.Escrow.Add(supply.Escrow, sums.Escrow.ToBigInt())
 		}
 	}
 	for _, message := range r.InTransit {

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -144,6 +146,30 @@ func TestEveryConsistentCutCountsATransferOnce(t *testing.T) {
 			gold.InTransit.Int64() != cut.expectedInTransit || gold.Available.Int64() != 2005-cut.expectedInTransit {
 			t.Errorf("%s: report = %+v", name, report)
 		}
+	}
+}
+
+func TestPlayersOfEveryPartAreCountedAndCompared(t *testing.T) {
+	const playerCount = 5000
+	filled := newTestShard(t, 0)
+	for account := 1; account <= playerCount; account++ {
+		filled.mintAsset(fmt.Sprint("east:", account), "gold", 2)
+	}
+	// The owner of a unique item belongs to the first part.
+	filled.mintAsset("east:3000", "sunblade", 1)
+	west, east := newTestShard(t, 1).takeCheckpoint(), filled.takeCheckpoint()
+	report := runAudit(t, west, east, east)
+	if report.ViolationCount != 0 || report.PlayerCount != playerCount || report.UniqueItemCount != 1 || report.Assets[0].Available.Int64() != 2*playerCount {
+		t.Errorf("report = %+v, expected %d players with 2 gold each and one unique item", report, playerCount)
+	}
+
+	var deletion kv.Batch
+	deletion.Delete(binary.BigEndian.AppendUint64([]byte{kv.SpaceState, 'p'}, playerCount))
+	withoutLastPlayer := east.Clone()
+	withoutLastPlayer.Apply(&deletion)
+	violations := strings.Join(runAudit(t, west, east, withoutLastPlayer).Violations, "\n")
+	if !strings.Contains(violations, "account=5000: the inventory differs") || !strings.Contains(violations, "replicas differ") {
+		t.Errorf("violations = %q, expected the lost player and different replicas", violations)
 	}
 }
 

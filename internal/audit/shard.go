@@ -1,12 +1,9 @@
 package audit
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -16,39 +13,44 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// maxLoadedRecordBytes bounds the records of the replicas that the process has
-// loaded at once. A loaded replica takes several times the size of its records.
-const maxLoadedRecordBytes = 1 << 30
+// ShardSummary is what the world-wide checks need to know about one shard.
+type ShardSummary struct {
+	Shard topology.ShardID
+	// Catalog is encoded, and has AssetCount assets.
+	Catalog                               []byte
+	AssetCount, PlayerCount, ListingCount int
+	LedgerEntryCount                      uint64
+	Assets                                map[catalog.AssetID]*assetSums
+	Items                                 []itemLocation
+	Messages                              []economy.Holding
+	Inbound                               []outbox.InboundChannel
+	Outbound                              []outbox.Channel
+}
 
-var loadedRecordBytes = semaphore.NewWeighted(maxLoadedRecordBytes)
-
-// shardSummary is what the world-wide checks need to know about one shard.
-type shardSummary struct {
-	shard      topology.ShardID
+// replicaAudit is the state of the checks of one replica.
+type replicaAudit struct {
+	ShardSummary
 	hash       uint64
-	catalog    *catalog.Catalog
-	counts     economy.Counts
-	assets     map[catalog.AssetID]*assetSums
-	items      []itemLocation
-	messages   []economy.Holding
-	inbound    []outbox.InboundChannel
-	outbound   []outbox.Channel
 	violations []string
-
-	ledgerEntryCount uint64
+	replay     ledgerReplay
+	// catalog and retained are those of the first part.
+	catalog  *catalog.Catalog
+	retained *ledger.Ledger
+	// assetsByID has the values of Assets whose IDs are in the catalog.
+	assetsByID []*assetSums
 }
 
 // assetSums has the three records of one asset on one shard.
 type assetSums struct {
-	available, claimable, escrow economy.Sum
-	totals                       economy.Totals
+	Available, Claimable, Escrow economy.Sum
+	Totals                       economy.Totals
 	ledger                       ledger.AssetTotals
 }
 
 type itemLocation struct {
-	serial   uint64
-	shard    topology.ShardID
-	location economy.Location
+	Serial   uint64
+	Shard    topology.ShardID
+	Location economy.Location
 }
 
 // ledgerReplay sums a shard's ledger entries in order.
@@ -56,8 +58,8 @@ type ledgerReplay struct {
 	totals                      ledger.Totals
 	firstSequence, nextSequence uint64
 	gapCount                    int
-	// fingerprints has the sum of FingerprintHolding over each account's entries.
-	fingerprints map[uint64]uint64
+	// fingerprints has each account's entries minus its holdings.
+	fingerprints accountSums
 }
 
 func (r *ledgerReplay) addEntry(entry *ledger.Entry) {
@@ -69,8 +71,38 @@ func (r *ledgerReplay) addEntry(entry *ledger.Entry) {
 	r.nextSequence = entry.Sequence + 1
 	r.totals.AddEntry(entry)
 	if entry.Holding != ledger.HoldingEscrow {
-		r.fingerprints[entry.Account] += FingerprintHolding(entry.Asset, entry.Serial, entry.Holding == ledger.HoldingClaimable, entry.Amount)
+		r.fingerprints.add(entry.Account, FingerprintHolding(entry.Asset, entry.Serial, entry.Holding == ledger.HoldingClaimable, entry.Amount))
 	}
+}
+
+// accountSums has a sum for each account. Consecutive additions to one account cost one map update.
+type accountSums struct {
+	sums                 map[uint64]uint64
+	lastAccount, lastSum uint64
+}
+
+func (a *accountSums) add(account, value uint64) {
+	if account != a.lastAccount {
+		a.flush()
+		a.lastAccount = account
+	}
+	a.lastSum += value
+}
+
+func (a *accountSums) flush() {
+	a.sums[a.lastAccount] += a.lastSum
+	a.lastSum = 0
+}
+
+func (a *accountSums) listNonZeroAccounts() (accounts []uint64) {
+	a.flush()
+	for account, sum := range a.sums {
+		if sum != 0 {
+			accounts = append(accounts, account)
+		}
+	}
+	slices.Sort(accounts)
+	return accounts
 }
 
 // FingerprintHolding returns quantity times an odd hash of the other arguments.
@@ -87,113 +119,123 @@ func FingerprintHolding(asset uint32, serial uint64, isSetAside bool, quantity i
 }
 
 // auditReplica keeps the closed listings and trades only for visit, which may be nil.
-func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) (*shardSummary, error) {
-	records, replay := kv.NewMemory(), &ledgerReplay{fingerprints: map[uint64]uint64{}}
-	var sizeBytes int64
+func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) (*replicaAudit, error) {
+	var records sortedRecords
+	s := &replicaAudit{ShardSummary: ShardSummary{Shard: replica.Shard, Assets: map[catalog.AssetID]*assetSums{}}}
+	s.replay.fingerprints.sums = map[uint64]uint64{}
 	err := replica.ReadRecords(func(key, value []byte) error {
 		switch {
 		case ledger.IsPageKey(key):
-			return ledger.VisitPage(value, replay.addEntry)
+			return ledger.VisitPage(value, s.replay.addEntry)
 		case len(key) > 0 && key[0] == kv.SpaceState, visit != nil && economy.IsArchiveKey(key):
-			records.Set(key, value)
-			sizeBytes += int64(len(key) + len(value))
+			return records.add(key, value)
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	// A replica above the whole budget is loaded alone.
-	weight := min(sizeBytes, maxLoadedRecordBytes)
-	if err := loadedRecordBytes.Acquire(context.Background(), weight); err != nil {
-		return nil, err
-	}
-	defer loadedRecordBytes.Release(weight)
-	state, err := economy.Load(replica.Shard, records)
+	err = economy.LoadParts(replica.Shard, &records, func(part *economy.State, source kv.Reader) error {
+		if err := s.addPart(part); err != nil || visit == nil {
+			return err
+		}
+		return visit(part, source)
+	})
 	if err != nil {
 		return nil, err
 	}
-	summary, err := summarizeShard(state, replay)
-	if err == nil && visit != nil {
-		err = visit(state, records)
-	}
-	return summary, err
+	s.checkAssets()
+	s.checkLedger()
+	return s, nil
 }
 
-func summarizeShard(state *economy.State, replay *ledgerReplay) (*shardSummary, error) {
-	summary := &shardSummary{
-		shard: state.GetShard(), hash: state.GetHash(), catalog: state.GetCatalog(), counts: state.GetCounts(), assets: map[catalog.AssetID]*assetSums{},
-		inbound: slices.Collect(state.Inbox().Channels()), outbound: slices.Collect(state.Outbox().Channels()),
-	}
-	if err := state.Ledger().VisitOpenPage(replay.addEntry); err != nil {
-		return nil, err
-	}
-	if err := state.VisitHoldings(func(holding economy.Holding) { summary.addHolding(holding, replay) }); err != nil {
-		return nil, err
-	}
-	for _, totals := range state.GetTotals() {
-		summary.getAssetSums(totals.Asset).totals = totals
-	}
-	replay.totals.AddTotals(state.Ledger().GetPrunedTotals())
-	for _, totals := range replay.totals.ListAssets() {
-		if totals.Asset != 0 {
-			summary.getAssetSums(catalog.AssetID(totals.Asset)).ledger = totals
+func (s *replicaAudit) addPart(part *economy.State) error {
+	if s.catalog == nil {
+		if err := s.addFirstPart(part); err != nil {
+			return err
 		}
 	}
-	summary.checkAssets()
-	summary.checkLedger(state.Ledger(), replay)
-	return summary, nil
+	counts := part.GetCounts()
+	s.hash, s.PlayerCount, s.ListingCount = s.hash+part.GetHash(), s.PlayerCount+counts.Players, s.ListingCount+counts.Listings
+	return part.VisitHoldings(s.addHolding)
 }
 
-func (s *shardSummary) addViolation(format string, arguments ...any) {
+// addFirstPart takes the records that a shard has only once.
+func (s *replicaAudit) addFirstPart(part *economy.State) error {
+	s.catalog, s.retained = part.GetCatalog(), part.Ledger()
+	s.Catalog, s.AssetCount = s.catalog.Append(nil), len(s.catalog.ListAssets())
+	s.Inbound, s.Outbound = slices.Collect(part.Inbox().Channels()), slices.Collect(part.Outbox().Channels())
+	s.assetsByID = make([]*assetSums, s.AssetCount+1)
+	if err := s.retained.VisitOpenPage(s.replay.addEntry); err != nil {
+		return err
+	}
+	for _, totals := range part.GetTotals() {
+		s.getAssetSums(totals.Asset).Totals = totals
+	}
+	s.replay.totals.AddTotals(s.retained.GetPrunedTotals())
+	for _, totals := range s.replay.totals.ListAssets() {
+		if totals.Asset != 0 {
+			s.getAssetSums(catalog.AssetID(totals.Asset)).ledger = totals
+		}
+	}
+	return nil
+}
+
+func (s *replicaAudit) addViolation(format string, arguments ...any) {
 	if len(s.violations) < maxListedViolations {
 		s.violations = append(s.violations, fmt.Sprintf(format, arguments...))
 	}
 }
 
-func (s *shardSummary) getAssetSums(asset catalog.AssetID) *assetSums {
-	sums := s.assets[asset]
+func (s *replicaAudit) getAssetSums(asset catalog.AssetID) *assetSums {
+	isIndexed := int(asset) < len(s.assetsByID)
+	if isIndexed && s.assetsByID[asset] != nil {
+		return s.assetsByID[asset]
+	}
+	sums := s.Assets[asset]
 	if sums == nil {
 		sums = &assetSums{}
-		s.assets[asset] = sums
+		if s.Assets[asset] = sums; isIndexed {
+			s.assetsByID[asset] = sums
+		}
 	}
 	return sums
 }
 
-func (s *shardSummary) addHolding(holding economy.Holding, replay *ledgerReplay) {
+func (s *replicaAudit) addHolding(holding economy.Holding) {
 	sums := s.getAssetSums(holding.Asset)
 	switch holding.Location {
 	case economy.LocationMessage:
-		s.messages = append(s.messages, holding)
+		s.Messages = append(s.Messages, holding)
 		return
 	case economy.LocationAvailable:
-		sums.available.Add(holding.Quantity)
+		sums.Available.Add(holding.Quantity)
 	case economy.LocationClaimable:
-		sums.claimable.Add(holding.Quantity)
+		sums.Claimable.Add(holding.Quantity)
 	default:
-		sums.escrow.Add(holding.Quantity)
+		sums.Escrow.Add(holding.Quantity)
 	}
 	if isClaimable := holding.Location == economy.LocationClaimable; isClaimable || holding.Location == economy.LocationAvailable {
-		replay.fingerprints[holding.Player.Account] -= FingerprintHolding(uint32(holding.Asset), holding.Serial, isClaimable, holding.Quantity)
+		s.replay.fingerprints.add(holding.Player.Account, -FingerprintHolding(uint32(holding.Asset), holding.Serial, isClaimable, holding.Quantity))
 	}
 	if holding.Serial != 0 {
-		s.items = append(s.items, itemLocation{holding.Serial, s.shard, holding.Location})
+		s.Items = append(s.Items, itemLocation{holding.Serial, s.Shard, holding.Location})
 	}
 }
 
-func (s *shardSummary) checkAssets() {
-	for _, asset := range slices.Sorted(maps.Keys(s.assets)) {
-		sums, name := s.assets[asset], s.catalog.GetAssetName(asset)
-		counted := sumIntegers(sums.available.ToBigInt(), sums.claimable.ToBigInt(), sums.escrow.ToBigInt())
-		totals := &sums.totals
+func (s *replicaAudit) checkAssets() {
+	for _, asset := range slices.Sorted(maps.Keys(s.Assets)) {
+		sums, name := s.Assets[asset], s.catalog.GetAssetName(asset)
+		counted := sumIntegers(sums.Available.ToBigInt(), sums.Claimable.ToBigInt(), sums.Escrow.ToBigInt())
+		totals := &sums.Totals
 		balance := sumIntegers(totals.Minted.ToBigInt(), totals.Received.ToBigInt())
 		if balance.Sub(balance, sumIntegers(totals.Sunk.ToBigInt(), totals.Sent.ToBigInt())); counted.Cmp(balance) != 0 {
 			s.addViolation("asset=%s: the state holds %s, but the running totals give %s", name, counted, balance)
 		}
 		// The ledger sums modulo 2^64.
 		expected := ledger.AssetTotals{
-			Asset: sums.ledger.Asset, Minted: sums.totals.Minted.Low, Sunk: sums.totals.Sunk.Low,
-			Available: sums.available.Low, Claimable: sums.claimable.Low,
+			Asset: sums.ledger.Asset, Minted: sums.Totals.Minted.Low, Sunk: sums.Totals.Sunk.Low,
+			Available: sums.Available.Low, Claimable: sums.Claimable.Low,
 		}
 		if sums.ledger != expected {
 			s.addViolation("asset=%s: the ledger sums to %+v, but the state has %+v", name, sums.ledger, expected)
@@ -201,9 +243,10 @@ func (s *shardSummary) checkAssets() {
 	}
 }
 
-func (s *shardSummary) checkLedger(retained *ledger.Ledger, replay *ledgerReplay) {
-	firstSequence, nextSequence := retained.GetRange()
-	s.ledgerEntryCount = nextSequence - firstSequence
+func (s *replicaAudit) checkLedger() {
+	replay := &s.replay
+	firstSequence, nextSequence := s.retained.GetRange()
+	s.LedgerEntryCount = nextSequence - firstSequence
 	if replay.nextSequence == 0 {
 		replay.firstSequence, replay.nextSequence = firstSequence, firstSequence
 	}
@@ -215,8 +258,7 @@ func (s *shardSummary) checkLedger(retained *ledger.Ledger, replay *ledgerReplay
 	if firstSequence > 1 {
 		return
 	}
-	maps.DeleteFunc(replay.fingerprints, func(_, difference uint64) bool { return difference == 0 })
-	for _, account := range slices.Sorted(maps.Keys(replay.fingerprints)) {
+	for _, account := range replay.fingerprints.listNonZeroAccounts() {
 		s.addViolation("account=%d: the inventory differs from the sum of the player's ledger entries", account)
 	}
 }

@@ -72,6 +72,14 @@ func NewGenesis(shard topology.ShardID, layout topology.Layout, initialCatalog *
 
 // Load builds a shard's state from its genesis and the checkpoints after it.
 func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
+	s := newState(shard)
+	if err := s.loadRecords(reader); err != nil {
+		return nil, fmt.Errorf("load shard %s: %w", shard, err)
+	}
+	return s, nil
+}
+
+func newState(shard topology.ShardID) *State {
 	s := &State{
 		shard: shard, switches: switchSet{}, checkpoint: checkpointer{next: new(kv.Batch)},
 		drops: dropSet{byID: map[uint64]*drop{}, byListingID: map[uint64]*drop{}},
@@ -83,10 +91,7 @@ func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 	registerTable(s, &s.trades, recordTrade, s.appendTrade, s.loadTrade)
 	registerTable(s, &s.totals, recordTotals, appendTotals, loadTotals)
 	registerTable(s, &s.prices.rows, recordPrice, appendPriceRow, s.prices.loadRow)
-	if err := s.loadRecords(reader); err != nil {
-		return nil, fmt.Errorf("load shard %s: %w", shard, err)
-	}
-	return s, nil
+	return s
 }
 
 func (s *State) loadRecords(reader kv.Reader) error {

@@ -165,6 +165,9 @@ func (s *State) loadStacks(decoder *wire.Decoder) flat.Vector {
 // is none, it fails decoder and returns a placeholder.
 func (s *State) findLoadedPlayer(decoder *wire.Decoder, account uint64) *player {
 	owner := s.players.find(account)
+	if owner == nil && s.deferredPlayers != nil {
+		owner = s.loadDeferredPlayer(account)
+	}
 	if owner == nil {
 		decoder.Fail()
 		return new(player)

@@ -22,6 +22,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -95,6 +96,8 @@ type State struct {
 	ledger *ledger.Ledger
 
 	checkpoint checkpointer
+	// deferredPlayers is set by LoadParts, and has the players that are loaded on first reference.
+	deferredPlayers kv.Reader
 	applyContext
 }
 

@@ -127,15 +127,17 @@ func (t *table[V]) writeDirtyRow() bool {
 }
 
 func (t *table[V]) loadRows(reader kv.Reader) error {
-	return scanRecords(reader, t.recordType, func(key []byte, decoder *wire.Decoder) {
-		if len(key) != 8 {
-			decoder.Fail()
-			return
-		}
-		loaded := t.allocateRow(binary.BigEndian.Uint64(key))
-		loaded.isStored = true
-		t.loadValue(decoder, loaded)
-	})
+	return scanRecords(reader, t.recordType, t.loadRow)
+}
+
+func (t *table[V]) loadRow(key []byte, decoder *wire.Decoder) {
+	if len(key) != 8 {
+		decoder.Fail()
+		return
+	}
+	loaded := t.allocateRow(binary.BigEndian.Uint64(key))
+	loaded.isStored = true
+	t.loadValue(decoder, loaded)
 }
 
 func (t *table[V]) visitRecords(visit func(key, value []byte)) {

@@ -25,8 +25,14 @@ type adminService struct {
 	backend Backend
 }
 
-func (a *adminService) GetNodeStatus(ctx context.Context, _ *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	return a.backend.GetStatus(ctx)
+func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	status, err := a.backend.GetStatus(ctx)
+	if request.GetOmitTotals() {
+		for _, replica := range status.GetReplicas() {
+			replica.Totals = nil
+		}
+	}
+	return status, err
 }
 
 func (a *adminService) GetWorld(context.Context, *sunreachv1.GetWorldRequest) (*sunreachv1.WorldDocument, error) {

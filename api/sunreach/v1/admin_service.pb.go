@@ -21,9 +21,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// GetNodeStatusRequest has no parameters.
+// GetNodeStatusRequest selects the detail of a status.
 type GetNodeStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leave out the replicas' asset totals, which are nearly all of the response's size.
+	OmitTotals    bool `protobuf:"varint,1,opt,name=omit_totals,json=omitTotals,proto3" json:"omit_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -56,6 +58,13 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetNodeStatusRequest) GetOmitTotals() bool {
+	if x != nil {
+		return x.OmitTotals
+	}
+	return false
 }
 
 // NodeStatus describes one node. Counts are totals since the process started.
@@ -1333,8 +1342,10 @@ var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x91\n" +
+	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"7\n" +
+	"\x14GetNodeStatusRequest\x12\x1f\n" +
+	"\vomit_totals\x18\x01 \x01(\bR\n" +
+	"omitTotals\"\x91\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +

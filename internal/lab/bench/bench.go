@@ -44,6 +44,8 @@ type Options struct {
 	// DefersCheck leaves the final export and the check to a later run on the same
 	// world, which sets AppendsHistory and so needs no initial export either.
 	DefersCheck, AppendsHistory bool
+	// SkipsCheck ends the history with the final export, and leaves its check to checker.CheckFile.
+	SkipsCheck bool
 	// ExportsOneReplica saves most of the final export, and the comparison of replicas.
 	ExportsOneReplica bool
 	// Progress receives a line for each phase and each second.
@@ -64,7 +66,7 @@ type Options struct {
 
 	// Part and CoordinatorAddress divide the load among processes. Part 0 listens
 	// on the address, injects the faults and produces the report.
-	Part               load.Part
+	Part               Part
 	CoordinatorAddress string
 	// StartAt, if set, is the end of the warm-up on part 0's clock.
 	StartAt time.Time
@@ -163,8 +165,8 @@ func newRun(options Options) (*run, error) {
 	if options.Part.Index != 0 {
 		// Part 0 has the merged history.
 		options.HistoryPath = ""
-	} else if (options.DefersCheck || options.AppendsHistory) && options.HistoryPath == "" {
-		return nil, errors.New("deferring the check and appending to a history need a history file")
+	} else if (options.DefersCheck || options.SkipsCheck || options.AppendsHistory) && options.HistoryPath == "" {
+		return nil, errors.New("deferring or skipping the check and appending to a history need a history file")
 	}
 	return &run{Options: options, scenario: &scaled, timeline: &measure.Timeline{}}, nil
 }
@@ -178,6 +180,7 @@ type agreement struct {
 	Digest       [sha256.Size]byte
 	FirstAccount uint64
 	ClockError   time.Duration
+	Region       string
 	// Previous is the setup of the history that part 0 appends to.
 	Previous history.Setup
 }
@@ -187,8 +190,10 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	modes := []bool{r.ReusesPlayers, r.AppendsHistory, r.DefersCheck, r.ExportsOneReplica}
 	agreements, err := gather(ctx, r.parts, agreement{
-		Digest:       sha256.Sum256(fmt.Appendf(encoded, "%d %d %t %t %s", r.Seed, r.target.world.Epoch, r.ReusesPlayers, r.AppendsHistory, r.Catalog)),
+		Digest:       sha256.Sum256(fmt.Appendf(encoded, "%d %d %v %s", r.Seed, r.target.world.Epoch, modes, r.Catalog)),
+		Region:       r.Part.Region,
 		FirstAccount: uint64(time.Now().Unix()) << accountRangeBits,
 		ClockError:   r.parts.clockError,
 		Previous:     r.history.previous,
@@ -197,19 +202,24 @@ func (r *run) connectGenerator(ctx context.Context) error {
 		return err
 	}
 	previous := agreements[0].Previous
-	clockError := time.Duration(previous.ClockErrorMicroseconds) * time.Microsecond
+	var partRegions []string
 	for index, other := range agreements {
+		partRegions = append(partRegions, other.Region)
 		if other.Digest != agreements[0].Digest {
-			return fmt.Errorf("part %d has another scenario, seed, catalog or world than part 0", index)
+			return fmt.Errorf("part %d has another scenario, seed, catalog, world or export flags than part 0", index)
 		}
-		// Two parts' errors can have opposite signs.
-		clockError = max(clockError, 2*other.ClockError)
+		r.parts.maxClockError = max(r.parts.maxClockError, other.ClockError)
+	}
+	// Two parts' errors can have opposite signs.
+	clockError := max(time.Duration(previous.ClockErrorMicroseconds)*time.Microsecond, 2*r.parts.maxClockError)
+	if r.parts.regionParts, err = assignRegions(r.target.world.Regions, partRegions); err != nil {
+		return err
 	}
 	r.generator, err = load.NewGenerator(ctx, load.Config{
 		Scenario: r.scenario, World: r.target.world, Catalog: r.target.catalog, RoundTrips: r.target.roundTrips,
 		ClientOptions: client.Options{Token: r.target.profile.Token, TLS: r.target.profile.GetTLSConfig()},
 		Seed:          r.Seed, FirstAccount: agreements[0].FirstAccount, ReusesPlayers: r.ReusesPlayers,
-		Part: r.Part, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline,
+		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline,
 	})
 	if err != nil {
 		return err
@@ -232,7 +242,7 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 	if r.faults, err = newFaultRunner(r); err != nil {
 		return err
 	}
-	if !r.target.isNew && !r.AppendsHistory && r.Part.Index == 0 {
+	if !r.target.isNew && !r.AppendsHistory {
 		r.printf("Exporting the state before the run")
 		if err := r.recordState(ctx, history.PhaseInitial); err != nil {
 			return fmt.Errorf("export the initial state: %w", err)
@@ -266,12 +276,14 @@ func (r *run) shareFixtures(ctx context.Context, own *load.Fixtures) error {
 
 // createEvents fixes the time of the run, which the drops and hot listings depend on.
 func (r *run) createEvents(ctx context.Context) error {
-	if err := r.target.waitForStatus(ctx, checkReadiness); err != nil {
-		return fmt.Errorf("wait for a healthy world: %w", err)
+	if r.Part.Index == 0 {
+		if err := r.target.waitForStatus(ctx, checkReadiness); err != nil {
+			return fmt.Errorf("wait for a healthy world: %w", err)
+		}
 	}
 	// Each exchange between parts, and each read of a remote drop, takes round trips.
 	const roundTripCount = 10
-	lead := eventLead + roundTripCount*2*r.parts.clockError + r.scenario.Warmup.Duration
+	lead := eventLead + roundTripCount*2*r.parts.maxClockError + r.scenario.Warmup.Duration
 	proposals, err := gather(ctx, r.parts, r.clock.GetTimestamp(r.clock.Now()+lead))
 	if err != nil {
 		return err

@@ -14,9 +14,9 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/lab/bench"
+	"github.com/sulvane/sunreach/internal/lab/checker"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
-	"github.com/sulvane/sunreach/internal/lab/load"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 )
 
@@ -110,6 +110,22 @@ func TestUnrecordedWriteIsAViolation(t *testing.T) {
 	}
 }
 
+func TestSkippedCheckNeedsNoWorld(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	report, err := bench.Run(t.Context(), bench.Options{
+		Scenario: loadScenario(t, "testdata/small.toml"), Local: cluster.Config{Executable: clustertest.BuildExecutable(t)},
+		HistoryPath: path, SkipsCheck: true,
+	})
+	requireSafe(t, report, err)
+	verdict, err := checker.CheckFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !report.IsCheckDeferred || verdict.ViolationCount > 0 || verdict.WriteCount == 0 || verdict.PlayerCount == 0 {
+		t.Errorf("check_deferred=%t and verdict=%+v, expected a deferred check that covers writes and players", report.IsCheckDeferred, verdict)
+	}
+}
+
 func findFreeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -125,7 +141,7 @@ func runParts(t *testing.T, options ...bench.Options) (*bench.Report, error) {
 	reports, errs := make([]*bench.Report, len(options)), make([]error, len(options))
 	var parts sync.WaitGroup
 	for index, own := range options {
-		own.Part, own.CoordinatorAddress = load.Part{Index: index, Count: len(options)}, address
+		own.Part, own.CoordinatorAddress = bench.Part{Index: index, Count: len(options), Region: own.Part.Region}, address
 		parts.Go(func() { reports[index], errs[index] = bench.Run(t.Context(), own) })
 	}
 	parts.Wait()
@@ -139,7 +155,9 @@ func TestPartsShareRunsOnOneWorld(t *testing.T) {
 		Scenario: loadScenario(t, "testdata/small.toml", drop, "client.timeout=2m"), Profile: world.GetProfile(),
 		HistoryPath: filepath.Join(t.TempDir(), "history"), DefersCheck: true,
 	}
-	report, err := runParts(t, options, options, options)
+	inEurope, inOceania := options, options
+	inEurope.Part.Region, inOceania.Part.Region = "europe", "oceania"
+	report, err := runParts(t, inEurope, inEurope, inOceania)
 	requireSafe(t, report, err)
 	if report.DropRequestCount != 300 || report.DropSoldCount != 10 {
 		t.Errorf("sold %d copies to %d requests, expected 10 to 300", report.DropSoldCount, report.DropRequestCount)
@@ -163,6 +181,12 @@ func TestPartsShareRunsOnOneWorld(t *testing.T) {
 
 	if report.Coverage.DropSoldCount != 10 {
 		t.Errorf("the check covered %d sold copies, expected the 10 of the first run", report.Coverage.DropSoldCount)
+	}
+	if report.Coverage.ReplicaCount != 12 {
+		t.Errorf("the parts exported %d replicas, expected 12", report.Coverage.ReplicaCount)
+	}
+	if _, err = runParts(t, inEurope, inEurope); err == nil || !strings.Contains(err.Error(), "no part serves region oceania") {
+		t.Errorf("two parts in europe ended with %v, expected an error that names oceania", err)
 	}
 
 	options.AppendsHistory = false

@@ -60,6 +60,7 @@ func startCoordinator(ctx context.Context, address string, partCount int) (conte
 		fmt.Fprint(response, time.Now().UnixNano())
 	})
 	routes.Handle("POST /v1/rounds/{round}", c.newHandler(c.handleRound))
+	routes.Handle("POST /v1/collections/{round}", c.newHandler(c.handleCollection))
 	routes.Handle("POST /v1/history", c.newHandler(c.handleHistory))
 	routes.Handle("POST /v1/failure", c.newHandler(c.handleFailure))
 	c.server = &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
@@ -84,19 +85,28 @@ func (c *coordinator) newHandler(handle partHandler) http.HandlerFunc {
 }
 
 func (c *coordinator) handleRound(response http.ResponseWriter, request *http.Request, partIndex int) error {
-	number, err := strconv.Atoi(request.PathValue("round"))
-	if err != nil || number < 1 || number > maxRoundCount {
-		return fmt.Errorf("round=%q must be between 1 and %d", request.PathValue("round"), maxRoundCount)
-	}
-	value, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxValueSizeBytes))
-	if err != nil {
-		return err
-	}
-	values, err := c.exchange(request.Context(), number, partIndex, value)
+	values, err := c.joinRound(response, request, partIndex)
 	if err != nil {
 		return err
 	}
 	return gob.NewEncoder(response).Encode(values)
+}
+
+func (c *coordinator) handleCollection(response http.ResponseWriter, request *http.Request, partIndex int) error {
+	_, err := c.joinRound(response, request, partIndex)
+	return err
+}
+
+func (c *coordinator) joinRound(response http.ResponseWriter, request *http.Request, partIndex int) ([][]byte, error) {
+	number, err := strconv.Atoi(request.PathValue("round"))
+	if err != nil || number < 1 || number > maxRoundCount {
+		return nil, fmt.Errorf("round=%q must be between 1 and %d", request.PathValue("round"), maxRoundCount)
+	}
+	value, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxValueSizeBytes))
+	if err != nil {
+		return nil, err
+	}
+	return c.exchange(request.Context(), number, partIndex, value)
 }
 
 func (c *coordinator) exchange(ctx context.Context, number, partIndex int, value []byte) ([][]byte, error) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 
 	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/lab/checker"
@@ -30,7 +29,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.generator.Close()
-	results, err := gather(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided})
+	results, err := collect(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided})
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +37,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		return nil, fmt.Errorf("history: %w", err)
 	}
 	if r.Part.Index != 0 {
-		return nil, nil
+		return nil, r.recordFinalState(ctx)
 	}
 	measurements := measure.NewMeasurements()
 	for _, result := range results {
@@ -51,16 +50,15 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.recordTimings(report)
-	if report.IsCheckDeferred = r.DefersCheck; r.DefersCheck {
-		return report, r.recorder.Err()
+	report.IsCheckDeferred = r.DefersCheck || r.SkipsCheck
+	if err = r.recordFinalState(ctx); err == nil && !report.IsCheckDeferred {
+		err = r.checkHistory(report)
 	}
-	r.printf("Auditing the final state and checking every answer")
-	if err := r.checkHistory(ctx, report); err != nil {
+	if err != nil {
 		// The timings are still worth having, but nothing vouches for the answers.
 		report.Valid, report.InvalidReasons = false, append(report.InvalidReasons, err.Error())
-		return report, err
 	}
-	return report, nil
+	return report, err
 }
 
 // settleWorld waits until the drops' auctions have closed and no message is in transit.
@@ -75,7 +73,11 @@ func (r *run) settleWorld(ctx context.Context) (auctionWinCounts []uint64, err e
 		if count := countQueuedMessages(status); count > 0 {
 			return fmt.Errorf("%d messages are still undelivered", count)
 		}
-		return status.CheckHealth()
+		if err := status.CheckHealth(); err != nil {
+			return err
+		}
+		// Only the full status has each replica's asset totals.
+		return r.target.admin.GetStatus(ctx, status.World).CheckHealth()
 	})
 }
 
@@ -97,13 +99,25 @@ func (r *run) recordTimings(report *Report) {
 	}
 }
 
-func (r *run) checkHistory(ctx context.Context, report *Report) error {
-	if err := r.recordState(ctx, history.PhaseFinal); err != nil {
-		return fmt.Errorf("export the final state: %w", err)
+// recordFinalState completes the history, unless a later run does.
+func (r *run) recordFinalState(ctx context.Context) error {
+	if !r.DefersCheck {
+		r.printf("Exporting and auditing the final state")
+		if err := r.recordState(ctx, history.PhaseFinal); err != nil {
+			return fmt.Errorf("export the final state: %w", err)
+		}
+		if err := r.parts.mergeHistories(ctx, r.history); err != nil {
+			return fmt.Errorf("history: %w", err)
+		}
 	}
 	if err := cmp.Or(r.recorder.Err(), r.history.flush()); err != nil {
 		return fmt.Errorf("history: %w", err)
 	}
+	return nil
+}
+
+func (r *run) checkHistory(report *Report) error {
+	r.printf("Checking every answer")
 	verdict, err := checker.CheckFile(r.history.file.Name())
 	if err != nil {
 		return fmt.Errorf("check the history: %w", err)
@@ -113,14 +127,4 @@ func (r *run) checkHistory(ctx context.Context, report *Report) error {
 		report.Violations = append(report.Violations, violation.String())
 	}
 	return nil
-}
-
-func (r *run) recordState(ctx context.Context, phase history.Phase) error {
-	world, err := r.target.getWorld(ctx)
-	if err != nil {
-		return err
-	}
-	return checker.RecordState(ctx, r.recorder, phase, r.target.admin, world, admin.ExportOptions{
-		AllReplicas: phase == history.PhaseFinal && !r.ExportsOneReplica, Concurrency: runtime.GOMAXPROCS(0),
-	})
 }

@@ -64,11 +64,7 @@ func (m *monitor) start(ctx context.Context) (stop func()) {
 func (m *monitor) fetchStatus(ctx context.Context) *admin.WorldStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	world := m.target.world
-	if m.target.cluster != nil {
-		world = m.target.cluster.GetWorld()
-	}
-	return m.target.admin.GetStatus(ctx, world)
+	return m.target.admin.GetBriefStatus(ctx, m.target.getKnownWorld())
 }
 
 func (m *monitor) addSample(status *admin.WorldStatus) {

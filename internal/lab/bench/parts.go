@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/admin"
-	"github.com/sulvane/sunreach/internal/lab/load"
+	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (
@@ -23,21 +23,58 @@ const (
 	abortTimeout    = 5 * time.Second
 )
 
+// Part is one of the processes that generate a run's load.
+type Part struct {
+	Index, Count int
+	// Region names the region that the part serves. The default is region Index
+	// modulo the region count; with fewer parts than regions, region R belongs to
+	// part R modulo Count.
+	Region string
+}
+
+// assignRegions returns the indexes of the parts that serve each region.
+func assignRegions(layout topology.Layout, partRegions []string) ([][]int, error) {
+	regionParts := make([][]int, len(layout))
+	for index, name := range partRegions {
+		if name == "" {
+			for region := index % len(layout); region < len(layout); region += len(partRegions) {
+				regionParts[region] = append(regionParts[region], index)
+			}
+		} else if region, isFound := layout.FindRegion(name); isFound {
+			regionParts[region] = append(regionParts[region], index)
+		} else {
+			return nil, fmt.Errorf("part_region=%q of part %d is not a region of the world, %v", name, index, layout)
+		}
+	}
+	for region, indexes := range regionParts {
+		if len(indexes) == 0 {
+			return nil, fmt.Errorf("no part serves region %s; the parts have part_region=%q", layout[region].Name, partRegions)
+		}
+	}
+	return regionParts, nil
+}
+
 // parts connects the processes of one run through part 0's coordinator. They
 // exchange only data: IDs, times, measurements and histories.
 type parts struct {
-	load.Part
+	Part
 	baseURL string
 	client  *http.Client
 	// coordinator is set in part 0 of several.
 	coordinator *coordinator
 	roundCount  int
+	// regionParts is the result of assignRegions.
+	regionParts [][]int
+	// mergedSizeBytes is the prefix of this part's history that part 0 has.
+	mergedSizeBytes int64
 	// Part 0's wall clock is clockOffset ahead of this one, to within clockError.
 	clockOffset, clockError time.Duration
+	// maxClockError is that of the part farthest from part 0, which is half of its round trip.
+	maxClockError time.Duration
 }
 
 // joinParts returns a context that ends when another part reports a failure to part 0.
-func joinParts(ctx context.Context, part load.Part, address string) (context.Context, *parts, error) {
+func joinParts(ctx context.Context, part Part, address string) (context.Context, *parts, error) {
 	if part.Index < 0 || part.Index >= part.Count {
 		return nil, nil, fmt.Errorf("part_index=%d must be between 0 and %d", part.Index, part.Count-1)
 	}
@@ -103,6 +140,15 @@ func (p *parts) post(ctx context.Context, client *http.Client, path string, body
 
 // gather returns every part's value, by index, once all parts have called it.
 func gather[T any](ctx context.Context, p *parts, own T) ([]T, error) {
+	return exchangeValues(ctx, p, "rounds/", own)
+}
+
+// collect is gather for large values, which only part 0 gets.
+func collect[T any](ctx context.Context, p *parts, own T) ([]T, error) {
+	return exchangeValues(ctx, p, "collections/", own)
+}
+
+func exchangeValues[T any](ctx context.Context, p *parts, pathPrefix string, own T) ([]T, error) {
 	if p.Count == 1 {
 		return []T{own}, nil
 	}
@@ -110,7 +156,7 @@ func gather[T any](ctx context.Context, p *parts, own T) ([]T, error) {
 	if err := gob.NewEncoder(&encoded).Encode(own); err != nil {
 		return nil, err
 	}
-	all, err := p.exchange(ctx, encoded.Bytes())
+	all, err := p.exchange(ctx, pathPrefix, encoded.Bytes())
 	if err != nil {
 		return nil, fmt.Errorf("exchange %T with the other parts: %w", own, err)
 	}
@@ -123,21 +169,21 @@ func gather[T any](ctx context.Context, p *parts, own T) ([]T, error) {
 	return values, nil
 }
 
-func (p *parts) exchange(ctx context.Context, own []byte) (all [][]byte, err error) {
+func (p *parts) exchange(ctx context.Context, pathPrefix string, own []byte) (all [][]byte, err error) {
 	p.roundCount++
 	if p.coordinator != nil {
 		return p.coordinator.exchange(ctx, p.roundCount, 0, own)
 	}
-	body, err := p.post(ctx, p.client, "rounds/"+strconv.Itoa(p.roundCount), bytes.NewReader(own))
-	if err != nil {
+	body, err := p.post(ctx, p.client, pathPrefix+strconv.Itoa(p.roundCount), bytes.NewReader(own))
+	if err != nil || len(body) == 0 {
 		return nil, err
 	}
 	err = gob.NewDecoder(bytes.NewReader(body)).Decode(&all)
 	return all, err
 }
 
-// mergeHistories appends the other parts' histories to that of part 0. No part
-// may be recording meanwhile.
+// mergeHistories appends what the other parts have recorded since the last call
+// to the history of part 0. No part may be recording meanwhile.
 func (p *parts) mergeHistories(ctx context.Context, own *historyFile) error {
 	if p.coordinator != nil {
 		return p.coordinator.receiveHistories(ctx, own)
@@ -147,7 +193,8 @@ func (p *parts) mergeHistories(ctx context.Context, own *historyFile) error {
 	}
 	reader, err := own.newReader()
 	if err == nil {
-		_, err = p.post(ctx, p.client, "history", reader)
+		_, err = p.post(ctx, p.client, "history", io.NewSectionReader(reader, p.mergedSizeBytes, reader.Size()-p.mergedSizeBytes))
+		p.mergedSizeBytes = reader.Size()
 	}
 	return err
 }

@@ -33,7 +33,7 @@ type Report struct {
 	SendLagP99     float64  `json:"send_lag_p99_ms"`
 	ViolationCount int      `json:"violation_count"`
 	Violations     []string `json:"violations,omitempty"`
-	// IsCheckDeferred means that only a later run checks this one's answers.
+	// IsCheckDeferred means that only a later run, or checker.CheckFile, checks this one's answers.
 	IsCheckDeferred bool `json:"check_deferred,omitempty"`
 	// Coverage says how much the checker saw.
 	Coverage checker.Coverage `json:"checked"`

@@ -84,7 +84,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	addRow("Results", "%s", formatCounts(r.sumResults()))
 	addRow("Generator", "send lag p99 %s, valid: %t", formatMilliseconds(r.SendLagP99), r.Valid)
 	if r.IsCheckDeferred && r.ViolationCount == 0 {
-		addRow("Safety", "not checked until a later run ends the history")
+		addRow("Safety", "not checked until a later run or `sunreach check` reads the history")
 	} else {
 		addRow("Safety", "%d violations in %s writes, %s reads, %s players and %d replicas", r.ViolationCount,
 			formatCount(r.Coverage.WriteCount), formatCount(r.Coverage.ReadCount), formatCount(r.Coverage.PlayerCount), r.Coverage.ReplicaCount)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -30,9 +31,11 @@ type target struct {
 	profile  *profile.Profile
 	admin    *admin.Client
 	// world is the topology at the start. Its regions never change.
-	world      *topology.World
-	catalog    *catalog.Catalog
-	roundTrips [][]time.Duration
+	world *topology.World
+	// latestWorld is the newest topology that getStatus has fetched.
+	latestWorld atomic.Pointer[topology.World]
+	catalog     *catalog.Catalog
+	roundTrips  [][]time.Duration
 	// isNew is set if the run started the world, which then has no earlier state.
 	isNew bool
 	close func() error
@@ -66,6 +69,7 @@ func (r *run) openTarget(ctx context.Context) (_ *target, err error) {
 	if err != nil {
 		return nil, errors.Join(err, t.close())
 	}
+	t.latestWorld.Store(t.world)
 	for _, first := range t.world.Regions {
 		var roundTrips []time.Duration
 		for _, second := range t.world.Regions {
@@ -145,16 +149,40 @@ func (t *target) getWorld(ctx context.Context) (*topology.World, error) {
 	return t.admin.GetWorld(ctx)
 }
 
+// getKnownWorld is getWorld without a request.
+func (t *target) getKnownWorld() *topology.World {
+	if t.cluster != nil {
+		return t.cluster.GetWorld()
+	}
+	return t.latestWorld.Load()
+}
+
+// getStatus fetches the topology, which is large in a large world, only if a node has a newer one.
+func (t *target) getStatus(ctx context.Context) (*admin.WorldStatus, error) {
+	world := t.getKnownWorld()
+	status := t.admin.GetBriefStatus(ctx, world)
+	isOutdated := slices.ContainsFunc(status.Nodes, func(node admin.NodeReport) bool { return node.Status.GetTopologyVersion() > world.Version })
+	if !isOutdated {
+		return status, nil
+	}
+	world, err := t.getWorld(ctx)
+	if err != nil {
+		return status, err
+	}
+	t.latestWorld.Store(world)
+	return t.admin.GetBriefStatus(ctx, world), nil
+}
+
 // waitForStatus polls the world's status until check accepts it.
 func (t *target) waitForStatus(ctx context.Context, check func(*admin.WorldStatus) error) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	return admin.PollUntil(ctx, func() error {
-		world, err := t.getWorld(ctx)
+		status, err := t.getStatus(ctx)
 		if err != nil {
 			return err
 		}
-		return check(t.admin.GetStatus(ctx, world))
+		return check(status)
 	})
 }
 
@@ -185,5 +213,5 @@ func (t *target) getNodeStatus(ctx context.Context, node topology.Node, timeout 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return service.GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{})
+	return service.GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{OmitTotals: true})
 }

@@ -79,18 +79,23 @@ func CheckFile(path string) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open history %s: %w", path, err)
 	}
-	defer limitHeapGrowth()()
+	defer LimitHeapGrowth()()
 	return Check(recorded, runtime.GOMAXPROCS(0))
 }
 
-// limitHeapGrowth frees what the previous phase left, and keeps the heap within
+// LimitHeapGrowth frees what the previous phase left, and keeps the heap within
 // 1.5 times the live data, which reaches gigabytes at full scale. A load
 // generator runs with a far higher ratio.
-func limitHeapGrowth() (restore func()) {
-	const gcPercent = 50
+func LimitHeapGrowth() (restore func()) {
+	// The ballast is never touched. It keeps a small heap from being collected all the time.
+	const gcPercent, ballastSizeBytes = 50, 512 << 20
 	previous := debug.SetGCPercent(gcPercent)
 	debug.FreeOSMemory()
-	return func() { debug.SetGCPercent(previous) }
+	ballast := make([]byte, ballastSizeBytes)
+	return func() {
+		runtime.KeepAlive(ballast)
+		debug.SetGCPercent(previous)
+	}
 }
 
 // Check checks a history that has a final dump, on workerCount goroutines.

@@ -1,42 +1,30 @@
 package checker
 
 import (
-	"context"
 	"errors"
+	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/audit"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/lab/history"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// RecordState audits a running world and records its state.
+// NewDumpAuditor returns an Auditor that records the shards that it reads.
 //
 // The initial dump is for a world that is not empty, before the first recorded
 // call and while no other client writes. For the final dump, every write must
 // have its final result and every transfer must have had time to arrive;
 // listings may still be expiring.
-func RecordState(ctx context.Context, recorder *history.Recorder, phase history.Phase,
-	client *admin.Client, world *topology.World, options admin.ExportOptions,
-) error {
-	defer limitHeapGrowth()()
-	report, err := NewDumpAuditor(recorder, phase).AuditWorld(ctx, client, world, options)
-	if err != nil {
-		return err
-	}
-	return FinishDump(recorder, phase, report)
-}
-
-// NewDumpAuditor returns an Auditor that records the shards that it reads.
 func NewDumpAuditor(recorder *history.Recorder, phase history.Phase) *audit.Auditor {
-	return &audit.Auditor{VisitShard: func(state *economy.State, archive kv.Reader) error {
-		writer := recorder.NewWriter()
+	writers := sync.Pool{New: func() any { return recorder.NewWriter() }}
+	return &audit.Auditor{VisitPart: func(part *economy.State, archive kv.Reader) error {
+		writer := writers.Get().(*history.Writer)
+		defer writers.Put(writer)
 		defer writer.Flush()
-		return errors.Join(recordPlayers(writer, state, phase), recordObjects(writer, state, archive, phase))
+		return errors.Join(recordPlayers(writer, part, phase), recordObjects(writer, part, archive, phase))
 	}}
 }
 

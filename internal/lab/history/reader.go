@@ -122,8 +122,9 @@ func (h *History) ScanPlayers(phase Phase, workerCount int, visit func(workerInd
 			player.Player = topology.PlayerID{Region: topology.RegionID(decoder.ReadUint8()), Account: decoder.ReadUvarint()}
 			player.Version, player.PendingCount = decoder.ReadUvarint(), int(decoder.ReadUvarint())
 			player.Holdings = player.Holdings[:0]
+			var stack Stack
 			for range decoder.ReadCount() {
-				stack := Stack{Asset: uint32(decoder.ReadUvarint()), Quantity: decoder.ReadVarint()}
+				stack = Stack{Asset: stack.Asset + uint32(decoder.ReadUvarint()), Quantity: decoder.ReadVarint()}
 				player.Holdings = append(player.Holdings, Holding{stack, decoder.ReadUvarint(), Location(decoder.ReadUint8())})
 			}
 			if decoder.Err() != nil || int(player.Player.Region) >= len(h.Setup.Layout) {

@@ -126,8 +126,10 @@ func (w *Writer) RecordPlayer(phase Phase, player *PlayerState) {
 	records = binary.AppendUvarint(records, player.Version)
 	records = binary.AppendUvarint(records, uint64(player.PendingCount))
 	records = binary.AppendUvarint(records, uint64(len(player.Holdings)))
+	var previousAsset uint32
 	for _, holding := range player.Holdings {
-		records = binary.AppendUvarint(records, uint64(holding.Asset))
+		// Differences repeat, and so compress better than IDs.
+		records, previousAsset = binary.AppendUvarint(records, uint64(holding.Asset-previousAsset)), holding.Asset
 		records = binary.AppendVarint(records, holding.Quantity)
 		records = append(binary.AppendUvarint(records, holding.Serial), byte(holding.Location))
 	}

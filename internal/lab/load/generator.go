@@ -27,12 +27,7 @@ import (
 // workerPeakRate is the rate of requests for which one worker is provisioned.
 const workerPeakRate = 60_000
 
-// Part is one of the processes that generate a run's load. With at least as
-// many parts as regions, part Index serves region Index modulo the region
-// count. With fewer, region R belongs to part R modulo Count.
-type Part struct{ Index, Count int }
-
-// Config describes a Generator. All but Part and Recorder is the same in every part.
+// Config describes a Generator. All but PartIndex and Recorder is the same in every part.
 type Config struct {
 	// Scenario has been scaled, and lists the regions in the order of World.
 	Scenario *scenario.Scenario
@@ -48,10 +43,12 @@ type Config struct {
 	FirstAccount uint64
 	// ReusesPlayers skips the population's grants, which an earlier run has made.
 	ReusesPlayers bool
-	Part          Part
-	Clock         measure.Clock
-	Recorder      *history.Recorder
-	Timeline      *measure.Timeline
+	// RegionParts has, for each region, the indexes of the processes that share its load.
+	RegionParts [][]int
+	PartIndex   int
+	Clock       measure.Clock
+	Recorder    *history.Recorder
+	Timeline    *measure.Timeline
 }
 
 // Generator runs one part of a scenario. Its phases are Seed, CreateEvents and
@@ -88,32 +85,24 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 func (g *Generator) addWorkers() {
 	var workerCount uint64
 	add := func(owner int, w *worker) {
-		if workerCount++; owner == g.config.Part.Index {
+		if workerCount++; owner == g.config.PartIndex {
 			w.Generator, w.history, w.measurements = g, g.config.Recorder.NewWriter(), measure.NewMeasurements()
 			w.random = rand.New(rand.NewPCG(g.config.Seed, workerCount))
 			g.workers = append(g.workers, w)
 		}
 	}
 	for region := range g.regions {
-		parts := g.listParts(region)
+		parts := g.config.RegionParts[region]
 		count := (g.getWorkerCount(topology.RegionID(region)) + len(parts) - 1) / len(parts) * len(parts)
 		for index := range count {
 			add(parts[index%len(parts)], &worker{region: topology.RegionID(region), index: index, count: count})
 		}
 	}
 	for _, replay := range g.replays {
-		owner := g.listParts(int(replay.original.region))[0]
+		owner := g.config.RegionParts[replay.original.region][0]
 		add(owner, &worker{region: replay.original.region, count: 1, ownTraffic: replay.original, isCrashing: true})
 		add(owner, &worker{region: replay.repeated.region, count: 1, ownTraffic: replay.repeated})
 	}
-}
-
-func (g *Generator) listParts(region int) []int {
-	parts := []int{region % g.config.Part.Count}
-	for part := region + len(g.regions); part < g.config.Part.Count; part += len(g.regions) {
-		parts = append(parts, part)
-	}
-	return parts
 }
 
 func (g *Generator) getWorkerCount(region topology.RegionID) int {

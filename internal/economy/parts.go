@@ -1,0 +1,84 @@
+package economy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
+)
+
+// partPlayerCount keeps a part of players within a core's cache.
+const partPlayerCount = 2048
+
+var playerPrefix = []byte{kv.SpaceState, recordPlayer}
+
+// withoutPlayers is a Reader whose scan of the players is empty.
+type withoutPlayers struct{ kv.Reader }
+
+func (r withoutPlayers) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if bytes.HasPrefix(lower, playerPrefix) {
+		return nil
+	}
+	return r.Reader.Scan(lower, upper, visit)
+}
+
+// LoadParts loads a shard as a sequence of read-only states, so that an audit
+// needs no memory for all players at once. Each record is in exactly one part.
+// The first has everything but the players that no other record refers to; the
+// others have only players. Equal states give equal parts.
+//
+// visit also gets the reader that the part was loaded from.
+func LoadParts(shard topology.ShardID, reader kv.Reader, visit func(part *State, source kv.Reader) error) error {
+	first := newState(shard)
+	first.deferredPlayers = reader
+	if err := first.loadRecords(withoutPlayers{reader}); err != nil {
+		return fmt.Errorf("load shard %s: %w", shard, err)
+	}
+	if err := visit(first, reader); err != nil {
+		return err
+	}
+	genesis := kv.NewMemory()
+	genesis.Apply(NewGenesis(shard, first.layout, first.catalog))
+	part, err := Load(shard, genesis)
+	if err != nil {
+		return err
+	}
+	err = kv.ScanPrefix(reader, playerPrefix, func(key, value []byte) (err error) {
+		if len(key) == 8 && first.players.find(binary.BigEndian.Uint64(key)) != nil {
+			return nil
+		}
+		if part.players.rows.Len() == partPlayerCount {
+			if err := visit(part, genesis); err != nil {
+				return err
+			}
+			if part, err = Load(shard, genesis); err != nil {
+				return err
+			}
+		}
+		return part.loadPlayerRecord(key, value)
+	})
+	if err != nil {
+		return fmt.Errorf("load the players of shard %s: %w", shard, err)
+	}
+	return visit(part, genesis)
+}
+
+func (s *State) loadPlayerRecord(key, value []byte) error {
+	decoder := wire.NewDecoder(value)
+	if s.players.loadRow(key, &decoder); decoder.Err() != nil || decoder.Len() != 0 {
+		return wire.ErrMalformed
+	}
+	return nil
+}
+
+// loadDeferredPlayer returns nil if the player's record is missing or malformed.
+func (s *State) loadDeferredPlayer(account uint64) *playerRow {
+	key := s.players.formatKey(account)
+	if value, err := s.deferredPlayers.Get(key); err != nil || value == nil || s.loadPlayerRecord(key[len(playerPrefix):], value) != nil {
+		return nil
+	}
+	return s.players.find(account)
+}

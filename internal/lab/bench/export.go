@@ -1,0 +1,72 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/lab/checker"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// recordState audits the world and records its state. Each part exports a share
+// of its own region's shards into its own history, and part 0 completes the audit.
+func (r *run) recordState(ctx context.Context, phase history.Phase) error {
+	defer checker.LimitHeapGrowth()()
+	world, err := r.target.getWorld(ctx)
+	if err != nil {
+		return err
+	}
+	options := admin.ExportOptions{AllReplicas: phase == history.PhaseFinal && !r.ExportsOneReplica, Concurrency: runtime.GOMAXPROCS(0)}
+	if r.Part.Count > 1 {
+		options.Group = r.parts
+	}
+	auditor := checker.NewDumpAuditor(r.recorder, phase)
+	cut, err := auditor.AddExports(ctx, r.target.admin, world, options)
+	if err != nil {
+		return err
+	}
+	all, err := collect(ctx, r.parts, auditor.GetFindings())
+	if err != nil || r.Part.Index != 0 {
+		return err
+	}
+	for _, findings := range all[1:] {
+		auditor.AddFindings(findings)
+	}
+	report, err := auditor.Finish(world.Regions, cut)
+	if err != nil {
+		return err
+	}
+	return checker.FinishDump(r.recorder, phase, report)
+}
+
+// OwnsShard implements admin.ExportGroup.
+func (p *parts) OwnsShard(shard topology.ShardID) bool {
+	indexes := p.regionParts[shard.Region()]
+	return indexes[shard.Index()%len(indexes)] == p.Index
+}
+
+// cutProposal is one part's arguments of Agree.
+type cutProposal struct {
+	Cut     hlc.Timestamp
+	Failure string
+}
+
+// Agree implements admin.ExportGroup.
+func (p *parts) Agree(ctx context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error) {
+	own := cutProposal{Cut: cut}
+	if failure != nil {
+		own.Failure = failure.Error()
+	}
+	proposals, err := gather(ctx, p, own)
+	for index, proposal := range proposals {
+		if cut = max(cut, proposal.Cut); proposal.Failure != "" {
+			err = errors.Join(err, fmt.Errorf("part %d: %s", index, proposal.Failure))
+		}
+	}
+	return cut, err
+}
