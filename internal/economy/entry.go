@@ -25,17 +25,6 @@ const (
 	partAcknowledgement
 )
 
-// The kinds of timer.
-const (
-	timerListing = iota
-	timerTrade
-	timerDrop
-)
-
-// maxTimersPerEntry bounds the time that an entry spends on closing listings,
-// so that mass expiry is spread over many entries instead of delaying one.
-const maxTimersPerEntry = 256
-
 // EntryBuilder encodes log entries. The zero value is ready to use.
 type EntryBuilder struct {
 	parts []byte
@@ -86,6 +75,7 @@ func GetEntryTimestamp(entry []byte) hlc.Timestamp {
 // Apply executes the committed entry at index and overwrites output. Due timers
 // fire first. An empty entry, such as a Raft configuration change, does nothing.
 func (s *State) Apply(index uint64, entry []byte, output *Output) {
+	previousTimestamp := s.now
 	s.now = max(s.now, GetEntryTimestamp(entry))
 	output.reset(s.now)
 	if len(entry) == 0 {
@@ -100,7 +90,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.keys.Advance(s.now)
 	s.ledger.Advance(s.now)
 	s.pruneArchive()
-	s.fireTimers()
+	s.fireTimers(previousTimestamp)
 
 	if err := s.decodeParts(entry[entryHeaderSizeBytes:]); err != nil {
 		panic(fmt.Sprintf("economy: shard %s: entry at index=%d: %v", s.shard, index, err))
@@ -155,24 +145,5 @@ func (s *State) applyPart(part *entryPart) {
 		})
 	case partAcknowledgement:
 		s.outbox.Acknowledge(part.batch.Destination, part.batch.Lane, part.batch.FirstSequence)
-	}
-}
-
-func (s *State) fireTimers() {
-	for range maxTimersPerEntry {
-		timer, handle := s.timers.Peek()
-		if handle == 0 || timer.Deadline > s.now {
-			return
-		}
-		// Each handler removes or replaces its timer.
-		switch timer.Kind {
-		case timerListing:
-			s.expireListing(s.listings.find(timer.ID))
-		case timerTrade:
-			s.closeTrade(s.trades.find(timer.ID), tradeExpired)
-		case timerDrop:
-			s.fireDropTimer(s.drops.byID[timer.ID])
-		}
-		s.deliverLocalMessages()
 	}
 }

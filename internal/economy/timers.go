@@ -1,0 +1,52 @@
+package economy
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/hlc"
+)
+
+// The kinds of timer.
+const (
+	timerListing = iota
+	timerTrade
+	timerDrop
+)
+
+// Timers that are due together fire at a rate in log time, so that mass expiry
+// takes a small part of each commit round, however frequent the rounds are.
+const (
+	// timerInterval is the time per timer while timers are punctual. Each
+	// catchUpDelay that they are late adds that rate again, so a backlog ends.
+	timerInterval = 250 * time.Microsecond
+	catchUpDelay  = time.Second
+
+	minTimersPerEntry, maxTimersPerEntry = 4, 256
+)
+
+// getTimerBudget returns how many timers the entry after previousTimestamp may fire.
+func (s *State) getTimerBudget(previousTimestamp hlc.Timestamp) int {
+	earliest, _ := s.timers.Peek()
+	punctualCount := min(int64(s.now-previousTimestamp)/timerInterval.Microseconds(), maxTimersPerEntry)
+	catchUpCount := punctualCount * int64(max(0, s.now-earliest.Deadline)) / catchUpDelay.Microseconds()
+	return int(min(max(punctualCount+catchUpCount, minTimersPerEntry), maxTimersPerEntry))
+}
+
+func (s *State) fireTimers(previousTimestamp hlc.Timestamp) {
+	for range s.getTimerBudget(previousTimestamp) {
+		timer, handle := s.timers.Peek()
+		if handle == 0 || timer.Deadline > s.now {
+			return
+		}
+		// Each handler removes or replaces its timer.
+		switch timer.Kind {
+		case timerListing:
+			s.expireListing(s.listings.find(timer.ID))
+		case timerTrade:
+			s.closeTrade(s.trades.find(timer.ID), tradeExpired)
+		case timerDrop:
+			s.fireDropTimer(s.drops.byID[timer.ID])
+		}
+		s.deliverLocalMessages()
+	}
+}
