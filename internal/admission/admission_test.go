@@ -77,7 +77,7 @@ func TestKeysShareTheBudgetByCost(t *testing.T) {
 
 func TestHotKeyTrackerReportsOnlyFrequentKeys(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	var tracker HotKeyTracker[uint64]
+	tracker := HotKeyTracker[uint64]{Window: time.Second}
 	for index := range 60_000 {
 		key := uint64(7)
 		if random.IntN(3) == 0 {

@@ -8,7 +8,6 @@ import (
 
 const (
 	hotKeyCounterCount = 16
-	hotKeyWindow       = time.Second
 	// hotKeySamplePeriod is prime, so that it does not align with batch sizes.
 	hotKeySamplePeriod = 17
 	minHotKeyRate      = 500
@@ -25,9 +24,11 @@ type hotKeyCounter[K comparable] struct {
 	count int
 }
 
-// HotKeyTracker finds the most frequent keys for status reports, with the
-// Misra-Gries algorithm over a sample. Admission does not depend on it.
+// HotKeyTracker finds the most frequent keys, with the Misra-Gries algorithm over a sample.
 type HotKeyTracker[K comparable] struct {
+	// Window is the time over which rates are measured.
+	Window time.Duration
+
 	counters        [hotKeyCounterCount]hotKeyCounter[K]
 	requestCount    uint64
 	windowStartedAt time.Duration
@@ -68,7 +69,7 @@ func (t *HotKeyTracker[K]) ListHotKeys(now time.Duration) []HotKey[K] {
 
 func (t *HotKeyTracker[K]) rotateWindow(now time.Duration) {
 	elapsed := now - t.windowStartedAt
-	if elapsed < hotKeyWindow {
+	if elapsed < t.Window {
 		return
 	}
 	t.previousWindow = nil

@@ -4,6 +4,7 @@
 // Keys are served by deficit round robin, new keys first. A request is shed
 // when it has waited too long, which under round robin happens only to the
 // keys that exceed their share, or to all keys when the shard is overloaded.
+// In front of the queue, a Limiter sheds a hot key that slows commits down.
 package admission
 
 import (

@@ -17,7 +17,7 @@ func (s *State) executeBid(request *command.Command, bidder *playerRow) command.
 	if result := s.checkPayment(request, bidder, request.Currency, request.Price); result.Code != 0 {
 		return result
 	}
-	if isDropAuctionID(request.Target) {
+	if IsDropAuctionID(request.Target) {
 		if result := s.checkDropBid(request.Target, bidder); result.Code != 0 {
 			return result
 		}

@@ -30,7 +30,8 @@ const (
 	dropAuctionSequenceBits = 31
 )
 
-func isDropAuctionID(id uint64) bool { return getObjectKind(id) == objectDropAuction }
+// IsDropAuctionID reports whether id is the listing of a drop's auctioned copy.
+func IsDropAuctionID(id uint64) bool { return getObjectKind(id) == objectDropAuction }
 
 // dropDefinition is what every shard knows about a drop. Only the shard that
 // created the drop changes it; the others keep the highest version.

@@ -167,7 +167,7 @@ func (s *State) executeBuy(request *command.Command, buyer *playerRow) command.R
 	if !isRepresentable {
 		return newResult(command.CodeAmountOverflow)
 	}
-	if isDropAuctionID(request.Target) {
+	if IsDropAuctionID(request.Target) {
 		return newResult(command.CodeWrongListingKind)
 	}
 	if result := s.checkPayment(request, buyer, request.Currency, maxPrice); result.Code != 0 {

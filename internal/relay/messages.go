@@ -52,6 +52,8 @@ type Acknowledgement struct {
 	ResumeSequence uint64
 	// Timestamp is not before that of the entry that applied Sequence.
 	Timestamp hlc.Timestamp
+	// IsCongested asks the source to admit fewer writes to the destination's hot keys.
+	IsCongested bool
 }
 
 // Append appends the acknowledgement's encoding to buffer.
@@ -59,7 +61,7 @@ func (a *Acknowledgement) Append(buffer []byte) []byte {
 	for _, field := range [...]uint64{uint64(a.Source), uint64(a.Destination), uint64(a.Lane), uint64(a.Origin), a.Generation, a.Sequence, a.ResumeSequence} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return binary.LittleEndian.AppendUint64(buffer, uint64(a.Timestamp))
+	return binary.LittleEndian.AppendUint64(wire.AppendBool(buffer, a.IsCongested), uint64(a.Timestamp))
 }
 
 // Decode reads a value written by Append.
@@ -67,7 +69,7 @@ func (a *Acknowledgement) Decode(decoder *wire.Decoder) {
 	a.Source, a.Destination = topology.ShardID(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint())
 	a.Lane, a.Origin = outbox.Lane(decoder.ReadUvarint()), topology.NodeID(decoder.ReadUvarint())
 	a.Generation, a.Sequence, a.ResumeSequence = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	a.Timestamp = hlc.Timestamp(decoder.ReadUint64())
+	a.IsCongested, a.Timestamp = decoder.ReadBool(), hlc.Timestamp(decoder.ReadUint64())
 }
 
 // channelKey identifies a channel at one of its ends.

@@ -40,8 +40,9 @@ type Receiver struct {
 	inbox       *outbox.Inbox
 	channels    map[channelKey]*inboundChannel
 	// The senders' windows bound the queues.
-	queues     [outbox.LaneCount]deque.Deque[outbox.Batch]
-	unreported []*inboundChannel
+	queues      [outbox.LaneCount]deque.Deque[outbox.Batch]
+	unreported  []*inboundChannel
+	isCongested bool
 }
 
 // NewReceiver returns a Receiver that continues from inbox's high-water marks.
@@ -121,6 +122,9 @@ func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID
 	}
 }
 
+// SetCongested sets what later acknowledgements say about the shard.
+func (r *Receiver) SetCongested(isCongested bool) { r.isCongested = isCongested }
+
 // NeedsReport reports whether any channel may need an acknowledgement.
 func (r *Receiver) NeedsReport() bool { return len(r.unreported) > 0 }
 
@@ -132,7 +136,7 @@ func (r *Receiver) Report(timestamp hlc.Timestamp, send func(nextHop topology.No
 		if mark > channel.reportedSequence || channel.needsReply {
 			acknowledgement := Acknowledgement{
 				Source: channel.remote, Destination: r.destination, Lane: channel.lane,
-				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp,
+				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp, IsCongested: r.isCongested,
 			}
 			if channel.hasGap {
 				acknowledgement.ResumeSequence = channel.queuedSequence + 1

@@ -115,5 +115,8 @@ func (e *Engine) acceptAcknowledgement(acknowledgement relay.Acknowledgement) {
 		// messages, or a cut between them would lose the messages.
 		leader.observeTimestamp(acknowledgement.Timestamp)
 		leader.sender.Acknowledge(acknowledgement, e.now)
+		if acknowledgement.IsCongested {
+			leader.observeCongestion(acknowledgement.Destination)
+		}
 	}
 }

@@ -32,8 +32,9 @@ const (
 var admissionLimits = admission.Limits{MaxDelay: 100 * time.Millisecond, MaxKeyLength: 1 << 14, MaxLength: 1 << 17}
 
 type proposal struct {
-	index uint64
-	calls []*Call
+	index      uint64
+	calls      []*Call
+	proposedAt time.Duration
 }
 
 // keyLookup is a write that needs its idempotency key read from disk.
@@ -61,6 +62,12 @@ type leader struct {
 	hotKeys   admission.HotKeyTracker[trackedKey]
 	shedCount uint64
 
+	limiter *admission.Limiter[rateKey]
+	// commitLatency is the mean time from proposal to apply.
+	commitLatency time.Duration
+	// congestedUntil has the destinations that have reported congestion.
+	congestedUntil map[topology.ShardID]time.Duration
+
 	unstartedLookups []keyLookup
 	lookupCount      int
 
@@ -79,14 +86,17 @@ type leader struct {
 
 func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 	l := &leader{
-		engine:    engine,
-		replica:   replica,
-		term:      term,
-		isServing: true,
-		timestamp: replica.GetTimestamp(),
-		sender:    relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),
-		receiver:  relay.NewReceiver(replica.shard, replica.Inbox()),
+		engine:         engine,
+		replica:        replica,
+		term:           term,
+		isServing:      true,
+		hotKeys:        admission.HotKeyTracker[trackedKey]{Window: time.Second},
+		congestedUntil: map[topology.ShardID]time.Duration{},
+		timestamp:      replica.GetTimestamp(),
+		sender:         relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),
+		receiver:       relay.NewReceiver(replica.shard, replica.Inbox()),
 	}
+	l.limiter = admission.NewLimiter(engine.world.Regions[replica.shard.Region()].ShardCount, l.getKeyStatus)
 	l.queue = admission.NewQueue(admissionLimits, l.shedCall)
 	l.reads.confirmed = admission.NewQueue(admissionLimits, func(call *Call) { engine.failCall(call, command.CodeOverloaded) })
 	return l
@@ -114,10 +124,13 @@ func (l *leader) enqueueWrite(call *Call) {
 	header := command.Peek(call.Command)
 	call.key = header.Key
 	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
-	if l.isLikelyDuplicate(call) && l.answerDuplicate(call) {
-		return
+	switch {
+	case l.isLikelyDuplicate(call) && l.answerDuplicate(call):
+	case l.isWithinRateLimit(&header):
+		l.queue.Enqueue(call, header.FairnessKey, 1+len(call.Command)/costUnitSizeBytes, l.engine.now)
+	default:
+		l.shedCall(call)
 	}
-	l.queue.Enqueue(call, header.FairnessKey, 1+len(call.Command)/costUnitSizeBytes, l.engine.now)
 }
 
 // isLikelyDuplicate spares first attempts a lookup on the event loop. Clients
@@ -232,7 +245,7 @@ func (l *leader) propose(isTick bool) {
 		}
 		return
 	}
-	l.proposals.PushBack(proposal{index, calls})
+	l.proposals.PushBack(proposal{index, calls, engine.now})
 }
 
 // takeProposal returns the calls of the entry at index, if this leader proposed it.
@@ -240,7 +253,9 @@ func (l *leader) takeProposal(index, term uint64) (calls []*Call, isOwn bool) {
 	if term != l.term || l.proposals.Len() == 0 || l.proposals.At(0).index != index {
 		return nil, false
 	}
-	return l.proposals.PopFront().calls, true
+	own := l.proposals.PopFront()
+	l.observeCommitLatency(l.engine.now - own.proposedAt)
+	return own.calls, true
 }
 
 func (l *leader) recycleCalls(calls []*Call) {

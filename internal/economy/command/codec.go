@@ -24,6 +24,8 @@ type Header struct {
 	Target uint64
 	// FairnessKey is Target for buys and bids, and otherwise the player's account.
 	FairnessKey uint64
+	// Recipient is set for a transfer.
+	Recipient topology.PlayerID
 }
 
 // HasTargetKey reports whether FairnessKey is a listing or drop.
@@ -43,6 +45,12 @@ func Peek(encoded []byte) Header {
 	}
 	if header.Operation.getFields().contains(fieldTarget) {
 		header.Target = decoder.ReadUvarint()
+	}
+	if header.Operation == OperationTransfer {
+		if hasExpectedVersion := decoder.ReadBool(); hasExpectedVersion {
+			decoder.ReadUvarint()
+		}
+		header.Recipient = ReadPlayer(&decoder)
 	}
 	header.FairnessKey = header.Player.Account
 	if header.HasTargetKey() {

@@ -43,7 +43,10 @@ func TestEveryOperationRoundTrips(t *testing.T) {
 		if !bytes.Equal(decoded.Append(nil), encoded) {
 			t.Errorf("%s changed in a round trip: %+v", operation, decoded)
 		}
-		expected := Header{decoded.Key, decoded.Player, operation, decoded.Target, decoded.Player.Account}
+		expected := Header{Key: decoded.Key, Player: decoded.Player, Operation: operation, Target: decoded.Target, FairnessKey: decoded.Player.Account}
+		if operation == OperationTransfer {
+			expected.Recipient = decoded.Counterparty
+		}
 		if operation.HasPayment() {
 			expected.FairnessKey = decoded.Target
 		}
