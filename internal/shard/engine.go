@@ -102,8 +102,10 @@ type Engine struct {
 
 	entryBuilder economy.EntryBuilder
 	completions  completions
-	callCount    int
-	statistics   statistics
+	// readingLeaders is the buffer of serveReads.
+	readingLeaders []*leader
+	callCount      int
+	statistics     statistics
 }
 
 // NewEngine returns an Engine that recovers the replicas in config's storage.
@@ -203,6 +205,7 @@ func (e *Engine) Flush() {
 	}
 	e.retryUnrouted()
 	e.relayMessages()
+	e.serveReads()
 	e.sendFrames()
 	e.completions.deliver()
 }
@@ -323,7 +326,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 	}
 	if leader := replica.leader; leader != nil {
 		leader.isServing = status.IsServing
-		leader.serveReads(status.ConfirmedReadTicket)
+		leader.admitReads(status.ConfirmedReadTicket)
 	}
 }
 

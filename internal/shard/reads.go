@@ -12,7 +12,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/executor"
-	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/routing"
 )
 
@@ -22,6 +21,8 @@ const (
 	// round. A read costs one unit, and one more per rowsPerCostUnit that it may return.
 	maxReadCostPerCycle = 1024
 	rowsPerCostUnit     = 50
+	// parallelReadCount is the number of reads from which waking other threads pays off.
+	parallelReadCount = 96
 	// readRetryTimeout covers ReadIndex requests that Raft drops silently.
 	readRetryTimeout = 250 * time.Millisecond
 )
@@ -29,6 +30,12 @@ const (
 type ticketedRead struct {
 	call   *Call
 	ticket uint64
+}
+
+type admittedRead struct {
+	call     *Call
+	response *sunreachv1.ReadResponse
+	readDisk economy.DiskQuery
 }
 
 // readQueue holds reads until a quorum has confirmed, after they arrived, that
@@ -39,6 +46,8 @@ type readQueue struct {
 	requestedAt time.Duration
 	// confirmed is fair between keys, as the queue of writes is.
 	confirmed *admission.Queue[*Call]
+	// admitted is empty between cycles.
+	admitted []admittedRead
 }
 
 func (q *readQueue) drain(visit func(*Call)) {
@@ -79,7 +88,8 @@ func (l *leader) requestReads() {
 	reads.unrequested = truncate(reads.unrequested)
 }
 
-func (l *leader) serveReads(confirmedTicket uint64) {
+// admitReads selects the reads that serveReads answers in this cycle.
+func (l *leader) admitReads(confirmedTicket uint64) {
 	reads := &l.reads
 	for reads.requested.Len() > 0 && reads.requested.At(0).ticket <= confirmedTicket {
 		call := reads.requested.PopFront().call
@@ -91,7 +101,9 @@ func (l *leader) serveReads(confirmedTicket uint64) {
 		reads.confirmed.Enqueue(call, key.ObjectID^xxhash.Sum64String(key.Player), estimateReadCost(call.Query), l.engine.now)
 	}
 	l.engine.drainCalls(l.replica)
-	reads.confirmed.Dequeue(maxReadCostPerCycle, l.engine.now, l.executeRead)
+	reads.confirmed.Dequeue(maxReadCostPerCycle, l.engine.now, func(call *Call) {
+		reads.admitted = append(reads.admitted, admittedRead{call: call})
+	})
 }
 
 // readRecordedResult resolves a duplicate write, once leadership is confirmed.
@@ -119,12 +131,44 @@ func estimateReadCost(request *sunreachv1.ReadRequest) int {
 	return 1 + int(rowCount/rowsPerCostUnit)
 }
 
-func (l *leader) executeRead(call *Call) {
-	if response, readDisk := l.replica.Query(call.Query); readDisk == nil {
-		l.completeRead(call, response)
-	} else {
-		l.startDiskRead(call, readDisk)
+// serveReads answers the confirmed reads of the shards that this node leads.
+func (e *Engine) serveReads() {
+	leaders, readCount := e.readingLeaders, 0
+	for _, replica := range e.replicas {
+		if leader := replica.leader; leader != nil && len(leader.reads.admitted) > 0 {
+			leaders, readCount = append(leaders, leader), readCount+len(leader.reads.admitted)
+		}
 	}
+	if len(leaders) > 1 && readCount >= parallelReadCount {
+		e.executor.RunParallel(len(leaders), func(index int) { leaders[index].executeReads() })
+	} else {
+		for _, leader := range leaders {
+			leader.executeReads()
+		}
+	}
+	for _, leader := range leaders {
+		leader.finishReads()
+	}
+	e.readingLeaders = truncate(leaders)
+}
+
+// executeReads touches nothing of the Engine, so shards may run it concurrently.
+func (l *leader) executeReads() {
+	for index := range l.reads.admitted {
+		read := &l.reads.admitted[index]
+		read.response, read.readDisk = l.replica.Query(read.call.Query)
+	}
+}
+
+func (l *leader) finishReads() {
+	for _, read := range l.reads.admitted {
+		if read.readDisk == nil {
+			l.completeRead(read.call, read.response)
+		} else {
+			l.startDiskRead(read.call, read.readDisk)
+		}
+	}
+	l.reads.admitted = truncate(l.reads.admitted)
 }
 
 func (l *leader) completeRead(call *Call, response *sunreachv1.ReadResponse) {
@@ -132,7 +176,7 @@ func (l *leader) completeRead(call *Call, response *sunreachv1.ReadResponse) {
 	l.engine.completeCall(call)
 }
 
-func (l *leader) startDiskRead(call *Call, readDisk func(kv.Reader) (*sunreachv1.ReadResponse, error)) {
+func (l *leader) startDiskRead(call *Call, readDisk economy.DiskQuery) {
 	if l.lookupCount >= maxLookupCount {
 		l.engine.failCall(call, command.CodeOverloaded)
 		return
