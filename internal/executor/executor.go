@@ -15,6 +15,8 @@ const (
 	QueueLookup
 	// QueueBulk runs long tasks, such as loading a shard, concurrently.
 	QueueBulk
+	// QueueApply applies the entries of followers concurrently.
+	QueueApply
 	// QueueCount is the number of queues.
 	QueueCount
 )

@@ -13,6 +13,7 @@ var workerCounts = [executor.QueueCount]int{
 	executor.QueueStore:  1,
 	executor.QueueLookup: 8,
 	executor.QueueBulk:   8,
+	executor.QueueApply:  8,
 }
 
 type task struct{ work, done func() }

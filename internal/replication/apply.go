@@ -14,13 +14,13 @@ const parallelApplyBytes = 12 << 10
 // applyTask is the part of a group's committed entries that one cycle applies.
 type applyTask struct {
 	group   *group
+	machine Machine
 	entries []*raftpb.Entry
 }
 
 func (t applyTask) run() {
-	machine := t.group.data.machine
 	for _, entry := range t.entries {
-		machine.Apply(entry.GetIndex(), entry.GetTerm(), getCommandData(entry))
+		t.machine.Apply(entry.GetIndex(), entry.GetTerm(), getCommandData(entry))
 	}
 }
 
@@ -33,7 +33,7 @@ func getCommandData(entry *raftpb.Entry) []byte {
 }
 
 func (g *group) canApply() bool {
-	if len(g.committed) == 0 || g.data.machine == nil {
+	if len(g.committed) == 0 || g.data.machine == nil || g.backgroundApply != nil {
 		return false
 	}
 	// A capture that is due must wait for the checkpoint in progress.
@@ -51,7 +51,7 @@ func (h *Host) applyCommitted() {
 		if count < 0 {
 			count = len(group.committed)
 		}
-		tasks = append(tasks, applyTask{group, group.committed[:count]})
+		tasks = append(tasks, applyTask{group, group.data.machine, group.committed[:count]})
 		sizeBytes += sumDataBytes(group.committed[:count])
 		group.committed = group.committed[count:]
 	}
@@ -64,6 +64,7 @@ func (h *Host) applyCommitted() {
 	}
 	for _, task := range tasks {
 		task.group.finishApply(task.entries)
+		task.group.tryTakeover()
 	}
 	clear(tasks)
 	h.applyTasks = tasks
@@ -77,7 +78,6 @@ func (g *group) finishApply(entries []*raftpb.Entry) {
 		}
 	}
 	g.acknowledgeApplied(entries)
-	g.tryTakeover()
 	g.releaseReads()
 }
 

@@ -49,6 +49,7 @@ func (h *Host) CaptureBefore(shard topology.ShardID, isAfterCut func(data []byte
 	case len(group.captures) >= maxCaptureCount:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrTooManyCaptures))
 	default:
+		group.finishBackgroundApply()
 		group.captures = append(group.captures, &capture{isAfterCut: isAfterCut, done: done, expiresAt: h.now + captureTimeout})
 	}
 }

@@ -89,6 +89,7 @@ func (h *Host) beginDueCheckpoint() bool {
 }
 
 func (g *group) beginCheckpoint(captures []*capture) {
+	g.finishBackgroundApply()
 	g.data.checkpointJob = &checkpointJob{metadata: g.data.checkpointMetadata, captures: captures}
 	g.data.machine.BeginCheckpoint()
 }

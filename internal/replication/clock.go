@@ -83,3 +83,11 @@ func (h *Host) GetWallTime() hlc.Timestamp {
 	}
 	return h.clock.localWall.Add(-h.clock.offset)
 }
+
+// GetDelayUntilMultiple returns the time until the next multiple of period, on
+// the cell's clock, that is at least a quarter period away. Timers that use it
+// fire together on all nodes of the cell, and so share frames and wake-ups.
+func (h *Host) GetDelayUntilMultiple(period time.Duration) time.Duration {
+	wall := time.Duration(h.GetWallTime()) * time.Microsecond
+	return (wall + period + period/4).Truncate(period) - wall
+}

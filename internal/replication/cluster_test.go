@@ -94,6 +94,9 @@ func newCluster(t testing.TB, seed uint64, shardCount int, cellSizes ...int) *cl
 		histories:      map[topology.ShardID]*history{},
 		wrapStore:      func(n *node) storage.Store { return n.disk.store },
 	}
+	if seed%2 == 1 {
+		c.tuning.BackgroundApplyBytes = 1
+	}
 	c.shards = c.world.Regions.ListShards()
 	for _, shard := range c.shards {
 		c.histories[shard] = &history{digests: map[uint64]uint64{}, leaders: map[uint64]*process{}}

@@ -34,6 +34,10 @@ type Machine interface {
 	// entries, and otherwise stays valid and immutable. Machines of different
 	// shards may be called concurrently, so Apply must not call the Host.
 	Apply(index, term uint64, data []byte)
+	// CanApplyInBackground reports whether Apply may now run concurrently with the
+	// event loop, which must call Host.AcquireMachine before it accesses the state
+	// of a shard that it does not serve.
+	CanApplyInBackground() bool
 	// BeginCheckpoint starts a checkpoint of the current state.
 	BeginCheckpoint()
 	// ContinueCheckpoint does a bounded amount of work; Apply calls may come in
@@ -58,7 +62,7 @@ type Config struct {
 	Tuning Tuning
 
 	// Send takes ownership of frame. isBulk marks snapshot data, which must not
-	// delay other frames.
+	// delay other frames. It is also called off the event loop, after a log write.
 	Send func(to topology.NodeID, isBulk bool, frame []byte)
 	// LoadMachine builds a machine from a checkpoint, off the event loop. The
 	// machine may be discarded without a call to OnMachine.
@@ -84,13 +88,18 @@ type Tuning struct {
 	RetainedLogBytes int
 	// SnapshotChunkBytes is the size of a snapshot frame. The default is 64 KiB.
 	SnapshotChunkBytes int
+	// BackgroundApplyBytes is the size of a cycle's entries for followers from
+	// which they are applied off the event loop. Less is not worth two wake-ups.
+	// The default is 2 KiB.
+	BackgroundApplyBytes int
 }
 
 func (t Tuning) withDefaults() Tuning {
 	return Tuning{
-		CheckpointInterval: cmp.Or(t.CheckpointInterval, 10*time.Second),
-		CheckpointLogBytes: cmp.Or(t.CheckpointLogBytes, 256<<20),
-		RetainedLogBytes:   cmp.Or(t.RetainedLogBytes, 32<<20),
-		SnapshotChunkBytes: cmp.Or(t.SnapshotChunkBytes, 64<<10),
+		CheckpointInterval:   cmp.Or(t.CheckpointInterval, 10*time.Second),
+		CheckpointLogBytes:   cmp.Or(t.CheckpointLogBytes, 256<<20),
+		RetainedLogBytes:     cmp.Or(t.RetainedLogBytes, 32<<20),
+		BackgroundApplyBytes: cmp.Or(t.BackgroundApplyBytes, 2<<10),
+		SnapshotChunkBytes:   cmp.Or(t.SnapshotChunkBytes, 64<<10),
 	}
 }

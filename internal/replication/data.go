@@ -180,6 +180,7 @@ func (g *group) retireData() {
 	if g.isEmpty() {
 		return
 	}
+	g.finishBackgroundApply()
 	g.data.reader.isRetired.Store(true)
 	g.failCaptures(ErrNoReplica)
 	if g.data.machine != nil {

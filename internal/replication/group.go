@@ -62,6 +62,7 @@ type group struct {
 	data *replicaData
 	// committed holds the entries that Raft has released for the machine.
 	committed       []*raftpb.Entry
+	backgroundApply *backgroundApply
 	captures        []*capture
 	isCheckpointDue bool
 

@@ -133,7 +133,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	if h.now < h.nextTickAt {
 		return
 	}
-	h.nextTickAt = h.now + tickInterval
+	h.nextTickAt = h.now + h.GetDelayUntilMultiple(tickInterval)
 	for _, group := range h.groups {
 		group.tick()
 	}
@@ -148,6 +148,7 @@ func (h *Host) Flush() {
 		return
 	}
 	h.dispatch()
+	h.startBackgroundApplies()
 	h.applyCommitted()
 	h.advanceCheckpoints()
 	h.dispatch()
@@ -169,6 +170,9 @@ func (h *Host) GetNextDeadline() time.Duration {
 		return h.monotonic + tickInterval
 	}
 	deadline := h.nextTickAt
+	if h.logWriter.filling != nil {
+		deadline = min(deadline, h.logWriter.delayedUntil)
+	}
 	for _, group := range h.groups {
 		if group.hasInput || group.requestedReadTicket != 0 || group.canApply() || group.data.isEncodingCheckpoint() {
 			return h.monotonic

@@ -11,8 +11,13 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// quorumTimeout is how long a leader lasts without responses from a quorum.
-const quorumTimeout = 600 * time.Millisecond
+const (
+	// quorumTimeout is how long a leader lasts without responses from a quorum.
+	quorumTimeout = 600 * time.Millisecond
+	// minRepeatInterval allows one repetition of a message per tick, even if the
+	// previous tick was late.
+	minRepeatInterval = tickInterval * 3 / 4
+)
 
 // leadership is the state that a replica keeps for one term as the leader.
 type leadership struct {
@@ -148,7 +153,7 @@ func (g *group) sendAppend(message *raftpb.Message) {
 	}
 	// While it probes, Raft repeats the append on every heartbeat response, and
 	// reads cause a heartbeat in each cycle.
-	if message.GetIndex() == follower.lastAppendIndex && g.host.now-follower.lastAppendAt < tickInterval {
+	if message.GetIndex() == follower.lastAppendIndex && g.host.now-follower.lastAppendAt < minRepeatInterval {
 		follower.isProbeRepeated = true
 		return
 	}
@@ -160,7 +165,7 @@ func (g *group) sendAppend(message *raftpb.Message) {
 // reads there are, so that it does not wake up to a backlog of them.
 func (g *group) sendHeartbeat(message *raftpb.Message) {
 	follower := g.findFollower(replicaID(message.GetTo()))
-	if follower == nil || !g.isResponsive(follower.replica) && g.host.now-follower.lastHeartbeatAt < tickInterval {
+	if follower == nil || !g.isResponsive(follower.replica) && g.host.now-follower.lastHeartbeatAt < minRepeatInterval {
 		return
 	}
 	follower.lastHeartbeatAt = g.host.now
@@ -179,6 +184,9 @@ func (g *group) receiveResponse(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgAppResp:
 		follower.isProbeRepeated = false
+		if message.GetIndex() == g.last.index && g.pendingBatch == g.host.logWriter.filling {
+			g.host.logWriter.delayedUntil = 0 // The commit now waits only for the local write.
+		}
 	case message.GetReject():
 		follower.fitSince = 0
 	case follower.fitSince == 0:

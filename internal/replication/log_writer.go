@@ -2,30 +2,62 @@ package replication
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/sulvane/sunreach/internal/deque"
 	"github.com/sulvane/sunreach/internal/executor"
+	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// logWriter commits the records of all groups together. One batch is written
-// at a time while the next one fills. Raft's limits on uncommitted and
-// in-flight entries bound the size of a batch.
+const (
+	// maxLogWriteDelay is how long DelayLogWrite waits for the appends of peers.
+	maxLogWriteDelay = 2 * time.Millisecond
+	// maxReadAcknowledgementDelay is the age of a log write at which heartbeat
+	// responses stop waiting for the frame that follows the next write.
+	maxReadAcknowledgementDelay = 5 * time.Millisecond
+)
+
+// logWriter commits the records of all groups together. Each cycle submits a
+// batch, and one write takes all batches that are queued when it starts. So
+// neither that write nor its responses wait for a cycle to end. Raft's limits on
+// uncommitted and in-flight entries bound the size of a write.
 type logWriter struct {
-	filling, writing *logBatch
-	writeStartedAt   time.Duration
+	filling *logBatch
+	// filling is not submitted before delayedUntil, unless a peer waits for it.
+	delayedUntil time.Duration
+	// submitted has the batches that the event loop has yet to see written.
+	submitted deque.Deque[*logBatch]
+	// lastWriteAt is when the event loop saw the end of the latest write.
+	lastWriteAt time.Duration
+
+	// queued has the submitted batches that no write has taken.
+	queued      []*logBatch
+	queuedMutex sync.Mutex
 	// buffer belongs to the write in progress.
 	buffer []byte
+
 	// segment is that of the latest batch. The segments below recycledBelow
 	// were recycled while recycledDuring was the latest.
 	segment, recycledBelow, recycledDuring uint64
 	isRecycling                            bool
 }
 
+// logBatch is one cycle's records. Once it is submitted, the write reads records
+// and frames, and the event loop may change only responses.
 type logBatch struct {
-	records   []pendingRecord
-	responses []pendingResponse
+	records []pendingRecord
+	// frames has the responses to peers as of submittedAt.
+	frames      []pendingFrame
+	responses   []pendingResponse
+	submittedAt time.Duration
+}
+
+type pendingFrame struct {
+	to   topology.NodeID
+	data []byte
 }
 
 type pendingRecord struct {
@@ -95,7 +127,6 @@ func (g *group) respondWhenDurable(message *raftpb.Message) {
 	if to := replicaID(message.GetTo()); to != g.replica {
 		response.peer = g.host.getPeer(to.getNode())
 		response.incarnation = response.peer.incarnation
-		response.peer.pendingResponseCount++
 	}
 	if g.pendingBatch == nil {
 		response.deliver()
@@ -109,35 +140,114 @@ func (r pendingResponse) deliver() {
 		r.group.step(r.message)
 		return
 	}
-	r.peer.pendingResponseCount--
 	if r.incarnation == r.peer.incarnation {
 		r.peer.send(raftMessage{r.group.shard, r.message})
 	}
 }
 
+func (r pendingResponse) isForPeer() bool { return r.peer != nil }
+
+// DelayLogWrite says that the cell's other nodes propose at this moment too.
+// The local entries, which a commit needs only after a round trip, then share
+// a write with the first append that arrives, instead of delaying it.
+func (h *Host) DelayLogWrite() {
+	if h.logWriter.filling == nil {
+		h.logWriter.delayedUntil = h.now + maxLogWriteDelay
+	}
+}
+
 func (h *Host) submitLogBatch() {
 	writer := &h.logWriter
-	if writer.filling == nil || writer.writing != nil {
+	batch := writer.filling
+	if batch == nil || h.now < writer.delayedUntil && !slices.ContainsFunc(batch.responses, pendingResponse.isForPeer) {
 		return
 	}
-	batch, records := writer.filling, writer.filling.records
-	writer.filling, writer.writing, writer.writeStartedAt = nil, batch, h.now
-	var segment uint64
-	h.runTask(executor.QueueLog, func() (err error) {
-		writer.buffer = writer.buffer[:0]
-		for index := range records {
-			writer.buffer = records[index].appendTo(writer.buffer)
+	writer.filling, writer.delayedUntil, batch.submittedAt = nil, 0, h.now
+	h.encodePeerResponses(batch)
+	writer.submitted.PushBack(batch)
+	writer.queuedMutex.Lock()
+	writer.queued = append(writer.queued, batch)
+	needsWrite := len(writer.queued) == 1
+	writer.queuedMutex.Unlock()
+	if needsWrite {
+		var write logWrite
+		h.runTask(executor.QueueLog, func() (err error) {
+			write, err = h.writeQueuedBatches()
+			return err
+		}, func() { h.finishLogWrite(write) })
+	}
+}
+
+// encodePeerResponses moves the batch's responses to peers into its frames. A
+// frame names the peer's current run, so a later run ignores it.
+func (h *Host) encodePeerResponses(batch *logBatch) {
+	isDiskSlow := h.getLogWriteAge() >= maxReadAcknowledgementDelay
+	for _, to := range h.peers {
+		hasResponse := false
+		for _, response := range batch.responses {
+			if response.peer != to || response.incarnation != to.incarnation {
+				continue
+			}
+			if !hasResponse && (to.isFrameDue || isDiskSlow && len(to.outgoing) > 0) {
+				h.sendOutgoing(to)
+			}
+			to.sendLater(raftMessage{response.group.shard, response.message})
+			hasResponse = true
 		}
-		segment, err = h.config.Log.Append(writer.buffer)
-		return err
-	}, func() { h.finishLogBatch(batch, segment) })
+		if hasResponse {
+			h.encodeOutgoing(to, func(frame []byte) { batch.frames = append(batch.frames, pendingFrame{to.node, frame}) })
+		}
+	}
+	batch.responses = slices.DeleteFunc(batch.responses, pendingResponse.isForPeer)
+}
+
+// logWrite describes a finished write.
+type logWrite struct {
+	batchCount, sizeBytes int
+	segment               uint64
+}
+
+// writeQueuedBatches runs off the event loop.
+func (h *Host) writeQueuedBatches() (logWrite, error) {
+	writer := &h.logWriter
+	writer.queuedMutex.Lock()
+	batches := writer.queued
+	writer.queued = nil
+	writer.queuedMutex.Unlock()
+	writer.buffer = writer.buffer[:0]
+	for _, batch := range batches {
+		for index := range batch.records {
+			writer.buffer = batch.records[index].appendTo(writer.buffer)
+		}
+	}
+	segment, err := h.config.Log.Append(writer.buffer)
+	if err != nil {
+		return logWrite{}, err
+	}
+	for _, batch := range batches {
+		for _, frame := range batch.frames {
+			h.config.Send(frame.to, false, frame.data)
+		}
+	}
+	return logWrite{len(batches), len(writer.buffer), segment}, nil
+}
+
+func (h *Host) finishLogWrite(write logWrite) {
+	writer := &h.logWriter
+	writer.lastWriteAt = h.now
+	h.counters.logWriteCount++
+	h.counters.logBytes += uint64(write.sizeBytes)
+	for range write.batchCount {
+		h.finishLogBatch(writer.submitted.PopFront(), write.segment)
+	}
+	if write.segment != writer.segment {
+		writer.segment = write.segment
+		h.rewriteOldStates()
+		h.recycleLog()
+	}
 }
 
 func (h *Host) finishLogBatch(batch *logBatch, segment uint64) {
-	writer := &h.logWriter
-	writer.writing = nil
-	h.counters.logWriteCount++
-	h.counters.logBytes += uint64(len(writer.buffer))
 	for index := range batch.records {
 		record := &batch.records[index]
 		group := record.group
@@ -154,11 +264,6 @@ func (h *Host) finishLogBatch(batch *logBatch, segment uint64) {
 	}
 	for _, response := range batch.responses {
 		response.deliver()
-	}
-	if segment != writer.segment {
-		writer.segment = segment
-		h.rewriteOldStates()
-		h.recycleLog()
 	}
 }
 
@@ -209,8 +314,9 @@ func (h *Host) recycleLog() {
 
 // getLogWriteAge returns how long the current log write has taken so far.
 func (h *Host) getLogWriteAge() time.Duration {
-	if h.logWriter.writing == nil {
+	writer := &h.logWriter
+	if writer.submitted.Len() == 0 {
 		return 0
 	}
-	return h.now - h.logWriter.writeStartedAt
+	return h.now - max((*writer.submitted.At(0)).submittedAt, writer.lastWriteAt)
 }

@@ -51,6 +51,8 @@ func (m *registerMachine) Apply(index, term uint64, data []byte) {
 	m.cluster.recordApply(m.shard, index, computeDigest(m.registers), data != nil)
 }
 
+func (*registerMachine) CanApplyInBackground() bool { return true }
+
 func (m *registerMachine) BeginCheckpoint() {
 	if m.pendingBatch != nil {
 		m.cluster.failf("shard=%s began a checkpoint during another", m.shard)

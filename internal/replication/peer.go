@@ -30,10 +30,9 @@ type peer struct {
 	outgoing          []message
 	outgoingDataBytes int
 	isFrameDue        bool
-	// A read acknowledgement waits for pendingResponseCount responses that are
-	// about to need a frame anyway.
+	// A read acknowledgement leaves with the responses of the cycle's log batch,
+	// or at the end of the cycle if there are none.
 	hasReadAcknowledgement bool
-	pendingResponseCount   int
 
 	clock peerClock
 	// recoveringAt is the last time that the peer reported Host.isRecovering.
@@ -104,13 +103,18 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 
 func (h *Host) sendFrames() {
 	for _, peer := range h.peers {
-		if peer.isFrameDue || peer.hasReadAcknowledgement && peer.pendingResponseCount == 0 {
+		if peer.isFrameDue || peer.hasReadAcknowledgement {
 			h.sendOutgoing(peer)
 		}
 	}
 }
 
 func (h *Host) sendOutgoing(to *peer) {
+	h.encodeOutgoing(to, func(frame []byte) { h.config.Send(to.node, false, frame) })
+}
+
+// encodeOutgoing empties the peer's queue into at least one frame.
+func (h *Host) encodeOutgoing(to *peer, onFrame func([]byte)) {
 	if to.incarnation == 0 {
 		to.clearOutgoing()
 	}
@@ -118,12 +122,12 @@ func (h *Host) sendOutgoing(to *peer) {
 	frame := h.newFrame(to, capacityBytes)
 	for _, outgoing := range to.outgoing {
 		if len(frame) >= frameSizeBytes {
-			h.config.Send(to.node, false, frame)
+			onFrame(frame)
 			frame = h.newFrame(to, capacityBytes)
 		}
 		frame = outgoing.appendTo(frame)
 	}
-	h.config.Send(to.node, false, frame)
+	onFrame(frame)
 	to.clearOutgoing()
 	to.isFrameDue = false
 }

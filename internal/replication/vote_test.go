@@ -28,6 +28,7 @@ type scriptedNode struct {
 type idleMachine struct{ Machine }
 
 func (idleMachine) Apply(uint64, uint64, []byte) {}
+func (idleMachine) CanApplyInBackground() bool   { return false }
 
 func (n *scriptedNode) Run(_ executor.Queue, work, done func()) {
 	n.tasks = append(n.tasks, work, done)

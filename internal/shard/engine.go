@@ -36,7 +36,8 @@ const (
 )
 
 // Observer follows the committed state of the local replicas. Calls for one
-// shard are ordered; calls for different shards may be concurrent.
+// shard are ordered; calls for different shards may be concurrent, and OnApply
+// may be concurrent with the event loop.
 type Observer interface {
 	// OnLoad presents a state before its first entry, off the event loop.
 	// The previous replica may still be applying, and the state may be discarded.
@@ -217,24 +218,19 @@ func (e *Engine) runCommitRound(isTick bool) {
 	for _, replica := range e.replicas {
 		if leader := replica.leader; leader != nil {
 			if leader.hasWork() && e.callCount > 1 {
-				e.nextCommitAt = e.getNextMultiple(e.config.CommitInterval)
+				e.nextCommitAt = e.now + e.host.GetDelayUntilMultiple(e.config.CommitInterval)
 			}
 			leader.propose(isTick)
 			leader.requestReads()
 		}
 	}
-}
-
-// getNextMultiple returns the monotonic time of the cell clock's next multiple
-// of period that is at least a quarter period away. The nodes of a cell then
-// propose together, and a node's log write covers the entries of both peers.
-func (e *Engine) getNextMultiple(period time.Duration) time.Duration {
-	wall := time.Duration(e.host.GetWallTime()) * time.Microsecond
-	return e.now + (wall + period + period/4).Truncate(period) - wall
+	if isTick || e.IsBatching() {
+		e.host.DelayLogWrite()
+	}
 }
 
 func (e *Engine) runTick() {
-	e.nextTickAt = e.getNextMultiple(tickInterval)
+	e.nextTickAt = e.now + e.host.GetDelayUntilMultiple(tickInterval)
 	e.pingCellPeers()
 	if e.now >= e.nextPingAt {
 		e.nextPingAt = e.now + relay.PingInterval - tickInterval/2
@@ -306,7 +302,7 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 // collectOutputs handles what applying did to replica, and its leadership changes.
 func (e *Engine) collectOutputs(replica *replica) {
 	e.drainCalls(replica)
-	if current := replica.GetCatalog(); current != replica.reportedCatalog && e.config.OnCatalog != nil {
+	if current := replica.appliedCatalog.Load(); current != replica.reportedCatalog && e.config.OnCatalog != nil {
 		replica.reportedCatalog = current
 		e.config.OnCatalog(current)
 	}

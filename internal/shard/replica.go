@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/catalog"
@@ -35,7 +36,9 @@ type replica struct {
 	leader      *leader
 	knownLeader topology.NodeID
 	// detourAt ends the wait for an election while knownLeader is zero.
-	detourAt        time.Duration
+	detourAt time.Duration
+	// appliedCatalog is the State's, and may be read during a background apply.
+	appliedCatalog  atomic.Pointer[catalog.Catalog]
 	reportedCatalog *catalog.Catalog
 
 	// Every replica applies completions, so waiters outlive a loss of leadership.
@@ -51,6 +54,7 @@ func loadReplica(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, 
 		return nil, err
 	}
 	loaded := &replica{State: state, shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}
+	loaded.appliedCatalog.Store(state.GetCatalog())
 	for _, observer := range observers {
 		loaded.installCallbacks = append(loaded.installCallbacks, observer.OnLoad(shard, appliedIndex, state))
 	}
@@ -63,6 +67,7 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 		return
 	}
 	r.State.Apply(index, data, &r.output)
+	r.appliedCatalog.Store(r.GetCatalog())
 	if r.leader != nil {
 		if calls, isOwn := r.leader.takeProposal(index, term); isOwn {
 			for callIndex, call := range calls {
@@ -79,6 +84,10 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 		observer.OnApply(r.shard, index, &r.output)
 	}
 }
+
+// CanApplyInBackground implements replication.Machine. Without a leader and
+// waiters, Apply changes only the State, which Engine.GetState then acquires.
+func (r *replica) CanApplyInBackground() bool { return r.leader == nil && len(r.waitersByKey) == 0 }
 
 // resolveCall acts on the Result that the state gave to call.
 func (r *replica) resolveCall(call *Call) {

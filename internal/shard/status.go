@@ -49,6 +49,7 @@ func (e *Engine) GetState(shard topology.ShardID) *economy.State {
 	if !e.world.Regions.HasShard(shard) || e.getRoute(shard).replica == nil {
 		return nil
 	}
+	e.host.AcquireMachine(shard)
 	return e.getRoute(shard).replica.State
 }
 

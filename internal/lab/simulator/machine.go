@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/executor"
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/replication"
@@ -155,7 +156,7 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		OnWorld: func(world *topology.World) {
 			p.Run(executor.QueueStore, func() { p.disk.world = world }, func() {})
 		},
-		Observers: []shard.Observer{replicaComparer{p}},
+		Observers: []shard.Observer{replicaComparer{p, map[topology.ShardID]*economy.State{}}},
 	}
 }
 

@@ -236,10 +236,11 @@ func (s *simulation) buildWorld(regions []topology.RegionSpecification) {
 	s.requireNoError(err)
 	s.segmentSizeBytes = drawElement(s.random, []int{4 << 10, 32 << 10})
 	s.tuning = replication.Tuning{
-		CheckpointInterval: drawElement(s.random, []time.Duration{200 * time.Millisecond, time.Second, 10 * time.Second}),
-		CheckpointLogBytes: drawElement(s.random, []int{8 << 10, 1 << 20}),
-		RetainedLogBytes:   drawElement(s.random, []int{1, 2 << 10, 1 << 20}),
-		SnapshotChunkBytes: drawElement(s.random, []int{1 << 10, 256 << 10}),
+		CheckpointInterval:   drawElement(s.random, []time.Duration{200 * time.Millisecond, time.Second, 10 * time.Second}),
+		CheckpointLogBytes:   drawElement(s.random, []int{8 << 10, 1 << 20}),
+		RetainedLogBytes:     drawElement(s.random, []int{1, 2 << 10, 1 << 20}),
+		SnapshotChunkBytes:   drawElement(s.random, []int{1 << 10, 256 << 10}),
+		BackgroundApplyBytes: []int{1, 256, 2 << 10}[s.result.Seed%3],
 	}
 	s.logger.Info("world", "regions", s.world.Regions, "cell_count", len(s.world.Cells), "tuning", s.tuning)
 

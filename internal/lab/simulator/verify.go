@@ -34,10 +34,16 @@ type entryID struct {
 }
 
 // replicaComparer checks that all replicas, in all their lives, compute the same at each index.
-type replicaComparer struct{ *process }
+type replicaComparer struct {
+	*process
+	states map[topology.ShardID]*economy.State
+}
 
-func (replicaComparer) OnLoad(topology.ShardID, uint64, *economy.State) func() { return func() {} }
-func (replicaComparer) OnReset(topology.ShardID)                               {}
+func (c replicaComparer) OnLoad(shard topology.ShardID, _ uint64, state *economy.State) func() {
+	return func() { c.states[shard] = state }
+}
+
+func (replicaComparer) OnReset(topology.ShardID) {}
 
 func (c replicaComparer) OnApply(shard topology.ShardID, index uint64, output *economy.Output) {
 	var encoded []byte
@@ -49,7 +55,7 @@ func (c replicaComparer) OnApply(shard topology.ShardID, index uint64, output *e
 	}
 	digest := xxhash.Sum64(encoded) + uint64(output.Timestamp)
 	if index%stateHashInterval == 0 {
-		digest += c.engine.GetState(shard).GetHash()
+		digest += c.states[shard].GetHash()
 	}
 	if expected, isKnown := c.digests[entryID{shard, index}]; isKnown && digest != expected {
 		c.failRun("G1: shard=%s index=%d: node=%d computed digest=%x, but an earlier replica computed %x", shard, index, c.id, digest, expected)
