@@ -10,6 +10,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/routing"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -17,7 +18,8 @@ const (
 	// minRefreshInterval limits how often the client fetches the routes.
 	minRefreshInterval = time.Second
 	// maxRefreshNodeCount is the number of known nodes that a refresh asks.
-	maxRefreshNodeCount = 3
+	maxRefreshNodeCount   = 3
+	maxIndexNodeDrawCount = 4
 )
 
 // routeTable is one version of the topology. Only its leaders change.
@@ -160,7 +162,11 @@ func (t *routeTable) selectStream(call *Call) *stream {
 		}
 	}
 	if !call.hasShard {
-		return t.findStream(call.lane, rand.IntN(len(t.localNodes)), call.avoidedNode)
+		startIndex := rand.IntN(len(t.localNodes))
+		if call.lane == laneDerivedRead {
+			startIndex = t.drawIndexNode(call.avoidedNode)
+		}
+		return t.findStream(call.lane, startIndex, call.avoidedNode)
 	}
 	startIndex := t.offset + int(call.shard) + call.AttemptCount
 	if call.shard.Region() != t.region {
@@ -185,8 +191,22 @@ func (t *routeTable) selectStream(call *Call) *stream {
 	return target
 }
 
+// drawIndexNode returns the index in localNodes of a random node that holds the
+// search index. It draws again instead of taking an unusable node's successor,
+// which would get twice its share.
+func (t *routeTable) drawIndexNode(avoidedNode *node) (index int) {
+	for range maxIndexNodeDrawCount {
+		index = rand.IntN(routing.CountIndexNodes(len(t.localNodes)))
+		if drawn := t.localNodes[index]; drawn != avoidedNode && drawn.getStream(laneDerivedRead) != nil && !drawn.isSuspected() {
+			break
+		}
+	}
+	return index
+}
+
 // suspectNode records that member answered call without reaching the shard's
-// leader. A node that is cut off from its cell, but not from clients, does so.
+// leader, or without a search index of its own. A node that is cut off from its
+// cell, but not from clients, does so, and one that has just started.
 func (t *routeTable) suspectNode(member *node, call *Call, now time.Duration) {
 	member.suspectedUntil.Store(int64(now + suspicionDuration))
 	if call.hasShard && call.shard.Region() == t.region {

@@ -245,7 +245,7 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 			if call := recipients[index].call; call != nil {
 				call.decodeResponse(element)
 				_, detail := call.getOutcome()
-				if detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown {
+				if detail.GetCode() == codeUnavailable || detail.GetCode() == codeUnknown || call.ReadResponse.GetRelayed() {
 					s.client.routes.Load().suspectNode(s.node, call, now)
 				}
 				retryTokenCount += call.getRetryTokens(detail.GetCode())

@@ -27,7 +27,7 @@ const (
 	remoteRegion = "americas-east"
 )
 
-// testWorld has two cells in homeRegion, so that feeds also cross cells.
+// testWorld has five cells in homeRegion, so that feeds also cross cells, and the nodes of the last hold no index.
 type testWorld struct {
 	*testing.T
 	ctx     context.Context
@@ -147,7 +147,7 @@ func getOverHTTP(ctx context.Context, running *cluster.Cluster, path string) (st
 
 func TestDerivedDataOnCluster(t *testing.T) {
 	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{
-		{Name: homeRegion, CellCount: 2, ShardCount: 4}, {Name: remoteRegion, ShardCount: 2},
+		{Name: homeRegion, CellCount: 5, ShardCount: 5}, {Name: remoteRegion, ShardCount: 2},
 	}})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
@@ -166,6 +166,7 @@ func TestDerivedDataOnCluster(t *testing.T) {
 		{"SearchReadsOwnWritesOnEveryNode", checkReadYourWrites},
 		{"WatchesFollowChanges", checkWatches},
 		{"HTTPServesEveryQuery", checkHTTP},
+		{"NodeWithoutIndexRelaysAndFailsOver", checkRelay},
 		{"LeaderboardRecoversAfterAllLeadersFall", checkRescan},
 		{"PartitionMarksDataAndHealCatchesUp", checkPartition},
 		{"RestartOfAllNodesRebuildsEverything", checkRebuild},
@@ -261,6 +262,29 @@ func checkHTTP(w *testWorld) {
 		if err != nil || !strings.Contains(strings.ReplaceAll(body, " ", ""), expected) {
 			w.Errorf("GET %s returned %s, expected it to contain %s: err=%v", path, body, expected, err)
 		}
+	}
+}
+
+func checkRelay(w *testWorld) {
+	listingID := w.createListing(remoteRegion+":600", "mithril_ore", 3)
+	w.requireListings("mithril_ore", listingID)
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Assets: []string{"mithril_ore"}}}}
+	for range 50 {
+		response, err := w.session.Read(w.ctx, request)
+		if w.requireNoError(err); response.GetRelayed() {
+			w.Fatal("the client sent a search to a node without an index")
+		}
+	}
+	// The last node's first peer is the fourth.
+	homeNodes := w.cluster.GetWorld().ListRegionNodes(0)
+	relaying, peer := homeNodes[len(homeNodes)-1], homeNodes[3]
+	connection, err := w.cluster.GetAdmin().GetConnection(relaying.GRPCAddress)
+	w.requireNoError(err)
+	w.requireNoError(w.cluster.Pause(peer.ID))
+	page, err := sunreachv1.NewMarketServiceClient(connection).SearchListings(w.ctx, request.GetSearchListings())
+	w.requireNoError(w.cluster.Resume(peer.ID))
+	if err != nil || !slices.Equal(listIDs(page), []uint64{listingID}) {
+		w.Errorf("page = %v while an index node is paused, expected listing %d: err=%v", page, listingID, err)
 	}
 }
 

@@ -49,7 +49,7 @@ func (e *listingEncoder) appendListing(payload []byte, listing *economy.ListingI
 
 // setEncodedListings stores results as page's unknown fields, which marshal to
 // the same bytes as its Listings would.
-func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, staleRegions topology.RegionSet) {
+func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, isStale func(topology.ShardID) bool) {
 	sizeBytes := 0
 	for _, result := range results {
 		sizeBytes += maxFieldHeaderSizeBytes + len(result.Document) + len(unreachableSuffix)
@@ -57,7 +57,7 @@ func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, s
 	encoded := make([]byte, 0, sizeBytes)
 	for _, result := range results {
 		var suffix []byte
-		if staleRegions.Contains(topology.GetObjectShard(result.ListingID).Region()) {
+		if isStale(topology.GetObjectShard(result.ListingID)) {
 			suffix = unreachableSuffix
 		}
 		encoded = protowire.AppendTag(encoded, listingsField, protowire.BytesType)

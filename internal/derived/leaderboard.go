@@ -69,9 +69,30 @@ func (s *Service) mergeRegion(region topology.RegionID) regionRankings {
 	return regionRankings{leaderboard.Merge(parts), asOf}
 }
 
-// GetLeaderboard answers a leaderboard query from the shards' latest summaries.
-func (s *Service) GetLeaderboard(_ context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse {
-	s.queryCount.Add(1)
+// encodeFloors returns the leaderboard floors of the node's region, from the local summaries.
+func (s *Service) encodeFloors() []byte {
+	return s.getRankings(time.Now()).regions[s.role.Load().region].rankings.EncodeFloors()
+}
+
+// getFloors returns the leaderboard floors of the node's region. After a failure
+// it returns none, which only makes the summaries longer.
+func (s *Service) getFloors(ctx context.Context) leaderboard.Rankings {
+	current := s.role.Load()
+	var encoded []byte
+	if current.isIndexNode {
+		encoded = s.encodeFloors()
+	} else {
+		encoded = current.fetchFloors(ctx)
+	}
+	floors, err := leaderboard.DecodeSummary(encoded, current.region)
+	if err != nil {
+		return nil
+	}
+	return floors
+}
+
+// readLeaderboard answers a leaderboard query from the shards' latest summaries.
+func (s *Service) readLeaderboard(request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse {
 	query, failure := s.newTranslator().TranslateLeaderboardQuery(request)
 	if failure != nil {
 		return buildFailure(failure)

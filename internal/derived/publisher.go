@@ -101,17 +101,11 @@ func (s *Service) OnReset(shard topology.ShardID) {
 // publishSummaries publishes the top players of each local replica, and starts
 // in group the rescans that are due.
 func (s *Service) publishSummaries(ctx context.Context, group *sync.WaitGroup) {
+	floors := s.getFloors(ctx)
 	for shard, p := range s.publishers {
 		p.mutex.Lock()
-		isLocal := p.tracker != nil
-		p.mutex.Unlock()
-		if !isLocal {
-			continue
-		}
-		regional := s.getRankings(time.Now()).regions[shard.Region()].rankings
-		p.mutex.Lock()
 		if p.tracker != nil {
-			if summary, isComplete := p.tracker.EncodeSummary(regional); isComplete {
+			if summary, isComplete := p.tracker.EncodeSummary(floors); isComplete {
 				_ = s.mirror.Receive(feed.Update{Kind: feed.KindSummary, Shard: shard, Position: p.position, Data: summary}) // The shard exists.
 			}
 			if p.nextTracker == nil && p.tracker.NeedsRescan() {

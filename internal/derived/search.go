@@ -65,9 +65,9 @@ func (s *Service) finishIndexRead(read *indexRead) string {
 	return read.token.String()
 }
 
-// SearchListings answers a search from the local index. The page's listings are
+// readListings answers a search from the local index. The page's listings are
 // already encoded: they appear when the page is marshaled.
-func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
+func (s *Service) readListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
 	query, failure := s.newTranslator().TranslateSearch(request)
 	if failure != nil {
 		return buildFailure(failure)
@@ -77,6 +77,9 @@ func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.Search
 
 // TrySearchListings is SearchListings for a search that takes microseconds, and returns nil for any other.
 func (s *Service) TrySearchListings(request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
+	if !s.isIndexComplete() {
+		return nil
+	}
 	query, failure := s.newTranslator().TranslateSearch(request)
 	if failure != nil || query.IsWide() {
 		return nil
@@ -86,23 +89,23 @@ func (s *Service) TrySearchListings(request *sunreachv1.SearchListingsRequest) *
 			return nil
 		}
 	}
+	s.queryCount.Add(1)
 	return s.executeSearch(context.Background(), query)
 }
 
 func (s *Service) executeSearch(ctx context.Context, query *protocol.Search) *sunreachv1.ReadResponse {
-	s.queryCount.Add(1)
 	read := s.beginIndexRead(ctx, query.Regions, query.Token)
 	query.IsShardExcluded = read.isShardExcluded
 	page := &sunreachv1.ListingPage{MissingRegions: read.missingRegions, Watermarks: read.regionWatermarks}
 	staleRegions := s.getStaleRegions(time.Now())
-	next := s.index.Search(&query.Query, func(results []search.Result) { setEncodedListings(page, results, staleRegions) })
+	isStale := func(shard topology.ShardID) bool { return s.isShardStale(shard, staleRegions) }
+	next := s.index.Search(&query.Query, func(results []search.Result) { setEncodedListings(page, results, isStale) })
 	page.NextPageToken, page.ConsistencyToken = query.FormatPageToken(next), s.finishIndexRead(read)
 	return &sunreachv1.ReadResponse{ConsistencyToken: page.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: page}}
 }
 
-// GetPriceHistory answers a price history query from the local index.
-func (s *Service) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse {
-	s.queryCount.Add(1)
+// readPriceHistory answers a price history query from the local index.
+func (s *Service) readPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse {
 	query, failure := s.newTranslator().TranslatePriceQuery(request)
 	if failure != nil {
 		return buildFailure(failure)

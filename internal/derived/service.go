@@ -1,7 +1,8 @@
 // Package derived serves the data that a node can recompute from the shards:
 // listing search, price history, leaderboards and watches. It publishes what
-// the local replicas apply, mirrors the other shards through package feed, and
-// answers queries from memory. No write waits for it.
+// the local replicas apply. An index node also mirrors the other shards through
+// package feed and answers queries from memory; any other node relays them to
+// one. No write waits for it.
 package derived
 
 import (
@@ -48,14 +49,17 @@ type Service struct {
 	mirror  *feed.Mirror
 	// publishers has an element for each shard of the world, and is never modified.
 	publishers map[topology.ShardID]*publisher
+	// role is never nil.
+	role       atomic.Pointer[role]
 	rankings   rankingCache
 	watches    watchHub
 	queryCount atomic.Uint64
 }
 
-// New returns an empty Service. It uses backend only in Run and in queries.
+// New returns an empty Service. It uses backend only after Start and in queries.
 func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
 	s := &Service{layout: layout, backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
+	s.role.Store(&role{})
 	s.index = search.NewIndex(layout)
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
 	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, topics: map[watchTarget]*topic{}}
@@ -65,13 +69,38 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 	return s
 }
 
-// Run exchanges feeds with the other nodes, publishes leaderboards and answers watches until ctx ends.
-func (s *Service) Run(ctx context.Context, config feed.Config) {
+// Start exchanges feeds and queries with the other nodes, publishes leaderboards
+// and answers watches, until stop is called. stop closes config.Listener.
+func (s *Service) Start(config feed.Config) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	defer group.Wait()
-	group.Go(func() { feed.Run(ctx, s.mirror, config) })
-	group.Go(func() { runPeriodically(ctx, watchInterval, s.watches.runRound) })
-	runPeriodically(ctx, summaryInterval, func(time.Time) { s.publishSummaries(ctx, &group) })
+	streams := newStreamDemultiplexer(config.Listener)
+	feedConfig := config
+	feedConfig.Listener, feedConfig.Dial = streams.listeners[streamFeed], newStreamDialer(config.Dial, streamFeed)
+	relayServer := s.newRelayServer()
+	s.updateRole(config)
+	group.Go(streams.acceptStreams)
+	group.Go(func() { _ = relayServer.Serve(streams.listeners[streamRelay]) }) // It fails only once the listener is closed.
+	group.Go(func() { feed.Run(ctx, s.mirror, feedConfig) })
+	group.Go(func() {
+		runPeriodically(ctx, watchInterval, func(now time.Time) {
+			s.updateRole(config)
+			s.watches.runRound(now)
+		})
+	})
+	group.Go(func() {
+		runPeriodically(ctx, summaryInterval, func(time.Time) {
+			s.role.Load().connectPeers()
+			s.publishSummaries(ctx, &group)
+		})
+	})
+	return func() {
+		cancel()
+		_ = config.Listener.Close()
+		relayServer.Stop()
+		group.Wait()
+		s.role.Load().closePeers(nil)
+	}
 }
 
 func runPeriodically(ctx context.Context, interval time.Duration, task func(now time.Time)) {
@@ -100,6 +129,11 @@ func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
 		}
 	}
 	return stale
+}
+
+// isShardStale reports whether shard is in staleRegions, or is silent or catching up alone.
+func (s *Service) isShardStale(shard topology.ShardID, staleRegions topology.RegionSet) bool {
+	return staleRegions.Contains(shard.Region()) || s.mirror.GetStatus(shard.Region()).GetShardLag(shard.Index()) > silenceThreshold
 }
 
 func buildFailure(failure *protocol.Error) *sunreachv1.ReadResponse {

@@ -7,9 +7,12 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// AddStatus adds the Service's queries and the state of its index to status.
+// AddStatus adds the Service's queries and, on an index node, the state of its index to status.
 func (s *Service) AddStatus(status *sunreachv1.NodeStatus) {
 	status.ReadCount += s.queryCount.Load()
+	if !s.role.Load().isIndexNode {
+		return
+	}
 	status.IndexedListingCount = uint64(s.index.CountListings())
 	for region := range topology.RegionID(len(s.layout)) {
 		feedStatus := &sunreachv1.FeedStatus{Region: s.layout[region].Name}

@@ -41,6 +41,9 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 
 // observeIndex returns an open listing. The index has no closed listing and no drop.
 func (s *Service) observeIndex(target watchTarget) *observation {
+	if !s.role.Load().isIndexNode {
+		return nil
+	}
 	owner := topology.GetObjectShard(target.id)
 	watermark := s.mirror.GetStatus(owner.Region()).Watermarks[owner.Index()]
 	document, exists := s.index.FindDocument(target.id)
@@ -48,7 +51,7 @@ func (s *Service) observeIndex(target watchTarget) *observation {
 	if target.isDrop || !exists || listing.UnmarshalVT(document) != nil {
 		return nil
 	}
-	listing.Unreachable = s.getStaleRegions(time.Now()).Contains(owner.Region())
+	listing.Unreachable = s.isShardStale(owner, s.getStaleRegions(time.Now()))
 	listing.ConsistencyToken = token.Format(uint8(owner.Region()), int64(s.mirror.GetChangeTimestamp(owner.Region())))
 	response := &sunreachv1.ReadResponse{ConsistencyToken: listing.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: listing}}
 	return &observation{response: response, version: listing.GetVersion(), watermark: watermark}

@@ -2,33 +2,39 @@ package feed
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 )
 
 const (
 	// heartbeatInterval is the longest time that a source sends nothing.
-	heartbeatInterval = 500 * time.Millisecond
+	heartbeatInterval = 200 * time.Millisecond
 	// readTimeout ends a connection on a silent path.
-	readTimeout = 4 * heartbeatInterval
+	readTimeout = 2 * time.Second
 	// writeTimeout ends a connection whose subscriber accepts no chunk.
 	writeTimeout = 5 * time.Second
 
-	chunkSizeBytes      = 64 << 10
-	maxMessageSizeBytes = 1 << 30
+	chunkSizeBytes = 64 << 10
+	// maxMessageSizeBytes exceeds the size of any log.
+	maxMessageSizeBytes = 256 << 20
 )
 
 // deadlineConnection applies the timeouts to each chunk instead of to a whole
-// message, so that a snapshot may take as long as a slow link needs.
-type deadlineConnection struct{ net.Conn }
+// message, so that a backlog may take as long as a slow link needs.
+type deadlineConnection struct {
+	net.Conn
+	hasReadTimeout bool
+}
 
 func (c deadlineConnection) Read(buffer []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
-		return 0, err
+	if c.hasReadTimeout {
+		if err := c.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
+			return 0, err
+		}
 	}
 	return c.Conn.Read(buffer)
 }
@@ -47,19 +53,20 @@ func (c deadlineConnection) Write(data []byte) (int, error) {
 	return writtenCount, nil
 }
 
-// connection carries length-prefixed messages. The subscriber sends one
-// subscription. The source sends batches of updates, each ended by an empty message.
+// connection carries length-prefixed messages. The subscriber sends its cursors,
+// and again if it is offered a snapshot that it no longer needs. The source
+// sends batches of updates, each ended by an empty message.
 type connection struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
-	buffer bytes.Buffer
+	buffer []byte
 }
 
-func newConnection(stream net.Conn) *connection {
-	return &connection{
-		reader: bufio.NewReaderSize(deadlineConnection{stream}, chunkSizeBytes),
-		writer: bufio.NewWriterSize(deadlineConnection{stream}, chunkSizeBytes),
-	}
+// newConnection wraps a stream. Only a subscriber hasReadTimeout: a source
+// detects a silent path when its heartbeats cannot be written.
+func newConnection(stream net.Conn, hasReadTimeout bool) *connection {
+	wrapped := deadlineConnection{stream, hasReadTimeout}
+	return &connection{reader: bufio.NewReaderSize(wrapped, chunkSizeBytes), writer: bufio.NewWriterSize(wrapped, chunkSizeBytes)}
 }
 
 // writeMessage buffers the concatenation of header and data. The writer keeps
@@ -70,9 +77,19 @@ func (c *connection) writeMessage(header, data []byte) {
 	_, _ = c.writer.Write(data)
 }
 
-// readMessage returns the next message, which is valid until the next call. It
-// calls onChunk, if not nil, for each full chunk of a long message.
-func (c *connection) readMessage(onChunk func()) ([]byte, error) {
+func (c *connection) writeUpdate(update *Update) {
+	var header [maxHeaderSizeBytes]byte
+	c.writeMessage(update.appendHeader(header[:0]), update.Data)
+}
+
+// finishBatch ends a batch and sends it.
+func (c *connection) finishBatch() error {
+	c.writeMessage(nil, nil)
+	return c.writer.Flush()
+}
+
+// readMessage returns the next message, which is valid until the next call.
+func (c *connection) readMessage() ([]byte, error) {
 	size, err := binary.ReadUvarint(c.reader)
 	if err != nil {
 		return nil, err
@@ -80,17 +97,7 @@ func (c *connection) readMessage(onChunk func()) ([]byte, error) {
 	if size > maxMessageSizeBytes {
 		return nil, fmt.Errorf("feed message has %d bytes; the limit is %d", size, maxMessageSizeBytes)
 	}
-	c.buffer.Reset()
-	for remaining := int64(size); remaining > 0; remaining -= chunkSizeBytes {
-		if _, err := io.CopyN(&c.buffer, c.reader, min(remaining, chunkSizeBytes)); err != nil {
-			return nil, err
-		}
-		if remaining > chunkSizeBytes && onChunk != nil {
-			onChunk()
-		}
-	}
-	return c.buffer.Bytes(), nil
+	c.buffer = slices.Grow(c.buffer[:0], int(size))[:size]
+	_, err = io.ReadFull(c.reader, c.buffer)
+	return c.buffer, err
 }
-
-// detachMessage gives the caller ownership of the last message read.
-func (c *connection) detachMessage() { c.buffer = bytes.Buffer{} }

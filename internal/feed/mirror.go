@@ -27,17 +27,26 @@ type shardFeed struct {
 	mutex     sync.Mutex
 	log       changeLog
 	summary   Update
+	// headTimestamp is log.head.Timestamp, for readers that take no lock.
+	headTimestamp atomic.Int64
 	// publishedAt is the timestamp of the last entry from the local replica.
 	publishedAt atomic.Int64
 }
 
-// Mirror is a node's copy of every shard's feed. Any number of sources may
-// write to it at once, in any order: it ignores what it already has. It is
-// safe for concurrent use.
+// unlockLog releases mutex after a change to the log.
+func (f *shardFeed) unlockLog() {
+	f.headTimestamp.Store(int64(f.log.head.Timestamp))
+	f.mutex.Unlock()
+}
+
+// Mirror is a node's copy of the feeds that it has routes for. Any number of
+// sources may write to it at once, in any order: it ignores what it already has.
+// It is safe for concurrent use.
 type Mirror struct {
-	layout  topology.Layout
-	view    View
-	regions []regionFeed
+	layout     topology.Layout
+	view       View
+	regions    []regionFeed
+	shardCount int
 	// retainedSizeBytes is how much of each log stays available to subscribers.
 	retainedSizeBytes int
 	// published is signaled when a local replica has published an entry.
@@ -53,6 +62,7 @@ func NewMirror(layout topology.Layout, view View, retainedSizeBytes int) *Mirror
 		layout:            layout,
 		view:              view,
 		regions:           make([]regionFeed, len(layout)),
+		shardCount:        len(layout.ListShards()),
 		retainedSizeBytes: max(1, retainedSizeBytes/len(layout.ListShards())),
 		published:         make(chan struct{}, 1),
 	}
@@ -63,7 +73,7 @@ func NewMirror(layout topology.Layout, view View, retainedSizeBytes int) *Mirror
 }
 
 func (m *Mirror) getShard(shard topology.ShardID) *shardFeed {
-	return &m.regions[shard.Region()].shards[shard.Index()]
+	return m.regions[shard.Region()].shards[shard.Index()]
 }
 
 // Publish adds the changes, possibly none, of an entry that the local replica
@@ -75,7 +85,7 @@ func (m *Mirror) Publish(shard topology.ShardID, previousIndex uint64, position 
 	if err == nil {
 		feed.log.appendEntry(position, changes)
 	}
-	feed.mutex.Unlock()
+	feed.unlockLog()
 	if err != nil {
 		return err
 	}
@@ -97,7 +107,7 @@ func (m *Mirror) Receive(update Update) error {
 	}
 	feed := m.getShard(update.Shard)
 	feed.mutex.Lock()
-	defer feed.mutex.Unlock()
+	defer feed.unlockLog()
 	switch update.Kind {
 	case KindChanges:
 		return feed.log.appendRecords(update)
@@ -127,7 +137,7 @@ func (m *Mirror) GetCursor(shard topology.ShardID) Cursor {
 func (m *Mirror) ListSummaries(region topology.RegionID) []Update {
 	summaries := make([]Update, len(m.regions[region].shards))
 	for index := range summaries {
-		feed := &m.regions[region].shards[index]
+		feed := m.regions[region].shards[index]
 		feed.mutex.Lock()
 		summaries[index] = feed.summary
 		feed.mutex.Unlock()
@@ -136,12 +146,13 @@ func (m *Mirror) ListSummaries(region topology.RegionID) []Update {
 }
 
 // AppendUpdates appends the updates that a subscriber at cursor lacks, and
-// advances cursor past them. The updates' Data is immutable.
-func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor) []Update {
+// advances cursor past them. The updates' Data is immutable. Without
+// allowsSnapshot, a cursor that is behind the log gets only the summary.
+func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot bool) []Update {
 	feed := m.getShard(cursor.Shard)
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
-	if cursor.Index < feed.log.base.Index {
+	if allowsSnapshot && cursor.Index < feed.log.base.Index {
 		snapshot := m.takeSnapshotLocked(cursor.Shard)
 		updates = append(updates, snapshot)
 		cursor.Index = max(cursor.Index, snapshot.Index)

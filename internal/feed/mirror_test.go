@@ -136,7 +136,7 @@ func (s *simulation) applyReplica(node *simulatedNode, shard, reloadPercent int)
 
 func (s *simulation) sendUpdates(node *simulatedNode) {
 	for index := range node.cursors {
-		for _, update := range node.source.AppendUpdates(nil, &node.cursors[index]) {
+		for _, update := range node.source.AppendUpdates(nil, &node.cursors[index], true) {
 			node.inFlight = append(node.inFlight, append(update.appendHeader(nil), update.Data...))
 		}
 	}
@@ -282,7 +282,7 @@ func FuzzReceive(f *testing.F) {
 			t.Fatal(err)
 		}
 		if cursors, err := decodeSubscription(message, simulatedLayout); err == nil {
-			mirror.AppendUpdates(nil, &cursors[0])
+			mirror.AppendUpdates(nil, &cursors[0], true)
 		}
 	})
 }

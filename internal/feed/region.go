@@ -36,11 +36,18 @@ func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool {
 	return max(s.cut, s.Watermark) >= timestamp
 }
 
+// GetShardLag returns how far the shard with the given index is behind the region's cut.
+func (s *RegionStatus) GetShardLag(index int) time.Duration {
+	return s.cut.Time().Sub(s.Watermarks[index].Time())
+}
+
 type regionFeed struct {
-	shards []shardFeed
+	shards []*shardFeed
 	status atomic.Pointer[RegionStatus]
 	// changedAt is at least the timestamp of every change in the View.
-	changedAt     atomic.Int64
+	changedAt atomic.Int64
+	// loadingAt is the timestamp for kindLoading.
+	loadingAt     atomic.Int64
 	waiterCount   atomic.Int32
 	applyRequests chan struct{}
 	// flushed is closed and replaced when subscribers should read the logs.
@@ -48,7 +55,9 @@ type regionFeed struct {
 }
 
 func (r *regionFeed) initialize(shardCount int) {
-	r.shards = make([]shardFeed, shardCount)
+	for range shardCount {
+		r.shards = append(r.shards, &shardFeed{})
+	}
 	r.status.Store(&RegionStatus{Watermarks: make([]hlc.Timestamp, shardCount), replaced: make(chan struct{})})
 	r.applyRequests = make(chan struct{}, 1)
 	r.flushed.Store(new(make(chan struct{})))
@@ -60,19 +69,15 @@ func (r *regionFeed) flush() {
 	trySend(r.applyRequests)
 }
 
-// computeCut returns the least watermark of the shards that have not stalled.
-func (r *regionFeed) computeCut() hlc.Timestamp {
-	heads := make([]hlc.Timestamp, len(r.shards))
-	for index := range r.shards {
-		feed := &r.shards[index]
-		feed.mutex.Lock()
-		heads[index] = feed.log.head.Timestamp
-		feed.mutex.Unlock()
+// computeCut returns the least watermark of those of shards that have not stalled.
+func computeCut(shards []*shardFeed) hlc.Timestamp {
+	var cut hlc.Timestamp
+	for _, feed := range shards {
+		cut = max(cut, hlc.Timestamp(feed.headTimestamp.Load()))
 	}
-	cut := slices.Max(heads)
 	oldestLive := cut.Add(-stallThreshold)
-	for _, head := range heads {
-		if head >= oldestLive {
+	for _, feed := range shards {
+		if head := hlc.Timestamp(feed.headTimestamp.Load()); head >= oldestLive {
 			cut = min(cut, head)
 		}
 	}
@@ -103,14 +108,17 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 	status := &RegionStatus{
 		Watermarks: make([]hlc.Timestamp, len(region.shards)),
 		AdvancedAt: previous.AdvancedAt,
-		cut:        max(previous.cut, region.computeCut()),
+		cut:        max(previous.cut, computeCut(region.shards)),
 		replaced:   make(chan struct{}),
 	}
 	if status.cut > previous.cut {
 		status.AdvancedAt = now
 	}
 	var errs error
-	for index := range region.shards {
+	for index, feed := range region.shards {
+		if feed.headTimestamp.Load() == 0 {
+			continue
+		}
 		shard := topology.NewShardID(regionID, index)
 		watermark, err := m.applyShard(shard, status.cut)
 		if err != nil {
@@ -131,7 +139,7 @@ func (m *Mirror) applyShard(shard topology.ShardID, cut hlc.Timestamp) (hlc.Time
 	feed.viewMutex.Lock()
 	defer feed.viewMutex.Unlock()
 	feed.mutex.Lock()
-	defer feed.mutex.Unlock()
+	defer feed.unlockLog()
 	log := &feed.log
 	advance := func(changedAt hlc.Timestamp, reached Position, apply func() error) error {
 		region.changedAt.Store(max(region.changedAt.Load(), int64(changedAt)))

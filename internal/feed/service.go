@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -18,8 +20,6 @@ const (
 	// idleFlushInterval applies once only watermarks have advanced for idleThreshold.
 	idleFlushInterval = 100 * time.Millisecond
 	idleThreshold     = time.Second
-	// minBatchInterval merges the flushes of a node with many sources.
-	minBatchInterval = 10 * time.Millisecond
 )
 
 // Config connects a Mirror to the rest of the world.
@@ -37,12 +37,14 @@ type service struct {
 	Config
 	mirror *Mirror
 	group  sync.WaitGroup
+	// snapshotLimiter is shared by all of the node's subscribers.
+	snapshotLimiter *rate.Limiter
 }
 
 // Run keeps mirror and its View up to date and serves subscribers until ctx
 // ends. It closes config.Listener.
 func Run(ctx context.Context, mirror *Mirror, config Config) {
-	running := &service{Config: config, mirror: mirror}
+	running := &service{Config: config, mirror: mirror, snapshotLimiter: rate.NewLimiter(sentSnapshotBytesPerSecond, snapshotPartSizeBytes)}
 	defer running.group.Wait()
 	defer config.Listener.Close()
 	running.group.Go(func() { running.acceptSubscribers(ctx) })
@@ -84,18 +86,24 @@ func (s *service) applyRegion(ctx context.Context, region topology.RegionID) {
 	}
 }
 
+// flushLocalChanges flushes at multiples of an interval on the wall clock. All
+// cells then flush together, and a node that merges them sends one batch.
 func (s *service) flushLocalChanges(ctx context.Context, home topology.RegionID) {
 	var changedAt time.Time
 	for waitForSignal(ctx, s.mirror.published) {
+		now, interval := time.Now(), idleFlushInterval
 		if s.mirror.hasNewChanges.Swap(false) {
-			changedAt = time.Now()
+			changedAt = now
+		}
+		if now.Sub(changedAt) < idleThreshold {
+			interval = busyFlushInterval
+		}
+		sleep(ctx, now.Truncate(interval).Add(interval).Sub(now))
+		select {
+		case <-s.mirror.published:
+		default:
 		}
 		s.mirror.regions[home].flush()
-		if time.Since(changedAt) < idleThreshold {
-			sleep(ctx, busyFlushInterval)
-		} else {
-			sleep(ctx, idleFlushInterval)
-		}
 	}
 }
 
@@ -143,44 +151,7 @@ func (s *service) acceptSubscribers(ctx context.Context) {
 		s.group.Go(func() {
 			defer stream.Close()
 			defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-			s.Logger.Debug("feed subscriber disconnected", "error", s.serveSubscriber(ctx, newConnection(stream)))
+			s.Logger.Debug("feed subscriber disconnected", "error", s.serveSubscriber(ctx, newConnection(stream, false)))
 		})
 	}
-}
-
-// serveSubscriber holds only cursors, so a slow subscriber costs no queue.
-func (s *service) serveSubscriber(ctx context.Context, link *connection) error {
-	message, err := link.readMessage(nil)
-	if err != nil {
-		return err
-	}
-	cursors, err := decodeSubscription(message, s.mirror.layout)
-	if err != nil {
-		return err
-	}
-	region := &s.mirror.regions[cursors[0].Shard.Region()]
-	var updates []Update
-	var header []byte
-	for ctx.Err() == nil {
-		flushed, startedAt := *region.flushed.Load(), time.Now()
-		for index := range cursors {
-			updates = s.mirror.AppendUpdates(updates[:0], &cursors[index])
-			for _, update := range updates {
-				header = update.appendHeader(header[:0])
-				link.writeMessage(header, update.Data)
-			}
-			clear(updates)
-		}
-		link.writeMessage(nil, nil)
-		if err := link.writer.Flush(); err != nil {
-			return err
-		}
-		select {
-		case <-flushed:
-			time.Sleep(minBatchInterval - time.Since(startedAt))
-		case <-time.After(heartbeatInterval):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,11 +18,12 @@ import (
 )
 
 // buildWorld returns a world whose cells have three nodes and two shards.
-func buildWorld(regionCount, cellsPerRegion int) *topology.World {
+func buildWorld(cellCounts ...int) *topology.World {
 	world := &topology.World{}
-	for region := range topology.RegionID(regionCount) {
-		world.Regions = append(world.Regions, topology.Region{Name: fmt.Sprint(region), ShardCount: 2 * cellsPerRegion})
-		for index := range cellsPerRegion {
+	for regionIndex, cellCount := range cellCounts {
+		region := topology.RegionID(regionIndex)
+		world.Regions = append(world.Regions, topology.Region{Name: fmt.Sprint(region), ShardCount: 2 * cellCount})
+		for index := range cellCount {
 			first := topology.NodeID(3*len(world.Cells) + 1)
 			world.Cells = append(world.Cells, topology.Cell{
 				Region: region,
@@ -33,32 +35,76 @@ func buildWorld(regionCount, cellsPerRegion int) *topology.World {
 	return world
 }
 
-func TestRoutesOf600NodesAreCompleteAndLinear(t *testing.T) {
-	world := buildWorld(5, 40)
-	subscriberCounts, wanCount, connectionCount := map[topology.NodeID]int{}, 0, 0
+// listMirroredShards returns the shards that node must have.
+func listMirroredShards(world *topology.World, node topology.NodeID) []topology.ShardID {
+	_, cell := world.FindNode(node)
+	if slices.Contains(ListIndexNodes(world, cell.Region), node) {
+		return world.Regions.ListShards()
+	}
+	return cell.Shards
+}
+
+// checkRoutes requires each mirrored shard to lead to a replica through preferred sources. It returns the routes by node.
+func checkRoutes(t *testing.T, world *topology.World) map[topology.NodeID][]Route {
+	t.Helper()
+	routes, sources := map[topology.NodeID][]Route{}, map[topology.NodeID]map[topology.ShardID]topology.NodeID{}
 	for _, node := range world.ListNodes() {
-		_, cell := world.FindNode(node.ID)
+		routes[node.ID], sources[node.ID] = ComputeRoutes(world, node.ID), map[topology.ShardID]topology.NodeID{}
 		var shards []topology.ShardID
-		for _, route := range ComputeRoutes(world, node.ID) {
+		for _, route := range routes[node.ID] {
 			shards = append(shards, route.Shards...)
-			if source := route.Sources[0]; source != node.ID {
-				subscriberCounts[source]++
+			for _, shard := range route.Shards {
+				sources[node.ID][shard] = route.Sources[0]
+			}
+		}
+		if slices.Sort(shards); !slices.Equal(shards, listMirroredShards(world, node.ID)) {
+			t.Fatalf("the routes of node %d do not cover each of its shards once", node.ID)
+		}
+	}
+	const maxHopCount = 12
+	for node := range sources {
+		for shard := range sources[node] {
+			origin := node
+			for range maxHopCount {
+				origin = sources[origin][shard]
+			}
+			if !slices.Contains(listNodeIDs(world.FindShardCell(shard).Nodes), origin) || sources[origin][shard] != origin {
+				t.Fatalf("the route of node %d for shard %v leads to node %d, expected a replica", node, shard, origin)
+			}
+		}
+	}
+	return routes
+}
+
+func TestRoutesAreCompleteForEveryRegionSize(t *testing.T) {
+	for cellCount := 1; cellCount <= 100; cellCount += 1 + cellCount/16 {
+		checkRoutes(t, buildWorld(1, cellCount))
+	}
+}
+
+func TestRoutesOf600NodesHaveFewPeers(t *testing.T) {
+	world := buildWorld(44, 26, 80, 36, 14)
+	connectionCounts, wanCount, connectionCount := map[topology.NodeID]int{}, 0, 0
+	for node, routes := range checkRoutes(t, world) {
+		_, cell := world.FindNode(node)
+		for _, route := range routes {
+			if source := route.Sources[0]; source != node {
+				connectionCounts[source]++
+				connectionCounts[node]++
 				connectionCount++
 				if _, sourceCell := world.FindNode(source); sourceCell.Region != cell.Region {
 					wanCount++
 				}
 			}
 		}
-		if slices.Sort(shards); !slices.Equal(shards, world.Regions.ListShards()) {
-			t.Fatalf("the routes of node %d do not cover each shard once", node.ID)
-		}
 	}
-	if wanCount != 5*4 || connectionCount > 6*600 {
-		t.Errorf("%d connections, %d across the WAN; expected at most 3600, and 20", connectionCount, wanCount)
+	if wanCount != 5*4 || connectionCount > 1300 {
+		t.Errorf("%d connections, %d across the WAN; expected at most 1300, and 20", connectionCount, wanCount)
 	}
-	for node, count := range subscriberCounts {
-		if count > 2*fanOut {
-			t.Errorf("node %d has %d subscribers", node, count)
+	for node, count := range connectionCounts {
+		_, cell := world.FindNode(node)
+		if count > 26 || count > 1 && !slices.Contains(ListIndexNodes(world, cell.Region), node) {
+			t.Errorf("node %d has %d connections", node, count)
 		}
 	}
 }
@@ -96,12 +142,25 @@ type network struct {
 	nodes   map[topology.NodeID]*networkNode
 	streams map[topology.NodeID]chan net.Conn
 	group   sync.WaitGroup
+	// writtenSizeBytes counts what all sources have sent.
+	writtenSizeBytes atomic.Int64
+}
+
+// countingStream is a source's end of a pipe.
+type countingStream struct {
+	net.Conn
+	writtenSizeBytes *atomic.Int64
+}
+
+func (c countingStream) Write(data []byte) (int, error) {
+	c.writtenSizeBytes.Add(int64(len(data)))
+	return c.Conn.Write(data)
 }
 
 func (n *network) dial(ctx context.Context, node topology.NodeID) (net.Conn, error) {
 	local, remote := net.Pipe()
 	select {
-	case n.streams[node] <- remote:
+	case n.streams[node] <- countingStream{remote, &n.writtenSizeBytes}:
 		return local, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -125,8 +184,7 @@ func (n *network) stopNode(id topology.NodeID) {
 	delete(n.nodes, id)
 }
 
-// runAndCheck commits entries for duration, then checks the lag of every node.
-func (n *network) runAndCheck(duration time.Duration) {
+func (n *network) commitEntries(duration time.Duration) {
 	n.t.Helper()
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		for shard, log := range n.logs {
@@ -143,9 +201,16 @@ func (n *network) runAndCheck(duration time.Duration) {
 			}
 		}
 	}
+}
+
+// runAndCheck commits entries for duration, then checks the lag of every node.
+func (n *network) runAndCheck(duration time.Duration) {
+	n.t.Helper()
+	n.commitEntries(duration)
 	oldest := hlc.FromTime(time.Now().Add(-300 * time.Millisecond))
 	for id, node := range n.nodes {
-		for shard, log := range n.logs {
+		for _, shard := range listMirroredShards(n.world, id) {
+			log := n.logs[shard]
 			watermark := node.mirror.GetStatus(shard.Region()).Watermarks[shard.Index()]
 			contents := node.view.EncodeSnapshot(shard)
 			if watermark < oldest || !bytes.HasPrefix(log.contents, contents) || len(contents) < log.getSizeAt(watermark) {
@@ -156,32 +221,71 @@ func (n *network) runAndCheck(duration time.Duration) {
 	}
 }
 
+// startNetwork starts all nodes of world, whose shards each begin with initialSizeBytes.
+func startNetwork(t *testing.T, world *topology.World, initialSizeBytes int) *network {
+	n := &network{
+		t: t, world: world, logs: map[topology.ShardID]*committedLog{},
+		nodes: map[topology.NodeID]*networkNode{}, streams: map[topology.NodeID]chan net.Conn{},
+	}
+	t.Cleanup(n.group.Wait)
+	for _, shard := range world.Regions.ListShards() {
+		n.logs[shard] = &committedLog{contents: make([]byte, initialSizeBytes)}
+	}
+	for _, node := range world.ListNodes() {
+		n.streams[node.ID] = make(chan net.Conn)
+	}
+	for id := range n.streams {
+		n.startNode(id)
+	}
+	return n
+}
+
 func TestServiceRoutesAroundFailedSources(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &network{
-			t: t, world: buildWorld(2, 4), logs: map[topology.ShardID]*committedLog{},
-			nodes: map[topology.NodeID]*networkNode{}, streams: map[topology.NodeID]chan net.Conn{},
-		}
-		t.Cleanup(n.group.Wait)
-		for _, shard := range n.world.Regions.ListShards() {
-			n.logs[shard] = &committedLog{}
-		}
-		for _, node := range n.world.ListNodes() {
-			n.streams[node.ID] = make(chan net.Conn)
-		}
-		for id := range n.streams {
-			n.startNode(id)
-		}
+		n := startNetwork(t, buildWorld(4, 9), 0)
 		n.runAndCheck(time.Second)
-		// Every tree's root fails in turn, and returns with an empty Mirror.
-		for _, regions := range [][2]topology.RegionID{{0, 0}, {0, 1}, {1, 0}, {1, 1}} {
-			root := listTreeNodes(n.world, regions[0], regions[1])[0]
-			n.stopNode(root)
+		// Every tree's root, an aggregator and a node without an index fail in turn, and return with an empty Mirror.
+		tree := listTreeNodes(n.world, 1, 1)
+		for _, node := range []topology.NodeID{
+			listTreeNodes(n.world, 0, 0)[0], listTreeNodes(n.world, 0, 1)[0], listTreeNodes(n.world, 1, 0)[0], tree[0],
+			tree[len(tree)-aggregatorCount], n.world.Cells[len(n.world.Cells)-1].Nodes[0].ID,
+		} {
+			n.stopNode(node)
 			n.runAndCheck(2 * time.Second)
-			n.startNode(root)
+			n.startNode(node)
 			n.runAndCheck(time.Second)
 		}
 		n.nodes[1].isReplicaStalled = true
 		n.runAndCheck(2 * time.Second)
+	})
+}
+
+// The transfers outlast the logs' retention and the stall detection.
+func TestSnapshotsArePacedAndSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shardSizeBytes = 8 << 20
+		n := startNetwork(t, buildWorld(1, 2), shardSizeBytes)
+		shardCount, startedAt := len(n.logs), time.Now()
+		n.commitEntries(time.Second)
+		if limit := int64(len(n.nodes) * (sentSnapshotBytesPerSecond + 1<<20)); n.writtenSizeBytes.Load() > limit {
+			t.Errorf("%d bytes were sent in %v, expected at most %d", n.writtenSizeBytes.Load(), time.Since(startedAt), limit)
+		}
+		n.runAndCheck(30 * time.Second)
+		// A node needs every shard but the two of its cell.
+		checkSnapshotCount := func(expected int) {
+			t.Helper()
+			if actual := float64(n.writtenSizeBytes.Swap(0)) / shardSizeBytes; actual > 1.1*float64(expected)+1 {
+				t.Errorf("%.1f snapshots were sent, expected %d", actual, expected)
+			}
+		}
+		checkSnapshotCount(len(n.nodes) * (shardCount - 2))
+
+		// The children of a restarted root stay current, and take no snapshot from it.
+		root := listTreeNodes(n.world, 1, 0)[0]
+		n.stopNode(root)
+		n.commitEntries(time.Second)
+		n.startNode(root)
+		n.runAndCheck(15 * time.Second)
+		checkSnapshotCount(shardCount - 2)
 	})
 }

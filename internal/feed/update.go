@@ -1,4 +1,4 @@
-// Package feed copies each shard's derived data to every node of the world.
+// Package feed copies each shard's derived data to the index nodes of every region.
 //
 // A replica publishes the changes of each applied entry, versioned by Raft
 // index. Applied entries are committed and identical on all replicas, so
@@ -53,6 +53,13 @@ const (
 	KindSnapshot
 	// KindSummary carries a small document that replaces the shard's previous one.
 	KindSummary
+	// A Mirror sees none of the following. kindSnapshotPart carries a part of a
+	// snapshot's Data, and kindSnapshotEnd its last part.
+	kindSnapshotPart
+	kindSnapshotEnd
+	// kindLoading says that the source, or one upstream of it, was receiving a
+	// snapshot of the shard's region at Timestamp.
+	kindLoading
 )
 
 // Update is one message of a shard's feed.
@@ -63,6 +70,8 @@ type Update struct {
 	Position
 	Data []byte
 }
+
+const maxHeaderSizeBytes = 1 + binary.MaxVarintLen16 + 3*binary.MaxVarintLen64
 
 // appendHeader appends the encoding of all fields but Data, which follows it.
 func (u *Update) appendHeader(buffer []byte) []byte {
@@ -100,7 +109,7 @@ type Cursor struct {
 }
 
 // protocolVersion covers the framing and the payloads of all views.
-const protocolVersion = 1
+const protocolVersion = 2
 
 func appendSubscription(buffer []byte, cursors []Cursor) []byte {
 	buffer = binary.AppendUvarint(append(buffer, protocolVersion), uint64(len(cursors)))

@@ -72,10 +72,12 @@ func TestMergedSummariesMatchFullSort(t *testing.T) {
 		}
 		// After a collapse the floor is too high for one round of summaries.
 		for range 1 + min(1, round%10/5) {
-			regional := merge()
+			floors, err := DecodeSummary(merge().EncodeFloors(), 0)
+			if err != nil {
+				t.Fatal(err)
+			}
 			for _, shard := range shards {
-				summary, isComplete := shard.tracker.EncodeSummary(regional)
-				var err error
+				summary, isComplete := shard.tracker.EncodeSummary(floors)
 				if shard.published, err = DecodeSummary(summary, 0); err != nil || !isComplete {
 					t.Fatalf("round %d: is_complete=%v err=%v", round, isComplete, err)
 				}

@@ -17,35 +17,48 @@ const floorRank = 2 * MaxEntryCount
 // Rankings has the entries of each board, in rank order.
 type Rankings map[Board][]Entry
 
-func (r Rankings) getFloor(board Board) Entry {
-	if entries := r[board]; len(entries) >= floorRank {
-		return entries[floorRank-1]
+// EncodeFloors encodes the entry at floorRank of each board that has one, as a
+// summary. r is the merge of one region's summaries.
+func (r Rankings) EncodeFloors() []byte {
+	var floors []byte
+	for board, entries := range r {
+		if len(entries) >= floorRank {
+			floors = appendBoard(floors, board, entries[floorRank-1:floorRank])
+		}
 	}
-	return lowestEntry
+	return floors
 }
 
-// EncodeSummary encodes the shard's entries that can matter, given the merged
-// summaries of its region. It returns false if the Tracker has lost track of
-// the top entries, until it is replaced after a rescan.
-func (t *Tracker) EncodeSummary(regional Rankings) ([]byte, bool) {
+func appendBoard(summary []byte, board Board, entries []Entry) []byte {
+	summary = binary.AppendUvarint(append(summary, byte(board.Metric)), uint64(board.Currency))
+	summary = binary.AppendUvarint(summary, uint64(len(entries)))
+	for _, entry := range entries {
+		summary = binary.AppendUvarint(binary.AppendUvarint(summary, entry.Player.Account), uint64(entry.Score))
+	}
+	return summary
+}
+
+// EncodeSummary encodes the shard's entries that can matter, given the decoded
+// floors of its region. It returns false if the Tracker has lost track of the
+// top entries, until it is replaced after a rescan.
+func (t *Tracker) EncodeSummary(floors Rankings) ([]byte, bool) {
 	var summary []byte
 	for index := range t.sets {
 		set := &t.sets[index]
 		if set.hasFewerThan(MaxEntryCount) {
 			return nil, false
 		}
-		entries := set.listEntries(regional.getFloor(set.board))
-		entries = entries[:min(len(entries), floorRank)]
-		summary = binary.AppendUvarint(append(summary, byte(set.board.Metric)), uint64(set.board.Currency))
-		summary = binary.AppendUvarint(summary, uint64(len(entries)))
-		for _, entry := range entries {
-			summary = binary.AppendUvarint(binary.AppendUvarint(summary, entry.Player.Account), uint64(entry.Score))
+		floor := lowestEntry
+		if entries := floors[set.board]; len(entries) > 0 {
+			floor = entries[0]
 		}
+		entries := set.listEntries(floor)
+		summary = appendBoard(summary, set.board, entries[:min(len(entries), floorRank)])
 	}
 	return summary, true
 }
 
-// DecodeSummary parses a summary that EncodeSummary wrote for a shard of region.
+// DecodeSummary parses a summary that EncodeSummary or EncodeFloors wrote in region.
 func DecodeSummary(summary []byte, region topology.RegionID) (Rankings, error) {
 	rankings := Rankings{}
 	decoder := wire.NewDecoder(summary)

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"context"
-
 	"github.com/sulvane/sunreach/internal/feed"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -14,17 +12,8 @@ func (n *Node) GetUnreachableRegions() topology.RegionSet {
 
 // startFeeds runs the derived data's feeds, and returns a function that stops them.
 func (n *Node) startFeeds() (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		n.derived.Run(ctx, feed.Config{
-			Node: n.config.NodeID, GetWorld: n.GetWorld, GetUnreachableRegions: n.GetUnreachableRegions,
-			Dial: n.transport.DialStream, Listener: n.transport.StreamListener(), Logger: n.logger,
-		})
-	}()
-	return func() {
-		cancel()
-		<-stopped
-	}
+	return n.derived.Start(feed.Config{
+		Node: n.config.NodeID, GetWorld: n.GetWorld, GetUnreachableRegions: n.GetUnreachableRegions,
+		Dial: n.transport.DialStream, Listener: n.transport.StreamListener(), Logger: n.logger,
+	})
 }

@@ -1,5 +1,5 @@
-// Package routing names the shard that answers a read. Servers use it to
-// forward reads, and clients to send them straight to the leader.
+// Package routing names the shard or the index nodes that answer a read. Servers
+// use it to forward reads, and clients to send them to the right node directly.
 package routing
 
 import (

@@ -332,7 +332,10 @@ type ReadResponse struct {
 	//	*ReadResponse_ShardLedger
 	//	*ReadResponse_PriceHistory
 	//	*ReadResponse_Leaderboard
-	Result        isReadResponse_Result `protobuf_oneof:"result"`
+	Result isReadResponse_Result `protobuf_oneof:"result"`
+	// The node has no complete search index, and another node answered for it.
+	// Later queries on derived data are faster on another node.
+	Relayed       bool `protobuf:"varint,22,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +499,13 @@ func (x *ReadResponse) GetLeaderboard() *Leaderboard {
 	return nil
 }
 
+func (x *ReadResponse) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
+}
+
 type isReadResponse_Result interface {
 	isReadResponse_Result()
 }
@@ -597,7 +607,7 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\rwatch_listing\x18\v \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\fwatchListing\x12:\n" +
 	"\n" +
 	"watch_drop\x18\x14 \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\twatchDropB\a\n" +
-	"\x05query\"\xa6\x06\n" +
+	"\x05query\"\xc0\x06\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -612,7 +622,8 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\fitem_history\x18\r \x01(\v2\x18.sunreach.v1.ItemHistoryH\x00R\vitemHistory\x12=\n" +
 	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedger\x12@\n" +
 	"\rprice_history\x18\x14 \x01(\v2\x19.sunreach.v1.PriceHistoryH\x00R\fpriceHistory\x12<\n" +
-	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboardB\b\n" +
+	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboard\x12\x18\n" +
+	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
 	"\x06resultB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (

@@ -6,6 +6,9 @@ import { getDevelopmentActions } from "./development.js";
 const BYTES_PER_MEBIBYTE = 1 << 20;
 
 function describeSearchLag({ feeds }) {
+  if (!feeds?.length) {
+    return "no index";
+  }
   return feeds.every((feed) => feed.loaded) ? `${(Math.max(...feeds.map((feed) => feed.lag_ms ?? 0)) / 1000).toFixed(1)} s` : "loading";
 }
 
