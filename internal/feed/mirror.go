@@ -51,8 +51,6 @@ type Mirror struct {
 	retainedSizeBytes int
 	// published is signaled when a local replica has published an entry.
 	published chan struct{}
-	// hasNewChanges is set when such an entry had changes.
-	hasNewChanges atomic.Bool
 }
 
 // NewMirror returns an empty Mirror in front of view. Its logs together retain
@@ -90,9 +88,6 @@ func (m *Mirror) Publish(shard topology.ShardID, previousIndex uint64, position 
 		return err
 	}
 	feed.publishedAt.Store(int64(position.Timestamp))
-	if len(changes) > 0 {
-		m.hasNewChanges.Store(true)
-	}
 	trySend(m.published)
 	if region := &m.regions[shard.Region()]; region.waiterCount.Load() > 0 {
 		trySend(region.applyRequests)

@@ -271,7 +271,7 @@ func TestCutHoldsChangesBackUntilShardsAdvanceOrStall(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	update := Update{Kind: KindChanges, PreviousIndex: 1, Position: Position{Index: 2, Timestamp: 9}}
 	f.Add(append(update.append(update.appendHeader(nil)), 1, 'a'))
-	f.Add(appendSubscription(nil, []Cursor{{Shard: 1, Index: 7}}))
+	f.Add(subscription{cursors: []Cursor{{Shard: 1, Index: 7}}}.append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		mirror := NewMirror(simulatedLayout, newConcatenatingView(), 1)
 		_ = mirror.Receive(Update{Kind: KindSnapshot, Position: Position{Index: 1, Timestamp: 1}})
@@ -281,8 +281,8 @@ func FuzzReceive(f *testing.F) {
 		if err := mirror.ApplyRegion(0, time.Time{}); err != nil {
 			t.Fatal(err)
 		}
-		if cursors, err := decodeSubscription(message, simulatedLayout); err == nil {
-			mirror.AppendUpdates(nil, &cursors[0], true)
+		if requested, err := decodeSubscription(message, simulatedLayout); err == nil {
+			mirror.AppendUpdates(nil, &requested.cursors[0], true)
 		}
 	})
 }

@@ -11,10 +11,6 @@ import (
 const (
 	// minBatchInterval bounds the rate of a connection's batches.
 	minBatchInterval = 10 * time.Millisecond
-	// minCutAdvance is how far the subscribed shards must advance together for a
-	// batch to be sent at once. A subscriber applies nothing beyond their cut, so
-	// less than that waits up to busyFlushInterval for the node's other sources.
-	minCutAdvance = busyFlushInterval / 2
 
 	// Snapshots are paced, because they would fill the network's queues in front
 	// of Raft's messages. The first rate is of all of a node's connections. The
@@ -43,9 +39,9 @@ type snapshotTransfer struct {
 // so a slow subscriber costs no queue.
 type sender struct {
 	*service
-	link    *connection
-	region  *regionFeed
-	cursors []Cursor
+	link   *connection
+	region *regionFeed
+	subscription
 	// reportedCursors is the subscriber's latest report that is still to be handled, or nil.
 	reportedCursors atomic.Pointer[[]Cursor]
 	// feeds has the shard of each cursor.
@@ -59,35 +55,35 @@ type sender struct {
 }
 
 func (s *service) serveSubscriber(ctx context.Context, link *connection) error {
-	cursors, err := s.readCursors(link)
+	requested, err := s.readSubscription(link)
 	if err != nil {
 		return err
 	}
-	current := &sender{service: s, link: link, cursors: cursors, batchTimer: time.NewTimer(0), partTimer: time.NewTimer(0)}
-	current.region = &s.mirror.regions[cursors[0].Shard.Region()]
+	current := &sender{service: s, link: link, subscription: requested, batchTimer: time.NewTimer(0), partTimer: time.NewTimer(0)}
+	current.region = &s.mirror.regions[requested.cursors[0].Shard.Region()]
 	current.partTimer.Stop()
-	for _, cursor := range cursors {
+	for _, cursor := range requested.cursors {
 		current.feeds = append(current.feeds, s.mirror.getShard(cursor.Shard))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.group.Go(func() {
 		for {
-			latest, err := s.readCursors(link)
+			latest, err := s.readSubscription(link)
 			if err != nil {
 				cancel(err)
 				return
 			}
-			current.reportedCursors.Store(&latest)
+			current.reportedCursors.Store(&latest.cursors)
 		}
 	})
 	return current.sendUpdates(ctx)
 }
 
-func (s *service) readCursors(link *connection) ([]Cursor, error) {
+func (s *service) readSubscription(link *connection) (subscription, error) {
 	message, err := link.readMessage()
 	if err != nil {
-		return nil, err
+		return subscription{}, err
 	}
 	return decodeSubscription(message, s.mirror.layout)
 }
@@ -99,13 +95,15 @@ func (s *sender) sendUpdates(ctx context.Context) (err error) {
 		select {
 		case <-flushed:
 			flushed = *s.region.flushed.Load()
-			if computeCut(s.feeds) >= s.sentCut.Add(minCutAdvance) {
-				delay := minBatchInterval - time.Since(s.sentAt)
+			// A subscriber applies nothing beyond its shards' cut. Until that has
+			// advanced, a batch waits one interval for the node's other sources.
+			delay, interval := s.batchInterval-time.Since(s.sentAt), s.getFlushInterval()
+			if computeCut(s.feeds) >= s.sentCut.Add(interval/2) {
 				if isBatchDue = delay <= 0; !isBatchDue {
 					s.batchTimer.Reset(delay)
 				}
 			} else if !isDeferred {
-				s.batchTimer.Reset(busyFlushInterval)
+				s.batchTimer.Reset(max(delay, interval))
 			}
 			isDeferred = true
 		case <-s.batchTimer.C:

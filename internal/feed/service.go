@@ -14,12 +14,15 @@ import (
 )
 
 const (
-	// busyFlushInterval batches local changes. It bounds the wake-ups that the
-	// feeds cause, and adds to the wait of a search with a fresh remote token.
-	busyFlushInterval = 25 * time.Millisecond
-	// idleFlushInterval applies once only watermarks have advanced for idleThreshold.
-	idleFlushInterval = 100 * time.Millisecond
-	idleThreshold     = time.Second
+	// A flush interval batches local changes. It sets the rate of a node's feed
+	// packets, and adds to the wait of a search with a fresh token.
+	smallWorldFlushInterval = 25 * time.Millisecond
+	largeWorldFlushInterval = 50 * time.Millisecond
+	// smallWorldCellCount is the size up to which packets are a small part of a node's work.
+	smallWorldCellCount = 10
+	// remoteFlushCount is the number of flushes per batch across the WAN in a larger
+	// world. Such batches are four fifths of an index node's feed packets.
+	remoteFlushCount = 2
 )
 
 // Config connects a Mirror to the rest of the world.
@@ -86,18 +89,28 @@ func (s *service) applyRegion(ctx context.Context, region topology.RegionID) {
 	}
 }
 
+func (s *service) getFlushInterval() time.Duration {
+	if len(s.GetWorld().Cells) <= smallWorldCellCount {
+		return smallWorldFlushInterval
+	}
+	return largeWorldFlushInterval
+}
+
+// getBatchInterval returns the least time between two batches that the node asks of source.
+func (s *service) getBatchInterval(source topology.NodeID) time.Duration {
+	world := s.GetWorld()
+	_, ownCell := world.FindNode(s.Node)
+	if _, cell := world.FindNode(source); cell != nil && ownCell != nil && cell.Region != ownCell.Region && len(world.Cells) > smallWorldCellCount {
+		return remoteFlushCount * largeWorldFlushInterval
+	}
+	return minBatchInterval
+}
+
 // flushLocalChanges flushes at multiples of an interval on the wall clock. All
 // cells then flush together, and a node that merges them sends one batch.
 func (s *service) flushLocalChanges(ctx context.Context, home topology.RegionID) {
-	var changedAt time.Time
 	for waitForSignal(ctx, s.mirror.published) {
-		now, interval := time.Now(), idleFlushInterval
-		if s.mirror.hasNewChanges.Swap(false) {
-			changedAt = now
-		}
-		if now.Sub(changedAt) < idleThreshold {
-			interval = busyFlushInterval
-		}
+		now, interval := time.Now(), s.getFlushInterval()
 		sleep(ctx, now.Truncate(interval).Add(interval).Sub(now))
 		select {
 		case <-s.mirror.published:

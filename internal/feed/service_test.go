@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -142,29 +141,22 @@ type network struct {
 	nodes   map[topology.NodeID]*networkNode
 	streams map[topology.NodeID]chan net.Conn
 	group   sync.WaitGroup
-	// writtenSizeBytes counts what all sources have sent.
-	writtenSizeBytes atomic.Int64
+	traffic trafficCounter
 }
 
-// countingStream is a source's end of a pipe.
-type countingStream struct {
-	net.Conn
-	writtenSizeBytes *atomic.Int64
-}
-
-func (c countingStream) Write(data []byte) (int, error) {
-	c.writtenSizeBytes.Add(int64(len(data)))
-	return c.Conn.Write(data)
-}
-
-func (n *network) dial(ctx context.Context, node topology.NodeID) (net.Conn, error) {
+// dialPipe passes one end of a pipe to streams, and returns the other. It counts the source's writes.
+func dialPipe(ctx context.Context, streams chan<- net.Conn, counters ...*trafficCounter) (net.Conn, error) {
 	local, remote := net.Pipe()
 	select {
-	case n.streams[node] <- countingStream{remote, &n.writtenSizeBytes}:
+	case streams <- countingStream{remote, counters}:
 		return local, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (n *network) dial(ctx context.Context, node topology.NodeID) (net.Conn, error) {
+	return dialPipe(ctx, n.streams[node], &n.traffic)
 }
 
 func (n *network) startNode(id topology.NodeID) {
@@ -267,14 +259,14 @@ func TestSnapshotsArePacedAndSentOnce(t *testing.T) {
 		n := startNetwork(t, buildWorld(1, 2), shardSizeBytes)
 		shardCount, startedAt := len(n.logs), time.Now()
 		n.commitEntries(time.Second)
-		if limit := int64(len(n.nodes) * (sentSnapshotBytesPerSecond + 1<<20)); n.writtenSizeBytes.Load() > limit {
-			t.Errorf("%d bytes were sent in %v, expected at most %d", n.writtenSizeBytes.Load(), time.Since(startedAt), limit)
+		if limit := int64(len(n.nodes) * (sentSnapshotBytesPerSecond + 1<<20)); n.traffic.sizeBytes.Load() > limit {
+			t.Errorf("%d bytes were sent in %v, expected at most %d", n.traffic.sizeBytes.Load(), time.Since(startedAt), limit)
 		}
 		n.runAndCheck(30 * time.Second)
 		// A node needs every shard but the two of its cell.
 		checkSnapshotCount := func(expected int) {
 			t.Helper()
-			if actual := float64(n.writtenSizeBytes.Swap(0)) / shardSizeBytes; actual > 1.1*float64(expected)+1 {
+			if actual := float64(n.traffic.sizeBytes.Swap(0)) / shardSizeBytes; actual > 1.1*float64(expected)+1 {
 				t.Errorf("%.1f snapshots were sent, expected %d", actual, expected)
 			}
 		}

@@ -77,7 +77,7 @@ func (s *subscriber) sendCursors(link *connection) error {
 	for index, shard := range s.shards {
 		cursors[index] = s.service.mirror.GetCursor(shard)
 	}
-	link.writeMessage(nil, appendSubscription(nil, cursors))
+	link.writeMessage(nil, subscription{s.service.getBatchInterval(s.source), cursors}.append(nil))
 	return link.writer.Flush()
 }
 

@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -109,22 +110,30 @@ type Cursor struct {
 }
 
 // protocolVersion covers the framing and the payloads of all views.
-const protocolVersion = 2
+const protocolVersion = 3
 
-func appendSubscription(buffer []byte, cursors []Cursor) []byte {
-	buffer = binary.AppendUvarint(append(buffer, protocolVersion), uint64(len(cursors)))
-	for _, cursor := range cursors {
+// subscription asks for one or more shards of one region.
+type subscription struct {
+	// batchInterval is the least time between two batches. It is below heartbeatInterval.
+	batchInterval time.Duration
+	cursors       []Cursor
+}
+
+func (s subscription) append(buffer []byte) []byte {
+	buffer = append(buffer, protocolVersion, byte(s.batchInterval/time.Millisecond))
+	buffer = binary.AppendUvarint(buffer, uint64(len(s.cursors)))
+	for _, cursor := range s.cursors {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(cursor.Shard)), cursor.Index)
 	}
 	return buffer
 }
 
-// decodeSubscription parses a subscription to one or more shards of one region.
-func decodeSubscription(encoded []byte, layout topology.Layout) ([]Cursor, error) {
+func decodeSubscription(encoded []byte, layout topology.Layout) (subscription, error) {
 	decoder := wire.NewDecoder(encoded)
 	if version := decoder.ReadUint8(); version != protocolVersion {
-		return nil, fmt.Errorf("feed protocol version=%d is not supported; this release uses %d", version, protocolVersion)
+		return subscription{}, fmt.Errorf("feed protocol version=%d is not supported; this release uses %d", version, protocolVersion)
 	}
+	batchInterval := time.Duration(decoder.ReadUint8()) * time.Millisecond
 	cursors := make([]Cursor, decoder.ReadCount())
 	for index := range cursors {
 		cursors[index] = Cursor{Shard: readShard(&decoder), Index: decoder.ReadUvarint()}
@@ -135,5 +144,5 @@ func decodeSubscription(encoded []byte, layout topology.Layout) ([]Cursor, error
 	if len(cursors) == 0 {
 		decoder.Fail()
 	}
-	return cursors, decoder.Err()
+	return subscription{batchInterval, cursors}, decoder.Err()
 }
