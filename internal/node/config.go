@@ -29,11 +29,16 @@ type Config struct {
 	// it rebuilds it from its cell.
 	DataDirectory string `toml:"data_directory"`
 	// WorldFile is the topology. The node rewrites it when it learns a higher version.
-	WorldFile string            `toml:"world_file"`
-	LogLevel  slog.Level        `toml:"log_level"`
-	Listen    ListenConfig      `toml:"listen"`
-	TLS       credentials.Files `toml:"tls"`
-	Auth      AuthConfig        `toml:"auth"`
+	WorldFile string     `toml:"world_file"`
+	LogLevel  slog.Level `toml:"log_level"`
+	// CommitIntervalMilliseconds fixes the time between commit rounds, which by
+	// default adapts between 5 and 20 ms. A shorter one lowers latency and a longer
+	// one saves CPU and packets. Set it, to a divisor of 100 and alike in a cell,
+	// only if one of those matters alone. See journal/commit-interval.md.
+	CommitIntervalMilliseconds float64           `toml:"commit_interval_ms,omitempty"`
+	Listen                     ListenConfig      `toml:"listen"`
+	TLS                        credentials.Files `toml:"tls"`
+	Auth                       AuthConfig        `toml:"auth"`
 	// PeerProxy, if it has an address, carries connections to other nodes.
 	PeerProxy transport.Proxy `toml:"peer_proxy,omitempty"`
 }
@@ -88,6 +93,9 @@ func (c *Config) validate() error {
 	}
 	if c.DataDirectory == "" || c.WorldFile == "" {
 		return fmt.Errorf("data_directory=%q and world_file=%q must not be empty", c.DataDirectory, c.WorldFile)
+	}
+	if interval := c.CommitIntervalMilliseconds; interval != 0 && !(interval >= 1 && interval <= 50) {
+		return fmt.Errorf("commit_interval_ms=%v must be from 1 to 50, or 0 for an adaptive interval", interval)
 	}
 	if c.Auth.PlayerRequestsPerSecond < 0 {
 		return fmt.Errorf("auth.player_requests_per_second=%d must not be negative", c.Auth.PlayerRequestsPerSecond)

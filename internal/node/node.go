@@ -180,7 +180,7 @@ func (n *Node) newEngine(disk *storage.Disk, fail func(error), observers []shard
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger, Fatal: fail,
 		},
-		CommitInterval: shard.DefaultCommitInterval,
+		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
 		Send:           n.transport.Send,
 		OnWorld:        n.installWorld,
 		OnCatalog:      n.installCatalog,

@@ -8,6 +8,7 @@
 package shard
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -26,8 +27,6 @@ import (
 )
 
 const (
-	// DefaultCommitInterval is the default of Config.CommitInterval.
-	DefaultCommitInterval = 5 * time.Millisecond
 	// tickInterval is the resolution of timeouts, and the longest that a shard
 	// goes without an entry, so that its timestamp keeps advancing.
 	tickInterval = 100 * time.Millisecond
@@ -55,7 +54,7 @@ type Config struct {
 	// its Send, LoadMachine and OnMachine.
 	Replication replication.Config
 	// CommitInterval is the time between rounds of proposals while the node has
-	// concurrent calls. A lone call does not wait for it.
+	// concurrent calls. A lone call does not wait for it. Zero adapts it to the load.
 	CommitInterval time.Duration
 	// Send takes ownership of frame and must not block. It may lose, delay and
 	// reorder frames, but must not duplicate one of transport.ClassLive.
@@ -101,6 +100,7 @@ type Engine struct {
 	nextReportAt, nextInterRegionSendingAt time.Duration
 	unreachable                            topology.RegionSet
 
+	pacer        roundPacer
 	entryBuilder economy.EntryBuilder
 	completions  completions
 	// readingLeaders is the buffer of serveReads.
@@ -155,6 +155,7 @@ func (e *Engine) Submit(calls []*Call) {
 func (e *Engine) startCall(call *Call) {
 	call.submittedAt, call.Response, call.Leader = e.now, nil, 0
 	e.callCount++
+	e.pacer.workCount++
 	switch {
 	case !e.world.Regions.HasShard(call.Shard):
 		e.failCall(call, command.CodeInvalidArgument)
@@ -215,14 +216,17 @@ func (e *Engine) Flush() {
 // round. Doing so for all of them at once is what lets them share a log write
 // and a frame per peer.
 func (e *Engine) runCommitRound(isTick bool) {
+	hasWork, commitLatency := false, time.Duration(0)
 	for _, replica := range e.replicas {
 		if leader := replica.leader; leader != nil {
-			if leader.hasWork() && e.callCount > 1 {
-				e.nextCommitAt = e.now + e.host.GetDelayUntilMultiple(e.config.CommitInterval)
-			}
+			hasWork, commitLatency = hasWork || leader.hasWork(), max(commitLatency, leader.commitLatency)
 			leader.propose(isTick)
 			leader.requestReads()
 		}
+	}
+	if hasWork && e.callCount > 1 {
+		interval := cmp.Or(e.config.CommitInterval, e.pacer.recordRound(e.now, commitLatency))
+		e.nextCommitAt = e.now + e.host.GetDelayUntilMultiple(interval)
 	}
 	if isTick || e.IsBatching() {
 		e.host.DelayLogWrite()

@@ -6,6 +6,7 @@ import (
 	"github.com/sulvane/sunreach/internal/admission"
 	"github.com/sulvane/sunreach/internal/deque"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/executor"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/kv"
@@ -232,7 +233,10 @@ func (l *leader) propose(isTick bool) {
 		builder.AddCommand(call.Command, call.evidence)
 		calls = append(calls, call)
 	})
-	l.receiver.Dequeue(len(calls), builder.AddMessages)
+	l.receiver.Dequeue(len(calls), func(batch outbox.Batch) {
+		builder.AddMessages(batch)
+		engine.pacer.workCount += batch.Count
+	})
 	l.timestamp = max(l.timestamp+1, engine.host.GetWallTime())
 	l.lastProposedAt = engine.now
 	index, err := engine.host.Propose(l.replica.shard, builder.Finish(l.timestamp, engine.unreachable))
