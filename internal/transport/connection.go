@@ -4,56 +4,63 @@ import (
 	"bufio"
 	"crypto/tls"
 	"net"
+	"sync"
+	"sync/atomic"
+	"time"
 )
 
-const (
-	readBufferSizeBytes = 32 << 10
-	// flushThresholdBytes bounds the write buffer of a socket.
-	flushThresholdBytes = 256 << 10
-)
+const readBufferSizeBytes = 32 << 10
 
 // bufferedSocket sits below TLS, which would otherwise make one system call
 // for each 16 KiB record.
 type bufferedSocket struct {
 	net.Conn
 	reader *bufio.Reader
-	// While isBatching is set, writes collect in writeBuffer until flush. Both
-	// fields belong to the goroutine that writes frames.
-	isBatching  bool
-	writeBuffer []byte
+	// batch, if set, collects the writes. The mutex is for the alerts that TLS
+	// writes on the reader's goroutine.
+	mutex sync.Mutex
+	batch *bufio.Writer
 }
 
 func (s *bufferedSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 
 func (s *bufferedSocket) Write(data []byte) (int, error) {
-	if !s.isBatching {
-		return s.Conn.Write(data)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.batch != nil {
+		return s.batch.Write(data)
 	}
-	s.writeBuffer = append(s.writeBuffer, data...)
-	if len(s.writeBuffer) >= flushThresholdBytes {
-		return len(data), s.flush()
-	}
-	return len(data), nil
+	return s.Conn.Write(data)
 }
 
-func (s *bufferedSocket) flush() error {
-	if len(s.writeBuffer) == 0 {
-		return nil
-	}
-	_, err := s.Conn.Write(s.writeBuffer)
-	s.writeBuffer = s.writeBuffer[:0]
-	return err
+// beginBatch makes writes collect in batch until endBatch.
+func (s *bufferedSocket) beginBatch(batch *bufio.Writer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	batch.Reset(s.Conn)
+	s.batch = batch
+}
+
+func (s *bufferedSocket) endBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	batch := s.batch
+	s.batch = nil
+	return batch.Flush()
 }
 
 // connection is a socket, with TLS on top of it if TLS is configured.
 type connection struct {
 	net.Conn
-	socket *bufferedSocket
+	socket   *bufferedSocket
+	openedAt time.Time
+	// isEstablished is set once the peer's hello has been accepted.
+	isEstablished atomic.Bool
 }
 
 func newConnection(socket net.Conn) *connection {
 	buffered := &bufferedSocket{Conn: socket, reader: bufio.NewReaderSize(socket, readBufferSizeBytes)}
-	return &connection{Conn: buffered, socket: buffered}
+	return &connection{Conn: buffered, socket: buffered, openedAt: time.Now()}
 }
 
 // Close closes the socket without a TLS alert, which could block on a silent path.

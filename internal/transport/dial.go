@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -16,53 +19,91 @@ type Proxy struct {
 	IncludeOwnRegion bool `toml:"include_own_region"`
 }
 
-// dialPeer connects and sends the hello. It does not wait for the reply, so
-// the first frames save a round trip. The handshake deadline is still set.
-func (t *Transport) dialPeer(ctx context.Context, remote *peer, class Class) (*connection, error) {
+// connectAttempt is the result of one connectSocket call.
+type connectAttempt struct {
+	socket  *connection
+	err     error
+	isFirst bool
+}
+
+// openSocket starts an attempt every peer.connectInterval and returns the first
+// answer, because the kernel repeats a lost SYN only after a second or more. It
+// drops the queue every connectTimeout, and gives up when that is empty.
+func (l *link) openSocket(ctx context.Context) (*connection, error) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attempts := make(chan connectAttempt)
+	startAttempt := func(isFirst bool) {
+		goroutines.Go(func() {
+			socket, err := l.transport.connectSocket(ctx, l.peer)
+			if os.IsTimeout(err) {
+				return
+			}
+			select {
+			case attempts <- connectAttempt{socket, err, isFirst}:
+			case <-ctx.Done():
+				if err == nil {
+					socket.abort()
+				}
+			}
+		})
+	}
+	startAttempt(true)
+	nextAttempt, nextDrop := time.NewTicker(l.peer.connectInterval), time.NewTicker(connectTimeout)
+	defer nextAttempt.Stop()
+	defer nextDrop.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case attempt := <-attempts:
+			return attempt.socket, attempt.err
+		case <-nextAttempt.C:
+			startAttempt(false)
+		case <-nextDrop.C:
+			if l.dropFrames() == 0 {
+				return nil, errConnectTimeout
+			}
+			l.reportFailure(errConnectTimeout, false)
+		}
+	}
+}
+
+var errConnectTimeout = fmt.Errorf("no answer to a connection attempt within %v", connectTimeout)
+
+// connectSocket opens a TCP connection to remote, or a tunnel through the proxy.
+func (t *Transport) connectSocket(ctx context.Context, remote *peer) (*connection, error) {
 	address := remote.address
 	if remote.hasProxy {
 		address = t.config.Proxy.Address
 	}
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	link := newConnection(socket)
-	defer context.AfterFunc(ctx, link.abort)()
-	if err := t.startHandshake(link, remote, class); err != nil {
-		link.abort()
-		return nil, err
-	}
-	return link, nil
-}
-
-func (t *Transport) startHandshake(link *connection, remote *peer, class Class) error {
+	dialed := newConnection(socket)
 	if remote.hasProxy {
-		if err := openTunnel(link, remote.address); err != nil {
-			return err
+		stopAbort := context.AfterFunc(ctx, dialed.abort)
+		if err = openTunnel(dialed, remote.address); !stopAbort() || err != nil {
+			dialed.abort()
+			return nil, cmp.Or(ctx.Err(), err)
 		}
 	}
-	if err := link.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return err
-	}
-	if t.config.TLS != nil {
-		if err := link.startClientTLS(t.config.TLS, GetCertificateName(remote.id)); err != nil {
-			return err
-		}
-	}
-	return t.writeHello(link, remote.id, class)
+	return dialed, nil
 }
 
-func openTunnel(link *connection, address string) error {
-	if err := link.SetDeadline(time.Now().Add(connectTimeout)); err != nil {
+func openTunnel(dialed *connection, address string) error {
+	if err := dialed.SetDeadline(time.Now().Add(connectTimeout)); err != nil {
 		return err
 	}
-	if _, err := fmt.Fprintf(link, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
+	if _, err := fmt.Fprintf(dialed, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
 		return err
 	}
 	//nolint:bodyclose // The body of a CONNECT response is the tunnel.
-	response, err := http.ReadResponse(link.socket.reader, &http.Request{Method: http.MethodConnect})
+	response, err := http.ReadResponse(dialed.socket.reader, &http.Request{Method: http.MethodConnect})
 	switch {
 	case err != nil:
 		return err

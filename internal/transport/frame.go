@@ -2,34 +2,55 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
+	"sync"
 )
 
 // A frame on the wire is its length, as 4 little-endian bytes, and its content.
+const (
+	frameHeaderSizeBytes = 4
+	// keepaliveHeader has no content, and is not delivered.
+	keepaliveHeader = math.MaxUint32
+	// recordSizeBytes is the largest TLS record. Frames are packed into full records.
+	recordSizeBytes = 16 << 10
+	// socketBatchSizeBytes is the size of a system call's write while more is queued.
+	socketBatchSizeBytes = 256 << 10
+)
 
-type frameWriter struct {
-	records *bufio.Writer
-	socket  *bufferedSocket
-	header  [frameHeaderSizeBytes]byte
+// writeBuffers are shared by all connections, of which few write at once.
+type writeBuffers struct {
+	records, socket *bufio.Writer
+	header          [frameHeaderSizeBytes]byte
 }
 
-func newFrameWriter(link *connection) *frameWriter {
-	return &frameWriter{records: bufio.NewWriterSize(link, recordSizeBytes), socket: link.socket}
+var writeBufferPool = sync.Pool{New: func() any {
+	return &writeBuffers{records: bufio.NewWriterSize(nil, recordSizeBytes), socket: bufio.NewWriterSize(nil, socketBatchSizeBytes)}
+}}
+
+// writeHeader ignores errors, because bufio.Writer returns its first one from Flush.
+func (b *writeBuffers) writeHeader(header uint32) {
+	binary.LittleEndian.PutUint32(b.header[:], header)
+	_, _ = b.records.Write(b.header[:])
 }
 
-func (w *frameWriter) writeBatch(frames [][]byte) error {
+// writeFrames writes a keepalive if frames is empty.
+func (c *connection) writeFrames(frames [][]byte) error {
+	buffers := writeBufferPool.Get().(*writeBuffers)
+	defer writeBufferPool.Put(buffers)
+	buffers.records.Reset(c)
+	c.socket.beginBatch(buffers.socket)
+	if len(frames) == 0 {
+		buffers.writeHeader(keepaliveHeader)
+	}
 	for _, frame := range frames {
-		binary.LittleEndian.PutUint32(w.header[:], uint32(len(frame)))
-		// bufio.Writer keeps its first error and returns it from Flush.
-		_, _ = w.records.Write(w.header[:])
-		_, _ = w.records.Write(frame)
+		buffers.writeHeader(uint32(len(frame)))
+		_, _ = buffers.records.Write(frame)
 	}
-	if err := w.records.Flush(); err != nil {
-		return err
-	}
-	return w.socket.flush()
+	return cmp.Or(buffers.records.Flush(), c.socket.endBatch())
 }
 
 type frameReader struct {
@@ -38,10 +59,13 @@ type frameReader struct {
 }
 
 func (r *frameReader) readFrame() ([]byte, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
-		return nil, err
+	sizeBytes := uint32(keepaliveHeader)
+	for sizeBytes == keepaliveHeader {
+		if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+			return nil, err
+		}
+		sizeBytes = binary.LittleEndian.Uint32(r.header[:])
 	}
-	sizeBytes := binary.LittleEndian.Uint32(r.header[:])
 	if sizeBytes > MaxFrameSizeBytes {
 		return nil, fmt.Errorf("frame size %d exceeds the limit of %d bytes", sizeBytes, MaxFrameSizeBytes)
 	}

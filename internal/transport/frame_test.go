@@ -12,7 +12,7 @@ func FuzzReadConnection(f *testing.F) {
 	if err := transport.writeHello(&valid, 1, ClassLive); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(append(valid.Bytes(), 2, 0, 0, 0, 'h', 'i', 255, 255, 255, 255))
+	f.Add(append(valid.Bytes(), 2, 0, 0, 0, 'h', 'i', 255, 255, 255, 255, 254, 255, 255, 255))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := bytes.NewReader(data)
 		message, err := readHello(source)
@@ -25,6 +25,9 @@ func FuzzReadConnection(f *testing.F) {
 		}
 		frames := frameReader{source: source}
 		for frame, err := frames.readFrame(); err == nil; frame, err = frames.readFrame() {
+			for keepalive := []byte{255, 255, 255, 255}; bytes.HasPrefix(data[encoded.Len():], keepalive); {
+				encoded.Write(keepalive)
+			}
 			encoded.Write(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))))
 			encoded.Write(frame)
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -66,9 +67,30 @@ func (t *Transport) validateHello(message hello) error {
 	return nil
 }
 
+// startHandshake sends the hello, or closes dialed. It does not wait for the
+// reply, so the first frames save a round trip. The handshake deadline stays set.
+// ctx has no effect on the hello, because the peer may write once it has that.
+func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remote *peer, class Class) error {
+	stopAbort := context.AfterFunc(ctx, dialed.abort)
+	err := dialed.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err == nil && t.config.TLS != nil {
+		err = dialed.startClientTLS(t.config.TLS, GetCertificateName(remote.id))
+	}
+	if !stopAbort() {
+		err = ctx.Err()
+	}
+	if err == nil {
+		err = t.writeHello(dialed, remote.id, class)
+	}
+	if err != nil {
+		dialed.abort()
+	}
+	return err
+}
+
 // readHelloReply completes the dialer's side of the handshake.
-func (t *Transport) readHelloReply(link *connection, remote *peer) error {
-	message, err := readHello(link)
+func (t *Transport) readHelloReply(current *connection, remote *peer) error {
+	message, err := readHello(current)
 	if err != nil {
 		return err
 	}
@@ -79,35 +101,37 @@ func (t *Transport) readHelloReply(link *connection, remote *peer) error {
 	if err := t.validateHello(message); err != nil {
 		return err
 	}
-	return link.SetDeadline(time.Time{})
+	current.isEstablished.Store(true)
+	return current.SetDeadline(time.Time{})
 }
 
 // acceptHandshake authenticates an accepted connection.
-func (t *Transport) acceptHandshake(link *connection) (*peer, Class, error) {
-	if err := link.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
+	if err := current.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, 0, err
 	}
 	if t.config.TLS != nil {
-		if err := link.startServerTLS(t.config.TLS); err != nil {
+		if err := current.startServerTLS(t.config.TLS); err != nil {
 			return nil, 0, err
 		}
 	}
-	message, err := readHello(link)
+	message, err := readHello(current)
 	if err != nil {
 		return nil, 0, err
 	}
 	if err := t.validateHello(message); err != nil {
-		return nil, 0, errors.Join(err, t.writeHello(link, message.From, message.Class))
+		return nil, 0, errors.Join(err, t.writeHello(current, message.From, message.Class))
 	}
-	if err := link.verifyPeerName(GetCertificateName(message.From)); err != nil {
+	if err := current.verifyPeerName(GetCertificateName(message.From)); err != nil {
 		return nil, 0, fmt.Errorf("%w: %w", errIncompatiblePeer, err)
 	}
 	remote := t.findPeer(message.From)
 	if remote == nil {
 		return nil, 0, fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From)
 	}
-	if err := t.writeHello(link, message.From, message.Class); err != nil {
+	if err := t.writeHello(current, message.From, message.Class); err != nil {
 		return nil, 0, err
 	}
-	return remote, message.Class, link.SetDeadline(time.Time{})
+	current.isEstablished.Store(true)
+	return remote, message.Class, current.SetDeadline(time.Time{})
 }

@@ -10,23 +10,26 @@ import (
 )
 
 // DialStream opens an authenticated byte stream that the node's StreamListener
-// accepts. A stream has no acknowledgements: its user detects a silent path,
+// accepts. A stream has no keepalives: its user detects a silent path,
 // for example with gRPC keepalives.
 func (t *Transport) DialStream(ctx context.Context, node topology.NodeID) (net.Conn, error) {
 	remote := t.findPeer(node)
 	if remote == nil {
 		return nil, fmt.Errorf("node %d is not in the topology", node)
 	}
-	link, err := t.dialPeer(ctx, remote, classStream)
+	stream, err := t.connectSocket(ctx, remote)
+	if err == nil {
+		err = t.startHandshake(ctx, stream, remote, classStream)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("dial node %d: %w", node, err)
 	}
-	defer context.AfterFunc(ctx, link.abort)()
-	if err := t.readHelloReply(link, remote); err != nil {
-		link.abort()
+	defer context.AfterFunc(ctx, stream.abort)()
+	if err := t.readHelloReply(stream, remote); err != nil {
+		stream.abort()
 		return nil, fmt.Errorf("handshake with node %d: %w", node, err)
 	}
-	return link, nil
+	return stream, nil
 }
 
 // StreamListener returns the listener for streams from other nodes.
@@ -43,11 +46,11 @@ func newStreamListener(address net.Addr) *streamListener {
 	return &streamListener{address: address, streams: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (l *streamListener) deliverStream(link *connection) {
+func (l *streamListener) deliverStream(stream *connection) {
 	select {
-	case l.streams <- link:
+	case l.streams <- stream:
 	case <-l.closed:
-		link.abort()
+		stream.abort()
 	}
 }
 

@@ -1,10 +1,9 @@
 // Package transport carries frames between nodes over TCP.
 //
 // Delivery is best effort: a frame may be dropped, and frames sent around a
-// redial may be reordered. Each (peer, class) pair has its own connection,
-// dialed on first use, on which frames flow one way and acknowledgements the
-// other. The acknowledgements exist only to detect a silent path, because
-// TCP's own retransmission backoff resumes up to a minute after a partition heals.
+// redial may be reordered. Two nodes share one connection per class, which the
+// first to send dials. Frames flow both ways on it, so that TCP's acknowledgements
+// ride on the answers. An idle connection sends nothing.
 package transport
 
 import (
@@ -43,12 +42,15 @@ const (
 	// maxQueueSizeBytes bounds the unsent frames of one connection.
 	maxQueueSizeBytes = 64 << 20
 
-	acknowledgementInterval = 250 * time.Millisecond
-	acknowledgementTimeout  = 1500 * time.Millisecond
-	connectTimeout          = 1500 * time.Millisecond
-	handshakeTimeout        = 3 * time.Second
-	minRedialDelay          = 20 * time.Millisecond
-	maxRedialDelay          = time.Second
+	// The intervals between the attempts of an unanswered dial. The one between
+	// regions bounds how long a healed link goes unnoticed.
+	localConnectInterval       = time.Second
+	interRegionConnectInterval = 100 * time.Millisecond
+
+	connectTimeout   = 1500 * time.Millisecond
+	handshakeTimeout = 3 * time.Second
+	minRedialDelay   = 20 * time.Millisecond
+	maxRedialDelay   = time.Second
 	// warningInterval limits the log lines of a failure that repeats on each redial.
 	warningInterval = 10 * time.Second
 )
@@ -58,8 +60,8 @@ type Handler interface {
 	// OnFrame takes ownership of frame. It may block for backpressure, but it
 	// must return for Close to complete.
 	OnFrame(from topology.NodeID, class Class, frame []byte)
-	// OnConnectionReset reports that node refused or closed a connection. A
-	// timeout is not reported.
+	// OnConnectionReset reports that node refused a connection, which is tried at
+	// once when an established one closes. A timeout is not reported.
 	OnConnectionReset(node topology.NodeID)
 }
 
@@ -98,7 +100,7 @@ type Transport struct {
 
 	// peers is replaced, never changed, so that Send takes no shared lock.
 	peers atomic.Pointer[map[topology.NodeID]*peer]
-	// mutex orders SetWorld, Close and the start of sender goroutines.
+	// mutex orders SetWorld, Close and the start of goroutines.
 	mutex sync.Mutex
 
 	sentBytes         atomic.Uint64
@@ -109,15 +111,14 @@ type Transport struct {
 
 // peer is the state for one remote node at one address.
 type peer struct {
-	id       topology.NodeID
-	address  string
-	hasProxy bool
+	id              topology.NodeID
+	address         string
+	hasProxy        bool
+	connectInterval time.Duration
 	// context ends when the node leaves the world or the Transport closes.
 	context context.Context
 	cancel  context.CancelFunc
-	senders [frameClassCount]sender
-	// inbound has the current accepted connection of each class.
-	inbound [frameClassCount]atomic.Pointer[connection]
+	links   [frameClassCount]link
 }
 
 // New returns a Transport that is accepting connections.
@@ -128,6 +129,7 @@ func New(config Config) *Transport {
 	t.peers.Store(&map[topology.NodeID]*peer{})
 	t.SetWorld(config.World)
 	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.monitorLinks)
 	return t
 }
 
@@ -159,12 +161,15 @@ func (t *Transport) SetWorld(world *topology.World) {
 func (t *Transport) newPeer(node topology.Node, isRemoteRegion bool) *peer {
 	proxy := t.config.Proxy
 	remote := &peer{
-		id: node.ID, address: node.PeerAddress,
+		id: node.ID, address: node.PeerAddress, connectInterval: localConnectInterval,
 		hasProxy: proxy.Address != "" && (isRemoteRegion || proxy.IncludeOwnRegion),
 	}
+	if isRemoteRegion {
+		remote.connectInterval = interRegionConnectInterval
+	}
 	remote.context, remote.cancel = context.WithCancel(t.context)
-	for class := range remote.senders {
-		remote.senders[class].initialize(t, remote, Class(class))
+	for class := range remote.links {
+		remote.links[class].initialize(t, remote, Class(class))
 	}
 	return remote
 }
@@ -177,7 +182,7 @@ func (t *Transport) Send(to topology.NodeID, class Class, frame []byte) {
 	remote := t.findPeer(to)
 	if len(frame) > MaxFrameSizeBytes {
 		t.config.Logger.Error("frame exceeds the size limit", "peer", to, "size_bytes", len(frame))
-	} else if remote != nil && remote.senders[class].enqueueFrame(frame) {
+	} else if remote != nil && remote.links[class].enqueueFrame(frame) {
 		return
 	}
 	t.droppedFrameCount.Add(1)
@@ -192,12 +197,13 @@ func (t *Transport) GetStatistics() Statistics {
 }
 
 // startGoroutine runs function unless the Transport is closed.
-func (t *Transport) startGoroutine(function func()) {
+func (t *Transport) startGoroutine(function func()) (isStarted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.context.Err() == nil {
+	if isStarted = t.context.Err() == nil; isStarted {
 		t.goroutines.Go(function)
 	}
+	return isStarted
 }
 
 // Close closes the listener and all frame connections, and waits for running
