@@ -196,3 +196,8 @@ func (l *eventLoop) OnFrame(from topology.NodeID, class transport.Class, frame [
 func (l *eventLoop) OnConnectionReset(node topology.NodeID) {
 	l.post(func() { l.engine.OnConnectionReset(node) })
 }
+
+// OnPathRestored implements transport.Handler.
+func (l *eventLoop) OnPathRestored(node topology.NodeID, class transport.Class) {
+	l.post(func() { l.engine.OnPathRestored(node, class) })
+}

@@ -1,41 +1,45 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (
-	// unreachableTimeout counts from when the last answered ping was sent, so a
-	// cut in either direction is detected within it, whatever the round trip.
-	unreachableTimeout = 1500 * time.Millisecond
-	// PingInterval is the time between calls of Health.Ping.
-	PingInterval = 200 * time.Millisecond
-	// A node pings a constant number of nodes per region, whatever the world's
-	// size. Two keep the region reachable while one of them is replaced.
-	pingTargetCount = 2
-	// targetTimeout leaves time for a TLS handshake over a 250 ms link.
-	targetTimeout = 2 * time.Second
+	// TickInterval is the time between calls of Health.Tick.
+	TickInterval = 100 * time.Millisecond
+	// maxUnansweredPingCount is the number of ticks that a cell peer may stay
+	// silent. Counting pings, not time, keeps a stall of this node out of it.
+	maxUnansweredPingCount = 3
 )
 
-type pingTarget struct {
-	nodeIndex int
-	expiresAt time.Duration
+type cellPeer struct {
+	node                topology.NodeID
+	unansweredPingCount int
 }
 
-type regionHealth struct {
-	nodes   []topology.NodeID
-	targets [pingTargetCount]pingTarget
-	// confirmedAt is the send time of the latest ping that was answered.
-	confirmedAt, roundTrip time.Duration
+// addressedPing is a ping that the next tick sends.
+type addressedPing struct {
+	Ping
+	node topology.NodeID
+	// receivedAt is the arrival time of the ping that this one echoes.
+	receivedAt time.Duration
 }
 
-// Health decides from pings which regions this node can reach.
+// Health decides from pings which peers of its cell and which regions this node
+// can reach. A ping tests both directions of a link, which Raft's heartbeats do
+// only on a leader. Answers wait for the next tick, so they cost no wake-up of
+// their own, and no frame between nodes that ping each other.
 type Health struct {
 	self      topology.NodeID
 	ownRegion topology.RegionID
+	cellPeers []cellPeer
+	// regions is indexed by RegionID. The own region has no nodes.
 	regions   []regionHealth
+	unsent    []addressedPing
+	tickCount int
 }
 
 // NewHealth returns a Health that presumes every region reachable at time now.
@@ -49,75 +53,102 @@ func NewHealth(self topology.NodeID, world *topology.World, now time.Duration) *
 	return h
 }
 
-// SetWorld replaces the candidate targets.
+// SetWorld replaces the cell's peers and the candidate targets.
 func (h *Health) SetWorld(world *topology.World, now time.Duration) {
-	for index := range h.regions {
-		h.regions[index].nodes = nil
-	}
-	for _, cell := range world.Cells {
+	h.cellPeers, h.unsent = nil, nil
+	if _, cell := world.FindNode(h.self); cell != nil {
 		for _, node := range cell.Nodes {
 			if node.ID != h.self {
-				h.regions[cell.Region].nodes = append(h.regions[cell.Region].nodes, node.ID)
+				h.cellPeers = append(h.cellPeers, cellPeer{node: node.ID})
 			}
 		}
 	}
 	for index := range h.regions {
-		region := &h.regions[index]
-		for targetIndex := range region.targets {
-			region.targets[targetIndex] = pingTarget{int(h.self) + targetIndex, now + targetTimeout}
+		if region := topology.RegionID(index); region != h.ownRegion {
+			h.regions[index].setNodes(world.ListRegionNodes(region), int(h.self), now)
 		}
 	}
 }
 
-// Ping calls send for each target.
-func (h *Health) Ping(now time.Duration, send func(topology.NodeID)) {
+// Tick sends the pings that are due and the answers to those received.
+func (h *Health) Tick(now time.Duration, send func(topology.NodeID, Ping)) {
+	requestAnswer := func(node topology.NodeID) { h.getUnsent(node).SentAt = max(now, 1) }
+	for index := range h.cellPeers {
+		h.cellPeers[index].unansweredPingCount++
+		requestAnswer(h.cellPeers[index].node)
+	}
 	for index := range h.regions {
-		region := &h.regions[index]
-		for targetIndex := range min(pingTargetCount, len(region.nodes)) {
-			if target := &region.targets[targetIndex]; now >= target.expiresAt {
-				region.replaceTarget(target, now)
-			}
-			send(region.getNode(&region.targets[targetIndex]))
-		}
+		h.regions[index].runTick(h.tickCount, now, requestAnswer)
 	}
+	h.tickCount++
+	for _, ping := range h.unsent {
+		if ping.EchoedSentAt != 0 {
+			ping.EchoDelay = now - ping.receivedAt
+		}
+		send(ping.node, ping.Ping)
+	}
+	h.unsent = h.unsent[:0]
 }
 
-func (r *regionHealth) getNode(target *pingTarget) topology.NodeID {
-	return r.nodes[target.nodeIndex%len(r.nodes)]
+func (h *Health) getUnsent(node topology.NodeID) *addressedPing {
+	index := slices.IndexFunc(h.unsent, func(ping addressedPing) bool { return ping.node == node })
+	if index < 0 {
+		index, h.unsent = len(h.unsent), append(h.unsent, addressedPing{node: node})
+	}
+	return &h.unsent[index]
 }
 
-// replaceTarget moves target to the next node that is not a target.
-func (r *regionHealth) replaceTarget(target *pingTarget, now time.Duration) {
-	target.expiresAt = now + targetTimeout
-	if len(r.nodes) <= pingTargetCount {
+// ReceivePing records a ping of node, which is in region.
+func (h *Health) ReceivePing(node topology.NodeID, region topology.RegionID, ping Ping, now time.Duration) {
+	if ping.SentAt != 0 {
+		answer := h.getUnsent(node)
+		answer.EchoedSentAt, answer.receivedAt = ping.SentAt, now
+	}
+	// An echo from the future belongs to this node's previous process.
+	if ping.EchoedSentAt <= 0 || ping.EchoedSentAt > now {
 		return
 	}
-	candidate := *target
-	for r.findTarget(r.getNode(&candidate)) != nil {
-		candidate.nodeIndex++
+	if peer := h.findCellPeer(node); peer != nil {
+		peer.unansweredPingCount = 0
+	} else if region != h.ownRegion {
+		h.regions[region].roundTrip = max(0, now-ping.EchoedSentAt-ping.EchoDelay)
+		h.ConfirmPath(node, region, ping.EchoedSentAt, now)
 	}
-	*target = candidate
 }
 
-func (r *regionHealth) findTarget(node topology.NodeID) *pingTarget {
-	for index := range min(pingTargetCount, len(r.nodes)) {
-		if r.getNode(&r.targets[index]) == node {
-			return &r.targets[index]
+// ConfirmPath records that node, in region, answered something sent at sentAt.
+func (h *Health) ConfirmPath(node topology.NodeID, region topology.RegionID, sentAt, now time.Duration) {
+	h.regions[region].confirmNode(node, sentAt, now)
+}
+
+// ReportRefusal records that node, in region, refuses connections.
+func (h *Health) ReportRefusal(node topology.NodeID, region topology.RegionID, now time.Duration) {
+	h.regions[region].expireNode(node, now)
+}
+
+func (h *Health) findCellPeer(node topology.NodeID) *cellPeer {
+	for index := range h.cellPeers {
+		if h.cellPeers[index].node == node {
+			return &h.cellPeers[index]
 		}
 	}
 	return nil
 }
 
-// ReceivePong records the answer of node, in regionID, to the ping sent at sentAt.
-func (h *Health) ReceivePong(node topology.NodeID, regionID topology.RegionID, sentAt, now time.Duration) {
-	region := &h.regions[regionID]
-	if target := region.findTarget(node); target != nil {
-		target.expiresAt = now + targetTimeout
+// IsUnresponsive reports whether node is a peer of the cell that has stopped answering.
+func (h *Health) IsUnresponsive(node topology.NodeID) bool {
+	peer := h.findCellPeer(node)
+	return peer != nil && peer.unansweredPingCount > maxUnansweredPingCount
+}
+
+// IsIsolated reports whether no peer of the cell answers.
+func (h *Health) IsIsolated() bool {
+	for _, peer := range h.cellPeers {
+		if peer.unansweredPingCount <= maxUnansweredPingCount {
+			return false
+		}
 	}
-	// A sentAt in the future belongs to this node's previous process.
-	if sentAt > region.confirmedAt && sentAt <= now {
-		region.confirmedAt, region.roundTrip = sentAt, now-sentAt
-	}
+	return len(h.cellPeers) > 0
 }
 
 // GetUnreachableRegions returns the other regions that have not answered in time.
@@ -129,6 +160,18 @@ func (h *Health) GetUnreachableRegions(now time.Duration) topology.RegionSet {
 		}
 	}
 	return unreachable
+}
+
+// IsAnswering reports whether region has missed no pings lately, so that the
+// silence of one of its nodes says something about that node.
+func (h *Health) IsAnswering(region topology.RegionID, now time.Duration) bool {
+	return region == h.ownRegion || now-h.regions[region].confirmedAt <= answeringTimeout
+}
+
+// GetGateway returns a node of another region that answers, if any does. It
+// changes rarely, and the nodes of one region use different ones.
+func (h *Health) GetGateway(region topology.RegionID) topology.NodeID {
+	return h.regions[region].getGateway()
 }
 
 // GetRoundTrip returns the latest measured round trip to region.

@@ -3,7 +3,6 @@ package relay
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -62,6 +61,8 @@ func (l *testLink) SendSegment(segment Segment) {
 	}
 	l.schedule(func() { l.receiver.Receive(decoded, 1) })
 }
+
+func (l *testLink) GetAcknowledgementDelay(topology.ShardID) time.Duration { return 0 }
 
 func (l *testLink) ReportUnresponsive(topology.ShardID) {}
 
@@ -146,37 +147,6 @@ func TestBacklogDelaysNoLiveMessageAndIsSentOnce(t *testing.T) {
 	link.runUntilDelivered(5 * time.Second)
 	if link.sentMessageCount != backlogCount+1 {
 		t.Errorf("sent %d messages, expected %d", link.sentMessageCount, backlogCount+1)
-	}
-}
-
-func TestHealthFollowsCutsAndIgnoresDeadNodes(t *testing.T) {
-	world := &topology.World{Regions: make(topology.Layout, 2), Cells: []topology.Cell{
-		{Region: 0, Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}},
-		{Region: 1, Nodes: []topology.Node{{ID: 4}, {ID: 5}, {ID: 6}}},
-	}}
-	health := NewHealth(1, world, 0)
-	var now time.Duration
-	runPings := func(duration time.Duration, silentNodes ...topology.NodeID) (wasUnreachable bool) {
-		for end := now + duration; now < end; now += PingInterval {
-			health.Ping(now, func(node topology.NodeID) {
-				if _, cell := world.FindNode(node); !slices.Contains(silentNodes, node) {
-					health.ReceivePong(node, cell.Region, now, now)
-				}
-			})
-			wasUnreachable = wasUnreachable || health.GetUnreachableRegions(now) != 0
-		}
-		return wasUnreachable
-	}
-	for _, node := range []topology.NodeID{2, 4, 5, 6} {
-		if runPings(5*time.Second, node) {
-			t.Errorf("a region was unreachable while only node %d was silent", node)
-		}
-	}
-	if !runPings(1800*time.Millisecond, 4, 5, 6) {
-		t.Error("a cut was not detected in 1.8 s")
-	}
-	if runPings(time.Second) {
-		t.Error("the region stayed unreachable after the heal")
 	}
 }
 

@@ -29,6 +29,9 @@ const (
 type Network interface {
 	// SendSegment sends segment towards the leader of its destination.
 	SendSegment(segment Segment)
+	// GetAcknowledgementDelay returns how long destination may hold back the
+	// acknowledgement of messages. It answers a probe at once.
+	GetAcknowledgementDelay(destination topology.ShardID) time.Duration
 	// ReportUnresponsive says that the presumed leader of destination does not answer.
 	ReportUnresponsive(destination topology.ShardID)
 }
@@ -102,7 +105,7 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 	for channel.nextSequence <= last && channel.inFlightBytes < windowSizeBytes {
 		batch := s.outbox.Read(channel.remote, channel.lane, channel.nextSequence, maxSegmentSizeBytes)
 		if channel.inFlight.Len() == 0 {
-			channel.probeAt = now + probeInterval
+			s.postponeProbe(channel, now)
 		}
 		channel.nextSequence = batch.GetLastSequence() + 1
 		channel.inFlight.PushBack(sentSegment{batch.GetLastSequence(), len(batch.Data)})
@@ -110,6 +113,10 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 		addOnce(&s.active, channel, &channel.isActive)
 		s.network.SendSegment(Segment{Batch: batch, Generation: channel.generation, Timestamp: timestamp})
 	}
+}
+
+func (s *Sender) postponeProbe(channel *outboundChannel, now time.Duration) {
+	channel.probeAt = now + probeInterval + s.network.GetAcknowledgementDelay(channel.remote)
 }
 
 // Probe sends a probe on each channel that has stopped making progress.
@@ -142,7 +149,7 @@ func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration)
 	if acknowledgement.Sequence > channel.acknowledged {
 		channel.acknowledged = acknowledgement.Sequence
 		channel.nextSequence = max(channel.nextSequence, channel.acknowledged+1)
-		channel.probeAt = now + probeInterval
+		s.postponeProbe(channel, now)
 		for channel.inFlight.Len() > 0 && channel.inFlight.At(0).lastSequence <= channel.acknowledged {
 			channel.inFlightBytes -= channel.inFlight.PopFront().sizeBytes
 		}
@@ -164,8 +171,17 @@ func (s *Sender) Rewind(destination topology.ShardID) {
 	}
 }
 
+// RewindMatching retransmits everything unacknowledged on the channels that match.
+func (s *Sender) RewindMatching(matches func(destination topology.ShardID, lane outbox.Lane) bool) {
+	for _, channel := range s.active {
+		if matches(channel.remote, channel.lane) {
+			s.rewindChannel(channel, 0)
+		}
+	}
+}
+
 func (s *Sender) rewindChannel(channel *outboundChannel, resumeSequence uint64) {
-	channel.generation++
+	channel.generation, channel.unansweredProbeCount = channel.generation+1, 0
 	channel.nextSequence = max(min(resumeSequence, channel.nextSequence), channel.acknowledged+1)
 	channel.inFlight, channel.inFlightBytes = deque.Deque[sentSegment]{}, 0
 	addOnce(&s.ready, channel, &channel.isReady)

@@ -29,7 +29,7 @@ import (
 const (
 	// tickInterval is the resolution of timeouts, and the longest that a shard
 	// goes without an entry, so that its timestamp keeps advancing.
-	tickInterval = 100 * time.Millisecond
+	tickInterval = relay.TickInterval
 	// maxCallCount bounds the calls that a node holds, in all states.
 	maxCallCount = 1 << 20
 )
@@ -56,6 +56,9 @@ type Config struct {
 	// CommitInterval is the time between rounds of proposals while the node has
 	// concurrent calls. A lone call does not wait for it. Zero adapts it to the load.
 	CommitInterval time.Duration
+	// MaxDirectNodeCount is the size above which a region is reached through
+	// gateways. Zero means the default. All nodes of a world must use the same.
+	MaxDirectNodeCount int
 	// Send takes ownership of frame and must not block. It may lose, delay and
 	// reorder frames, but must not duplicate one of transport.ClassLive.
 	Send func(to topology.NodeID, class transport.Class, frame []byte)
@@ -79,8 +82,11 @@ type Engine struct {
 	host     *replication.Host
 	health   *relay.Health
 
-	world     *topology.World
-	worldRank uint64
+	world        *topology.World
+	encodedWorld []byte
+	worldRank    uint64
+	// cell is nil once the node has been removed from the topology.
+	cell *topology.Cell
 	// routes is indexed by region and shard index.
 	routes [][]route
 	peers  map[topology.NodeID]*peer
@@ -88,15 +94,17 @@ type Engine struct {
 	replicas []*replica
 	// unsentPeers have buffered records; forwardPeers have unanswered calls.
 	unsentPeers, forwardPeers []*peer
-	// cellPeers are the other nodes of this node's cell.
-	cellPeers []*peer
+	// gateways is indexed by region, and is nil for the regions of directPeers.
+	gateways, directPeers []*peer
+	largeRegions          topology.RegionSet
+	keepaliveTickCount    int
 	// unroutedCalls and unroutedSegments wait for their shard to have a known leader.
 	unroutedCalls    []*Call
 	unroutedSegments []unroutedSegment
 	hasRouteChange   bool
 
 	now                                    time.Duration
-	nextCommitAt, nextTickAt, nextPingAt   time.Duration
+	nextCommitAt, nextTickAt, nextSendAt   time.Duration
 	nextReportAt, nextInterRegionSendingAt time.Duration
 	unreachable                            topology.RegionSet
 
@@ -235,12 +243,7 @@ func (e *Engine) runCommitRound(isTick bool) {
 
 func (e *Engine) runTick() {
 	e.nextTickAt = e.now + e.host.GetDelayUntilMultiple(tickInterval)
-	e.pingCellPeers()
-	if e.now >= e.nextPingAt {
-		e.nextPingAt = e.now + relay.PingInterval - tickInterval/2
-		e.health.Ping(e.now, e.sendPing)
-	}
-	e.unreachable = e.health.GetUnreachableRegions(e.now)
+	e.checkHealth()
 	e.expireForwardedCalls()
 	e.hasRouteChange = true
 	for _, replica := range e.replicas {
@@ -258,7 +261,7 @@ func (e *Engine) GetNextDeadline() time.Duration {
 		deadline = min(deadline, e.nextCommitAt)
 	}
 	if len(e.unsentPeers) > 0 {
-		deadline = min(deadline, e.nextInterRegionSendingAt)
+		deadline = min(deadline, e.nextSendAt)
 	}
 	for _, replica := range e.replicas {
 		if leader := replica.leader; leader != nil {

@@ -126,7 +126,7 @@ func (e *Engine) recallForwardedCalls(from *peer, matches func(*Call) bool) {
 
 func (e *Engine) expireForwardedCalls() {
 	e.forwardPeers = slices.DeleteFunc(e.forwardPeers, func(to *peer) bool {
-		isUnreachable := e.unreachable.Contains(to.cell.Region) || to.isUnresponsive() || e.isIsolated()
+		isUnreachable := e.unreachable.Contains(to.cell.Region) || e.health.IsUnresponsive(to.id) || e.health.IsIsolated()
 		e.recallForwardedCalls(to, func(call *Call) bool {
 			if e.now >= call.deadline {
 				e.rotateLeader(call.Shard, to.id)

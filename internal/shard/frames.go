@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -33,7 +32,6 @@ const (
 	recordAcknowledgement
 	recordLeader
 	recordPing
-	recordPong
 	recordWorld
 )
 
@@ -48,8 +46,12 @@ type peer struct {
 	// node's previous process matches nothing.
 	calls       deque.Deque[*Call]
 	firstCallID uint64
-	// unansweredPingCount stays zero outside this node's cell.
-	unansweredPingCount int
+	// The times of the last live frame to the peer, and of the last frame from it.
+	sentAt, receivedAt time.Duration
+	// needsAcknowledgementsUntil suspends acknowledgementDelay after a probe or a large segment.
+	needsAcknowledgementsUntil time.Duration
+	// sendAt is the time of the next frame, if hasUnsent.
+	sendAt time.Duration
 	// Whether the peer is in Engine.unsentPeers and Engine.forwardPeers.
 	hasUnsent, hasCalls bool
 }
@@ -57,15 +59,18 @@ type peer struct {
 // beginRecord returns the peer's live buffer with a record's first byte. The
 // caller appends the fields and assigns the result to peer.live.
 func (e *Engine) beginRecord(to *peer, kind recordKind) []byte {
-	e.markUnsent(to)
+	e.scheduleFrame(to, e.now)
 	return append(to.live, byte(kind))
 }
 
-func (e *Engine) markUnsent(to *peer) {
+// scheduleFrame makes the peer's records leave by sendAt. A record that is
+// appended without it waits for the next frame.
+func (e *Engine) scheduleFrame(to *peer, sendAt time.Duration) {
 	if !to.hasUnsent {
-		to.hasUnsent = true
+		to.hasUnsent, to.sendAt = true, sendAt
 		e.unsentPeers = append(e.unsentPeers, to)
 	}
+	to.sendAt = min(to.sendAt, sendAt)
 	const targetFrameSizeBytes = 256 << 10
 	if len(to.live)+len(to.bulk) >= targetFrameSizeBytes {
 		e.sendBuffers(to)
@@ -73,12 +78,18 @@ func (e *Engine) markUnsent(to *peer) {
 }
 
 func (e *Engine) sendFrames() {
-	includesOtherRegions := e.now >= e.nextInterRegionSendingAt
+	interRegionSendingAt := e.nextInterRegionSendingAt
+	e.nextSendAt = maxDuration
 	e.unsentPeers = slices.DeleteFunc(e.unsentPeers, func(to *peer) bool {
-		if to.cell.Region != e.region {
-			if !includesOtherRegions {
-				return false
-			}
+		isInterRegion := to.cell.Region != e.region
+		if isInterRegion {
+			to.sendAt = max(to.sendAt, interRegionSendingAt)
+		}
+		if e.now < to.sendAt {
+			e.nextSendAt = min(e.nextSendAt, to.sendAt)
+			return false
+		}
+		if isInterRegion {
 			e.nextInterRegionSendingAt = e.now + interRegionSendInterval
 		}
 		e.sendBuffers(to)
@@ -88,6 +99,9 @@ func (e *Engine) sendFrames() {
 }
 
 func (e *Engine) sendBuffers(to *peer) {
+	if len(to.live) > 0 {
+		to.sentAt = e.now
+	}
 	to.live = e.sendRecords(to.id, transport.ClassLive, to.live)
 	to.bulk = e.sendRecords(to.id, transport.ClassBulk, to.bulk)
 }
@@ -114,6 +128,7 @@ func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []by
 	if sender == nil || len(frame) == 0 {
 		return
 	}
+	sender.receivedAt = e.now
 	body, kind := frame[:len(frame)-1], frame[len(frame)-1]
 	switch {
 	case class == transport.ClassRaft:
@@ -142,13 +157,9 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 	case recordAcknowledgement:
 		e.receiveAcknowledgement(decoder)
 	case recordLeader:
-		if shard, term := e.readShard(decoder), decoder.ReadUvarint(); decoder.Err() == nil {
-			e.learnLeader(shard, from.id, term)
-		}
+		e.receiveLeader(decoder)
 	case recordPing:
 		e.receivePing(from, decoder)
-	case recordPong:
-		e.receivePong(from, decoder)
 	case recordWorld:
 		e.receiveWorld(decoder)
 	default:
@@ -167,8 +178,4 @@ func (e *Engine) checkShard(shard topology.ShardID, decoder *wire.Decoder) {
 	if !e.world.Regions.HasShard(shard) {
 		decoder.Fail()
 	}
-}
-
-func (e *Engine) sendLeader(to *peer, shard topology.ShardID, term uint64) {
-	to.live = binary.AppendUvarint(binary.AppendUvarint(e.beginRecord(to, recordLeader), uint64(shard)), term)
 }

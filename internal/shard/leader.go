@@ -285,18 +285,3 @@ func (l *leader) drainCalls(visit func(*Call)) {
 	}
 	l.reads.drain(visit)
 }
-
-// relayNetwork is the Engine as its senders see it.
-type relayNetwork Engine
-
-// SendSegment implements relay.Network.
-func (n *relayNetwork) SendSegment(segment relay.Segment) {
-	segment.Origin = n.self
-	(*Engine)(n).routeSegment(unroutedSegment{segment, n.self, n.now})
-}
-
-// ReportUnresponsive implements relay.Network.
-func (n *relayNetwork) ReportUnresponsive(destination topology.ShardID) {
-	engine := (*Engine)(n)
-	engine.rotateLeader(destination, engine.getRoute(destination).leader)
-}

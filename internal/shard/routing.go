@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/wire"
 )
 
 const (
@@ -16,9 +18,6 @@ const (
 	detourDelay = 400 * time.Millisecond
 	// maxHopCount stops a call that stale hints send in a circle.
 	maxHopCount = 3
-	// maxUnansweredPingCount is the number of ticks that a cell peer may stay
-	// silent. Counting pings, not time, keeps a stall of this node out of it.
-	maxUnansweredPingCount = 3
 )
 
 // route is what this node knows about one shard.
@@ -30,6 +29,10 @@ type route struct {
 	// leader is a hint. A wrong one costs a hop or a timeout.
 	leader topology.NodeID
 	term   uint64
+	// As a gateway, the node has relayed segments of remoteOrigins in this term,
+	// and a probe at probedAt that has no answer yet.
+	remoteOrigins []topology.NodeID
+	probedAt      time.Duration
 }
 
 func (e *Engine) getRoute(shard topology.ShardID) *route {
@@ -48,6 +51,9 @@ func (e *Engine) getLocalLeader(shard topology.ShardID) *leader {
 // should wait for an election. Traffic that originates here may take a detour,
 // through a peer that is not known to lead, around a partial partition.
 func (e *Engine) getNextHop(shard topology.ShardID, isOrigin bool) *peer {
+	if gateway := e.gateways[shard.Region()]; gateway != nil {
+		return gateway
+	}
 	route := e.getRoute(shard)
 	replica := route.replica
 	switch {
@@ -57,9 +63,9 @@ func (e *Engine) getNextHop(shard topology.ShardID, isOrigin bool) *peer {
 		e.rotateLeader(shard, route.leader)
 	}
 	presumedLeader := e.peers[route.leader]
-	if presumedLeader != nil && presumedLeader.isUnresponsive() {
+	if presumedLeader != nil && e.health.IsUnresponsive(route.leader) {
 		for _, candidate := range route.candidates {
-			if isOrigin && !e.peers[candidate].isUnresponsive() {
+			if isOrigin && !e.health.IsUnresponsive(candidate) {
 				return e.peers[candidate]
 			}
 		}
@@ -78,7 +84,8 @@ func (e *Engine) routeCall(call *Call) {
 	}
 	nextHop := e.getNextHop(call.Shard, call.hopCount == 0)
 	switch {
-	case e.isIsolated():
+	case e.health.IsIsolated():
+		// Failing at once makes the clients move to another node.
 		e.failCall(call, command.CodeUnavailable)
 	case e.unreachable.Contains(call.Shard.Region()):
 		e.failCall(call, command.CodeRegionUnreachable)
@@ -134,11 +141,12 @@ func (e *Engine) learnLeader(shard topology.ShardID, node topology.NodeID, term 
 	e.setLeaderHint(shard, node)
 	e.hasRouteChange = true
 	for _, peer := range e.forwardPeers {
-		if peer.id != node {
+		if peer.id != node && peer != e.gateways[shard.Region()] {
 			e.recallForwardedCalls(peer, func(call *Call) bool { return call.Shard == shard })
 		}
 	}
 	route.term = term
+	e.relayAnnouncement(shard, node, term)
 	for _, replica := range e.replicas {
 		if replica.leader != nil {
 			replica.leader.sender.Rewind(shard)
@@ -146,44 +154,35 @@ func (e *Engine) learnLeader(shard topology.ShardID, node topology.NodeID, term 
 	}
 }
 
-// announceLeadership tells every node, so that none waits for a timeout on the
-// previous leader.
+// announceLeadership tells every node that sends to this one directly, so that
+// none waits for a timeout on the previous leader.
 func (e *Engine) announceLeadership(shard topology.ShardID, term uint64) {
 	e.learnLeader(shard, e.self, term)
-	e.visitPeers(func(peer *peer) { e.sendLeader(peer, shard, term) })
+	e.visitPeers(func(to *peer) {
+		if to.cell.Region == e.region || !e.largeRegions.Contains(e.region) {
+			e.sendLeader(to, shard, e.self, term)
+		}
+	})
 }
 
-// OnConnectionReset reports that node refused or closed a connection.
-func (e *Engine) OnConnectionReset(node topology.NodeID) {
-	e.host.OnConnectionReset(node)
-	peer := e.peers[node]
-	if peer == nil {
+func (e *Engine) sendLeader(to *peer, shard topology.ShardID, node topology.NodeID, term uint64) {
+	e.scheduleFrame(to, e.now)
+	to.appendLeader(shard, node, term)
+}
+
+func (p *peer) appendLeader(shard topology.ShardID, node topology.NodeID, term uint64) {
+	p.live = append(p.live, byte(recordLeader))
+	for _, field := range [...]uint64{uint64(shard), uint64(node), term} {
+		p.live = binary.AppendUvarint(p.live, field)
+	}
+}
+
+func (e *Engine) receiveLeader(decoder *wire.Decoder) {
+	shard, node, term := e.readShard(decoder), topology.NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()
+	if decoder.Err() != nil || e.peers[node] == nil {
 		return
 	}
-	for _, shard := range peer.cell.Shards {
-		e.rotateLeader(shard, node)
-	}
-	e.recallForwardedCalls(peer, func(*Call) bool { return true })
-}
-
-func (p *peer) isUnresponsive() bool { return p.unansweredPingCount > maxUnansweredPingCount }
-
-// isIsolated reports whether no peer of the cell answers. The node then fails
-// calls at once, so that its clients move to another node.
-func (e *Engine) isIsolated() bool {
-	for _, peer := range e.cellPeers {
-		if !peer.isUnresponsive() {
-			return false
-		}
-	}
-	return len(e.cellPeers) > 0
-}
-
-// pingCellPeers tests both directions of each link, which Raft's heartbeats do
-// only on a leader.
-func (e *Engine) pingCellPeers() {
-	for _, peer := range e.cellPeers {
-		peer.unansweredPingCount++
-		e.sendPing(peer.id)
+	if route := e.getRoute(shard); term != route.term || node != route.leader {
+		e.learnLeader(shard, node, term)
 	}
 }

@@ -1,19 +1,16 @@
 package shard
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // The topology spreads by gossip on the pings that measure link health. A ping
-// and its pong both carry the sender's world rank, and the node with the higher
-// one sends its world.
+// carries the sender's world rank, and a receiver with a higher one sends its world.
 
 // encodeWorld returns world's encoding and rank. The checksum in the rank's low
 // bits makes all nodes agree if two operators publish the same version.
@@ -28,9 +25,15 @@ func encodeWorld(world *topology.World) (encoded []byte, rank uint64) {
 // GetWorld returns the current topology.
 func (e *Engine) GetWorld() *topology.World { return e.world }
 
-// PublishWorld adopts a valid successor of the topology and sends it to all nodes.
+// PublishWorld adopts a valid successor of the topology. It sends it to the direct
+// peers, and to the nodes that it removes, which nobody will ping again.
 func (e *Engine) PublishWorld(world *topology.World) {
-	e.visitPeers(func(to *peer) { e.sendWorld(to, world) })
+	encoded, _ := encodeWorld(world)
+	e.visitPeers(func(to *peer) {
+		if remaining, _ := world.FindNode(to.id); remaining == nil || e.gateways[to.cell.Region] == nil {
+			e.sendWorld(to, encoded)
+		}
+	})
 	e.sendFrames()
 	e.adoptWorld(world)
 }
@@ -40,8 +43,8 @@ func (e *Engine) adoptWorld(world *topology.World) {
 		return
 	}
 	e.logger.Info("adopted a topology", "version", world.Version)
-	e.installWorld(world)
 	e.health.SetWorld(world, e.now)
+	e.installWorld(world)
 	e.host.SetWorld(world)
 	if e.config.OnWorld != nil {
 		e.config.OnWorld(world)
@@ -56,9 +59,9 @@ func (e *Engine) installWorld(world *topology.World) {
 		}
 	}
 	previousPeers := e.peers
-	e.world, e.peers, e.cellPeers = world, map[topology.NodeID]*peer{}, nil
-	_, ownCell := world.FindNode(e.self)
-	_, e.worldRank = encodeWorld(world)
+	e.world, e.peers = world, map[topology.NodeID]*peer{}
+	_, e.cell = world.FindNode(e.self)
+	e.encodedWorld, e.worldRank = encodeWorld(world)
 	for cellIndex := range world.Cells {
 		cell := &world.Cells[cellIndex]
 		var candidates []topology.NodeID
@@ -70,15 +73,13 @@ func (e *Engine) installWorld(world *topology.World) {
 			if e.peers[node.ID] = previousPeers[node.ID]; e.peers[node.ID] == nil {
 				e.peers[node.ID] = &peer{id: node.ID, firstCallID: e.random.Uint64()}
 			}
-			e.peers[node.ID].cell, e.peers[node.ID].unansweredPingCount = cell, 0
-			if cell == ownCell {
-				e.cellPeers = append(e.cellPeers, e.peers[node.ID])
-			}
+			e.peers[node.ID].cell = cell
 		}
 		for _, shard := range cell.Shards {
 			e.getRoute(shard).candidates = candidates
 		}
 	}
+	e.installGateways()
 }
 
 // visitPeers visits the peers in the topology's order.
@@ -92,8 +93,7 @@ func (e *Engine) visitPeers(visit func(*peer)) {
 	}
 }
 
-func (e *Engine) sendWorld(to *peer, world *topology.World) {
-	encoded, _ := encodeWorld(world)
+func (e *Engine) sendWorld(to *peer, encoded []byte) {
 	to.live = wire.AppendBytes(e.beginRecord(to, recordWorld), encoded)
 }
 
@@ -105,28 +105,4 @@ func (e *Engine) receiveWorld(decoder *wire.Decoder) {
 		return
 	}
 	e.adoptWorld(world)
-}
-
-func (e *Engine) sendPing(to topology.NodeID) { e.sendHealthRecord(e.peers[to], recordPing, e.now) }
-
-func (e *Engine) sendHealthRecord(to *peer, kind recordKind, pingSentAt time.Duration) {
-	to.live = binary.AppendUvarint(binary.AppendUvarint(e.beginRecord(to, kind), uint64(pingSentAt)), e.worldRank)
-}
-
-func (e *Engine) readHealthRecord(from *peer, decoder *wire.Decoder) (pingSentAt time.Duration) {
-	pingSentAt = time.Duration(decoder.ReadUvarint())
-	if rank := decoder.ReadUvarint(); rank < e.worldRank && decoder.Err() == nil {
-		e.sendWorld(from, e.world)
-	}
-	return pingSentAt
-}
-
-func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
-	e.sendHealthRecord(from, recordPong, e.readHealthRecord(from, decoder))
-}
-
-func (e *Engine) receivePong(from *peer, decoder *wire.Decoder) {
-	from.unansweredPingCount = 0
-	e.health.ReceivePong(from.id, from.cell.Region, e.readHealthRecord(from, decoder), e.now)
-	e.unreachable &= e.health.GetUnreachableRegions(e.now)
 }

@@ -54,16 +54,22 @@ func (l *link) openSocket(ctx context.Context) (*connection, error) {
 	nextAttempt, nextDrop := time.NewTicker(l.peer.connectInterval), time.NewTicker(connectTimeout)
 	defer nextAttempt.Stop()
 	defer nextDrop.Stop()
-	for {
+	for hasTimedOut := false; ; {
 		select {
 		case <-ctx.Done():
+			if hasTimedOut && l.peer.context.Err() == nil {
+				l.transport.config.Handler.OnPathRestored(l.peer.id, l.class) // The peer has connected first.
+			}
 			return nil, ctx.Err()
 		case attempt := <-attempts:
+			if attempt.err == nil && !attempt.isFirst {
+				l.transport.config.Handler.OnPathRestored(l.peer.id, l.class)
+			}
 			return attempt.socket, attempt.err
 		case <-nextAttempt.C:
 			startAttempt(false)
 		case <-nextDrop.C:
-			if l.dropFrames() == 0 {
+			if hasTimedOut = true; l.dropFrames() == 0 {
 				return nil, errConnectTimeout
 			}
 			l.reportFailure(errConnectTimeout, false)

@@ -13,7 +13,7 @@ import (
 // after answerFrameCount frames without a write of its own. A single lost frame
 // goes unnoticed until its sender's retries bring the count there.
 const (
-	answerFrameCount = 3
+	answerFrameCount = 4
 	// answerSizeBytes makes a large frame on a slow link count before its end.
 	answerSizeBytes = 4 << 10
 	monitorInterval = 250 * time.Millisecond

@@ -63,6 +63,9 @@ type Handler interface {
 	// OnConnectionReset reports that node refused a connection, which is tried at
 	// once when an established one closes. A timeout is not reported.
 	OnConnectionReset(node topology.NodeID)
+	// OnPathRestored reports that node has answered a connection attempt after it
+	// left an earlier one unanswered. Frames sent from now on follow the handshake.
+	OnPathRestored(node topology.NodeID, class Class)
 }
 
 // Config configures a Transport.

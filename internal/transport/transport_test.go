@@ -29,9 +29,9 @@ type receivedFrame struct {
 // endpoint is a Transport and its Handler.
 type endpoint struct {
 	*transport.Transport
-	frames     chan receivedFrame
-	resetCount atomic.Int64
-	closing    chan struct{}
+	frames                        chan receivedFrame
+	resetCount, restoredPathCount atomic.Int64
+	closing                       chan struct{}
 }
 
 func (e *endpoint) OnFrame(from topology.NodeID, class transport.Class, frame []byte) {
@@ -42,6 +42,8 @@ func (e *endpoint) OnFrame(from topology.NodeID, class transport.Class, frame []
 }
 
 func (e *endpoint) OnConnectionReset(topology.NodeID) { e.resetCount.Add(1) }
+
+func (e *endpoint) OnPathRestored(topology.NodeID, transport.Class) { e.restoredPathCount.Add(1) }
 
 func (e *endpoint) receiveFrame(t *testing.T) receivedFrame {
 	t.Helper()

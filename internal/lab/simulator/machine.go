@@ -147,6 +147,7 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 			Node: p.id, World: p.disk.world, Log: log, Store: faultyStore{p.disk.store, p.disk.files, p.random}, Executor: p,
 			Random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), Logger: p.logger.With("node", p.id), Tuning: p.tuning, Fatal: p.exitWithError,
 		},
+		MaxDirectNodeCount: p.maxDirectNodeCount,
 		Send: func(to topology.NodeID, class transport.Class, frame []byte) {
 			if p.isAlive() {
 				p.network.sendFrame(p.machine, p.machines[to-1], class, frame)

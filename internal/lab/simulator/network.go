@@ -17,12 +17,13 @@ type network struct {
 	// The probabilities apply to each frame. A fault raises them for a while.
 	lossProbability, duplicationProbability, reorderingProbability float64
 	// onFrame, if set, gets each frame that a node sends.
-	onFrame func(transport.Class, []byte)
+	onFrame func(from, to *machine, class transport.Class, frame []byte)
 }
 
 // link is one direction between two machines.
 type link struct {
-	latency time.Duration
+	from, to *machine
+	latency  time.Duration
 	// cutCount is the number of partitions that include the link.
 	cutCount int
 	// lastArrival keeps each connection's frames in order.
@@ -37,6 +38,8 @@ type link struct {
 const (
 	maxHeldFrameCount = 64
 	redialInterval    = 100 * time.Millisecond
+	// silentPathTimeout is how long a cut lasts before the transport redials.
+	silentPathTimeout = 2 * time.Second
 )
 
 func newNetwork(s *simulation) *network {
@@ -51,7 +54,7 @@ func (n *network) getLink(from, to *machine) *link {
 	key := [2]topology.NodeID{from.id, to.id}
 	found := n.links[key]
 	if found == nil {
-		found = &link{latency: n.random.drawDuration(100*time.Microsecond, time.Millisecond)}
+		found = &link{from: from, to: to, latency: n.random.drawDuration(100*time.Microsecond, time.Millisecond)}
 		if n.links[key] = found; from.region != to.region {
 			found.latency = n.regionLatencies[from.region] + n.regionLatencies[to.region]
 		}
@@ -62,7 +65,7 @@ func (n *network) getLink(from, to *machine) *link {
 func (n *network) sendFrame(from, to *machine, class transport.Class, frame []byte) {
 	n.traceEvent(uint64(from.id)<<16|uint64(to.id), frame)
 	if n.onFrame != nil {
-		n.onFrame(class, frame)
+		n.onFrame(from, to, class, frame)
 	}
 	link := n.getLink(from, to)
 	deliver := func() {
@@ -119,6 +122,17 @@ func (n *network) resetConnection(failed, observer *machine) {
 	})
 }
 
+// restorePath tells dialer that its connection attempts to target are answered again.
+func (n *network) restorePath(dialer, target *machine) {
+	process := dialer.process
+	if process == nil || target.process == nil || n.getLink(dialer, target).cutCount+n.getLink(target, dialer).cutCount > 0 {
+		return
+	}
+	for _, class := range [...]transport.Class{transport.ClassLive, transport.ClassBulk} {
+		process.post(func() { process.engine.OnPathRestored(target.id, class) })
+	}
+}
+
 // cutLinks silently stops the frames from senders to receivers, and returns
 // the function that heals the cut, which may be called more than once.
 func (n *network) cutLinks(senders, receivers []*machine, isOneWay bool) (heal func()) {
@@ -133,13 +147,16 @@ func (n *network) cutLinks(senders, receivers []*machine, isOneWay bool) (heal f
 	for _, link := range links {
 		link.cutCount++
 	}
+	cutAt := n.now
 	return func() {
 		for _, link := range links {
 			if link.cutCount--; link.cutCount == 0 {
 				for _, deliver := range link.heldFrames {
 					n.scheduleAfter(link.latency, deliver)
 				}
-				link.heldFrames = nil
+				if link.heldFrames = nil; n.now-cutAt > silentPathTimeout {
+					n.scheduleAfter(2*link.latency+n.random.drawDuration(0, redialInterval), func() { n.restorePath(link.from, link.to) })
+				}
 			}
 		}
 		links = nil

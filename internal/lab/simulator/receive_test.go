@@ -15,7 +15,7 @@ import (
 func captureLiveFrames(t testing.TB) [][]byte {
 	frames := map[int][]byte{}
 	reportFailures(t, runCaseVariant(1, func(s *script) {
-		s.network.onFrame = func(class transport.Class, frame []byte) {
+		s.network.onFrame = func(_, _ *machine, class transport.Class, frame []byte) {
 			if class == transport.ClassLive {
 				frames[int(frame[0])<<16|min(len(frame)/16, 8)] = slices.Clone(frame)
 			}
@@ -31,7 +31,7 @@ func captureLiveFrames(t testing.TB) [][]byte {
 	for _, key := range slices.Sorted(maps.Keys(frames)) {
 		sorted, kinds[frames[key][0]] = append(sorted, frames[key]), true
 	}
-	const recordKindCount = 8
+	const recordKindCount = 7
 	if len(kinds) < recordKindCount {
 		t.Fatalf("captured the record kinds %v, expected %d kinds", kinds, recordKindCount)
 	}

@@ -69,11 +69,12 @@ type simulation struct {
 	result *Result
 
 	// world is the latest topology that the operator has published.
-	world            *topology.World
-	catalogFile      []byte
-	catalog          *catalog.Catalog
-	tuning           replication.Tuning
-	segmentSizeBytes int
+	world              *topology.World
+	catalogFile        []byte
+	catalog            *catalog.Catalog
+	tuning             replication.Tuning
+	segmentSizeBytes   int
+	maxDirectNodeCount int
 	// machines is indexed by node ID minus one, and includes replaced machines.
 	machines []*machine
 	network  *network
@@ -135,6 +136,8 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 		}
 	}()
 	s.logger = s.newLogger(options.Log)
+	// No region, those of more than three nodes, or all are reached through gateways.
+	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random))
 	s.requireWithin(recoveryTimeout, "the first start", s.findUnreadyShard)
 	script(s)
