@@ -15,8 +15,9 @@ import (
 
 const (
 	defaultMaxDirectNodeCount = 24
-	// relayedProbeTimeout is how long a gateway sends unanswered probes to one node.
-	relayedProbeTimeout = 900 * time.Millisecond
+	// relayedProbeTimeout is how long a node of the region may take to answer a
+	// relayed probe. The next probe then goes to another node.
+	relayedProbeTimeout = 250 * time.Millisecond
 )
 
 // installGateways divides the peers of a new topology into direct ones and the rest.
