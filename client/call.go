@@ -26,6 +26,8 @@ const (
 	attemptTimeoutMargin = time.Second
 
 	idempotencyKeyField protowire.Number = 2
+	// lastReadEnvelopeField is the last field of a ReadResponse before its results.
+	lastReadEnvelopeField protowire.Number = 2
 )
 
 // Call is one request over all of its attempts. The caller owns it, except
@@ -45,6 +47,10 @@ type Call struct {
 	// Node, if not zero, is the ID of the node, of any region, that receives the
 	// first attempt if it accepts connections.
 	Node uint32
+	// KeepsResultEncoded leaves the result of a read out of ReadResponse, which then
+	// has only the error and the consistency token. It is for a caller that stores or
+	// forwards EncodedReadResponse: a page of listings takes 100 allocations to decode.
+	KeepsResultEncoded bool
 	// Done is called exactly once, on any goroutine, possibly before Submit
 	// returns. It must not block. It may call Submit.
 	Done func(*Call)
@@ -56,6 +62,9 @@ type Call struct {
 	WriteResponse sunreachv1.WriteResponse
 	// ReadResponse is the result of a read. It is never nil, and is not reused.
 	ReadResponse *sunreachv1.ReadResponse
+	// EncodedReadResponse is the whole response if KeepsResultEncoded is set. The
+	// next Submit reuses its memory.
+	EncodedReadResponse []byte
 	// AttemptCount is the number of times that the request was sent.
 	AttemptCount int
 	// FirstNode is the ID of the node that received the first attempt.
@@ -173,6 +182,10 @@ func (call *Call) decodeResponse(data []byte) {
 		err = call.WriteResponse.UnmarshalVT(data)
 		consistencyToken = call.WriteResponse.GetConsistencyToken()
 	} else {
+		if call.KeepsResultEncoded {
+			call.EncodedReadResponse = append(call.EncodedReadResponse[:0], data...)
+			data = removeReadResult(data)
+		}
 		call.ReadResponse = &sunreachv1.ReadResponse{}
 		err = call.ReadResponse.UnmarshalVT(data)
 		consistencyToken = call.ReadResponse.GetConsistencyToken()
@@ -185,6 +198,22 @@ func (call *Call) decodeResponse(data []byte) {
 	}
 }
 
+// removeReadResult returns the other fields of an encoded ReadResponse, or all
+// of a malformed one.
+func removeReadResult(data []byte) (kept []byte) {
+	for rest := data; len(rest) > 0; {
+		number, _, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return data
+		}
+		if number <= lastReadEnvelopeField {
+			kept = append(kept, rest[:length]...)
+		}
+		rest = rest[length:]
+	}
+	return kept
+}
+
 // setFailure stores a response that did not come from a server.
 func (call *Call) setFailure(outcome sunreachv1.Outcome, code, message string) {
 	detail := &sunreachv1.Error{Code: code, Message: message}
@@ -195,6 +224,9 @@ func (call *Call) setFailure(outcome sunreachv1.Outcome, code, message string) {
 		call.WriteResponse = sunreachv1.WriteResponse{Outcome: outcome, Error: detail}
 	} else {
 		call.ReadResponse = &sunreachv1.ReadResponse{Error: detail}
+		if call.KeepsResultEncoded {
+			call.EncodedReadResponse = grpccodec.AppendMessage(call.EncodedReadResponse[:0], call.ReadResponse)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
@@ -102,6 +103,23 @@ func TestOutcomeAcrossAttempts(t *testing.T) {
 		}
 		if call.Write.GetIdempotencyKey() != "" {
 			t.Errorf("the client stored key %q in the request", call.Write.GetIdempotencyKey())
+		}
+	}
+}
+
+func TestEncodedResultDecodesToTheSameResponse(t *testing.T) {
+	connected := connect(t, servertest.Start(t, servertest.Options{NodeCount: 1}), client.Options{})
+	for _, player := range []string{"europe:1", "nowhere:1"} {
+		read := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player}}}
+		decoded, encoded := &client.Call{Read: read}, &client.Call{Read: read, KeepsResultEncoded: true}
+		<-startCall(connected, decoded)
+		<-startCall(connected, encoded)
+		var response sunreachv1.ReadResponse
+		if err := response.UnmarshalVT(encoded.EncodedReadResponse); err != nil || !proto.Equal(&response, decoded.ReadResponse) {
+			t.Errorf("player=%s: encoded response is {%v} with error %v, expected {%v}", player, &response, err, decoded.ReadResponse)
+		}
+		if encoded.ReadResponse.Result != nil || !proto.Equal(encoded.ReadResponse.Error, decoded.ReadResponse.Error) {
+			t.Errorf("player=%s: ReadResponse is {%v}, expected only the error of {%v}", player, encoded.ReadResponse, decoded.ReadResponse)
 		}
 	}
 }

@@ -24,12 +24,13 @@ type benchCommand struct {
 	Set      []string `sep:"none" placeholder:"PATH=VALUE" help:"Override a key of the scenario, such as drops.0.stock_count=20."`
 	Print    bool     `help:"Print the scenario with all of its keys instead of running it."`
 
-	Report    string `group:"Output" placeholder:"FILE" help:"Write the report as JSON."`
-	Windows   bool   `group:"Output" help:"Include each second's figures in the report."`
-	History   string `group:"Output" placeholder:"FILE" help:"Keep the history, for sunreach check."`
-	SkipCheck bool   `group:"Output" help:"End the --history with the final export, and leave its check to sunreach check."`
-	Quiet     bool   `group:"Output" help:"Print no progress."`
-	Keep      string `group:"Output" xor:"world" placeholder:"DIRECTORY" help:"Create the world in this new directory, and keep its data and logs."`
+	Report       string        `group:"Output" placeholder:"FILE" help:"Write the report as JSON."`
+	Windows      bool          `group:"Output" help:"Include each second's figures in the report."`
+	LatencyLimit time.Duration `group:"Output" default:"50ms" help:"The p99 that a sustained step of background.curve stays under. Slower requests are attributed to operations, shards and nodes."`
+	History      string        `group:"Output" placeholder:"FILE" help:"Keep the history, for sunreach check."`
+	SkipCheck    bool          `group:"Output" help:"End the --history with the final export, and leave its check to sunreach check."`
+	Quiet        bool          `group:"Output" help:"Print no progress."`
+	Keep         string        `group:"Output" xor:"world" placeholder:"DIRECTORY" help:"Create the world in this new directory, and keep its data and logs."`
 
 	Directory    string `group:"Running world" xor:"world" placeholder:"DIRECTORY" help:"Use the world that sunreach dev runs in this directory."`
 	Profile      string `group:"Running world" xor:"world" placeholder:"FILE" help:"Use the world of this client profile."`
@@ -73,7 +74,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 
 func (c *benchCommand) newOptions() (options bench.Options, err error) {
 	options = bench.Options{
-		Seed: c.Seed, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep}, ReusesPlayers: c.ReusePlayers,
+		Seed: c.Seed, LatencyLimit: c.LatencyLimit, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep}, ReusesPlayers: c.ReusePlayers,
 		SkipsCheck: c.SkipCheck, DefersCheck: c.DeferCheck, AppendsHistory: c.Append, ExportsOneReplica: c.OneReplica,
 		Part: bench.Part{Index: c.PartIndex, Count: c.PartCount, Region: c.PartRegion}, CoordinatorAddress: c.Coordinator,
 	}

@@ -36,8 +36,8 @@ type replicaAudit struct {
 	// catalog and retained are those of the first part.
 	catalog  *catalog.Catalog
 	retained *ledger.Ledger
-	// assetsByID has the values of Assets whose IDs are in the catalog.
-	assetsByID []*assetSums
+	// assetsByID caches the values of Assets whose IDs are low.
+	assetsByID [4096]*assetSums
 }
 
 // assetSums has the three records of one asset on one shard.
@@ -165,7 +165,6 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.catalog, s.retained = part.GetCatalog(), part.Ledger()
 	s.Catalog, s.AssetCount = s.catalog.Append(nil), len(s.catalog.ListAssets())
 	s.Inbound, s.Outbound = slices.Collect(part.Inbox().Channels()), slices.Collect(part.Outbox().Channels())
-	s.assetsByID = make([]*assetSums, s.AssetCount+1)
 	if err := s.retained.VisitOpenPage(s.replay.addEntry); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,7 +33,8 @@ const (
 	// maxRecordedReadCount bounds the reads in a history; more are sampled.
 	maxRecordedReadCount = 4_000_000
 	// accountRangeBits gives each run of a world its own 2^28 accounts.
-	accountRangeBits = 28
+	accountRangeBits    = 28
+	defaultLatencyLimit = 50 * time.Millisecond
 )
 
 // Options describes a run. Only Scenario is required.
@@ -48,6 +50,9 @@ type Options struct {
 	SkipsCheck bool
 	// ExportsOneReplica saves most of the final export, and the comparison of replicas.
 	ExportsOneReplica bool
+	// LatencyLimit is the p99 that a sustained step stays under, and the latency
+	// above which a request is attributed. The default is defaultLatencyLimit.
+	LatencyLimit time.Duration
 	// Progress receives a line for each phase and each second.
 	Progress io.Writer
 	// Catalog is the world's catalog. The default is catalog.GetDefault's file.
@@ -102,6 +107,8 @@ type run struct {
 	faults    *faultRunner
 	// undecided describes the requests that had no final result at the end.
 	undecided string
+	// cores is the mean CPU use of this process over the scenario's duration.
+	cores float64
 }
 
 // Run executes a scenario. A violation or an invalid run is in the report, and
@@ -151,6 +158,10 @@ func newRun(options Options) (*run, error) {
 	scaled := *options.Scenario
 	scaled.ApplyScale()
 	options.Part.Count = cmp.Or(options.Part.Count, 1)
+	options.LatencyLimit = cmp.Or(options.LatencyLimit, defaultLatencyLimit)
+	if options.LatencyLimit < 0 {
+		return nil, fmt.Errorf("latency_limit=%v must be positive", options.LatencyLimit)
+	}
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	if options.Catalog == nil {
 		options.Catalog = catalog.GetDefaultFile()
@@ -190,7 +201,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	modes := []bool{r.ReusesPlayers, r.AppendsHistory, r.DefersCheck, r.ExportsOneReplica}
+	modes := []any{r.LatencyLimit, r.ReusesPlayers, r.AppendsHistory, r.DefersCheck, r.ExportsOneReplica}
 	agreements, err := gather(ctx, r.parts, agreement{
 		Digest:       sha256.Sum256(fmt.Appendf(encoded, "%d %d %v %s", r.Seed, r.target.world.Epoch, modes, r.Catalog)),
 		Region:       r.Part.Region,
@@ -206,7 +217,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	for index, other := range agreements {
 		partRegions = append(partRegions, other.Region)
 		if other.Digest != agreements[0].Digest {
-			return fmt.Errorf("part %d has another scenario, seed, catalog, world or export flags than part 0", index)
+			return fmt.Errorf("part %d has another scenario, seed, catalog, world or flags than part 0", index)
 		}
 		r.parts.maxClockError = max(r.parts.maxClockError, other.ClockError)
 	}
@@ -219,7 +230,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 		Scenario: r.scenario, World: r.target.world, Catalog: r.target.catalog, RoundTrips: r.target.roundTrips,
 		ClientOptions: client.Options{Token: r.target.profile.Token, TLS: r.target.profile.GetTLSConfig()},
 		Seed:          r.Seed, FirstAccount: agreements[0].FirstAccount, ReusesPlayers: r.ReusesPlayers,
-		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline,
+		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline, LatencyLimit: r.LatencyLimit,
 	})
 	if err != nil {
 		return err
@@ -321,6 +332,7 @@ func (r *run) generateLoad(ctx context.Context) error {
 	})
 	tasks.Go(func() error { return r.faults.runFaults(ctx) })
 	tasks.Go(func() error { r.printWindows(ctx); return nil })
+	tasks.Go(func() (err error) { r.cores, err = r.measureOwnCores(ctx); return err })
 	if r.Action != nil {
 		tasks.Go(func() error {
 			r.clock.SleepUntil(ctx, -r.scenario.Warmup.Duration)
@@ -328,6 +340,19 @@ func (r *run) generateLoad(ctx context.Context) error {
 		})
 	}
 	return tasks.Wait()
+}
+
+func (r *run) measureOwnCores(ctx context.Context) (float64, error) {
+	var cpuTimes [2]time.Duration
+	for index, at := range []time.Duration{0, r.scenario.Duration.Duration} {
+		r.clock.SleepUntil(ctx, at)
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			return 0, fmt.Errorf("getrusage: %w", err)
+		}
+		cpuTimes[index] = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	return roundTo((cpuTimes[1]-cpuTimes[0]).Seconds()/r.scenario.Duration.Seconds(), 2), nil
 }
 
 // printWindows prints each window once most of its requests have completed.

@@ -84,6 +84,26 @@ func TestEveryKindOfTrafficIsSafeUnderFaults(t *testing.T) {
 	}
 }
 
+func TestStepsAndSlowRequestsFollowTheLatencyLimit(t *testing.T) {
+	world := startWorld(t)
+	options := bench.Options{Cluster: world, LatencyLimit: time.Nanosecond, Scenario: loadScenario(t, "testdata/small.toml", "duration=4s",
+		"background.curve=[{duration='1500ms', relative_rate=1}, {duration='2500ms', relative_rate=2}]")}
+	report, err := bench.Run(t.Context(), options)
+	requireSafe(t, report, err)
+	if len(report.Steps) != 2 || report.Steps[0].EndSecond != 1 || report.Steps[1].StartSecond != 2 ||
+		report.Steps[1].OfferedWritesPerSecond != 2*report.Steps[0].OfferedWritesPerSecond {
+		t.Fatalf("steps = %+v, expected second 0, and seconds 2 and 3 at twice its rate", report.Steps)
+	}
+	if *report.SustainedWritesPerSecond != 0 {
+		t.Errorf("sustained_writes_per_second=%g, expected no step within a limit of 1 ns", *report.SustainedWritesPerSecond)
+	}
+	for _, window := range report.Windows {
+		if len(window.SlowOperations) == 0 || len(window.SlowShards) == 0 || len(window.SlowNodes) == 0 || window.Regions["europe"].WriteP99 == 0 {
+			t.Errorf("second %d has detail %+v, expected slow operations, shards and nodes, and europe's p99", window.Second, window.WindowDetail)
+		}
+	}
+}
+
 func TestUnrecordedWriteIsAViolation(t *testing.T) {
 	report, err := bench.Run(t.Context(), bench.Options{
 		Scenario: loadScenario(t, "testdata/small.toml"), Cluster: startWorld(t),

@@ -13,6 +13,9 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
+// maxExportConcurrency bounds the memory of an export, which may run beside the nodes.
+const maxExportConcurrency = 16
+
 // recordState audits the world and records its state. Each part exports a share
 // of its own region's shards into its own history, and part 0 completes the audit.
 func (r *run) recordState(ctx context.Context, phase history.Phase) error {
@@ -21,7 +24,7 @@ func (r *run) recordState(ctx context.Context, phase history.Phase) error {
 	if err != nil {
 		return err
 	}
-	options := admin.ExportOptions{AllReplicas: phase == history.PhaseFinal && !r.ExportsOneReplica, Concurrency: runtime.GOMAXPROCS(0)}
+	options := admin.ExportOptions{AllReplicas: phase == history.PhaseFinal && !r.ExportsOneReplica, Concurrency: min(runtime.GOMAXPROCS(0), maxExportConcurrency)}
 	if r.Part.Count > 1 {
 		options.Group = r.parts
 	}

@@ -30,7 +30,7 @@ type figures struct {
 func (r *run) newReport(measurements *measure.Measurements, auctionWinCounts []uint64) *Report {
 	report := &Report{
 		FormatVersion: reportFormatVersion, Scenario: r.scenario.Name, Scale: r.Scenario.Scale, Seed: r.Seed,
-		NodeCount: len(r.target.world.ListNodes()), InvalidReasons: r.faults.failures,
+		LatencyLimit: roundMilliseconds(r.LatencyLimit), NodeCount: len(r.target.world.ListNodes()), InvalidReasons: r.faults.failures,
 		DuplicateAttemptCount: measurements.SumCounts(measure.DuplicateAttempts, measure.AllWindows),
 		Results:               map[string]map[string]uint64{},
 	}
@@ -52,6 +52,8 @@ func (r *run) newReport(measurements *measure.Measurements, auctionWinCounts []u
 		report.Windows = append(report.Windows, newWindow(measurements, window))
 		report.Windows[window].addStatus(window, r.monitor)
 	}
+	f.addWindowDetails()
+	f.addSteps()
 	sendLag := measurements.SumLatencies(measure.SendLag, measure.AllWindows).GetP99()
 	if report.SendLagP99 = roundMilliseconds(sendLag); sendLag > maxSendLagP99 {
 		report.InvalidReasons = append(report.InvalidReasons,
@@ -61,12 +63,15 @@ func (r *run) newReport(measurements *measure.Measurements, auctionWinCounts []u
 	return report
 }
 
-// addThroughput leaves out the writes whose messages were still queued at the end.
-func (f figures) addThroughput() {
-	first, last := f.monitor.getSample(0), f.monitor.getSample(f.measured.End)
+// countDeliveredWrites leaves out the writes whose messages were still queued at the end of windows.
+func (f figures) countDeliveredWrites(windows measure.Windows) float64 {
+	first, last := f.monitor.getSample(windows.Start), f.monitor.getSample(windows.End)
 	undeliveredCount := max(float64(last.queuedCount)-float64(first.queuedCount), 0)
-	writeCount := max(float64(f.SumCounts(measure.CommittedWrites, f.measured))-undeliveredCount, 0)
-	seconds, cpuSeconds := float64(f.measured.End), last.sumCPUSeconds()-first.sumCPUSeconds()
+	return max(float64(f.SumCounts(measure.CommittedWrites, windows))-undeliveredCount, 0)
+}
+
+func (f figures) addThroughput() {
+	writeCount, seconds, cpuSeconds := f.countDeliveredWrites(f.measured), float64(f.measured.End), f.monitor.sumCPUSeconds(f.measured)
 	f.report.WritesPerSecond = roundTo(writeCount/seconds, 0)
 	f.report.ReadsPerSecond = roundTo(float64(f.SumCounts(measure.AnsweredReads, f.measured))/seconds, 0)
 	f.report.NodeCores, f.report.PeakRSSBytes = roundTo(cpuSeconds/seconds, 2), f.monitor.sumPeakRSS()

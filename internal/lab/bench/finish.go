@@ -16,6 +16,7 @@ type partResult struct {
 	Measurements *measure.Measurements
 	// Undecided describes the requests that have no final result, if there are any.
 	Undecided string
+	Cores     float64
 }
 
 // finish merges the parts, and checks their history against the final state.
@@ -29,7 +30,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.generator.Close()
-	results, err := collect(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided})
+	results, err := collect(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided, r.cores})
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +46,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	}
 	report := r.newReport(measurements, auctionWinCounts)
 	for _, result := range results {
+		report.GeneratorCores = append(report.GeneratorCores, result.Cores)
 		if result.Undecided != "" {
 			report.ViolationCount, report.Violations = report.ViolationCount+1, append(report.Violations, result.Undecided)
 		}

@@ -23,14 +23,6 @@ type statusSample struct {
 	links       []admin.LinkReport
 }
 
-func (s statusSample) sumCPUSeconds() float64 {
-	var sum float64
-	for _, seconds := range s.cpuSeconds {
-		sum += seconds
-	}
-	return sum
-}
-
 // nodeUsage follows one node's resource use across restarts.
 type nodeUsage struct {
 	reportedCPUSeconds, totalCPUSeconds float64
@@ -75,7 +67,11 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 		if node.Status == nil {
 			continue
 		}
-		usage := m.usages[node.ID]
+		usage, isKnown := m.usages[node.ID]
+		if !isKnown && node.Status.StartedAt < int64(m.clock.GetTimestamp(0)) {
+			// A node that missed the first samples must not count what it used before the run.
+			usage.reportedCPUSeconds = node.Status.CpuSeconds
+		}
 		if node.Status.CpuSeconds < usage.reportedCPUSeconds {
 			usage.reportedCPUSeconds = 0 // The node has restarted.
 		}
@@ -109,6 +105,22 @@ func (m *monitor) getSample(second int) statusSample {
 		return statusSample{}
 	}
 	return m.samples[min(second, len(m.samples)-1)]
+}
+
+// listCPUSeconds returns what each node used in windows.
+func (m *monitor) listCPUSeconds(windows measure.Windows) map[topology.NodeID]float64 {
+	first, used := m.getSample(windows.Start), map[topology.NodeID]float64{}
+	for id, seconds := range m.getSample(windows.End).cpuSeconds {
+		used[id] = seconds - first.cpuSeconds[id]
+	}
+	return used
+}
+
+func (m *monitor) sumCPUSeconds(windows measure.Windows) (sum float64) {
+	for _, seconds := range m.listCPUSeconds(windows) {
+		sum += seconds
+	}
+	return sum
 }
 
 // listLinkReports returns the samples of one direction of a link in windows, and at their end.

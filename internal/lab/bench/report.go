@@ -31,8 +31,10 @@ type Report struct {
 	Valid          bool     `json:"valid"`
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
 	SendLagP99     float64  `json:"send_lag_p99_ms"`
-	ViolationCount int      `json:"violation_count"`
-	Violations     []string `json:"violations,omitempty"`
+	// GeneratorCores is the mean CPU use of each part, with the WAN emulator of a local world.
+	GeneratorCores []float64 `json:"generator_cores"`
+	ViolationCount int       `json:"violation_count"`
+	Violations     []string  `json:"violations,omitempty"`
 	// IsCheckDeferred means that only a later run, or checker.CheckFile, checks this one's answers.
 	IsCheckDeferred bool `json:"check_deferred,omitempty"`
 	// Coverage says how much the checker saw.
@@ -59,6 +61,12 @@ type Report struct {
 	SearchP99             *float64 `json:"search_p99_ms,omitempty"`
 	SearchLagP99          *float64 `json:"search_lag_p99_ms,omitempty"`
 	LeaderboardLagMax     *float64 `json:"leaderboard_lag_max_ms,omitempty"`
+
+	// LatencyLimit decides which steps are sustained, and which requests are slow.
+	LatencyLimit float64 `json:"latency_limit_ms"`
+	Steps        []Step  `json:"steps,omitempty"`
+	// SustainedWritesPerSecond is the highest rate of a sustained step.
+	SustainedWritesPerSecond *float64 `json:"sustained_writes_per_second,omitempty"`
 
 	*DropReport
 	*HotReport

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -54,6 +55,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if r.BystanderP99 != nil {
 		addRow("Bystander p99", "%s (%s)", formatFigures(figure{"baseline", r.BaselineP99}, figure{"worst", r.BystanderP99}), r.BystanderWorst)
 	}
+	for _, window := range r.listSlowWindows() {
+		addRow(fmt.Sprintf("  second %d", window.Second), "%s", window.describeSlowRequests(r.LatencyLimit))
+	}
 	addRow("Hot shard p99", "%s", formatFigures(figure{"baseline", r.HotShardBaselineP99}, figure{"worst", r.HotShardP99}))
 	addRow("Over round trip, p99", "%s", formatFigures(figure{"remote buys and bids", r.RemoteExcessP99},
 		figure{"deliveries", r.DeliveryExcessP99}, figure{"after a heal", r.HealedLinkExcessP99}))
@@ -82,14 +86,14 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		addRow("", "%s", formatFigures(figure{"longest failover", r.FailoverMax}, figure{"region_unreachable p99", r.UnreachableRefusalP99}))
 	}
 	addRow("Results", "%s", formatCounts(r.sumResults()))
-	addRow("Generator", "send lag p99 %s, valid: %t", formatMilliseconds(r.SendLagP99), r.Valid)
+	addRow("Generator", "%.1f cores, send lag p99 %s, valid: %t", r.GeneratorCores, formatMilliseconds(r.SendLagP99), r.Valid)
 	if r.IsCheckDeferred && r.ViolationCount == 0 {
 		addRow("Safety", "not checked until a later run or `sunreach check` reads the history")
 	} else {
 		addRow("Safety", "%d violations in %s writes, %s reads, %s players and %d replicas", r.ViolationCount,
 			formatCount(r.Coverage.WriteCount), formatCount(r.Coverage.ReadCount), formatCount(r.Coverage.PlayerCount), r.Coverage.ReplicaCount)
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), r.writeSteps(output))
 }
 
 func (r *Report) sumResults() map[string]uint64 {

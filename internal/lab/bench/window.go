@@ -27,6 +27,8 @@ type Window struct {
 	QueuedCount      uint64  `json:"queued_message_count"`
 	NodeCores        float64 `json:"node_cores"`
 	RSSBytes         uint64  `json:"rss_bytes"`
+	// WindowDetail is nil in the progress lines.
+	*WindowDetail
 }
 
 func newWindow(measurements *measure.Measurements, index int) Window {
@@ -41,7 +43,7 @@ func newWindow(measurements *measure.Measurements, index int) Window {
 		ReadP99:          getWorstP99(measure.BystanderRead),
 		HotShardP99:      getWorstP99(measure.HotShardProbe),
 		RemoteExcessP99:  getWorstP99(measure.RemoteExcess),
-		SendLagP99:       getWorstP99(measure.SendLag),
+		SendLagP99:       roundMilliseconds(measurements.SumLatencies(measure.SendLag, windows).GetP99()),
 		DropRequestCount: measurements.SumLatencies(measure.DropResult, windows).GetCount(),
 		DropWinCount:     measurements.SumCounts(measure.DropWins, windows),
 		HotAnswerCount:   measurements.SumCounts(measure.HotAnswers, windows),
@@ -52,9 +54,9 @@ func newWindow(measurements *measure.Measurements, index int) Window {
 
 // addStatus adds what the nodes reported at the end of the second.
 func (w *Window) addStatus(second int, samples *monitor) {
-	first, last := samples.getSample(second), samples.getSample(second+1)
+	last := samples.getSample(second + 1)
 	w.Second, w.QueuedCount, w.RSSBytes = second, last.queuedCount, last.rssBytes
-	w.NodeCores = roundTo(max(last.sumCPUSeconds()-first.sumCPUSeconds(), 0), 2)
+	w.NodeCores = roundTo(samples.sumCPUSeconds(measure.Windows{Start: second, End: second + 1}), 2)
 }
 
 type windowColumn struct {

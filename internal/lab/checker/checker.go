@@ -45,7 +45,7 @@ type checker struct {
 	violationList
 	coverage Coverage
 
-	repeatedKeys table[string, keyCalls]
+	repeatedKeys table[keyID, keyCalls]
 	accounts     table[topology.PlayerID, account]
 	timelines    table[topology.PlayerID, timeline]
 	listings     table[uint64, listing]
@@ -223,7 +223,7 @@ func (c *checker) scanReads() error {
 // settleObjects applies to the accounts what listings, drops and trades owe them.
 func (c *checker) settleObjects() error {
 	// Only the reads needed these.
-	c.repeatedKeys, c.offers = table[string, keyCalls]{}, table[offerKey, []offer]{}
+	c.repeatedKeys, c.offers = table[keyID, keyCalls]{}, table[offerKey, []offer]{}
 	err := c.history.ScanObjects(history.PhaseFinal, c.workerCount, func(_ int, object *sunreachv1.ReadResponse) {
 		switch result := object.Result.(type) {
 		case *sunreachv1.ReadResponse_Listing:

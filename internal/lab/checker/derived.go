@@ -81,9 +81,24 @@ func (c *checker) addCachedViews(read history.Read, requestToken string, listing
 		region := topology.GetObjectShard(source.GetListingId()).Region()
 		view := cachedView{c.summarizeListing(source), hlc.Timestamp(required[region]), hlc.Timestamp(covered[region])}
 		view.Call = read.Call
-		c.listings.update(source.GetListingId(), func(target *listing) { target.cachedViews = append(target.cachedViews, view) })
+		c.listings.update(source.GetListingId(), func(target *listing) { target.addCachedView(view) })
 	}
 	return required
+}
+
+// addCachedView merges view into a recent one of the same state. Each check of a
+// cached view bounds one of its times from one side, so the extremes stand for all.
+func (l *listing) addCachedView(view cachedView) {
+	const maxComparedCount = 16
+	for index := len(l.cachedViews) - 1; index >= max(len(l.cachedViews)-maxComparedCount, 0); index-- {
+		if known := &l.cachedViews[index]; known.listingState == view.listingState {
+			if known.required, known.covered = max(known.required, view.required), min(known.covered, view.covered); view.Completed < known.Completed {
+				known.Call = view.Call
+			}
+			return
+		}
+	}
+	l.cachedViews = append(l.cachedViews, view)
 }
 
 // observeCachedView checks a view against its tokens. It may lag in real time.

@@ -1,12 +1,15 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -17,33 +20,69 @@ import (
 
 // keyCalls has all calls of a key that was used more than once.
 // They stay encoded, because a retry storm has millions and decoded ones take
-// several times the memory.
+// several times the memory. A request that equals the first is left out.
 type keyCalls struct{ encoded []byte }
 
-func (k *keyCalls) add(write history.Write) {
-	// Neither message has a field that can fail to encode.
-	request, _ := write.Request.MarshalVT()
-	response, _ := write.Response.MarshalVT()
-	record := binary.AppendVarint(binary.AppendVarint(nil, int64(write.Invoked)), int64(write.Completed))
-	k.encoded = append(k.encoded, wire.AppendBytes(wire.AppendBytes(record, request), response)...)
+func (k *keyCalls) add(write history.EncodedWrite) {
+	decoder := wire.NewDecoder(k.encoded)
+	isSameRequest := len(k.encoded) > 0 && bytes.Equal(decoder.ReadBytes(), write.Request)
+	var buffer [256]byte
+	record := buffer[:0]
+	if len(k.encoded) == 0 {
+		record, isSameRequest = wire.AppendBytes(record, write.Request), true
+	}
+	if record = wire.AppendBool(record, isSameRequest); !isSameRequest {
+		record = wire.AppendBytes(record, write.Request)
+	}
+	record = binary.AppendVarint(binary.AppendVarint(record, int64(write.Invoked)), int64(write.Completed-write.Invoked))
+	k.encoded = append(k.encoded, wire.AppendBytes(record, write.Response)...)
 }
 
-// decode returns the calls in the order of their completion.
-func (k *keyCalls) decode() []history.Write {
-	var calls []history.Write
-	for decoder := wire.NewDecoder(k.encoded); decoder.Len() > 0; {
-		write := history.Write{Request: new(sunreachv1.WriteRequest), Response: new(sunreachv1.WriteResponse)}
-		write.Invoked, write.Completed = hlc.Timestamp(decoder.ReadVarint()), hlc.Timestamp(decoder.ReadVarint())
-		if err := errors.Join(write.Request.UnmarshalVT(decoder.ReadBytes()), write.Response.UnmarshalVT(decoder.ReadBytes())); err != nil {
-			panic(err)
+// decode returns the calls in the order of their completion. Equal requests may be one message.
+func (k *keyCalls) decode() (calls []history.Write, err error) {
+	decoder, first := wire.NewDecoder(k.encoded), new(sunreachv1.WriteRequest)
+	for err = first.UnmarshalVT(decoder.ReadBytes()); err == nil && decoder.Len() > 0; {
+		write := history.Write{Request: first, Response: new(sunreachv1.WriteResponse)}
+		if isSameRequest := decoder.ReadBool(); !isSameRequest {
+			write.Request = new(sunreachv1.WriteRequest)
+			err = write.Request.UnmarshalVT(decoder.ReadBytes())
 		}
-		calls = append(calls, write)
+		write.Invoked = hlc.Timestamp(decoder.ReadVarint())
+		write.Completed = write.Invoked + hlc.Timestamp(decoder.ReadVarint())
+		calls, err = append(calls, write), errors.Join(err, write.Response.UnmarshalVT(decoder.ReadBytes()))
 	}
 	slices.SortFunc(calls, func(a, b history.Write) int { return int(a.Completed - b.Completed) })
-	return calls
+	return calls, err
 }
 
-func formatKey(player, key string) string { return player + " " + key }
+// keyID is a 128-bit hash of a player and an idempotency key.
+type keyID [2]uint64
+
+var keySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func newKeyID(player, key []byte) (id keyID) {
+	var buffer [128]byte
+	joined := append(wire.AppendBytes(buffer[:0], player), key...)
+	return keyID{maphash.Bytes(keySeeds[0], joined), maphash.Bytes(keySeeds[1], joined)}
+}
+
+// findKeyID reads the player and the key of an encoded WriteRequest.
+func findKeyID(request []byte) keyID {
+	const playerField, keyField = 1, 2
+	var texts [keyField + 1][]byte
+	for len(request) > 0 {
+		number, kind, tagLength := protowire.ConsumeTag(request)
+		valueLength := protowire.ConsumeFieldValue(number, kind, request[max(tagLength, 0):])
+		if tagLength < 0 || valueLength < 0 {
+			break // Decoding the request reports the error.
+		}
+		if number <= keyField && kind == protowire.BytesType {
+			texts[number], _ = protowire.ConsumeBytes(request[tagLength:])
+		}
+		request = request[tagLength+valueLength:]
+	}
+	return newKeyID(texts[playerField], texts[keyField])
+}
 
 func isFinal(response *sunreachv1.WriteResponse) bool {
 	return response.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK || response.GetOutcome() == sunreachv1.Outcome_OUTCOME_REJECTED
@@ -59,27 +98,47 @@ func describeWrite(write *history.Write) string {
 
 // scanWrites reduces the calls of each key to one operation and applies it.
 func (c *checker) scanWrites() error {
-	err := c.history.ScanWrites(true, c.workerCount, func(_ int, write history.Write) {
+	err := c.history.ScanWrites(true, c.workerCount, func(write history.EncodedWrite) error {
 		atomic.AddInt64(&c.coverage.RepeatCount, 1)
 		c.addRepeatedCall(write)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	err = c.history.ScanWrites(false, c.workerCount, func(_ int, write history.Write) {
+	hasRepeats := c.coverage.RepeatCount > 0
+	err = c.history.ScanWrites(false, c.workerCount, func(encoded history.EncodedWrite) error {
 		// update only changes an existing value here, so find needs no lock.
-		if c.coverage.RepeatCount > 0 && c.repeatedKeys.find(formatKey(write.Request.Player, write.Request.IdempotencyKey)) != nil {
-			c.addRepeatedCall(write)
-		} else {
+		if hasRepeats && c.repeatedKeys.find(findKeyID(encoded.Request)) != nil {
+			c.addRepeatedCall(encoded)
+			return nil
+		}
+		write, err := encoded.Decode()
+		if err == nil {
 			c.applyOperation(&write)
 		}
+		return err
 	})
-	c.repeatedKeys.visitAll(c.workerCount, func(_ string, key *keyCalls) { c.applyOperation(c.mergeCalls(key.decode())) })
+	var decodeError atomic.Pointer[error]
+	c.repeatedKeys.visitAll(c.workerCount, func(_ keyID, key *keyCalls) {
+		if calls, err := key.decode(); err == nil {
+			c.applyOperation(c.mergeCalls(calls))
+		} else {
+			decodeError.Store(new(fmt.Errorf("decode a repeated call: %w", err)))
+		}
+	})
+	if failure := decodeError.Load(); failure != nil {
+		return errors.Join(err, *failure)
+	}
 	return err
 }
 
-func (c *checker) addRepeatedCall(write history.Write) {
-	c.repeatedKeys.update(formatKey(write.Request.Player, write.Request.IdempotencyKey), func(key *keyCalls) { key.add(write) })
+func (c *checker) addRepeatedCall(write history.EncodedWrite) {
+	c.repeatedKeys.update(findKeyID(write.Request), func(key *keyCalls) { key.add(write) })
+}
+
+func hasSamePayload(a, b *sunreachv1.WriteRequest) bool {
+	return a == b || hashPayload(a) == hashPayload(b)
 }
 
 // hashPayload hashes the fields of a request that key_conflict compares.
@@ -118,14 +177,14 @@ func (c *checker) mergeCalls(calls []history.Write) *history.Write {
 			decisive = &calls[index]
 		}
 	}
-	operation, payload := *decisive, hashPayload(decisive.Request)
-	hasOtherPayload := slices.ContainsFunc(calls, func(call history.Write) bool { return hashPayload(call.Request) != payload })
+	operation := *decisive
+	hasOtherPayload := slices.ContainsFunc(calls, func(call history.Write) bool { return !hasSamePayload(call.Request, decisive.Request) })
 	for index := range calls {
 		call := &calls[index]
 		operation.Invoked = min(operation.Invoked, call.Invoked)
 		isRecorded := isFinal(call.Response) || call.Response.Outcome == sunreachv1.Outcome_OUTCOME_PENDING
 		switch {
-		case hasOtherPayload && hashPayload(call.Request) != payload:
+		case hasOtherPayload && !hasSamePayload(call.Request, decisive.Request):
 			if isRecorded {
 				c.addViolation(Idempotency, "one key was accepted with two payloads: %s and %s", describeWrite(decisive), describeWrite(call))
 			}
@@ -162,11 +221,11 @@ func areResultsEqual(a, b *sunreachv1.WriteResponse) bool {
 
 // checkRequestStatus treats the read of a repeated key as one more call of it.
 func (c *checker) checkRequestStatus(query *sunreachv1.GetRequestStatusRequest, read history.Read) {
-	key := c.repeatedKeys.find(formatKey(query.GetPlayer(), query.GetIdempotencyKey()))
+	key := c.repeatedKeys.find(newKeyID([]byte(query.GetPlayer()), []byte(query.GetIdempotencyKey())))
 	if key == nil {
 		return
 	}
-	calls := key.decode()
+	calls, _ := key.decode() // scanWrites has decoded them before.
 	index := slices.IndexFunc(calls, func(call history.Write) bool { return isFinal(call.Response) })
 	if index < 0 {
 		return

@@ -54,7 +54,11 @@ func scanHistory(encoded []byte, visit func(int, Write)) error {
 	if err := history.ScanPlayers(PhaseFinal, 1, func(int, *PlayerState) {}); err != nil {
 		return err
 	}
-	return history.ScanWrites(false, 1, visit)
+	return history.ScanWrites(false, 1, func(encoded EncodedWrite) error {
+		write, err := encoded.Decode()
+		visit(0, write)
+		return err
+	})
 }
 
 func TestConcatenationMergesHistories(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -13,7 +14,7 @@ import (
 
 // History is a recorded history. It holds the low-volume records; the Scan
 // methods stream the others. They call visit from workerCount goroutines, each
-// with its own workerIndex. visit may retain messages, but no other argument.
+// with its own workerIndex. visit may retain decoded messages, but no other argument.
 type History struct {
 	Setup        Setup
 	Faults       []Fault
@@ -67,19 +68,32 @@ func (h *History) GetCallSizeBytes() int64 {
 	return sizeBytes
 }
 
-// ScanWrites visits the write calls whose IsRepeat equals isRepeat.
-func (h *History) ScanWrites(isRepeat bool, workerCount int, visit func(workerIndex int, write Write)) error {
+// EncodedWrite is a Write whose messages have not been decoded.
+type EncodedWrite struct {
+	Call
+	Request, Response []byte
+}
+
+// Decode returns a Write that shares no memory with w.
+func (w EncodedWrite) Decode() (Write, error) {
+	write := Write{w.Call, new(sunreachv1.WriteRequest), new(sunreachv1.WriteResponse)}
+	return write, decodeCall(write.Request, write.Response, w.Request, w.Response)
+}
+
+// decodeCall makes one copy of both messages, which all of their strings alias.
+func decodeCall(request, response interface{ UnmarshalVTUnsafe([]byte) error }, encodedRequest, encodedResponse []byte) error {
+	copied := slices.Concat(encodedRequest, encodedResponse)
+	return errors.Join(request.UnmarshalVTUnsafe(copied[:len(encodedRequest)]), response.UnmarshalVTUnsafe(copied[len(encodedRequest):]))
+}
+
+// ScanWrites visits the write calls whose IsRepeat equals isRepeat. It stops at an error of visit.
+func (h *History) ScanWrites(isRepeat bool, workerCount int, visit func(write EncodedWrite) error) error {
 	kind := kindFirstWrite
 	if isRepeat {
 		kind = kindRepeatedWrite
 	}
-	return h.scanCalls(kind, workerCount, func(workerIndex int, call Call, request, response []byte) error {
-		write := Write{call, new(sunreachv1.WriteRequest), new(sunreachv1.WriteResponse)}
-		if err := errors.Join(write.Request.UnmarshalVT(request), write.Response.UnmarshalVT(response)); err != nil {
-			return err
-		}
-		visit(workerIndex, write)
-		return nil
+	return h.scanCalls(kind, workerCount, func(_ int, call Call, request, response []byte) error {
+		return visit(EncodedWrite{call, request, response})
 	})
 }
 
@@ -87,7 +101,7 @@ func (h *History) ScanWrites(isRepeat bool, workerCount int, visit func(workerIn
 func (h *History) ScanReads(workerCount int, visit func(workerIndex int, read Read)) error {
 	return h.scanCalls(kindRead, workerCount, func(workerIndex int, call Call, request, response []byte) error {
 		read := Read{call, new(sunreachv1.ReadRequest), new(sunreachv1.ReadResponse)}
-		if err := errors.Join(read.Request.UnmarshalVT(request), read.Response.UnmarshalVT(response)); err != nil {
+		if err := decodeCall(read.Request, read.Response, request, response); err != nil {
 			return err
 		}
 		visit(workerIndex, read)

@@ -74,8 +74,10 @@ type Writer struct {
 	// lastInvoked is the base of the next call's delta-encoded time in each block.
 	lastInvoked [blockKindCount]hlc.Timestamp
 	block       []byte
-	readCount   uint32
-	err         error
+	// encoded saves RecordEncodedRead an allocation.
+	encoded   encodedMessage
+	readCount uint32
+	err       error
 }
 
 // NewWriter returns a Writer. The caller flushes it after its last record.
@@ -97,10 +99,22 @@ func (w *Writer) RecordWrite(request *sunreachv1.WriteRequest, response *sunreac
 
 // RecordRead records one answered read, if it is in the sample.
 func (w *Writer) RecordRead(request *sunreachv1.ReadRequest, response *sunreachv1.ReadResponse, invoked, completed hlc.Timestamp) {
-	if interval := w.recorder.readSamplingInterval.Load(); response == nil || interval > 1 && w.hashReadSubject(request)%interval != 0 {
-		return
+	if response != nil && w.isSampled(request) {
+		w.recordCall(kindRead, request, response, Call{Invoked: invoked, Completed: completed})
 	}
-	w.recordCall(kindRead, request, response, Call{Invoked: invoked, Completed: completed})
+}
+
+// RecordEncodedRead is RecordRead for an encoded response.
+func (w *Writer) RecordEncodedRead(request *sunreachv1.ReadRequest, response []byte, invoked, completed hlc.Timestamp) {
+	if w.isSampled(request) {
+		w.encoded = response
+		w.recordCall(kindRead, request, &w.encoded, Call{Invoked: invoked, Completed: completed})
+	}
+}
+
+func (w *Writer) isSampled(request *sunreachv1.ReadRequest) bool {
+	interval := w.recorder.readSamplingInterval.Load()
+	return interval <= 1 || w.hashReadSubject(request)%interval == 0
 }
 
 func (w *Writer) hashReadSubject(request *sunreachv1.ReadRequest) uint32 {
@@ -154,6 +168,14 @@ func (w *Writer) Flush() {
 type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+type encodedMessage []byte
+
+func (m *encodedMessage) SizeVT() int { return len(*m) }
+
+func (m *encodedMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer, *m), nil
 }
 
 func (w *Writer) recordCall(kind blockKind, request, response message, call Call) {

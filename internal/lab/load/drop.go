@@ -125,7 +125,7 @@ func (w *worker) sendParticipant(dropIndex int, drop *scenario.Drop, player topo
 			r.operation, r.write = "drop_buy", newBuyDrop(w.fixtures.HotObjects[dropIndex])
 			r.onDecided = func(response *sunreachv1.WriteResponse) {
 				if isOK(response) {
-					w.measurements.AddCount(measure.DropWins, int(player.Region), max(w.clock.Now(), 0), 1)
+					w.measurements.AddCount(measure.DropWins, int(player.Region), max(w.lastCompleted, 0), 1)
 				}
 			}
 		}

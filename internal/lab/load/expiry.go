@@ -24,7 +24,7 @@ func (p *plan) planExpiry(expiry scenario.Expiry) {
 				onDecided: func(response *sunreachv1.WriteResponse) {
 					if terms.isAuction && isOK(response) {
 						w.sendWrite(&request{
-							operation: "expiring_bid", class: classLoad, scheduled: w.clock.Now(), target: response.GetId(),
+							operation: "expiring_bid", class: classLoad, scheduled: w.lastCompleted, target: response.GetId(),
 							player: region.drawAnyPlayer(w.random), write: newBid(response.GetId(), terms.price),
 						})
 					}

@@ -7,6 +7,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -24,8 +25,14 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// workerPeakRate is the rate of requests for which one worker is provisioned.
-const workerPeakRate = 60_000
+const (
+	// clientPeakRate is the rate of requests for which one client is provisioned.
+	clientPeakRate = 60_000
+	// workerPeakRate is the rate of calls, duplicates included, of one worker.
+	workerPeakRate = 40_000
+	// maxSeedAddressCount bounds the nodes that a client asks for the routes at once.
+	maxSeedAddressCount = 6
+)
 
 // Config describes a Generator. All but PartIndex and Recorder is the same in every part.
 type Config struct {
@@ -49,6 +56,8 @@ type Config struct {
 	Clock       measure.Clock
 	Recorder    *history.Recorder
 	Timeline    *measure.Timeline
+	// LatencyLimit is the latency above which a bystander request is counted as slow.
+	LatencyLimit time.Duration
 }
 
 // Generator runs one part of a scenario. Its phases are Seed, CreateEvents and
@@ -59,6 +68,8 @@ type Generator struct {
 	clock    measure.Clock
 	timeline *measure.Timeline
 	workers  []*worker
+	// clientGroups has the workers of each client.
+	clientGroups [][]*worker
 	// scheduleEnd is the time after which the current phase starts no new request.
 	scheduleEnd time.Duration
 }
@@ -72,8 +83,8 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	g := &Generator{plan: planned, config: config, clock: config.Clock, timeline: config.Timeline}
 	g.addWorkers()
 	connections, ctx := errgroup.WithContext(ctx)
-	for _, w := range g.workers {
-		connections.Go(func() error { return w.connect(ctx) })
+	for _, workers := range g.clientGroups {
+		connections.Go(func() error { return g.connectClient(ctx, workers) })
 	}
 	if err := connections.Wait(); err != nil {
 		g.Close()
@@ -84,31 +95,40 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 
 func (g *Generator) addWorkers() {
 	var workerCount uint64
-	add := func(owner int, w *worker) {
-		if workerCount++; owner == g.config.PartIndex {
-			w.Generator, w.history, w.measurements = g, g.config.Recorder.NewWriter(), measure.NewMeasurements()
-			w.random = rand.New(rand.NewPCG(g.config.Seed, workerCount))
-			g.workers = append(g.workers, w)
+	addClient := func(owner int, workers ...*worker) {
+		for _, w := range workers {
+			if workerCount++; owner == g.config.PartIndex {
+				w.Generator, w.history, w.measurements = g, g.config.Recorder.NewWriter(), measure.NewMeasurements()
+				w.random, w.groupSize = rand.New(rand.NewPCG(g.config.Seed, workerCount)), len(workers)
+			}
+		}
+		if owner == g.config.PartIndex {
+			g.workers, g.clientGroups = append(g.workers, workers...), append(g.clientGroups, workers)
 		}
 	}
-	for region := range g.regions {
-		parts := g.config.RegionParts[region]
-		count := (g.getWorkerCount(topology.RegionID(region)) + len(parts) - 1) / len(parts) * len(parts)
-		for index := range count {
-			add(parts[index%len(parts)], &worker{region: topology.RegionID(region), index: index, count: count})
+	settings := &g.scenario.Client
+	callsPerRequest := 1 + settings.LostResponseShare + settings.FanOutShare*float64(settings.FanOutCount) + settings.LateDuplicateShare
+	for _, region := range g.regions {
+		parts, peakRate := g.config.RegionParts[region.id], g.getPeakRate(region.id)
+		clientCount := cmp.Or(settings.CountPerRegion, int(math.Ceil(peakRate/clientPeakRate)))
+		clientCount = (clientCount + len(parts) - 1) / len(parts) * len(parts)
+		groupSize := int(math.Ceil(peakRate * callsPerRequest / workerPeakRate / float64(clientCount)))
+		for clientIndex := range clientCount {
+			workers := make([]*worker, groupSize)
+			for offset := range workers {
+				workers[offset] = &worker{region: region.id, index: offset*clientCount + clientIndex, count: groupSize * clientCount}
+			}
+			addClient(parts[clientIndex%len(parts)], workers...)
 		}
 	}
 	for _, replay := range g.replays {
 		owner := g.config.RegionParts[replay.original.region][0]
-		add(owner, &worker{region: replay.original.region, count: 1, ownTraffic: replay.original, isCrashing: true})
-		add(owner, &worker{region: replay.repeated.region, count: 1, ownTraffic: replay.repeated})
+		addClient(owner, &worker{region: replay.original.region, count: 1, ownTraffic: replay.original, isCrashing: true})
+		addClient(owner, &worker{region: replay.repeated.region, count: 1, ownTraffic: replay.repeated})
 	}
 }
 
-func (g *Generator) getWorkerCount(region topology.RegionID) int {
-	if count := g.scenario.Client.CountPerRegion; count > 0 {
-		return count
-	}
+func (g *Generator) getPeakRate(region topology.RegionID) float64 {
 	// A closed loop's rate is its requests in flight over a typical latency.
 	const closedLoopLatencySeconds = 0.05
 	peakRate := 1.0
@@ -117,33 +137,44 @@ func (g *Generator) getWorkerCount(region topology.RegionID) int {
 			peakRate += source.schedule.getPeakRate() + float64(source.inFlightCount)/closedLoopLatencySeconds
 		}
 	}
-	return int(math.Ceil(peakRate / workerPeakRate))
+	return peakRate
 }
 
-func (w *worker) connect(ctx context.Context) (err error) {
-	options := w.config.ClientOptions
-	options.Region, options.Addresses = w.layout[w.region].Name, nil
-	for _, node := range w.config.World.ListRegionNodes(w.region) {
-		options.Addresses = append(options.Addresses, node.GRPCAddress)
+// connectClient gives workers, which are of one region, a client to share.
+func (g *Generator) connectClient(ctx context.Context, workers []*worker) error {
+	options, first := g.config.ClientOptions, workers[0]
+	options.Region, options.Addresses = g.layout[first.region].Name, nil
+	nodes := g.config.World.ListRegionNodes(first.region)
+	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxSeedAddressCount)] {
+		options.Addresses = append(options.Addresses, nodes[index].GRPCAddress)
 	}
-	options.SendWindow, options.OnAttempt = w.scenario.Client.SendWindow.Duration, w.observeAttempt
-	if w.client, err = client.Connect(ctx, options); err != nil {
+	options.SendWindow, options.OnAttempt = g.scenario.Client.SendWindow.Duration, first.observeAttempt
+	connected, err := client.Connect(ctx, options)
+	if err != nil {
 		return fmt.Errorf("region %s: %w", options.Region, err)
+	}
+	for _, w := range workers {
+		w.client = connected
 	}
 	return nil
 }
 
 // Close closes the clients, which ends outstanding calls, and flushes the history.
+// A second call does nothing.
 func (g *Generator) Close() {
-	for _, w := range g.workers {
-		if w.client != nil {
-			w.client.Close()
+	for _, workers := range g.clientGroups {
+		if workers[0].client != nil {
+			workers[0].client.Close()
 		}
-		w.mutex.Lock()
-		w.history.Flush()
-		w.isClosed = true
-		w.mutex.Unlock()
+		for _, w := range workers {
+			w.mutex.Lock()
+			for w.handleCompletion() {
+			}
+			w.history.Flush()
+			w.mutex.Unlock()
+		}
 	}
+	g.clientGroups = nil
 }
 
 // GetPopulation returns the players that Seed creates without recording them.

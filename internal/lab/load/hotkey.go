@@ -107,7 +107,7 @@ func (p *plan) addHotLoad(key *hotKeyPlan, region *regionPlan, arrivals schedule
 			player: region.drawAnyPlayer(w.random), maxAttemptCount: key.MaxAttemptCount,
 		}
 		r.onDecided = func(response *sunreachv1.WriteResponse) {
-			now := w.clock.Now()
+			now := w.lastCompleted
 			w.measurements.AddCount(measure.HotAnswers, key.index, now, 1)
 			if !response.GetRejectedByFact() {
 				w.measurements.AddCount(measure.HotOwnerAnswers, key.index, now, 1)

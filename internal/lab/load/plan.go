@@ -14,8 +14,9 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// setupInFlightCount is the number of concurrent set-up requests in one region.
-const setupInFlightCount = 8192
+// setupInFlightCount is the number of concurrent set-up requests for each cell
+// of a region, up to maxSetupCellCount.
+const setupInFlightCount, maxSetupCellCount = 8192, 8
 
 // plan is a run's traffic, as a deterministic function of the scenario and the seed.
 type plan struct {
@@ -23,6 +24,7 @@ type plan struct {
 	layout        topology.Layout
 	catalog       *catalog.Catalog
 	nodes         []topology.NodeID
+	cellCounts    [topology.MaxRegionCount]int
 	roundTrips    [][]time.Duration
 	hasNodeFaults bool
 	// seeds gives each traffic its own random values.
@@ -54,6 +56,9 @@ func newPlan(config Config) (*plan, error) {
 	}
 	for _, node := range config.World.ListNodes() {
 		p.nodes = append(p.nodes, node.ID)
+	}
+	for _, cell := range config.World.Cells {
+		p.cellCounts[cell.Region]++
 	}
 	for _, region := range p.scenario.World.Regions {
 		p.regionWeights = append(p.regionWeights, region.Weight)
@@ -113,9 +118,9 @@ func (p *plan) addLoad(region topology.RegionID, arrivals schedule, emit emitFun
 }
 
 // newSetup returns traffic that sends count requests as fast as they complete.
-func newSetup(region topology.RegionID, count int, emit func(w *worker, index int)) *traffic {
+func (p *plan) newSetup(region topology.RegionID, count int, emit func(w *worker, index int)) *traffic {
 	return &traffic{
-		region: region, count: count, schedule: schedule{start: math.MinInt64}, inFlightCount: setupInFlightCount,
+		region: region, count: count, schedule: schedule{start: math.MinInt64}, inFlightCount: setupInFlightCount * min(max(p.cellCounts[region], 1), maxSetupCellCount),
 		emit: func(w *worker, index int, _ time.Duration) { emit(w, index) },
 	}
 }
@@ -165,14 +170,14 @@ func (p *plan) addShardPlayers(shard topology.ShardID, count int, newGrant func(
 }
 
 func (p *plan) addPlayers(region topology.RegionID, count int, getPlayer func(int) topology.PlayerID, newGrant func() *sunreachv1.WriteRequest) {
-	p.playerTraffics = append(p.playerTraffics, newSetup(region, count, func(w *worker, index int) {
+	p.playerTraffics = append(p.playerTraffics, p.newSetup(region, count, func(w *worker, index int) {
 		w.sendRequired(&request{player: getPlayer(index), write: newGrant()}, nil)
 	}))
 }
 
 // addHotObject plans the write that creates the drop or listing of a hot key.
 func (p *plan) addHotObject(hotKeyIndex int, owner topology.PlayerID, newWrite func(w *worker) *sunreachv1.WriteRequest) {
-	p.eventTraffics = append(p.eventTraffics, newSetup(owner.Region, 1, func(w *worker, _ int) {
+	p.eventTraffics = append(p.eventTraffics, p.newSetup(owner.Region, 1, func(w *worker, _ int) {
 		w.sendRequired(&request{player: owner, write: newWrite(w)}, func(response *sunreachv1.WriteResponse) {
 			w.created.Merge(&Fixtures{HotObjects: map[int]uint64{hotKeyIndex: response.GetId()}})
 		})

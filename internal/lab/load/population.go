@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -111,14 +112,22 @@ func (w *worker) drawOwnedItem(player topology.PlayerID) string {
 }
 
 func (p *plan) planGrants() {
+	// An asset has the same quantity in every grant, so requests share its Amount.
+	amountsByAsset := map[uint32]*sunreachv1.Amount{}
+	stacks := slices.Clone(p.population.Balances)
+	for _, item := range p.population.Items {
+		stacks = append(stacks, history.Stack{Asset: item, Quantity: p.population.StackQuantity})
+	}
+	for _, stack := range stacks {
+		amountsByAsset[stack.Asset] = &sunreachv1.Amount{Asset: p.catalog.GetAssetName(catalog.AssetID(stack.Asset)), Quantity: stack.Quantity}
+	}
 	for _, region := range p.regions {
-		p.playerTraffics = append(p.playerTraffics, newSetup(region.id, region.playerCount, func(w *worker, index int) {
+		p.playerTraffics = append(p.playerTraffics, p.newSetup(region.id, region.playerCount, func(w *worker, index int) {
 			player := topology.PlayerID{Region: region.id, Account: uint64(index) + 1}
 			holdings := p.population.AppendHoldings(make([]history.Stack, 0, 64), player)
-			values, amounts := make([]sunreachv1.Amount, len(holdings)), make([]*sunreachv1.Amount, len(holdings))
+			amounts := make([]*sunreachv1.Amount, len(holdings))
 			for position, holding := range holdings {
-				amounts[position] = &values[position]
-				values[position].Asset, values[position].Quantity = p.catalog.GetAssetName(catalog.AssetID(holding.Asset)), holding.Quantity
+				amounts[position] = amountsByAsset[holding.Asset]
 			}
 			w.sendRequired(&request{class: classPopulation, player: player, write: newMint("import", amounts)}, nil)
 		}))
@@ -130,7 +139,7 @@ func (p *plan) planListings() {
 	const minQuantity, maxQuantity = 20, 60
 	for index, count := range p.regionWeights.divide(p.scenario.Population.ListingCount) {
 		region := p.regions[index]
-		p.listingTraffics = append(p.listingTraffics, newSetup(region.id, count, func(w *worker, _ int) {
+		p.listingTraffics = append(p.listingTraffics, p.newSetup(region.id, count, func(w *worker, _ int) {
 			seller := region.drawAnyPlayer(w.random)
 			terms := w.drawListingTerms(seller, minQuantity+w.random.Int64N(maxQuantity-minQuantity), w.drawLongDuration())
 			w.sendWrite(&request{

@@ -62,7 +62,7 @@ func (w *worker) sendOwnSearch(seller topology.PlayerID, terms listingTerms, con
 		MinUnitPrice: terms.getUnitPrice(), MaxUnitPrice: terms.getUnitPrice(),
 		PageSize: uint32(w.scenario.Background.SearchPageSize), ConsistencyToken: consistencyToken,
 	}
-	r := &request{operation: "own_search", class: classSearch, scheduled: w.clock.Now(), player: seller}
+	r := &request{operation: "own_search", class: classSearch, scheduled: w.lastCompleted, player: seller}
 	// The answer waits for the region's shards to publish their changes.
 	r.read = newSearch(query)
 	w.sendFirstCall(r)

@@ -19,6 +19,8 @@ const (
 	// maxResolvingCount bounds a worker's calls for such keys. They are for the
 	// checker, and must not add an overload of their own to the scenario's.
 	maxResolvingCount = 512
+	// maxFreeCallCount releases the calls of a burst to the collector.
+	maxFreeCallCount = 4096
 )
 
 // class decides how a request is retried and in which series it is timed.
@@ -61,13 +63,13 @@ type request struct {
 	// isReplayed marks a key that an earlier request has used.
 	isReplayed bool
 	// onDecided gets the first final result of a write, and onRead any result of a read.
+	// Neither may retain its argument.
 	onDecided func(response *sunreachv1.WriteResponse)
 	onRead    func(response *sunreachv1.ReadResponse)
 
 	cursor                          *cursor
 	route                           measure.Route
 	isTimed, isDecided, isResolving bool
-	firstCall                       call
 }
 
 // callRole is why a call was made.
@@ -84,13 +86,12 @@ const (
 	roleResolve
 )
 
-// call is one use of the client, which may make several attempts.
+// call is one use of the client, which may make several attempts. A worker reuses it.
 type call struct {
 	client.Call
-	worker  *worker
-	request *request
-	role    callRole
-	invoked time.Duration
+	request            *request
+	role               callRole
+	invoked, completed time.Duration
 }
 
 // sendWrite sends r.write for r.player, and the duplicates that the scenario asks for.
@@ -109,13 +110,13 @@ func (w *worker) sendWrite(r *request) {
 	}
 	if w.drawChance(settings.FanOutShare) {
 		for range settings.FanOutCount {
-			w.sendCall(r, &call{role: roleDuplicate}).Node = w.drawNode()
+			w.sendCall(r, roleDuplicate).Node = w.drawNode()
 		}
 	}
 	if w.drawChance(settings.LateDuplicateShare) {
 		delay := time.Duration(w.random.Float64() * float64(settings.LateDuplicateDelay.Duration))
 		if at := r.scheduled + delay; at < w.scheduleEnd {
-			w.addTimer(at, func() { w.sendCall(r, &call{role: roleDuplicate}).Node = w.drawNode() })
+			w.addTimer(at, func() { w.sendCall(r, roleDuplicate).Node = w.drawNode() })
 		}
 	}
 }
@@ -135,13 +136,15 @@ func (w *worker) sendFirstCall(r *request) {
 	if r.cursor = w.emittingCursor; r.cursor != nil {
 		r.cursor.outstandingCount++
 	}
-	w.sendCall(r, &r.firstCall)
+	w.sendCall(r, roleFirst)
 }
 
-func (w *worker) sendCall(r *request, next *call) *call {
-	next.worker, next.request = w, r
-	next.Write, next.Read, next.Done = r.write, r.read, next.complete
-	if r.class < classSetup && next.role != roleResolve {
+func (w *worker) sendCall(r *request, role callRole) *call {
+	next := w.takeCall()
+	next.request, next.role = r, role
+	next.Write, next.Read, next.KeepsResultEncoded = r.write, r.read, r.onRead == nil
+	next.AttemptTimeout, next.Timeout, next.MaxAttemptCount, next.Node = 0, 0, 0, 0
+	if r.class < classSetup && role != roleResolve {
 		next.AttemptTimeout = w.scenario.Client.AttemptTimeout.Duration
 		next.Timeout = w.scenario.Client.Timeout.Duration
 		next.MaxAttemptCount = cmp.Or(r.maxAttemptCount, w.scenario.Client.MaxAttemptCount)
@@ -158,19 +161,31 @@ func (w *worker) resolveNext() bool {
 	}
 	w.resolvingCount++
 	// A call with retries would occupy its slot through a whole partition.
-	w.sendCall(w.unresolved.PopFront(), &call{role: roleResolve}).MaxAttemptCount = 1
+	w.sendCall(w.unresolved.PopFront(), roleResolve).MaxAttemptCount = 1
 	return true
 }
 
-// complete is the client's callback.
-func (c *call) complete(*client.Call) {
-	w, r := c.worker, c.request
-	now := w.clock.Now()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isClosed {
-		return
+func (w *worker) takeCall() *call {
+	if lastIndex := len(w.freeCalls) - 1; lastIndex >= 0 {
+		free := w.freeCalls[lastIndex]
+		w.freeCalls = w.freeCalls[:lastIndex]
+		return free
 	}
+	created := &call{}
+	created.Done = func(*client.Call) { w.queueCompletion(created) }
+	return created
+}
+
+func (w *worker) releaseCall(c *call) {
+	if c.request, c.Write, c.Read, c.ReadResponse = nil, nil, nil, nil; len(w.freeCalls) < maxFreeCallCount {
+		w.freeCalls = append(w.freeCalls, c)
+	}
+}
+
+// completeCall records a call's result, and sends what follows from it.
+func (w *worker) completeCall(c *call) {
+	r, now := c.request, c.completed
+	w.lastCompleted = now
 	w.callCount--
 	if c.role == roleResolve {
 		w.resolvingCount--
@@ -178,7 +193,7 @@ func (c *call) complete(*client.Call) {
 	if c.role == roleFirst {
 		r.route.Node = topology.NodeID(c.FirstNode)
 		if r.class < classPoll {
-			w.measurements.RecordLatency(measure.SendLag, 0, r.scheduled, c.invoked-r.scheduled)
+			w.measurements.RecordLatency(measure.SendLag, int(w.region), r.scheduled, c.invoked-r.scheduled)
 		}
 	}
 	if r.read != nil {
@@ -186,11 +201,16 @@ func (c *call) complete(*client.Call) {
 	} else {
 		w.completeWrite(c, now)
 	}
+	w.releaseCall(c)
 }
 
 func (w *worker) completeRead(c *call, now time.Duration) {
 	r, response := c.request, c.ReadResponse
-	w.history.RecordRead(r.read, response, w.clock.GetTimestamp(c.invoked), w.clock.GetTimestamp(now))
+	if invoked, completed := w.clock.GetTimestamp(c.invoked), w.clock.GetTimestamp(now); c.KeepsResultEncoded {
+		w.history.RecordEncodedRead(r.read, c.EncodedReadResponse, invoked, completed)
+	} else {
+		w.history.RecordRead(r.read, response, invoked, completed)
+	}
 	// An error without retry_after_ms, such as a listing that is gone, is an answer too.
 	failure := response.GetError()
 	isAnswered := failure.GetRetryAfterMs() == 0 && failure.GetCode() != "unknown"
@@ -215,7 +235,7 @@ func (w *worker) completeWrite(c *call, now time.Duration) {
 		outcome == sunreachv1.Outcome_OUTCOME_ERROR && response.GetError().GetCode() == "stale_lease"
 	canLoseResponse := isFinal && c.role == roleFirst && r.class < classSetup && !w.isCrashing
 	if canLoseResponse && w.drawChance(w.scenario.Client.LostResponseShare) {
-		w.addTimer(c.invoked+c.AttemptTimeout, func() { w.sendCall(r, &call{role: roleRetry}) })
+		w.addTimer(c.invoked+c.AttemptTimeout, func() { w.sendCall(r, roleRetry) })
 		return
 	}
 	if !r.isTimed && (isFinal || c.role <= roleRetry) {

@@ -19,7 +19,7 @@ func (r *request) continueIfOK(next func(response *sunreachv1.WriteResponse)) {
 
 // newFollowUp returns a request that is scheduled now, as a reaction to a response.
 func (w *worker) newFollowUp(operation string, player topology.PlayerID, write *sunreachv1.WriteRequest) *request {
-	return &request{operation: operation, scheduled: w.clock.Now(), player: player, write: write}
+	return &request{operation: operation, scheduled: w.lastCompleted, player: player, write: write}
 }
 
 // buildTrade opens a trade, in which the counterparty then offers an item and both

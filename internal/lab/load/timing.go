@@ -45,32 +45,42 @@ func (w *worker) timeRequest(r *request, code string, isAnswered bool, now time.
 	case classHot:
 		w.measurements.RecordLatency(measure.HotRequest, r.hotKeyIndex, r.scheduled, latency)
 	case classHotShardProbe:
-		w.recordBystander(measure.HotShardProbe, r.hotKeyIndex, timing, 0)
+		w.recordLimited(measure.HotShardProbe, r.hotKeyIndex, r.operation, timing)
 	case classSearch:
 		w.recordBystander(measure.Search, int(w.region), timing, 0)
-		w.recordBystander(measure.BystanderRead, int(w.region), timing, 0)
+		w.recordLimited(measure.BystanderRead, int(w.region), r.operation, timing)
 	case classBystander:
 		switch {
 		case isRoaming:
 		case !isLocal:
 			w.recordExcess(measure.RemoteExcess, r.route.OwnerShard.Region(), timing)
 		case r.read != nil:
-			w.recordBystander(measure.BystanderRead, int(w.region), timing, 0)
+			w.recordLimited(measure.BystanderRead, int(w.region), r.operation, timing)
 		default:
-			w.recordBystander(measure.BystanderWrite, int(w.region), timing, 0)
+			w.recordLimited(measure.BystanderWrite, int(w.region), r.operation, timing)
 		}
 	}
 }
 
-// recordBystander records what is not exempt of timing, minus allowance.
-func (w *worker) recordBystander(kind measure.LatencyKind, index int, timing sample, allowance time.Duration) {
+// recordLimited records a sample of the series that the latency limit applies to.
+func (w *worker) recordLimited(kind measure.LatencyKind, index int, operation string, timing sample) {
+	if w.recordBystander(kind, index, timing, 0) > w.config.LatencyLimit {
+		w.measurements.CountSlow(operation, timing.route, timing.scheduled)
+	}
+}
+
+// recordBystander records and returns what is not exempt of timing, minus allowance.
+func (w *worker) recordBystander(kind measure.LatencyKind, index int, timing sample, allowance time.Duration) time.Duration {
 	start := timing.scheduled
 	if w.hasNodeFaults {
 		start = w.timeline.GetCountedStart(timing.route, timing.scheduled, timing.completed)
 	}
-	if timing.completed >= start {
-		w.measurements.RecordLatency(kind, index, timing.scheduled, timing.getLatencyFrom(start+allowance))
+	if timing.completed < start {
+		return 0
 	}
+	latency := timing.getLatencyFrom(start + allowance)
+	w.measurements.RecordLatency(kind, index, timing.scheduled, latency)
+	return latency
 }
 
 // recordExcess records timing minus the round trip to remote, if the link was connected.

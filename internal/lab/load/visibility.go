@@ -43,7 +43,7 @@ func (probe *visibilityProbe) schedulePoll(w *worker, index int, scheduled, at t
 		r := probe.newRead(index)
 		r.class = classPoll
 		r.onRead = func(response *sunreachv1.ReadResponse) {
-			now, isVisible := w.clock.Now(), probe.isVisible(index, response)
+			now, isVisible := w.lastCompleted, probe.isVisible(index, response)
 			if isVisible || now-scheduled > probe.timeout {
 				probe.record(w, index, sample{r.route, scheduled, now, isVisible})
 				return

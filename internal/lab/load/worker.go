@@ -19,10 +19,12 @@ import (
 
 const (
 	tickInterval = time.Millisecond
-	// maxEmitCount bounds what one traffic emits while the worker holds its mutex.
+	// maxEmitCount bounds what one traffic emits before the others have their turn.
 	maxEmitCount = 128
-	// maxCallCount bounds a worker's outstanding calls. At the bound it falls
-	// behind its schedule, which invalidates the run.
+	// maxCompletionCount keeps a burst of responses from delaying the requests that are due.
+	maxCompletionCount = 512
+	// maxCallCount bounds a client's outstanding calls. At the bound its workers fall
+	// behind their schedule, which invalidates the run.
 	maxCallCount = 500_000
 	// stallTimeout is how long a worker waits for any result once it has nothing to send.
 	stallTimeout = 60 * time.Second
@@ -31,7 +33,7 @@ const (
 // ErrUndecided means that requests got no final result although the world was free of faults.
 var ErrUndecided = errors.New("requests have no final result")
 
-// worker is one game server: a client in one region and its share of the traffic.
+// worker is a goroutine with a share of one region's traffic. Several can share a client.
 type worker struct {
 	*Generator
 	region topology.RegionID
@@ -41,9 +43,16 @@ type worker struct {
 	ownTraffic *traffic
 	// isCrashing makes the worker close its client after its last request.
 	isCrashing bool
-	client     *client.Client
+	// groupSize workers share client.
+	client    *client.Client
+	groupSize int
 
-	// mutex guards the rest. Completions run on the client's goroutines.
+	// completed has the calls that the client's goroutines have timed. The worker
+	// handles them at its next tick, so those goroutines never wait for it.
+	completedMutex sync.Mutex
+	completed      []*call
+
+	// mutex guards the rest against the readers of measurements and progress.
 	mutex          sync.Mutex
 	random         *rand.Rand
 	history        *history.Writer
@@ -51,7 +60,13 @@ type worker struct {
 	cursors        []*cursor
 	emittingCursor *cursor
 	timers         timerHeap
-	// outgoing are submitted after the mutex is released, because Submit may complete a call.
+	// handling has the completed calls that are being handled, from handledCount on.
+	handling     []*call
+	handledCount int
+	// lastCompleted is the completion time of the call that is being handled.
+	lastCompleted time.Duration
+	freeCalls     []*call
+	// outgoing are submitted after the mutex is released.
 	outgoing     []*call
 	callCount    int
 	emittedCount int
@@ -65,8 +80,6 @@ type worker struct {
 	// created collects the objects of a set-up phase.
 	created Fixtures
 	err     error
-	// isClosed discards the calls that complete after an interrupted run.
-	isClosed bool
 }
 
 // run emits the worker's share of traffics, and returns once every request is decided.
@@ -110,13 +123,15 @@ func (w *worker) startCursors(traffics []*traffic) {
 
 // emitDue runs what is due at now, and reports whether it left some for the next call.
 func (w *worker) emitDue(now time.Duration) (hasMore bool) {
-	emitSome := func(emitNext func() bool) {
-		emitCount := 0
-		for emitCount < maxEmitCount && emitNext() {
-			emitCount++
+	repeatAtMost := func(maxCount int, action func() bool) {
+		count := 0
+		for count < maxCount && action() {
+			count++
 		}
-		hasMore = hasMore || emitCount == maxEmitCount
+		hasMore = hasMore || count == maxCount
 	}
+	emitSome := func(emitNext func() bool) { repeatAtMost(maxEmitCount, emitNext) }
+	repeatAtMost(maxCompletionCount, w.handleCompletion)
 	emitSome(func() bool {
 		isDue := len(w.timers) > 0 && w.timers[0].at <= now
 		if isDue {
@@ -126,10 +141,34 @@ func (w *worker) emitDue(now time.Duration) (hasMore bool) {
 	})
 	emitSome(w.resolveNext)
 	for _, position := range w.cursors {
-		emitSome(func() bool { return w.callCount < maxCallCount && position.emitNext(w, now) })
+		emitSome(func() bool { return w.callCount*w.groupSize < maxCallCount && position.emitNext(w, now) })
 	}
 	w.cursors = slices.DeleteFunc(w.cursors, func(position *cursor) bool { return position.isExhausted(now) })
 	return hasMore
+}
+
+// queueCompletion is the client's callback.
+func (w *worker) queueCompletion(c *call) {
+	c.completed = w.clock.Now()
+	w.completedMutex.Lock()
+	w.completed = append(w.completed, c)
+	w.completedMutex.Unlock()
+}
+
+// handleCompletion handles the oldest completed call, and reports whether there was one.
+func (w *worker) handleCompletion() bool {
+	if w.handledCount == len(w.handling) {
+		clear(w.handling)
+		w.completedMutex.Lock()
+		w.handling, w.completed, w.handledCount = w.completed, w.handling[:0], 0
+		w.completedMutex.Unlock()
+		if len(w.handling) == 0 {
+			return false
+		}
+	}
+	w.handledCount++
+	w.completeCall(w.handling[w.handledCount-1])
+	return true
 }
 
 func (w *worker) checkProgress(now time.Duration) (isDone bool, err error) {

@@ -61,11 +61,16 @@ func (m *Measurements) FindWorstP99(kinds []LatencyKind, windows Windows) Window
 	return worst
 }
 
-// GetBaseline returns the median of ListWorstP99s, or zero if windows are too few.
+// GetBaseline returns GetMedianP99, or zero if windows are too few.
 func (m *Measurements) GetBaseline(kinds []LatencyKind, windows Windows) time.Duration {
 	if windows.End-windows.Start < minBaselineWindowCount {
 		return 0
 	}
+	return m.GetMedianP99(kinds, windows)
+}
+
+// GetMedianP99 returns the median of ListWorstP99s. windows must not be empty.
+func (m *Measurements) GetMedianP99(kinds []LatencyKind, windows Windows) time.Duration {
 	var p99s []time.Duration
 	for _, worst := range m.ListWorstP99s(kinds, windows) {
 		p99s = append(p99s, worst.P99)

@@ -12,7 +12,7 @@ import (
 type LatencyKind int
 
 const (
-	// BystanderWrite is indexed by region, as the next three are.
+	// BystanderWrite is indexed by region, as the next three and SendLag are.
 	BystanderWrite LatencyKind = iota
 	// BystanderRead includes searches.
 	BystanderRead
@@ -74,6 +74,13 @@ type Activity []uint64
 // Result is an operation and its outcome or error code.
 type Result struct{ Operation, Code string }
 
+// SlowKey describes bystander requests that exceeded the latency limit.
+type SlowKey struct {
+	Window    int
+	Operation string
+	Route     Route
+}
+
 // Measurements is everything that a load generator records. Samples of the
 // warm-up are ignored. It is not safe for concurrent use.
 type Measurements struct {
@@ -81,6 +88,8 @@ type Measurements struct {
 	Counters  [counterKindCount][]Counts
 	// Results counts how requests ended, the warm-up included.
 	Results map[Result]uint64
+	// SlowCounts says where the slow requests of each window went.
+	SlowCounts map[SlowKey]uint64
 	// ShardActivity marks the times at which each shard answered a new write.
 	ShardActivity map[topology.ShardID]Activity
 	// DrainEnds has the time at which each backlog's last transfer was spendable.
@@ -89,7 +98,7 @@ type Measurements struct {
 
 // NewMeasurements returns empty Measurements.
 func NewMeasurements() *Measurements {
-	return &Measurements{Results: map[Result]uint64{}, ShardActivity: map[topology.ShardID]Activity{}}
+	return &Measurements{Results: map[Result]uint64{}, SlowCounts: map[SlowKey]uint64{}, ShardActivity: map[topology.ShardID]Activity{}}
 }
 
 // RecordLatency adds a sample to the window of its scheduled time.
@@ -97,6 +106,18 @@ func (m *Measurements) RecordLatency(kind LatencyKind, index int, scheduled, lat
 	if scheduled >= 0 {
 		getElement(getElement(&m.Latencies[kind], index), int(scheduled/time.Second)).Record(latency)
 	}
+}
+
+// CountSlow counts a slow request in the window of its scheduled time.
+func (m *Measurements) CountSlow(operation string, route Route, scheduled time.Duration) {
+	if scheduled < 0 {
+		return
+	}
+	// Dropping what does not decide the latency bounds the number of keys.
+	if route.HomeShard = route.OwnerShard; route.IsDerived {
+		route = Route{Node: route.Node, IsDerived: true}
+	}
+	m.SlowCounts[SlowKey{int(scheduled / time.Second), operation, route}]++
 }
 
 // AddCount adds count to the window of now.
@@ -136,6 +157,9 @@ func (m *Measurements) Merge(other *Measurements) {
 	}
 	for result, count := range other.Results {
 		m.Results[result] += count
+	}
+	for key, count := range other.SlowCounts {
+		m.SlowCounts[key] += count
 	}
 	for shard, otherActivity := range other.ShardActivity {
 		activity := m.ShardActivity[shard]
