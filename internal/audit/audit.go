@@ -242,7 +242,11 @@ func (r *Report) checkChannels(summaries []*ShardSummary) {
 		}
 	}
 	for _, id := range channels {
-		if mark, sent := marks[id], ranges[id]; mark < sent.Acknowledged || mark > sent.Last {
+		mark, sent := marks[id], ranges[id]
+		if id.lane.IsStaging() {
+			sent = outbox.Channel{} // Its messages leave for another lane, and none may arrive.
+		}
+		if mark < sent.Acknowledged || mark > sent.Last {
 			r.addViolation("channel source=%s destination=%s lane=%s: high_water_mark=%d is outside acknowledged=%d to last=%d",
 				id.source, id.destination, id.lane, mark, sent.Acknowledged, sent.Last)
 		}

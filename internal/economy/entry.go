@@ -89,6 +89,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.attributeBuffer = s.attributeBuffer[:0]
 	s.keys.Advance(s.now)
 	s.ledger.Advance(s.now)
+	s.outbox.ReleaseStaged(previousTimestamp, s.now, s.unreachable)
 	s.pruneArchive()
 	s.fireTimers(previousTimestamp)
 

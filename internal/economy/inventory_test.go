@@ -165,17 +165,25 @@ func TestRedeliveryAfterRestartCreditsOnce(t *testing.T) {
 	})
 }
 
-func TestTransferToUnreachableRegionUsesBacklogLane(t *testing.T) {
+func TestOnlyOldTransfersToUnreachableRegionUseBacklogLane(t *testing.T) {
 	w := newCheckedWorld(t)
 	destination := topology.NewShardID(1, 0)
 	ana, kai := w.addPlayer(0, 100), w.addPlayer(destination, 0)
 	w.isolateRegion(1, true)
-	w.requireWrite("ok", ana, transferFormat, kai, 30)
-	_, lastSequence := w.shards[0].leader.state.Outbox().GetRange(destination, outbox.LaneBacklog)
-	requireEqual(t, "backlog size", lastSequence, 1)
+	for range 10 {
+		w.advanceTime(250 * time.Millisecond)
+		w.requireWrite("ok", ana, transferFormat, kai, 3)
+		w.checkInvariants()
+		w.restartLeaders()
+	}
 	w.requireAssets(kai, "")
 	w.healNetwork()
 	w.requireAssets(kai, "gold=30")
+	_, backlogCount := w.shards[0].leader.state.Outbox().GetRange(destination, outbox.LaneBacklog)
+	_, liveCount := w.shards[0].leader.state.Outbox().GetRange(destination, outbox.LaneTransfer)
+	if liveCount < 3 || liveCount > 4 || backlogCount+liveCount != 10 {
+		t.Errorf("backlog=%d live=%d, expected the last 3 or 4 of 10 transfers in the live lane", backlogCount, liveCount)
+	}
 }
 
 func TestKeyReturnsItsOriginalResult(t *testing.T) {

@@ -29,12 +29,12 @@ func (s *State) executeTransfer(request *command.Command, sender *playerRow) com
 	return succeeded
 }
 
-// sendTransfer keeps transfers to an unreachable region in a lane of their own,
+// sendTransfer keeps transfers to an unreachable region in lanes of their own,
 // so that those made after the heal do not wait behind them.
 func (s *State) sendTransfer(credit *message) {
 	lane := outbox.LaneTransfer
 	if !s.isReachable(credit.player.Region) {
-		lane = outbox.LaneBacklog
+		lane = outbox.GetStagingLane(s.now)
 	}
 	s.sendMessage(s.layout.GetPlayerShard(credit.player), lane, credit)
 }

@@ -241,7 +241,7 @@ func (w *world) runCycle() (hasProgressed bool) {
 		queue := shard.leader.state.Outbox()
 		for channel := range queue.NonEmptyChannels() {
 			id := channelID{shard.id, channel.Destination, channel.Lane}
-			for !w.isLinkCut(shard.id.Region(), channel.Destination.Region()) && max(w.sent[id], channel.Acknowledged) < channel.Last {
+			for !channel.Lane.IsStaging() && !w.isLinkCut(shard.id.Region(), channel.Destination.Region()) && max(w.sent[id], channel.Acknowledged) < channel.Last {
 				batch := queue.Read(channel.Destination, channel.Lane, max(w.sent[id], channel.Acknowledged)+1, 1<<20)
 				w.sent[id] = batch.GetLastSequence()
 				w.sendPacket(packet{channelID: id, batch: batch})
@@ -267,7 +267,8 @@ func (w *world) runCycle() (hasProgressed bool) {
 		}
 	}
 	for _, shard := range w.shards {
-		if deadline := shard.leader.state.GetNextDeadline(); shard.builder.SizeBytes() > 0 || deadline != 0 && deadline <= w.now {
+		hasWork := shard.builder.SizeBytes() > 0 || w.isolated == 0 && shard.leader.state.Outbox().HasReleasableMessages(0)
+		if deadline := shard.leader.state.GetNextDeadline(); hasWork || deadline != 0 && deadline <= w.now {
 			w.commitEntry(shard)
 			hasProgressed = true
 		}

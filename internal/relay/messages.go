@@ -38,7 +38,9 @@ func (s *Segment) Append(buffer []byte) []byte {
 func (s *Segment) Decode(decoder *wire.Decoder) {
 	s.Origin, s.Generation = topology.NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()
 	s.Timestamp = hlc.Timestamp(decoder.ReadUint64())
-	s.Batch.Decode(decoder)
+	if s.Batch.Decode(decoder); s.Lane.IsStaging() {
+		decoder.Fail()
+	}
 }
 
 // Acknowledgement reports a channel's committed high-water mark.

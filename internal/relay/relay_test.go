@@ -114,7 +114,7 @@ func TestMessagesApplyOnceInOrderDespiteFaultsAndLeaderChanges(t *testing.T) {
 		link := newTestLink(t, seed)
 		link.faultProbability = 0.3 * link.random.Float64()
 		for range 800 {
-			link.appendMessages(outbox.Lane(link.random.IntN(int(outbox.LaneCount))), link.random.IntN(20))
+			link.appendMessages(outbox.Lane(link.random.IntN(int(outbox.LaneBacklog)+1)), link.random.IntN(20))
 			switch link.random.IntN(200) {
 			case 0:
 				link.sender = NewSender(testSource, link.outbox, link)

@@ -69,7 +69,9 @@ type Sender struct {
 func NewSender(source topology.ShardID, messages *outbox.Outbox, network Network) *Sender {
 	s := &Sender{source: source, outbox: messages, network: network, channels: map[channelKey]*outboundChannel{}}
 	for channel := range messages.NonEmptyChannels() {
-		s.markChanged(channel.Destination, channel.Lane)
+		if !channel.Lane.IsStaging() {
+			s.markChanged(channel.Destination, channel.Lane)
+		}
 	}
 	return s
 }

@@ -208,6 +208,9 @@ func (l *leader) needsEntry() bool {
 	if l.queue.Len() > 0 || l.receiver.HasMessages() {
 		return true
 	}
+	if l.proposals.Len() == 0 && l.replica.Outbox().HasReleasableMessages(l.engine.unreachable) {
+		return true
+	}
 	deadline := l.replica.GetNextDeadline()
 	return deadline != 0 && l.proposals.Len() == 0 && deadline <= max(l.timestamp, l.engine.host.GetWallTime())
 }

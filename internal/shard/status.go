@@ -141,6 +141,9 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 func (e *Engine) describeOutbox(messages *outbox.Outbox) []*sunreachv1.OutboxStatus {
 	var counts [topology.MaxRegionCount][outbox.LaneCount]uint64
 	for channel := range messages.NonEmptyChannels() {
+		if channel.Lane.IsStaging() {
+			channel.Lane = outbox.LaneBacklog
+		}
 		counts[channel.Destination.Region()][channel.Lane] += channel.Last - channel.Acknowledged
 	}
 	var statuses []*sunreachv1.OutboxStatus

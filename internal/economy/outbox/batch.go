@@ -28,6 +28,9 @@ const (
 	LaneTransfer
 	// LaneBacklog carries transfers made while the destination was unreachable.
 	LaneBacklog
+	// The staging lanes hold the latest of those transfers; see staging.go.
+	laneStagingEven
+	laneStagingOdd
 	// LaneCount is the number of lanes.
 	LaneCount
 )
@@ -37,7 +40,7 @@ func (l Lane) String() string {
 	if l >= LaneCount {
 		return fmt.Sprintf("lane(%d)", uint8(l))
 	}
-	return [LaneCount]string{"market", "transfer", "backlog"}[l]
+	return [LaneCount]string{"market", "transfer", "backlog", "staging_even", "staging_odd"}[l]
 }
 
 // Batch is a range of consecutive messages of one channel.

@@ -91,6 +91,9 @@ func Load(source topology.ShardID, reader kv.Reader) (*Outbox, error) {
 		target := loaded.getOrCreateChannel(id)
 		target.acknowledged, target.last = decoder.ReadUvarint(), decoder.ReadUvarint()
 		loaded.messageCount += int(target.last - target.acknowledged)
+		if id.getLane().IsStaging() && target.last > target.acknowledged {
+			loaded.stagedRegions = loaded.stagedRegions.With(id.getPeer().Region())
+		}
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load outbox channels: %w", err)

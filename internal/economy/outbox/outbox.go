@@ -18,6 +18,8 @@ type Outbox struct {
 	changed      []*channel
 	dirty        []*channel
 	messageCount int
+	// stagedRegions has the destinations of the staged messages.
+	stagedRegions topology.RegionSet
 
 	checkpoint *kv.Batch
 	// unwrittenPages are the pages that the running checkpoint has yet to write.
@@ -66,7 +68,9 @@ func (o *Outbox) Append(destination topology.ShardID, lane Lane, message []byte)
 	target.appendMessage(o.source, message)
 	o.messageCount++
 	o.markDirty(target)
-	if !target.isChanged {
+	if lane.IsStaging() {
+		o.stagedRegions = o.stagedRegions.With(destination.Region())
+	} else if !target.isChanged {
 		target.isChanged = true
 		o.changed = append(o.changed, target)
 	}
@@ -105,7 +109,7 @@ func (o *Outbox) Read(destination topology.ShardID, lane Lane, firstSequence uin
 	return o.channelsByID[newChannelID(destination, lane)].readMessages(firstSequence, maxBytes)
 }
 
-// DrainChanged visits each channel that was appended to since the last call.
+// DrainChanged visits each channel with new messages to send since the last call.
 // The list holds a channel at most once, so a follower need not drain it.
 func (o *Outbox) DrainChanged(visit func(destination topology.ShardID, lane Lane)) {
 	for _, target := range o.changed {
