@@ -16,6 +16,9 @@ const (
 	// minBacklogMessageCount messages of every entry.
 	targetEntryCost        = 640
 	minBacklogMessageCount = 256
+	// minCongestedMessageCount is the least that an acknowledgement which reports
+	// congestion covers. Such a report is urgent, and a quieter channel has no hot key.
+	minCongestedMessageCount = 4
 )
 
 type inboundChannel struct {
@@ -136,7 +139,8 @@ func (r *Receiver) Report(timestamp hlc.Timestamp, send func(nextHop topology.No
 		if mark > channel.reportedSequence || channel.needsReply {
 			acknowledgement := Acknowledgement{
 				Source: channel.remote, Destination: r.destination, Lane: channel.lane,
-				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp, IsCongested: r.isCongested,
+				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp,
+				IsCongested: r.isCongested && mark >= channel.reportedSequence+minCongestedMessageCount,
 			}
 			if channel.hasGap {
 				acknowledgement.ResumeSequence = channel.queuedSequence + 1

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxCommitLatency is the mean time from proposal to apply above which a shard is congested.
-	maxCommitLatency = 8 * time.Millisecond
+	maxCommitLatency = 5 * time.Millisecond
 	// congestionReportLifetime spans two acknowledgements of a busy channel.
 	congestionReportLifetime = 2 * reportInterval
 )

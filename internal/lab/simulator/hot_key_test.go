@@ -1,0 +1,70 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+)
+
+// sendTransfers has the senders, which share a shard, take turns in sending 1 gold. In each
+// millisecond hotCount go to the receiver and one to bystander. It returns how many were refused.
+func (s *script) sendTransfers(senders []string, bystander string, hotCount int, duration time.Duration) (refusedCount int) {
+	entry := s.findLeader(s.shard)
+	var hot, cold []*firstAttempt
+	beginTransfer := func(recipient string) *firstAttempt {
+		index := len(hot) + len(cold)
+		request := s.newRequest(senders[index%len(senders)], transferFormat, recipient, 1)
+		request.IdempotencyKey = client.DeriveKey(s.getWallTime().Time(), fmt.Sprint(s.now, index))
+		return s.beginAttempt(write{request: request, entry: entry, acceptsRefusal: true})
+	}
+	for end := s.now + duration; s.now < end; s.runFor(time.Millisecond) {
+		for range hotCount {
+			hot = append(hot, beginTransfer(s.receiver))
+		}
+		cold = append(cold, beginTransfer(bystander))
+	}
+	for _, first := range cold {
+		s.requireOutcome(first, outcomeOK, "")
+	}
+	for _, first := range hot {
+		if s.runUntil(s.now+recoveryTimeout, func() bool { return first.isFinished }); first.response.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK {
+			continue
+		}
+		if s.requireOutcome(first, outcomeRefused, "overloaded"); first.response.GetError().GetRetryAfterMs() == 0 {
+			s.failRun("the refusal {%v} has no retry_after_ms", first.response)
+		}
+		refusedCount++
+	}
+	return refusedCount
+}
+
+func TestTransfersToHotRecipientAreShedOnlyWhileItsShardIsCongested(t *testing.T) {
+	runCase(t, func(s *script) {
+		// 48,000/s exceeds the 30,000/s that each of the region's two shards guarantees.
+		const senderCount, hotCount, durationMilliseconds = 101, 48, 800
+		var senders []string
+		for index := range uint64(senderCount) {
+			senders = append(senders, s.createPlayer(s.shard, 2000+100*index))
+		}
+		bystander := s.createPlayer(s.getShard(s.receiver), 100_000)
+		for _, member := range s.machines {
+			member.maxSyncLatency = 500 * time.Microsecond
+		}
+		s.awaitRecovery()
+		s.runFor(2 * time.Second)
+		if refusedCount := s.sendTransfers(senders, bystander, hotCount, durationMilliseconds*time.Millisecond); refusedCount != 0 {
+			s.failRun("refused_count=%d without congestion, expected 0", refusedCount)
+		}
+		for _, member := range s.listShardMachines(s.getShard(s.receiver)) {
+			member.maxSyncLatency = 20 * time.Millisecond
+		}
+		refusedCount := s.sendTransfers(senders, bystander, hotCount, durationMilliseconds*time.Millisecond)
+		if maxCount := (hotCount - 30) * durationMilliseconds; refusedCount == 0 || refusedCount > maxCount {
+			s.failRun("refused_count=%d under congestion, expected 1 to %d", refusedCount, maxCount)
+		}
+		s.requireGold(s.receiver, int64(1000+2*hotCount*durationMilliseconds-refusedCount))
+	})
+}
