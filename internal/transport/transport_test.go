@@ -62,7 +62,7 @@ type network struct {
 	configs  [2]transport.Config
 }
 
-func newNetwork(t *testing.T) *network {
+func newNetwork(t testing.TB) *network {
 	n := &network{emulator: wan.New(1)}
 	t.Cleanup(n.emulator.Close)
 	world := &topology.World{Epoch: 7}
@@ -85,7 +85,7 @@ func newNetwork(t *testing.T) *network {
 	return n
 }
 
-func (n *network) startEndpoints(t *testing.T) (first, second *endpoint) {
+func (n *network) startEndpoints(t testing.TB) (first, second *endpoint) {
 	var endpoints [2]*endpoint
 	for index, config := range n.configs {
 		started := &endpoint{frames: make(chan receivedFrame), closing: make(chan struct{})}
@@ -156,10 +156,65 @@ func TestSilentPathIsRedialedAndNotReportedAsReset(t *testing.T) {
 				first.Send(2, transport.ClassLive, []byte("healed"))
 				return string(second.receiveFrame(t).data) == "healed"
 			})
+			if first.restoredPathCount.Load() == 0 {
+				t.Error("the restored path was not reported")
+			}
 			if count := first.resetCount.Load() + second.resetCount.Load(); count != 0 {
 				t.Errorf("%d resets were reported for a silent path", count)
 			}
 		})
+	}
+}
+
+// countingListener counts the connections that it accepts.
+type countingListener struct {
+	net.Listener
+	acceptedCount *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err == nil {
+		l.acceptedCount.Add(1)
+	}
+	return socket, err
+}
+
+func TestAnswerUsesTheDialersConnection(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	var acceptedCount atomic.Int64
+	n.configs[0].Listener = countingListener{n.configs[0].Listener, &acceptedCount}
+	first, second := n.startEndpoints(t)
+	first.Send(2, transport.ClassLive, []byte("request"))
+	second.receiveFrame(t)
+	second.Send(1, transport.ClassLive, []byte("answer"))
+	if frame := first.receiveFrame(t); string(frame.data) != "answer" || acceptedCount.Load() != 0 {
+		t.Errorf("received %q after %d connections to the dialer, expected none", frame.data, acceptedCount.Load())
+	}
+}
+
+func TestSimultaneousDialsLoseNoFrame(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.enableTLS(t)
+	n.emulator.SetConditions(0, 1, wan.Conditions{RoundTrip: 20 * time.Millisecond})
+	first, second := n.startEndpoints(t)
+	const frameCount = 200
+	for index := range frameCount {
+		first.Send(2, transport.ClassLive, []byte{byte(index)})
+		second.Send(1, transport.ClassLive, []byte{byte(index)})
+		time.Sleep(time.Millisecond)
+	}
+	for _, receiver := range []*endpoint{first, second} {
+		var isReceived [frameCount]bool
+		for range frameCount {
+			index := receiver.receiveFrame(t).data[0]
+			if isReceived[index] {
+				t.Fatalf("frame %d arrived twice", index)
+			}
+			isReceived[index] = true
+		}
 	}
 }
 
@@ -170,7 +225,7 @@ func TestBlockedHandlerLosesNoFrame(t *testing.T) {
 	for index := range uint32(frameCount) {
 		first.Send(2, transport.ClassBulk, binary.LittleEndian.AppendUint32(make([]byte, 1<<20), index))
 	}
-	time.Sleep(3 * time.Second) // Twice the acknowledgement timeout.
+	time.Sleep(3 * time.Second) // Twice the timeout of a silent path.
 	for index := range uint32(frameCount) {
 		if actual := binary.LittleEndian.Uint32(second.receiveFrame(t).data[1<<20:]); actual != index {
 			t.Fatalf("received frame %d, expected %d", actual, index)
@@ -272,7 +327,7 @@ func TestHandshakeRejectsForeignNodes(t *testing.T) {
 	}
 }
 
-func (n *network) enableTLS(t *testing.T) {
+func (n *network) enableTLS(t testing.TB) {
 	authority, err := credentials.CreateAuthority(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
