@@ -125,6 +125,7 @@ func (l *link) runWriter() {
 			frames, sizeBytes := l.takeFrames()
 			l.mutex.Unlock()
 			if err := current.writeFrames(frames); err != nil {
+				l.transport.droppedFrameCount.Add(uint64(len(frames)))
 				l.removeConnection(current, err)
 			} else {
 				l.transport.sentBytes.Add(uint64(sizeBytes))
