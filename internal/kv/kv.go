@@ -7,6 +7,10 @@ import (
 	"iter"
 )
 
+// ReplicaPrefixSizeBytes is the length of the prefix that a node's store puts
+// before the keys of each replica.
+const ReplicaPrefixSizeBytes = 4
+
 // The first byte of a key selects its key space.
 const (
 	// SpaceHistory holds the ledger and the idempotency key index, which are

@@ -20,7 +20,7 @@ import (
 // A store key is shard[2] generation[2] key. A snapshot is received into a new
 // generation, and one log record switches the replica over to it. Generation
 // zero means that a replica has no data.
-const prefixSizeBytes = 4
+const prefixSizeBytes = kv.ReplicaPrefixSizeBytes
 
 var (
 	// metadataKey sorts before the machine's keys, which start at firstMachineKey.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -48,7 +49,7 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 		MemTableStopWritesThreshold: 16,
 		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       100,
-		LBaseMaxBytes:               4 << 30,
+		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -67,16 +68,36 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		// A compaction beyond the reference depth rewrites its values to restore
+		// their order. Pages are written in key order, so that would gain nothing.
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 20, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.3,
+			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.3,
 		}
 	}
+	options.Experimental.SpanPolicyFunc = getSpanPolicy
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
 	options.EnsureDefaults()
 	return &pebbleStore{pebbleReader: pebbleReader{database, failure}, database: database, readerOptions: options.MakeReaderOptions()}, nil
+}
+
+// getSpanPolicy gives a replica's state, and each kind of its history, tables of
+// their own. New history then overlaps no older table, and moves down the levels
+// without a rewrite of the players next to it.
+func getSpanPolicy(key []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	const spaceEnd, kindEnd = kv.ReplicaPrefixSizeBytes + 1, kv.ReplicaPrefixSizeBytes + 2
+	switch {
+	case len(key) == kv.ReplicaPrefixSizeBytes:
+		end = append(bytes.Clone(key), 0) // The store's identity record.
+	case len(key) >= kindEnd && key[spaceEnd-1] == kv.SpaceHistory:
+		end = kv.GetPrefixEnd(key[:kindEnd])
+	case len(key) >= spaceEnd && key[spaceEnd-1] <= kv.SpaceState:
+		// State is overwritten in random order, and read in key order at start.
+		policy.ValueStoragePolicy, end = pebble.ValueStorageLowReadLatency, kv.GetPrefixEnd(key[:spaceEnd])
+	}
+	return policy, end, nil
 }
 
 func classifyPebbleError(err error) error {

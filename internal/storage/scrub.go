@@ -1,13 +1,16 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 )
 
@@ -17,6 +20,7 @@ const (
 	scrubBurstBytes     = 8 << 30
 	scrubBytesPerSecond = 64 << 20
 	scrubStepBytes      = 1 << 20
+	scrubConcurrency    = 2
 )
 
 // Scrub verifies the checksums of the whole store, and reports damage as any
@@ -29,29 +33,50 @@ func (d *Disk) Scrub(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, table := range slices.Concat(levels...) {
-		if err := limiter.WaitN(ctx, int(table.Size)); err != nil {
-			return err
-		}
-		name := fmt.Sprintf("%s.sst", table.BackingSSTNum)
-		// A compaction may have deleted the table since it was listed.
-		if err := d.verifyTable(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			if err = classifyPebbleError(fmt.Errorf("%s: %w", name, err)); errors.Is(err, ErrCorrupt) {
-				d.store.failure.report(err)
-			}
-			return err
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int {
+		return bytes.Compare(left.Smallest.UserKey, right.Smallest.UserKey)
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(scrubConcurrency)
+	// scannedEnd is the end of the keys whose values have a task.
+	var scannedEnd []byte
+	for _, table := range tables {
+		group.Go(func() error { return d.scrubTable(ctx, limiter, &table) })
+		lower := slices.MaxFunc([][]byte{table.Smallest.UserKey, scannedEnd}, bytes.Compare)
+		upper := append(bytes.Clone(table.Largest.UserKey), 0)
+		if len(table.GetBlobReferenceFiles()) > 0 && bytes.Compare(lower, upper) < 0 {
+			scannedEnd = upper
+			group.Go(func() error { return d.scrubValues(ctx, limiter, lower, upper) })
 		}
 	}
-	// Only a scan reaches the values in blob files.
+	return group.Wait()
+}
+
+func (d *Disk) scrubTable(ctx context.Context, limiter *rate.Limiter, table *pebble.SSTableInfo) error {
+	if err := limiter.WaitN(ctx, int(table.Size)); err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%s.sst", table.BackingSSTNum)
+	// A compaction may have deleted the table since it was listed.
+	if err := d.verifyTable(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return d.store.checkError(fmt.Errorf("%s: %w", name, err))
+	}
+	return nil
+}
+
+// scrubValues reads the keys in [lower, upper), because only a scan reaches the
+// values in blob files.
+func (d *Disk) scrubValues(ctx context.Context, limiter *rate.Limiter, lower, upper []byte) error {
 	var waitError error
 	unpacedBytes := 0
-	err = d.store.Scan(nil, nil, func(key, value []byte) bool {
+	err := d.store.Scan(lower, upper, func(key, value []byte) bool {
 		if unpacedBytes += len(key) + len(value); unpacedBytes >= scrubStepBytes {
 			waitError, unpacedBytes = limiter.WaitN(ctx, unpacedBytes), 0
 		}
 		return waitError == nil
 	})
-	return errors.Join(err, waitError)
+	return errors.Join(err, waitError, limiter.WaitN(ctx, unpacedBytes))
 }
 
 // verifyTable covers the filters and shadowed keys, which a scan can skip.

@@ -1,9 +1,14 @@
 package storage_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/storage"
 )
 
@@ -34,5 +39,42 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 			}
 			requireNoError(t, disk.Close())
 		}
+	}
+}
+
+// Each flush has a blob file, and its tables overlap those of the others.
+func TestScrubFindsDamageInHistoryOfEveryReplica(t *testing.T) {
+	const storeDirectory, flushCount, replicaCount = "data/replicas/store", 3, 2
+	formatValue := func(flush, replica int) []byte {
+		return bytes.Repeat(fmt.Appendf(nil, "value %d %d.", flush, replica), 1000)
+	}
+	for damagedIndex := range flushCount * replicaCount {
+		fileSystem := vfs.NewMem()
+		disk := openDisk(t, fileSystem)
+		for flush := range flushCount {
+			for replica := range replicaCount {
+				var batch kv.Batch
+				batch.Set([]byte{kv.SpaceHistory, 'L', byte(flush)}, []byte("small"))
+				batch.Set([]byte{kv.SpaceHistory, 'L', byte(flush + flushCount)}, formatValue(flush, replica))
+				batch.Set([]byte{kv.SpaceState, 'p', byte(flush)}, make([]byte, 2000))
+				requireNoError(t, disk.Store.Write([]byte{0, byte(replica), 0, 1}, &batch))
+			}
+			requireNoError(t, disk.Store.Flush())
+		}
+		requireNoError(t, errors.Join(disk.Scrub(t.Context()), disk.Close()))
+		names, err := fileSystem.List(storeDirectory)
+		requireNoError(t, err)
+		for _, name := range names {
+			contents, err := fileSystem.UnsafeGetFileDataBuffer(storeDirectory + "/" + name)
+			requireNoError(t, err)
+			if offset := bytes.Index(contents, formatValue(damagedIndex/replicaCount, damagedIndex%replicaCount)); offset >= 0 {
+				contents[offset] ^= 1
+			}
+		}
+		disk = openDisk(t, fileSystem)
+		if err := disk.Scrub(t.Context()); !errors.Is(err, storage.ErrCorrupt) {
+			t.Errorf("value with index=%d damaged: Scrub returned %v, expected ErrCorrupt", damagedIndex, err)
+		}
+		requireNoError(t, disk.Close())
 	}
 }
