@@ -23,6 +23,14 @@ func formatMilliseconds(milliseconds float64) string {
 	return fmt.Sprintf("%.1f ms", milliseconds)
 }
 
+// FormatOptionalTime formats one of a report's optional times.
+func FormatOptionalTime(milliseconds *float64) string {
+	if milliseconds == nil {
+		return "not measured"
+	}
+	return formatMilliseconds(*milliseconds)
+}
+
 // figure is a time with a label. A nil value is left out.
 type figure struct {
 	label string
@@ -86,7 +94,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		addRow("", "%s", formatFigures(figure{"longest failover", r.FailoverMax}, figure{"region_unreachable p99", r.UnreachableRefusalP99}))
 	}
 	addRow("Results", "%s", formatCounts(r.sumResults()))
-	addRow("Generator", "%.1f cores, send lag p99 %s, valid: %t", r.GeneratorCores, formatMilliseconds(r.SendLagP99), r.Valid)
+	addRow("Generator", "%s cores, send lag p99 %s, valid: %t", strings.Trim(fmt.Sprintf("%.1f", r.GeneratorCores), "[]"), formatMilliseconds(r.SendLagP99), r.Valid)
 	if r.IsCheckDeferred && r.ViolationCount == 0 {
 		addRow("Safety", "not checked until a later run or `sunreach check` reads the history")
 	} else {
