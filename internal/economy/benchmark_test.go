@@ -3,6 +3,7 @@ package economy_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/heap"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -21,7 +23,7 @@ const (
 	goldID, firstStackID   = 1, 100
 	benchmarkPlayerCount   = 1_000_000
 	benchmarkStackCount    = 20
-	commandsPerEntry       = 256
+	saturatedEntryLength   = 256
 	entriesPerCheckpoint   = 2000
 	benchmarkEntryInterval = 2 * time.Millisecond
 )
@@ -36,10 +38,16 @@ type cell struct {
 	random   *rand.Rand
 	now      hlc.Timestamp
 
+	commandsPerEntry int
+	// evictionBuffer is written before each entry, to displace the processor's cache.
+	evictionBuffer []byte
+
 	cycleCount                 int
 	applyTime, checkpointTime  time.Duration
 	longestApply, longestSlice time.Duration
-	checkpointBytes            int
+	// entryTimes has the time that each entry took to apply.
+	entryTimes      []time.Duration
+	checkpointBytes int
 	// store, if set, receives the checkpoints of a single shard.
 	store *kv.Memory
 	// createdIDs has the listings that the commands created.
@@ -49,7 +57,7 @@ type cell struct {
 func newCell(b testing.TB, shardCount int) *cell {
 	c := &cell{
 		layout: topology.Layout{{Name: "east", ShardCount: shardCount}}, builders: make([]economy.EntryBuilder, shardCount),
-		random: rand.New(rand.NewPCG(1, 2)), now: startTime,
+		random: rand.New(rand.NewPCG(1, 2)), now: startTime, commandsPerEntry: saturatedEntryLength,
 	}
 	for _, shard := range c.layout.ListShards() {
 		store := kv.NewMemory()
@@ -74,10 +82,14 @@ func (c *cell) runCycle() {
 	for index, state := range c.states {
 		entry := c.builders[index].Finish(c.now, 0)
 		c.builders[index].Reset()
+		for offset := 0; offset < len(c.evictionBuffer); offset += 64 {
+			c.evictionBuffer[offset]++
+		}
 		start := time.Now()
 		state.Apply(1, entry, &c.output)
 		elapsed := time.Since(start)
 		c.applyTime, c.longestApply = c.applyTime+elapsed, max(c.longestApply, elapsed)
+		c.entryTimes = append(c.entryTimes, elapsed)
 		for _, result := range c.output.Results {
 			if result.Operation == command.OperationCreateListing && result.Code == command.CodeOK {
 				c.createdIDs = append(c.createdIDs, result.Reference)
@@ -120,11 +132,12 @@ func (c *cell) writeCheckpoints() {
 // runCommands applies count commands and all their messages, and checkpoints.
 func (c *cell) runCommands(count int, generate func(index int, request *command.Command)) {
 	c.applyTime, c.checkpointTime, c.longestApply, c.longestSlice, c.checkpointBytes = 0, 0, 0, 0, 0
+	c.entryTimes = c.entryTimes[:0]
 	var request command.Command
 	for index := range count {
 		request.Reset()
 		generate(index, &request)
-		if c.queueCommand(&request); (index+1)%(commandsPerEntry*len(c.states)) == 0 {
+		if c.queueCommand(&request); (index+1)%(c.commandsPerEntry*len(c.states)) == 0 {
 			c.runCycle()
 		}
 	}
@@ -147,6 +160,9 @@ func (c *cell) seedPlayers(playerCount int) {
 
 func (c *cell) reportCosts(b *testing.B, count int) {
 	b.ReportMetric(float64(c.applyTime.Nanoseconds())/float64(count), "ns/op")
+	// Unlike the mean, the median is not affected by preemption on a busy machine.
+	slices.Sort(c.entryTimes)
+	b.ReportMetric(float64(c.entryTimes[len(c.entryTimes)/2].Nanoseconds())/float64(c.commandsPerEntry), "median-ns/op")
 	b.ReportMetric(float64(c.checkpointTime.Nanoseconds())/float64(count), "checkpoint-ns/op")
 	b.ReportMetric(float64(c.checkpointBytes)/float64(count), "checkpoint-B/op")
 	b.ReportMetric(float64(c.longestApply.Microseconds()), "max-entry-µs")
@@ -156,6 +172,7 @@ func (c *cell) reportCosts(b *testing.B, count int) {
 // BenchmarkApply reports the time that one replica of each shard spends on an
 // operation, with its messages, among a million players on six shards.
 func BenchmarkApply(b *testing.B) {
+	heap.StartTuning(b.Context()) // As in a node, which has huge pages.
 	c := newCell(b, 6)
 	c.seedPlayers(benchmarkPlayerCount)
 	zipf := rand.NewZipf(c.random, 1.1, 1, benchmarkPlayerCount-1)
@@ -176,7 +193,7 @@ func BenchmarkApply(b *testing.B) {
 	}
 	runBenchmark := func(name string, prepare func(count int), generate func(int, *command.Command)) {
 		b.Run(name, func(b *testing.B) {
-			if c.createdIDs = nil; prepare != nil {
+			if c.createdIDs, c.commandsPerEntry, c.evictionBuffer = nil, saturatedEntryLength, nil; prepare != nil {
 				prepare(b.N)
 			}
 			c.runCommands(b.N, generate)
@@ -193,6 +210,33 @@ func BenchmarkApply(b *testing.B) {
 	runBenchmark("buy", func(count int) { c.runCommands(count, generateListing) }, func(index int, request *command.Command) {
 		request.Operation, request.Player.Account, request.Target = command.OperationBuy, getUniform(), c.createdIDs[index]
 		request.Currency, request.Price, request.Quantity = goldID, 200, 1
+	})
+	// The mix of the background load, at the entry size of 40,000 writes/s in a
+	// cell. A node does other work between entries, so each starts with a cold cache.
+	mixedPlayers, mixedItems := rand.NewZipf(c.random, 1.01, 1, benchmarkPlayerCount-1), rand.NewZipf(c.random, 1.01, 1, 199)
+	generateTransfer := newTransfer(mixedPlayers.Uint64)
+	runBenchmark("mixed", func(count int) {
+		c.runCommands(count/4+1, generateListing)
+		c.random.Shuffle(len(c.createdIDs), reflect.Swapper(c.createdIDs))
+		c.commandsPerEntry, c.evictionBuffer = 32, make([]byte, 2<<20)
+	}, func(index int, request *command.Command) {
+		request.Player.Account = mixedPlayers.Uint64()
+		switch percentile := c.random.IntN(100); {
+		case percentile < 35:
+			request.Operation, request.Reason = command.OperationExchange, []byte("loot")
+			request.Credits = append(request.Credits, command.Amount{Asset: firstStackID + catalog.AssetID(mixedItems.Uint64()), Quantity: 1})
+		case percentile < 55:
+			request.Operation, request.Reason = command.OperationExchange, []byte("vendor")
+			request.Debits = append(request.Debits, command.Amount{Asset: firstStackID + catalog.AssetID(request.Player.Account%10), Quantity: 1})
+			request.Credits = append(request.Credits, command.Amount{Asset: goldID, Quantity: 1})
+		case percentile < 73:
+			generateTransfer(index, request)
+		case percentile < 86:
+			generateListing(index, request)
+		default:
+			request.Operation, request.Target = command.OperationBuy, c.createdIDs[0]
+			request.Currency, request.Price, request.Quantity, c.createdIDs = goldID, 200, 1, c.createdIDs[1:]
+		}
 	})
 	runBenchmark("hot_bid", func(int) {
 		c.runCommands(1, func(index int, request *command.Command) {

@@ -93,58 +93,33 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.pruneArchive()
 	s.fireTimers(previousTimestamp)
 
-	if err := s.decodeParts(entry[entryHeaderSizeBytes:]); err != nil {
+	if err := s.applyParts(entry[entryHeaderSizeBytes:]); err != nil {
 		panic(fmt.Sprintf("economy: shard %s: entry at index=%d: %v", s.shard, index, err))
-	}
-	s.planPrefetch()
-	for partIndex := range s.parts {
-		s.applyPart(&s.parts[partIndex])
 	}
 	s.publishDropChanges()
 	s.deliverLocalMessages()
 }
 
-// entryPart is a decoded part. A command with evidence has the kind partCommand.
-type entryPart struct {
-	kind              uint8
-	command, evidence []byte
-	// An acknowledgement uses Destination, Lane and, for its sequence, FirstSequence.
-	batch outbox.Batch
-}
-
-func (s *State) decodeParts(encoded []byte) error {
+func (s *State) applyParts(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
-	for s.parts = s.parts[:0]; decoder.Len() > 0; {
-		s.parts = append(s.parts, entryPart{kind: decoder.ReadUint8()})
-		switch part := &s.parts[len(s.parts)-1]; part.kind {
+	for decoder.Len() > 0 {
+		switch decoder.ReadUint8() {
 		case partCommand:
-			part.command = decoder.ReadBytes()
+			s.pushCommand(decoder.ReadBytes(), nil)
 		case partCommandWithEvidence:
-			part.kind, part.command, part.evidence = partCommand, decoder.ReadBytes(), decoder.ReadBytes()
+			s.pushCommand(decoder.ReadBytes(), decoder.ReadBytes())
 		case partMessages:
-			part.batch.Decode(&decoder)
+			var batch outbox.Batch
+			batch.Decode(&decoder)
+			s.inbox.Accept(batch, func(message []byte) { s.pushMessage(batch.Source, message) })
 		case partAcknowledgement:
-			part.batch.Lane, part.batch.Destination = outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint())
-			part.batch.FirstSequence = decoder.ReadUvarint()
+			lane, destination, sequence := outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint()), decoder.ReadUvarint()
+			s.executeWindow()
+			s.outbox.Acknowledge(destination, lane, sequence)
 		default:
 			decoder.Fail()
 		}
 	}
+	s.executeWindow()
 	return decoder.Err()
-}
-
-func (s *State) applyPart(part *entryPart) {
-	switch part.kind {
-	case partCommand:
-		s.advancePrefetch()
-		s.output.Results = append(s.output.Results, s.applyCommand(part.command, part.evidence))
-	case partMessages:
-		s.inbox.Accept(part.batch, func(encoded []byte) {
-			s.advancePrefetch()
-			s.applyMessage(part.batch.Source, encoded)
-			s.deliverLocalMessages()
-		})
-	case partAcknowledgement:
-		s.outbox.Acknowledge(part.batch.Destination, part.batch.Lane, part.batch.FirstSequence)
-	}
 }

@@ -14,10 +14,9 @@ var (
 
 func newResult(code command.Code) command.Result { return command.Result{Code: code} }
 
-// applyCommand executes a command at most once for its key.
-func (s *State) applyCommand(encoded, evidence []byte) command.Result {
-	request := &s.command
-	if request.Decode(encoded) != nil || !request.IsValid(s.layout) || s.layout.GetPlayerShard(request.Player) != s.shard {
+// applyCommand executes a command at most once for its key. An invalid command has no Operation.
+func (s *State) applyCommand(request *command.Command, evidence []byte) command.Result {
+	if request.Operation == 0 {
 		return newResult(command.CodeInvalidArgument)
 	}
 	if result := s.checkKey(request, evidence); result.Code != 0 {
@@ -86,10 +85,10 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 // FindResult returns the answer that a command's key already has, without
 // changing the state: its pending or final result, or key_conflict.
 func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
-	if s.command.Decode(encoded) != nil {
+	if s.lookupCommand.Decode(encoded) != nil {
 		return passed, false
 	}
-	switch result := s.checkKey(&s.command, evidence); result.Code {
+	switch result := s.checkKey(&s.lookupCommand, evidence); result.Code {
 	case 0, command.CodeNeedsLookup, command.CodeKeyExpired, command.CodeKeyInFuture:
 		return passed, false
 	default:

@@ -72,15 +72,11 @@ func (m *message) append(buffer []byte) []byte {
 	return wire.AppendBytes(buffer, m.payload)
 }
 
-func (m *message) decodeHeader(decoder *wire.Decoder) {
-	m.kind, m.ledgerKind, m.player = messageKind(decoder.ReadUint8()), ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(decoder)
-	m.counterparty, m.target = command.ReadPlayer(decoder), decoder.ReadUvarint()
-}
-
 // decode overwrites the fields that the encoded kind has, and empties goods.
 func (m *message) decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
-	m.decodeHeader(&decoder)
+	m.kind, m.ledgerKind, m.player = messageKind(decoder.ReadUint8()), ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(&decoder)
+	m.counterparty, m.target = command.ReadPlayer(&decoder), decoder.ReadUvarint()
 	m.amounts, m.goods = command.ReadAmounts(&decoder, m.amounts[:0]), m.goods[:0]
 	if m.kind != messageCredit {
 		m.operation = command.Operation(decoder.ReadUint8())
@@ -131,14 +127,13 @@ func (s *State) deliverLocalMessages() {
 		decoder := wire.NewDecoder(s.localMessages[offset:])
 		encoded := decoder.ReadBytes()
 		offset = len(s.localMessages) - decoder.Len()
-		s.applyMessage(s.shard, encoded)
+		s.requireValidMessage(s.shard, &s.localMessage, s.localMessage.decode(encoded))
+		s.applyMessage(s.shard, &s.localMessage)
 	}
 	s.localMessages = s.localMessages[:0]
 }
 
-func (s *State) applyMessage(source topology.ShardID, encoded []byte) {
-	incoming := &s.incoming
-	s.requireValidMessage(source, incoming.decode(encoded))
+func (s *State) applyMessage(source topology.ShardID, incoming *message) {
 	if source != s.shard {
 		for amount := range incoming.allAmounts {
 			s.editTotals(amount.Asset).Received.Add(amount.Quantity)
@@ -150,23 +145,23 @@ func (s *State) applyMessage(source topology.ShardID, encoded []byte) {
 	case messageRequest:
 		s.applyRequest(incoming)
 	case messageSettlement:
-		s.requireValidMessage(source, s.checkHoldExists(incoming.holdID))
+		s.requireValidMessage(source, incoming, s.checkHoldExists(incoming.holdID))
 		s.applySettlement(incoming)
 	case messageSetting:
-		s.requireValidMessage(source, s.applySetting(incoming.payload))
+		s.requireValidMessage(source, incoming, s.applySetting(incoming.payload))
 		if incoming.holdID != 0 {
 			s.sendDecision(incoming, succeeded)
 		}
 	case messageBucketReport:
-		s.requireValidMessage(source, s.applyBucketReport(source, incoming))
+		s.requireValidMessage(source, incoming, s.applyBucketReport(source, incoming))
 	case messageDropHint:
-		s.requireValidMessage(source, s.applyDropHint(incoming.payload))
+		s.requireValidMessage(source, incoming, s.applyDropHint(incoming.payload))
 	}
 }
 
 // requireValidMessage panics on err, because skipping a message would lose its value.
-func (s *State) requireValidMessage(source topology.ShardID, err error) {
+func (s *State) requireValidMessage(source topology.ShardID, incoming *message, err error) {
 	if err != nil {
-		panic(fmt.Sprintf("economy: shard %s: message with kind=%d from shard %s: %v", s.shard, s.incoming.kind, source, err))
+		panic(fmt.Sprintf("economy: shard %s: message with kind=%d from shard %s: %v", s.shard, incoming.kind, source, err))
 	}
 }

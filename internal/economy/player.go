@@ -65,11 +65,14 @@ func (s *State) editExtension(owner *player) *playerExtension {
 
 type playerRow = row[player]
 
-// findPlayer returns nil if account does not exist. It is usually the player of
-// the current step, whom the prefetcher has already found.
+// findPlayer returns nil if account does not exist. It is usually a player of
+// the current step, whom the prefetch has already found.
 func (s *State) findPlayer(account uint64) *playerRow {
-	if owner := s.prefetch.owner; owner != nil && owner.key == account {
+	if owner := s.window.owner; owner != nil && owner.key == account {
 		return owner
+	}
+	if partner := s.window.partner; partner != nil && partner.key == account {
+		return partner
 	}
 	return s.players.find(account)
 }

@@ -1,124 +1,202 @@
 package economy
 
 import (
+	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/prefetch"
+	"github.com/sulvane/sunreach/internal/topology"
 )
 
-// prefetchWindow is the number of commands and messages whose records are loaded
-// together. Their pages must fit in the TLB until they are used.
-const prefetchWindow = 64
+// stepRecords are the records of this shard that a step is expected to use. A
+// wrong prediction costs time, and has no influence on any result.
+type stepRecords struct {
+	// owner is a command's player or a message's recipient. partner is the
+	// recipient of a transfer or the seller of a listing.
+	owner, partner expectedPlayer
+	// asset is that of the step's first amount.
+	asset catalog.AssetID
+	// isMarket is false for the steps that change only stacks.
+	isMarket bool
+	// holdID is an existing hold, and listingID an existing listing.
+	holdID, listingID uint64
+	// listing may have been removed by the time the step executes.
+	listing *listingRow
+}
 
-// prefetcher loads the records that the next steps of an entry will use into
-// the processor's cache. It has no influence on any result.
+type expectedPlayer struct {
+	isExpected bool
+	account    uint64
+	row        *playerRow
+}
+
+func getFirstAsset(amounts, otherAmounts []command.Amount) catalog.AssetID {
+	switch {
+	case len(amounts) > 0:
+		return amounts[0].Asset
+	case len(otherAmounts) > 0:
+		return otherAmounts[0].Asset
+	}
+	return 0
+}
+
+func (s *State) predictCommandRecords(request *command.Command, records *stepRecords) {
+	records.owner.isExpected, records.owner.account = true, request.Player.Account
+	records.asset = getFirstAsset(request.Debits, request.Credits)
+	switch request.Operation {
+	case command.OperationTransfer:
+		records.partner.isExpected, records.partner.account = s.layout.GetPlayerShard(request.Counterparty) == s.shard, request.Counterparty.Account
+	case command.OperationBuy, command.OperationBid, command.OperationCancelListing:
+		if records.isMarket = true; topology.GetObjectShard(request.Target) == s.shard {
+			records.listingID = request.Target
+		}
+	case command.OperationCreateListing, command.OperationBuyDrop:
+		records.isMarket = true
+	}
+}
+
+func predictMessageRecords(incoming *message, records *stepRecords) {
+	records.owner.account, records.asset = incoming.player.Account, getFirstAsset(incoming.goods, incoming.amounts)
+	switch incoming.kind {
+	case messageCredit:
+		records.owner.isExpected = true
+	case messageRequest:
+		records.isMarket, records.listingID = true, incoming.target
+	case messageSettlement:
+		records.owner.isExpected, records.isMarket, records.holdID = true, true, incoming.holdID
+	}
+}
+
+// prefetchRecords loads the records of steps into the processor's cache.
 //
 // Reaching a balance takes three dependent loads: index slot, row, stack block.
 // In a large shard each misses the cache and the TLB, and together they cost
-// more than the rules. The processor overlaps misses that are independent, so
-// the prefetcher makes one short pass over a window for each level.
+// more than the rules. The processor overlaps misses that are independent and
+// close together, so each level gets one short pass over the steps.
 // journal/apply-performance.md has the measurements.
-type prefetcher struct {
-	// steps has one element per command or message of the entry, in order.
-	steps     []prefetchStep
-	stepIndex int
-	// owners has the players of the current window, and owner is the current
-	// step's. Players are never removed, so these stay valid.
-	owners [prefetchWindow]*playerRow
-	owner  *playerRow
-	// checksum consumes the loaded values, so that the compiler keeps the loads.
-	checksum uint64
-}
-
-type prefetchStep struct {
-	// key is zero for a message.
-	key command.KeyID
-	// listingID is set for a request, whose account is then the seller's.
-	account, listingID uint64
-}
-
-// planPrefetch lists the steps of an entry's parts.
-func (s *State) planPrefetch() {
-	steps := s.prefetch.steps[:0]
-	for index := range s.parts {
-		switch part := &s.parts[index]; part.kind {
-		case partCommand:
-			header := wire.NewDecoder(part.command)
-			steps = append(steps, prefetchStep{key: command.ReadKeyID(&header), account: command.ReadPlayer(&header).Account})
-		case partMessages:
-			steps = appendMessageSteps(steps, &part.batch)
-		}
-	}
-	s.prefetch.steps, s.prefetch.stepIndex = steps, 0
-}
-
-func appendMessageSteps(steps []prefetchStep, batch *outbox.Batch) []prefetchStep {
-	var header message
-	for encoded := range batch.Messages() {
-		decoder := wire.NewDecoder(encoded)
-		if header.decodeHeader(&decoder); header.kind == messageRequest {
-			steps = append(steps, prefetchStep{listingID: header.target})
-		} else {
-			steps = append(steps, prefetchStep{account: header.player.Account})
-		}
-	}
-	return steps
-}
-
-// advancePrefetch precedes each step. A duplicate message takes no step, which
-// only makes the prefetch late.
-func (s *State) advancePrefetch() {
-	p := &s.prefetch
-	if p.stepIndex%prefetchWindow == 0 {
-		s.prefetchSteps(p.steps[p.stepIndex:min(p.stepIndex+prefetchWindow, len(p.steps))])
-	}
-	p.owner = p.owners[p.stepIndex%prefetchWindow]
-	p.stepIndex++
-}
-
-func (s *State) prefetchSteps(steps []prefetchStep) {
-	checksum := s.prefetchListings(steps)
+func (s *State) prefetchRecords(steps []step) {
+	hasMarketStep := false
 	for index := range steps {
-		checksum += s.players.index.Prefetch(steps[index].account)
+		current := &steps[index]
+		if current.isCommand {
+			s.keys.Prefetch(current.command.Key)
+		}
+		if current.owner.isExpected {
+			s.players.index.Prefetch(current.owner.account)
+		}
+		if current.partner.isExpected {
+			s.players.index.Prefetch(current.partner.account)
+		}
+		hasMarketStep = hasMarketStep || current.isMarket
+	}
+	if hasMarketStep {
+		s.prefetchMarketSlots(steps)
+		s.prefetchMarketRows(steps)
+		s.prefetchSellers(steps)
+	}
+	var previousAsset catalog.AssetID
+	for index := range steps {
+		current := &steps[index]
+		if current.owner.isExpected {
+			current.owner.row = s.players.prefetchRow(current.owner.account)
+		}
+		if current.partner.isExpected {
+			current.partner.row = s.players.prefetchRow(current.partner.account)
+		}
+		if current.asset != previousAsset {
+			previousAsset = current.asset
+			s.prefetchAsset(current.asset)
+		}
 	}
 	for index := range steps {
-		checksum += s.keys.Prefetch(steps[index].key)
-	}
-	owners := s.prefetch.owners[:len(steps)]
-	for index := range steps {
-		owners[index] = s.players.find(steps[index].account)
-	}
-	for _, owner := range owners {
-		if owner != nil {
-			checksum += owner.key
+		current := &steps[index]
+		if current.owner.row != nil {
+			s.prefetchInventory(current.owner.row, &current.stepRecords)
+		}
+		if current.partner.row != nil {
+			s.prefetchInventory(current.partner.row, &current.stepRecords)
 		}
 	}
-	for _, owner := range owners {
-		if owner != nil {
-			checksum += uint64(s.stacks.Prefetch(owner.value.stacks))
-		}
+	if hasMarketStep {
+		s.prefetchMarketIndexes(steps)
 	}
-	s.prefetch.checksum += checksum
 }
 
-// prefetchListings loads the listings that requests name, and sets their steps' accounts.
-func (s *State) prefetchListings(steps []prefetchStep) (checksum uint64) {
+// prefetchMarketSlots includes the slots of the holds and listings that commands will create.
+func (s *State) prefetchMarketSlots(steps []step) {
+	holdID, listingSequence := s.lastHoldID, s.lastSequences[objectListing]
 	for index := range steps {
-		if steps[index].listingID != 0 {
-			checksum += s.listings.index.Prefetch(steps[index].listingID)
+		current := &steps[index]
+		if current.listingID != 0 {
+			s.listings.index.Prefetch(current.listingID)
+		}
+		switch {
+		case current.holdID != 0:
+			s.holds.index.Prefetch(current.holdID)
+		case current.isCommand && current.command.Operation == command.OperationCreateListing:
+			listingSequence++
+			s.listings.index.Prefetch(s.formatObjectID(objectListing, listingSequence))
+		case current.isCommand && current.command.Operation.HasPayment():
+			holdID++
+			s.holds.index.Prefetch(holdID)
+			s.pendingCounts.Prefetch(current.command.Target)
+			prefetch.Line(s.facts.getSlot(current.command.Target))
 		}
 	}
-	var targets [prefetchWindow]*listingRow
+}
+
+func (s *State) prefetchMarketRows(steps []step) {
 	for index := range steps {
-		if steps[index].listingID != 0 {
-			targets[index] = s.listings.find(steps[index].listingID)
+		if current := &steps[index]; current.holdID != 0 {
+			s.holds.prefetchRow(current.holdID)
+		} else if current.listingID != 0 {
+			current.listing = s.listings.prefetchRow(current.listingID)
 		}
 	}
-	for index, target := range targets[:len(steps)] {
-		if target != nil {
-			steps[index].account = target.value.Seller.Account
-			checksum += uint64(target.value.UnitPrice + target.value.HighestBid + target.value.deposit + target.value.counted.bid)
+}
+
+func (s *State) prefetchSellers(steps []step) {
+	for index := range steps {
+		if current := &steps[index]; current.listing != nil {
+			value := &current.listing.value
+			current.partner.isExpected, current.partner.account = true, value.Seller.Account
+			s.players.index.Prefetch(value.Seller.Account)
+			s.listings.prefetchDirtyMark(current.listing)
+			s.events.Prefetch(value.events, value.eventCount)
+			s.prices.keys.Prefetch(s.getPriceKey(value))
+			s.timers.Prefetch(value.timer)
 		}
 	}
-	return checksum
+}
+
+func (s *State) prefetchAsset(asset catalog.AssetID) {
+	prefetch.Line(s.catalog.GetAsset(asset))
+	prefetch.Line(s.held.sums.Find(uint32(asset)))
+	if totals := s.totalsRows.Find(uint32(asset)); totals != nil && *totals != nil {
+		prefetch.Value(*totals)
+	}
+	s.ledger.Prefetch(uint32(asset))
+}
+
+func (s *State) prefetchInventory(owner *playerRow, records *stepRecords) {
+	s.players.prefetchDirtyMark(owner)
+	if s.stacks.Prefetch(owner.value.stacks, records.asset); records.isMarket {
+		prefetch.Line(s.getExtension(&owner.value))
+	}
+}
+
+func (s *State) prefetchMarketIndexes(steps []step) {
+	for index := range steps {
+		current := &steps[index]
+		if current.isMarket && current.owner.row != nil {
+			extension := s.getExtension(&current.owner.row.value)
+			s.sums.Prefetch(extension.held, current.asset)
+			s.idSets.Prefetch(extension.pendingHoldIDs, s.lastHoldID)
+			s.idSets.Prefetch(extension.listingIDs, s.formatObjectID(objectListing, s.lastSequences[objectListing]))
+		}
+		if current.isMarket && current.partner.row != nil {
+			extension := s.getExtension(&current.partner.row.value)
+			s.stacks.Prefetch(extension.sales, current.asset)
+			s.idSets.Prefetch(extension.listingIDs, current.listingID)
+		}
+	}
 }

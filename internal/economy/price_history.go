@@ -56,9 +56,13 @@ func (h *priceHistory) findOrInsertRow(key priceKey) *row[prices.Row] {
 	return created
 }
 
+func (s *State) getPriceKey(value *listing) priceKey {
+	return priceKey{prices.GetHour(s.now), prices.Market{Asset: value.Asset, Currency: value.Currency}}
+}
+
 // recordSalePrice adds a sale from a listing to the current hour's row.
 func (s *State) recordSalePrice(value *listing, sold sale) {
-	key := priceKey{prices.GetHour(s.now), prices.Market{Asset: value.Asset, Currency: value.Currency}}
+	key := s.getPriceKey(value)
 	changed := s.prices.rows.edit(s.prices.findOrInsertRow(key))
 	changed.Add(prices.NewSale(sold.quantity, sold.price))
 	changes := s.output.PriceChanges

@@ -66,8 +66,8 @@ type State struct {
 	listings table[listing]
 	trades   table[trade]
 	totals   table[Totals]
-	// lastTotals caches the most recently used row, which is never removed.
-	lastTotals *row[Totals]
+	// totalsRows caches the rows of totals, which are never removed.
+	totalsRows flat.SparseArray[*row[Totals]]
 	// tables lists the tables in the order in which they must be loaded.
 	tables []storedTable
 
@@ -98,6 +98,8 @@ type State struct {
 	checkpoint checkpointer
 	// deferredPlayers is set by LoadParts, and has the players that are loaded on first reference.
 	deferredPlayers kv.Reader
+	// lookupCommand is the buffer of FindResult.
+	lookupCommand command.Command
 	applyContext
 }
 
@@ -105,15 +107,13 @@ type State struct {
 type applyContext struct {
 	output      *Output
 	unreachable topology.RegionSet
-	command     command.Command
 	// caller is the current command's Caller, and nil while a message is applied.
 	caller      []byte
-	incoming    message
-	parts       []entryPart
-	prefetch    prefetcher
+	window      window
 	ledgerEntry ledger.Entry
 	// localMessages queues the length-prefixed messages that the shard sends to itself.
 	localMessages []byte
+	localMessage  message
 	messageBuffer []byte
 	// commandHoldID is the hold that the current command created. If local
 	// messages decide it, commandResult gets the result.

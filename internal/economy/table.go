@@ -6,6 +6,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/prefetch"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -59,6 +60,22 @@ func (t *table[V]) find(key uint64) *row[V] {
 		return nil
 	}
 	return t.rows.Get(handle)
+}
+
+// prefetchRow is find, and starts loading the row.
+func (t *table[V]) prefetchRow(key uint64) *row[V] {
+	found := t.find(key)
+	if found != nil {
+		prefetch.Value(found)
+	}
+	return found
+}
+
+// prefetchDirtyMark starts loading what an edit of target needs besides the row.
+func (t *table[V]) prefetchDirtyMark(target *row[V]) {
+	if target.markedIn != t.epoch {
+		t.dirty.Prefetch(target.handle)
+	}
 }
 
 func (t *table[V]) allocateRow(key uint64) *row[V] {

@@ -71,38 +71,18 @@ type Totals struct {
 // can be checked online: it must equal Minted - Sunk + Received - Sent.
 func (t *Totals) GetHeld() *big.Int { return t.held.ToBigInt() }
 
-// maxDenseAssetID bounds the part of heldSums that needs no hashing.
-const maxDenseAssetID = 1 << 12
-
 // heldSums counts the value in a shard's records, by asset. It is updated where
 // a record changes, never where value is minted, sunk or sent, and Load
 // recomputes it from the records.
 type heldSums struct {
-	dense  [maxDenseAssetID]Sum
-	sparse flat.Map[catalog.AssetID, Sum]
+	sums flat.SparseArray[Sum]
 }
 
-func (h *heldSums) getSum(asset catalog.AssetID) Sum {
-	if asset < maxDenseAssetID {
-		return h.dense[asset]
-	}
-	sum, _ := h.sparse.Get(asset)
-	return sum
-}
+func (h *heldSums) getSum(asset catalog.AssetID) *Sum { return h.sums.Put(uint32(asset)) }
 
-func (h *heldSums) addQuantity(asset catalog.AssetID, quantity int64) {
-	h.addSum(asset, extendSign(quantity))
-}
+func (h *heldSums) addQuantity(asset catalog.AssetID, quantity int64) { h.getSum(asset).Add(quantity) }
 
-func (h *heldSums) addSum(asset catalog.AssetID, change Sum) {
-	if asset < maxDenseAssetID {
-		h.dense[asset].addSum(change)
-		return
-	}
-	sum := h.getSum(asset)
-	sum.addSum(change)
-	h.sparse.Set(asset, sum)
-}
+func (h *heldSums) addSum(asset catalog.AssetID, change Sum) { h.getSum(asset).addSum(change) }
 
 // addStacks counts the amounts that are not unique items; the item table counts those.
 func (h *heldSums) addStacks(amounts []command.Amount, sign int64) {
@@ -118,7 +98,7 @@ func (s *State) GetTotals() []Totals {
 	totals := make([]Totals, 0, s.totals.rows.Len())
 	for _, source := range s.totals.rows.All() {
 		copied := source.value
-		copied.held = s.held.getSum(copied.Asset)
+		copied.held = *s.held.getSum(copied.Asset)
 		totals = append(totals, copied)
 	}
 	slices.SortFunc(totals, func(a, b Totals) int { return cmp.Compare(a.Asset, b.Asset) })
@@ -126,13 +106,14 @@ func (s *State) GetTotals() []Totals {
 }
 
 func (s *State) editTotals(asset catalog.AssetID) *Totals {
-	if s.lastTotals == nil || s.lastTotals.value.Asset != asset {
-		if s.lastTotals = s.totals.find(uint64(asset)); s.lastTotals == nil {
-			s.lastTotals = s.totals.insert(uint64(asset))
-			s.lastTotals.value.Asset = asset
+	cached := s.totalsRows.Put(uint32(asset))
+	if *cached == nil {
+		if *cached = s.totals.find(uint64(asset)); *cached == nil {
+			*cached = s.totals.insert(uint64(asset))
+			(*cached).value.Asset = asset
 		}
 	}
-	return s.totals.edit(s.lastTotals)
+	return s.totals.edit(*cached)
 }
 
 func appendTotals(buffer []byte, source *row[Totals]) []byte {

@@ -1,5 +1,7 @@
 package flat
 
+import "github.com/sulvane/sunreach/internal/prefetch"
+
 // DirtySet tracks which records of a Slab the next checkpoint must write, and
 // which ones the running checkpoint has yet to write. It implements
 // copy-on-write: the owner calls Mark or Remove before it changes or frees a
@@ -39,6 +41,13 @@ func (d *DirtySet) Mark(handle Handle) (mustEncode bool) {
 	*word |= mask
 	d.handles[d.next].Append(handle)
 	return d.clearBit(d.next^1, handle)
+}
+
+// Prefetch starts loading the memory that a Mark of handle uses.
+func (d *DirtySet) Prefetch(handle Handle) {
+	if bits := &d.bits[d.next]; int(handle/64) < bits.Len() {
+		prefetch.Line(bits.Get(int(handle / 64)))
+	}
 }
 
 // Remove drops a handle that is about to be freed. It returns true if the

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"math/rand/v2"
+
+	"github.com/sulvane/sunreach/internal/prefetch"
 )
 
 const (
@@ -96,15 +98,12 @@ func (m *Map[K, V]) Get(key K) (V, bool) {
 	return found.value, found.hash != 0
 }
 
-// Prefetch loads the memory that a lookup of key starts at, without a branch on
-// it, so that the loads of consecutive calls overlap. The caller must use the
-// meaningless result, or the compiler removes the load.
-func (m *Map[K, V]) Prefetch(key K) uint64 {
-	if m.length == 0 {
-		return 0
+// Prefetch starts loading the memory that a lookup of key starts at.
+func (m *Map[K, V]) Prefetch(key K) {
+	if m.length > 0 {
+		hash := hashKey(key)
+		prefetch.Line(&m.getSegment(hash).slots[hash&segmentMask])
 	}
-	hash := hashKey(key)
-	return uint64(m.getSegment(hash).slots[hash&segmentMask].hash)
 }
 
 // Set stores value under key.

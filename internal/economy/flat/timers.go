@@ -1,6 +1,9 @@
 package flat
 
-import "github.com/sulvane/sunreach/internal/hlc"
+import (
+	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/prefetch"
+)
 
 // Timer is a deadline for the object that Kind and ID identify.
 type Timer struct {
@@ -51,6 +54,13 @@ func (h *TimerHeap) Peek() (Timer, Handle) {
 	}
 	root := h.nodes.Get(0)
 	return root.timer, root.handle
+}
+
+// Prefetch starts loading the memory that a Remove of handle starts at.
+func (h *TimerHeap) Prefetch(handle Handle) {
+	if handle != 0 {
+		prefetch.Line(h.nodeIndexes.Get(handle))
+	}
 }
 
 // Remove deletes the timer of handle. A zero handle is ignored.

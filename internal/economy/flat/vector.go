@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+
+	"github.com/sulvane/sunreach/internal/prefetch"
 )
 
 const (
@@ -145,12 +147,20 @@ func (p *Pool[K, V]) Get(vector Vector, key K) *V {
 	return nil
 }
 
-// Prefetch is like Map.Prefetch, for the first entry of a small vector.
-func (p *Pool[K, V]) Prefetch(vector Vector) (key K) {
-	if vector.length > 0 && !vector.isLarge() {
-		key = p.getBlock(vector)[0].key
+// Prefetch starts loading the first, middle and last entries of the block in which key belongs.
+func (p *Pool[K, V]) Prefetch(vector Vector, key K) {
+	if vector.length == 0 {
+		return
 	}
-	return key
+	if vector.isLarge() {
+		leaves := *p.getLeaves(vector)
+		vector = leaves[searchLeaves(leaves, key)].block
+	}
+	entries := p.getBlock(vector)
+	if prefetch.Line(&entries[0]); len(entries) > blockGranularity {
+		prefetch.Line(&entries[len(entries)/2])
+		prefetch.Line(&entries[len(entries)-1])
+	}
 }
 
 // Put returns the value of key in vector, after inserting a zero value if key

@@ -28,6 +28,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/prefetch"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -249,16 +250,14 @@ func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
 	return interpretValue(evidence[length:], key)
 }
 
-// Prefetch is like flat.Map.Prefetch, for a Check of key.
-func (t *Table) Prefetch(key command.KeyID) uint64 {
-	if !t.isInGeneration(key) {
-		return 0
+// Prefetch starts loading the memory that a Check of key starts at.
+func (t *Table) Prefetch(key command.KeyID) {
+	if t.pending.handles.Prefetch(key); !t.isInGeneration(key) {
+		return
 	}
-	generation, _ := t.findGeneration(getGeneration(key))
-	if generation == nil || generation.keyCount == 0 {
-		return 0
+	if generation, _ := t.findGeneration(getGeneration(key)); generation != nil && generation.keyCount > 0 {
+		prefetch.Line(&generation.slots[generation.getHomeIndex(getTag(key.Hash()))])
 	}
-	return generation.slots[generation.getHomeIndex(getTag(key.Hash()))]
 }
 
 // interpretValue decodes a record. An empty value means that there is none.

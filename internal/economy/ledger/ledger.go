@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/prefetch"
 )
 
 const (
@@ -137,6 +138,13 @@ func (l *Ledger) sealPage() {
 	l.sizeBytes += int64(len(sealed.data))
 	l.openSegmentBytes += int64(len(sealed.data))
 	l.openPage.data = nil
+}
+
+// Prefetch starts loading the memory that an Append for asset uses.
+func (l *Ledger) Prefetch(asset uint32) {
+	if position := l.openTotals.positions.Find(asset); position != nil && *position != 0 {
+		prefetch.Value(&l.openTotals.assets[*position-1])
+	}
 }
 
 // Append records entry and sets its Sequence, Previous and Timestamp. head is

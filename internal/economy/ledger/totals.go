@@ -18,22 +18,18 @@ type AssetTotals struct {
 
 // Totals sums entries by asset. The zero value is empty.
 type Totals struct {
-	indexes flat.Map[uint32, uint32]
-	assets  []AssetTotals
-	// lastIndex is the index of the most recently used asset.
-	lastIndex uint32
+	// positions has one more than each asset's index in assets, or zero.
+	positions flat.SparseArray[uint32]
+	assets    []AssetTotals
 }
 
 func (t *Totals) getOrCreateAsset(asset uint32) *AssetTotals {
-	if len(t.assets) == 0 || t.assets[t.lastIndex].Asset != asset {
-		var found bool
-		if t.lastIndex, found = t.indexes.Get(asset); !found {
-			t.lastIndex = uint32(len(t.assets))
-			t.indexes.Set(asset, t.lastIndex)
-			t.assets = append(t.assets, AssetTotals{Asset: asset})
-		}
+	position := t.positions.Put(asset)
+	if *position == 0 {
+		t.assets = append(t.assets, AssetTotals{Asset: asset})
+		*position = uint32(len(t.assets))
 	}
-	return &t.assets[t.lastIndex]
+	return &t.assets[*position-1]
 }
 
 // AddEntry adds one entry.

@@ -1,0 +1,75 @@
+package economy
+
+import (
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// windowLength is the number of steps whose records are prefetched together.
+const windowLength = 32
+
+// window has the decoded commands and messages of an entry that execute next.
+type window struct {
+	steps  [windowLength]step
+	length int
+	// owner and partner are those of the executing step. Players are never
+	// removed, so they stay valid.
+	owner, partner *playerRow
+}
+
+// step is one command or message.
+type step struct {
+	stepRecords
+	isCommand bool
+	// source is a message's shard.
+	source   topology.ShardID
+	evidence []byte
+	command  command.Command
+	message  message
+}
+
+// pushCommand adds a command, whose result will be appended to the output.
+func (s *State) pushCommand(encoded, evidence []byte) {
+	next := s.addStep()
+	next.isCommand, next.evidence = true, evidence
+	if request := &next.command; request.Decode(encoded) != nil || !request.IsValid(s.layout) || s.layout.GetPlayerShard(request.Player) != s.shard {
+		request.Operation = 0
+		return
+	}
+	s.predictCommandRecords(&next.command, &next.stepRecords)
+}
+
+// pushMessage adds a message from another shard.
+func (s *State) pushMessage(source topology.ShardID, encoded []byte) {
+	next := s.addStep()
+	next.isCommand, next.source = false, source
+	s.requireValidMessage(source, &next.message, next.message.decode(encoded))
+	predictMessageRecords(&next.message, &next.stepRecords)
+}
+
+func (s *State) addStep() *step {
+	if s.window.length == windowLength {
+		s.executeWindow()
+	}
+	next := &s.window.steps[s.window.length]
+	next.stepRecords = stepRecords{}
+	s.window.length++
+	return next
+}
+
+// executeWindow executes the steps in order, and empties the window.
+func (s *State) executeWindow() {
+	steps := s.window.steps[:s.window.length]
+	s.prefetchRecords(steps)
+	for index := range steps {
+		current := &steps[index]
+		s.window.owner, s.window.partner = current.owner.row, current.partner.row
+		if current.isCommand {
+			s.output.Results = append(s.output.Results, s.applyCommand(&current.command, current.evidence))
+			continue
+		}
+		s.applyMessage(current.source, &current.message)
+		s.deliverLocalMessages()
+	}
+	s.window.length = 0
+}
