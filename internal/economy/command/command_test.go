@@ -148,7 +148,10 @@ func FuzzDecodeCommand(f *testing.F) {
 
 func FuzzDecodeResult(f *testing.F) {
 	f.Add((&Result{Code: CodeOK}).Append(nil))
-	f.Add((&Result{1, 2, math.MaxUint64, math.MinInt64, 5, CodeBidTooLow, OperationBid, 15, true}).Append(nil))
+	f.Add((&Result{
+		Version: 1, Timestamp: 2, Reference: math.MaxUint64, Value: math.MinInt64, Asset: 5,
+		Code: CodeBidTooLow, Operation: OperationBid, Region: 15, IsFromFact: true,
+	}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Result
 		decoder := wire.NewDecoder(data)

@@ -12,6 +12,9 @@ import (
 // Result is the answer to one command. For codes other than CodeOK, the list of
 // codes says what Reference, Value, Asset and Region mean.
 type Result struct {
+	// An array field makes the compiler pass a Result in memory. In registers, each
+	// call stores nine fields and then copies them with wide loads, which stall.
+	_ [2]struct{}
 	// Version is the player's version after the write.
 	Version uint64
 	// Timestamp is that of the deciding shard's entry.
