@@ -84,6 +84,10 @@ func (d *Decoder) ReadUint64() uint64 {
 // ReadUvarint reads an unsigned variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {
 	rest := d.data[d.offset:]
+	if len(rest) > 0 && rest[0] < 0x80 {
+		d.offset++
+		return uint64(rest[0])
+	}
 	if len(rest) >= 8 {
 		// The lengths of account numbers and balances are unpredictable, so up
 		// to 8 bytes are decoded without a branch on them.
@@ -123,4 +127,11 @@ func (d *Decoder) ReadCount() int {
 }
 
 // ReadBytes reads a value written by AppendBytes. The result aliases the input.
-func (d *Decoder) ReadBytes() []byte { return d.ReadFixed(d.ReadCount()) }
+func (d *Decoder) ReadBytes() []byte {
+	if rest := d.data[d.offset:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		d.offset += end
+		return rest[1:end:end]
+	}
+	return d.ReadFixed(d.ReadCount())
+}
