@@ -78,35 +78,39 @@ func (s *State) prefetchRecords(steps []step) {
 	for index := range steps {
 		current := &steps[index]
 		if current.isCommand {
-			s.keys.Prefetch(current.command.Key)
+			s.keys.Prefetch(&s.prefetchQueue, current.command.Key)
 		}
 		if current.owner.isExpected {
-			s.players.index.Prefetch(current.owner.account)
+			s.players.index.Prefetch(&s.prefetchQueue, current.owner.account)
 		}
 		if current.partner.isExpected {
-			s.players.index.Prefetch(current.partner.account)
+			s.players.index.Prefetch(&s.prefetchQueue, current.partner.account)
 		}
 		hasMarketStep = hasMarketStep || current.isMarket
 	}
 	if hasMarketStep {
 		s.prefetchMarketSlots(steps)
+		s.prefetchQueue.Flush()
 		s.prefetchMarketRows(steps)
+		s.prefetchQueue.Flush()
 		s.prefetchSellers(steps)
 	}
+	s.prefetchQueue.Flush()
 	var previousAsset catalog.AssetID
 	for index := range steps {
 		current := &steps[index]
 		if current.owner.isExpected {
-			current.owner.row = s.players.prefetchRow(current.owner.account)
+			current.owner.row = s.players.prefetchRow(&s.prefetchQueue, current.owner.account)
 		}
 		if current.partner.isExpected {
-			current.partner.row = s.players.prefetchRow(current.partner.account)
+			current.partner.row = s.players.prefetchRow(&s.prefetchQueue, current.partner.account)
 		}
 		if current.asset != previousAsset {
 			previousAsset = current.asset
 			s.prefetchAsset(current.asset)
 		}
 	}
+	s.prefetchQueue.Flush()
 	for index := range steps {
 		current := &steps[index]
 		if current.owner.row != nil {
@@ -116,8 +120,10 @@ func (s *State) prefetchRecords(steps []step) {
 			s.prefetchInventory(current.partner.row, &current.stepRecords)
 		}
 	}
+	s.prefetchQueue.Flush()
 	if hasMarketStep {
 		s.prefetchMarketIndexes(steps)
+		s.prefetchQueue.Flush()
 	}
 }
 
@@ -127,19 +133,19 @@ func (s *State) prefetchMarketSlots(steps []step) {
 	for index := range steps {
 		current := &steps[index]
 		if current.listingID != 0 {
-			s.listings.index.Prefetch(current.listingID)
+			s.listings.index.Prefetch(&s.prefetchQueue, current.listingID)
 		}
 		switch {
 		case current.holdID != 0:
-			s.holds.index.Prefetch(current.holdID)
+			s.holds.index.Prefetch(&s.prefetchQueue, current.holdID)
 		case current.isCommand && current.command.Operation == command.OperationCreateListing:
 			listingSequence++
-			s.listings.index.Prefetch(s.formatObjectID(objectListing, listingSequence))
+			s.listings.index.Prefetch(&s.prefetchQueue, s.formatObjectID(objectListing, listingSequence))
 		case current.isCommand && current.command.Operation.HasPayment():
 			holdID++
-			s.holds.index.Prefetch(holdID)
-			s.pendingCounts.Prefetch(current.command.Target)
-			prefetch.Line(s.facts.getSlot(current.command.Target))
+			s.holds.index.Prefetch(&s.prefetchQueue, holdID)
+			s.pendingCounts.Prefetch(&s.prefetchQueue, current.command.Target)
+			prefetch.AddLine(&s.prefetchQueue, s.facts.getSlot(current.command.Target))
 		}
 	}
 }
@@ -147,9 +153,9 @@ func (s *State) prefetchMarketSlots(steps []step) {
 func (s *State) prefetchMarketRows(steps []step) {
 	for index := range steps {
 		if current := &steps[index]; current.holdID != 0 {
-			s.holds.prefetchRow(current.holdID)
+			s.holds.prefetchRow(&s.prefetchQueue, current.holdID)
 		} else if current.listingID != 0 {
-			current.listing = s.listings.prefetchRow(current.listingID)
+			current.listing = s.listings.prefetchRow(&s.prefetchQueue, current.listingID)
 		}
 	}
 }
@@ -159,28 +165,28 @@ func (s *State) prefetchSellers(steps []step) {
 		if current := &steps[index]; current.listing != nil {
 			value := &current.listing.value
 			current.partner.isExpected, current.partner.account = true, value.Seller.Account
-			s.players.index.Prefetch(value.Seller.Account)
-			s.listings.prefetchDirtyMark(current.listing)
-			s.events.Prefetch(value.events, value.eventCount)
-			s.prices.keys.Prefetch(s.getPriceKey(value))
-			s.timers.Prefetch(value.timer)
+			s.players.index.Prefetch(&s.prefetchQueue, value.Seller.Account)
+			s.listings.prefetchDirtyMark(&s.prefetchQueue, current.listing)
+			s.events.Prefetch(&s.prefetchQueue, value.events, value.eventCount)
+			s.prices.keys.Prefetch(&s.prefetchQueue, s.getPriceKey(value))
+			s.timers.Prefetch(&s.prefetchQueue, value.timer)
 		}
 	}
 }
 
 func (s *State) prefetchAsset(asset catalog.AssetID) {
-	prefetch.Line(s.catalog.GetAsset(asset))
-	prefetch.Line(s.held.sums.Find(uint32(asset)))
+	prefetch.AddLine(&s.prefetchQueue, s.catalog.GetAsset(asset))
+	prefetch.AddLine(&s.prefetchQueue, s.held.sums.Find(uint32(asset)))
 	if totals := s.totalsRows.Find(uint32(asset)); totals != nil && *totals != nil {
-		prefetch.Value(*totals)
+		prefetch.AddValue(&s.prefetchQueue, *totals)
 	}
-	s.ledger.Prefetch(uint32(asset))
+	s.ledger.Prefetch(&s.prefetchQueue, uint32(asset))
 }
 
 func (s *State) prefetchInventory(owner *playerRow, records *stepRecords) {
-	s.players.prefetchDirtyMark(owner)
-	if s.stacks.Prefetch(owner.value.stacks, records.asset); records.isMarket {
-		prefetch.Line(s.getExtension(&owner.value))
+	s.players.prefetchDirtyMark(&s.prefetchQueue, owner)
+	if s.stacks.Prefetch(&s.prefetchQueue, owner.value.stacks, records.asset); records.isMarket {
+		prefetch.AddLine(&s.prefetchQueue, s.getExtension(&owner.value))
 	}
 }
 
@@ -189,14 +195,14 @@ func (s *State) prefetchMarketIndexes(steps []step) {
 		current := &steps[index]
 		if current.isMarket && current.owner.row != nil {
 			extension := s.getExtension(&current.owner.row.value)
-			s.sums.Prefetch(extension.held, current.asset)
-			s.idSets.Prefetch(extension.pendingHoldIDs, s.lastHoldID)
-			s.idSets.Prefetch(extension.listingIDs, s.formatObjectID(objectListing, s.lastSequences[objectListing]))
+			s.sums.Prefetch(&s.prefetchQueue, extension.held, current.asset)
+			s.idSets.Prefetch(&s.prefetchQueue, extension.pendingHoldIDs, s.lastHoldID)
+			s.idSets.Prefetch(&s.prefetchQueue, extension.listingIDs, s.formatObjectID(objectListing, s.lastSequences[objectListing]))
 		}
 		if current.isMarket && current.partner.row != nil {
 			extension := s.getExtension(&current.partner.row.value)
-			s.stacks.Prefetch(extension.sales, current.asset)
-			s.idSets.Prefetch(extension.listingIDs, current.listingID)
+			s.stacks.Prefetch(&s.prefetchQueue, extension.sales, current.asset)
+			s.idSets.Prefetch(&s.prefetchQueue, extension.listingIDs, current.listingID)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/prefetch"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -108,9 +109,10 @@ type applyContext struct {
 	output      *Output
 	unreachable topology.RegionSet
 	// caller is the current command's Caller, and nil while a message is applied.
-	caller      []byte
-	window      window
-	ledgerEntry ledger.Entry
+	caller        []byte
+	window        window
+	prefetchQueue prefetch.Queue
+	ledgerEntry   ledger.Entry
 	// localMessages queues the length-prefixed messages that the shard sends to itself.
 	localMessages []byte
 	localMessage  message

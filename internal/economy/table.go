@@ -62,19 +62,19 @@ func (t *table[V]) find(key uint64) *row[V] {
 	return t.rows.Get(handle)
 }
 
-// prefetchRow is find, and starts loading the row.
-func (t *table[V]) prefetchRow(key uint64) *row[V] {
+// prefetchRow is find, and queues the row.
+func (t *table[V]) prefetchRow(queue *prefetch.Queue, key uint64) *row[V] {
 	found := t.find(key)
 	if found != nil {
-		prefetch.Value(found)
+		prefetch.AddValue(queue, found)
 	}
 	return found
 }
 
-// prefetchDirtyMark starts loading what an edit of target needs besides the row.
-func (t *table[V]) prefetchDirtyMark(target *row[V]) {
+// prefetchDirtyMark queues what an edit of target needs besides the row.
+func (t *table[V]) prefetchDirtyMark(queue *prefetch.Queue, target *row[V]) {
 	if target.markedIn != t.epoch {
-		t.dirty.Prefetch(target.handle)
+		t.dirty.Prefetch(queue, target.handle)
 	}
 }
 

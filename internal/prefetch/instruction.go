@@ -2,7 +2,5 @@
 
 package prefetch
 
-import "unsafe"
-
 //go:noescape
-func prefetchLine(address unsafe.Pointer)
+func prefetchLines(addresses []uintptr)

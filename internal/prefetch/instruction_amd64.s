@@ -1,7 +1,17 @@
 #include "textflag.h"
 
-// func prefetchLine(address unsafe.Pointer)
-TEXT ·prefetchLine(SB), NOSPLIT, $0-8
-	MOVQ       address+0(FP), AX
+// func prefetchLines(addresses []uintptr)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), SI
+	MOVQ addresses_len+8(FP), CX
+	JMP  check
+
+next:
+	MOVQ       (SI), AX
 	PREFETCHT0 (AX)
+	ADDQ       $8, SI
+
+check:
+	DECQ CX
+	JGE  next
 	RET

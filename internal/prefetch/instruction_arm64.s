@@ -1,7 +1,16 @@
 #include "textflag.h"
 
-// func prefetchLine(address unsafe.Pointer)
-TEXT ·prefetchLine(SB), NOSPLIT, $0-8
-	MOVD address+0(FP), R0
-	PRFM (R0), PLDL1KEEP
+// func prefetchLines(addresses []uintptr)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-24
+	MOVD addresses_base+0(FP), R0
+	MOVD addresses_len+8(FP), R1
+	CBZ  R1, done
+
+next:
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUB    $1, R1
+	CBNZ   R1, next
+
+done:
 	RET

@@ -2,6 +2,4 @@
 
 package prefetch
 
-import "unsafe"
-
-func prefetchLine(unsafe.Pointer) {}
+func prefetchLines([]uintptr) {}

@@ -1,20 +1,34 @@
-// Package prefetch issues the processor's prefetch instruction, which Go does
-// not expose. Unlike a load, it does not stall the instructions that follow it.
+// Package prefetch loads memory into the processor's cache ahead of its use.
 package prefetch
 
 import "unsafe"
 
 const cacheLineSizeBytes = 64
 
-// Line starts loading the cache line at target, which may be nil.
-func Line[T any](target *T) { prefetchLine(unsafe.Pointer(target)) }
+// Queue collects addresses, and prefetches them in one tight loop. A prefetch
+// that misses the TLB holds its slot in the processor's instruction window, so
+// misses overlap only if few other instructions lie between them. The zero value
+// is empty.
+type Queue struct {
+	// A prefetch never faults, so these need not keep their objects alive.
+	addresses []uintptr
+}
 
-// Value starts loading every cache line of the value at target, which must not be nil.
-func Value[T any](target *T) {
-	for offset := uintptr(0); offset < unsafe.Sizeof(*target); offset += cacheLineSizeBytes {
-		prefetchLine(unsafe.Add(unsafe.Pointer(target), offset))
+// AddLine adds the cache line at target, which may be nil.
+func AddLine[T any](queue *Queue, target *T) {
+	queue.addresses = append(queue.addresses, uintptr(unsafe.Pointer(target)))
+}
+
+// AddValue adds every cache line of the value at target.
+func AddValue[T any](queue *Queue, target *T) {
+	start := uintptr(unsafe.Pointer(target))
+	for address := start &^ (cacheLineSizeBytes - 1); address < start+unsafe.Sizeof(*target); address += cacheLineSizeBytes {
+		queue.addresses = append(queue.addresses, address)
 	}
-	if unsafe.Sizeof(*target)%cacheLineSizeBytes != 0 {
-		prefetchLine(unsafe.Add(unsafe.Pointer(target), unsafe.Sizeof(*target)-1))
-	}
+}
+
+// Flush starts the loads, and empties the queue.
+func (q *Queue) Flush() {
+	prefetchLines(q.addresses)
+	q.addresses = q.addresses[:0]
 }

@@ -43,10 +43,10 @@ func (d *DirtySet) Mark(handle Handle) (mustEncode bool) {
 	return d.clearBit(d.next^1, handle)
 }
 
-// Prefetch starts loading the memory that a Mark of handle uses.
-func (d *DirtySet) Prefetch(handle Handle) {
+// Prefetch queues the memory that a Mark of handle uses.
+func (d *DirtySet) Prefetch(queue *prefetch.Queue, handle Handle) {
 	if bits := &d.bits[d.next]; int(handle/64) < bits.Len() {
-		prefetch.Line(bits.Get(int(handle / 64)))
+		prefetch.AddLine(queue, bits.Get(int(handle/64)))
 	}
 }
 

@@ -98,11 +98,11 @@ func (m *Map[K, V]) Get(key K) (V, bool) {
 	return found.value, found.hash != 0
 }
 
-// Prefetch starts loading the memory that a lookup of key starts at.
-func (m *Map[K, V]) Prefetch(key K) {
+// Prefetch queues the memory that a lookup of key starts at.
+func (m *Map[K, V]) Prefetch(queue *prefetch.Queue, key K) {
 	if m.length > 0 {
 		hash := hashKey(key)
-		prefetch.Line(&m.getSegment(hash).slots[hash&segmentMask])
+		prefetch.AddLine(queue, &m.getSegment(hash).slots[hash&segmentMask])
 	}
 }
 

@@ -56,10 +56,10 @@ func (h *TimerHeap) Peek() (Timer, Handle) {
 	return root.timer, root.handle
 }
 
-// Prefetch starts loading the memory that a Remove of handle starts at.
-func (h *TimerHeap) Prefetch(handle Handle) {
+// Prefetch queues the memory that a Remove of handle starts at.
+func (h *TimerHeap) Prefetch(queue *prefetch.Queue, handle Handle) {
 	if handle != 0 {
-		prefetch.Line(h.nodeIndexes.Get(handle))
+		prefetch.AddLine(queue, h.nodeIndexes.Get(handle))
 	}
 }
 

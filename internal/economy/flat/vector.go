@@ -147,8 +147,8 @@ func (p *Pool[K, V]) Get(vector Vector, key K) *V {
 	return nil
 }
 
-// Prefetch starts loading the first, middle and last entries of the block in which key belongs.
-func (p *Pool[K, V]) Prefetch(vector Vector, key K) {
+// Prefetch queues the first, middle and last entries of the block in which key belongs.
+func (p *Pool[K, V]) Prefetch(queue *prefetch.Queue, vector Vector, key K) {
 	if vector.length == 0 {
 		return
 	}
@@ -157,9 +157,9 @@ func (p *Pool[K, V]) Prefetch(vector Vector, key K) {
 		vector = leaves[searchLeaves(leaves, key)].block
 	}
 	entries := p.getBlock(vector)
-	if prefetch.Line(&entries[0]); len(entries) > blockGranularity {
-		prefetch.Line(&entries[len(entries)/2])
-		prefetch.Line(&entries[len(entries)-1])
+	if prefetch.AddLine(queue, &entries[0]); len(entries) > blockGranularity {
+		prefetch.AddLine(queue, &entries[len(entries)/2])
+		prefetch.AddLine(queue, &entries[len(entries)-1])
 	}
 }
 

@@ -250,13 +250,13 @@ func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
 	return interpretValue(evidence[length:], key)
 }
 
-// Prefetch starts loading the memory that a Check of key starts at.
-func (t *Table) Prefetch(key command.KeyID) {
-	if t.pending.handles.Prefetch(key); !t.isInGeneration(key) {
+// Prefetch queues the memory that a Check of key starts at.
+func (t *Table) Prefetch(queue *prefetch.Queue, key command.KeyID) {
+	if t.pending.handles.Prefetch(queue, key); !t.isInGeneration(key) {
 		return
 	}
 	if generation, _ := t.findGeneration(getGeneration(key)); generation != nil && generation.keyCount > 0 {
-		prefetch.Line(&generation.slots[generation.getHomeIndex(getTag(key.Hash()))])
+		prefetch.AddLine(queue, &generation.slots[generation.getHomeIndex(getTag(key.Hash()))])
 	}
 }
 

@@ -140,10 +140,10 @@ func (l *Ledger) sealPage() {
 	l.openPage.data = nil
 }
 
-// Prefetch starts loading the memory that an Append for asset uses.
-func (l *Ledger) Prefetch(asset uint32) {
+// Prefetch queues the memory that an Append for asset uses.
+func (l *Ledger) Prefetch(queue *prefetch.Queue, asset uint32) {
 	if position := l.openTotals.positions.Find(asset); position != nil && *position != 0 {
-		prefetch.Value(&l.openTotals.assets[*position-1])
+		prefetch.AddValue(queue, &l.openTotals.assets[*position-1])
 	}
 }
 
