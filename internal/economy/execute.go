@@ -14,31 +14,32 @@ var (
 
 func newResult(code command.Code) command.Result { return command.Result{Code: code} }
 
-// applyCommand executes a command at most once for its key. An invalid command has no Operation.
-func (s *State) applyCommand(request *command.Command, evidence []byte) command.Result {
+// applyCommand executes a command at most once for its key, and sets result.
+// An invalid command has no Operation.
+func (s *State) applyCommand(request *command.Command, evidence []byte, result *command.Result) {
 	if request.Operation == 0 {
-		return newResult(command.CodeInvalidArgument)
+		*result = newResult(command.CodeInvalidArgument)
+		return
 	}
-	if result := s.checkKey(request, evidence); result.Code != 0 {
-		return result
+	if *result = s.checkKey(request, evidence); result.Code != 0 {
+		return
 	}
 
 	owner := s.findPlayer(request.Player.Account)
-	s.caller, s.commandHoldID, s.commandResult = request.Caller, 0, passed
-	result := s.checkPlayer(request, owner)
-	if result.Code == 0 {
-		result = s.executeOperation(request, owner, evidence)
+	s.caller, s.commandHoldID, s.commandResult.Code = request.Caller, 0, 0
+	if *result = s.checkPlayer(request, owner); result.Code == 0 {
+		*result = s.executeOperation(request, owner, evidence)
 	}
 	s.caller = nil
 	s.deliverLocalMessages()
 	if s.commandHoldID = 0; s.commandResult.Code != 0 {
-		result = s.commandResult
+		*result = s.commandResult
 	}
 
 	result.Operation = request.Operation
 	outcome := result.Code.Outcome()
 	if outcome == command.OutcomeRefused || outcome == command.OutcomeError {
-		return result
+		return
 	}
 	if owner == nil {
 		owner = s.findPlayer(request.Player.Account)
@@ -49,12 +50,11 @@ func (s *State) applyCommand(request *command.Command, evidence []byte) command.
 	if result.Timestamp == 0 {
 		result.Timestamp, result.Region = s.now, s.shard.Region()
 	}
-	if record := (idempotency.Record{Fingerprint: request.Fingerprint, Result: result}); outcome == command.OutcomePending {
-		s.keys.InsertPending(request.Key, record)
+	if outcome == command.OutcomePending {
+		s.keys.InsertPending(request.Key, request.Fingerprint, result)
 	} else {
-		s.keys.InsertFinal(request.Key, record)
+		s.keys.InsertFinal(request.Key, request.Fingerprint, result)
 	}
-	return result
 }
 
 // checkKey passes only if the command's key has never been used.

@@ -65,7 +65,8 @@ func (s *State) executeWindow() {
 		current := &steps[index]
 		s.window.owner, s.window.partner = current.owner.row, current.partner.row
 		if current.isCommand {
-			s.output.Results = append(s.output.Results, s.applyCommand(&current.command, current.evidence))
+			s.output.Results = append(s.output.Results, command.Result{})
+			s.applyCommand(&current.command, current.evidence, &s.output.Results[len(s.output.Results)-1])
 			continue
 		}
 		s.applyMessage(current.source, &current.message)

@@ -46,10 +46,13 @@ const (
 )
 
 // Append appends the result's encoding to buffer.
-func (r *Result) Append(buffer []byte) []byte {
+func (r *Result) Append(buffer []byte) []byte { return r.AppendRelative(buffer, 0) }
+
+// AppendRelative is like Append, but subtracts base from the timestamp.
+func (r *Result) AppendRelative(buffer []byte, base hlc.Timestamp) []byte {
 	buffer = append(buffer, byte(r.Code), byte(r.Operation), byte(r.Region))
 	flagsIndex := len(buffer) - 1
-	buffer = binary.AppendUvarint(binary.AppendVarint(buffer, int64(r.Timestamp)), r.Version)
+	buffer = binary.AppendUvarint(binary.AppendVarint(buffer, int64(r.Timestamp-base)), r.Version)
 	if r.Reference != 0 {
 		buffer[flagsIndex] |= flagReference
 		buffer = binary.AppendUvarint(buffer, r.Reference)

@@ -243,3 +243,19 @@ func BenchmarkPoolPutDelete(b *testing.B) {
 		})
 	}
 }
+
+func TestSparseArrayKeepsSmallAndLargeIndexesApart(t *testing.T) {
+	var array SparseArray[uint32]
+	indexes := []uint32{7, 0, maxDenseLength, maxDenseLength - 1, 1<<32 - 1, 8}
+	for _, index := range indexes {
+		if found := array.Find(index); found != nil && *found != 0 {
+			t.Errorf("unset element %d = %d, expected 0", index, *found)
+		}
+		*array.Put(index) = index ^ 1
+	}
+	for _, index := range indexes {
+		if found := array.Find(index); found != array.Put(index) || *found != index^1 {
+			t.Errorf("element %d = %d, expected %d", index, *found, index^1)
+		}
+	}
+}

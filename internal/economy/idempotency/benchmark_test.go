@@ -53,7 +53,7 @@ func BenchmarkLookup(b *testing.B) {
 					now += 7
 					table.Advance(now)
 					key := makeKey(now)
-					if table.InsertFinal(key, makeRecord(key, now/2000*2000)); index%16 == 0 {
+					if insertFinal(table, key, now/2000*2000); index%16 == 0 {
 						storedKeys = append(storedKeys, key)
 					}
 				}

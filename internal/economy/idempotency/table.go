@@ -79,10 +79,8 @@ func getBaseTimestamp(key command.KeyID) hlc.Timestamp {
 	return 0
 }
 
-func (r *Record) appendEncoding(buffer []byte, key command.KeyID) []byte {
-	stored := r.Result
-	stored.Timestamp -= getBaseTimestamp(key)
-	return stored.Append(binary.LittleEndian.AppendUint64(buffer, r.Fingerprint))
+func appendRecord(buffer []byte, key command.KeyID, fingerprint uint64, result *command.Result) []byte {
+	return result.AppendRelative(binary.LittleEndian.AppendUint64(buffer, fingerprint), getBaseTimestamp(key))
 }
 
 func decodeRecord(value []byte, key command.KeyID) (Record, error) {
@@ -130,10 +128,8 @@ type Table struct {
 	limits  limits
 	pending pendingSet
 	// generations has the non-empty generations from firstInMemory on, in order.
-	generations        []*keySet
-	generationKeyCount int
-	// lastUsed caches the most recent search of generations.
-	lastUsed                    *keySet
+	generations                 []*keySet
+	generationKeyCount          int
 	currentEpoch, previousEpoch *keySet
 
 	// unstored has the sets, evicted ones included, that have records in no
@@ -175,7 +171,7 @@ func (t *Table) Advance(now hlc.Timestamp) {
 		}
 		t.firstInMemory = max(t.firstInMemory, oldest.number+1)
 		t.generationKeyCount -= oldest.keyCount
-		t.generations[0], t.lastUsed = nil, nil
+		t.generations[0] = nil
 		t.generations = t.generations[1:]
 	}
 	isEpochOld := now >= t.epochStart.Add(t.limits.epochAge) && t.currentEpoch.keyCount+t.previousEpoch.keyCount > 0
@@ -193,8 +189,11 @@ func (t *Table) isInGeneration(key command.KeyID) bool {
 
 // findGeneration returns a generation, or nil and the index where it belongs.
 func (t *Table) findGeneration(number uint64) (*keySet, int) {
-	if t.lastUsed != nil && t.lastUsed.number == number {
-		return t.lastUsed, 0
+	// The recent generations of a busy shard are consecutive.
+	if count := uint64(len(t.generations)); count > 0 {
+		if index := count - 1 - (t.generations[count-1].number - number); index < count && t.generations[index].number == number {
+			return t.generations[index], int(index)
+		}
 	}
 	index, found := slices.BinarySearchFunc(t.generations, number, func(set *keySet, number uint64) int {
 		return cmp.Compare(set.number, number)
@@ -202,8 +201,7 @@ func (t *Table) findGeneration(number uint64) (*keySet, int) {
 	if !found {
 		return nil, index
 	}
-	t.lastUsed = t.generations[index]
-	return t.lastUsed, index
+	return t.generations[index], index
 }
 
 func (t *Table) getOrCreateGeneration(number uint64) *keySet {
@@ -273,7 +271,7 @@ func interpretValue(value []byte, key command.KeyID) (Record, Status) {
 }
 
 // InsertFinal records the result of a key for which Check returned StatusNew.
-func (t *Table) InsertFinal(key command.KeyID, record Record) {
+func (t *Table) InsertFinal(key command.KeyID, fingerprint uint64, result *command.Result) {
 	target := t.currentEpoch
 	if t.isInGeneration(key) {
 		target = t.getOrCreateGeneration(getGeneration(key))
@@ -283,14 +281,14 @@ func (t *Table) InsertFinal(key command.KeyID, record Record) {
 		target.isUnstored = true
 		t.unstored = append(t.unstored, target)
 	}
-	target.insertRecord(key, &record)
-	t.updateHash(key, &record)
+	target.insertRecord(key, fingerprint, result)
+	t.updateHash(key, fingerprint, result)
 }
 
 // InsertPending records a key for which Check returned StatusNew as pending.
-func (t *Table) InsertPending(key command.KeyID, record Record) {
-	t.pending.insertRecord(key, record)
-	t.updateHash(key, &record)
+func (t *Table) InsertPending(key command.KeyID, fingerprint uint64, result *command.Result) {
+	t.pending.insertRecord(key, Record{fingerprint, *result})
+	t.updateHash(key, fingerprint, result)
 }
 
 // Complete makes result the final result of a pending key. It returns false,
@@ -298,8 +296,7 @@ func (t *Table) InsertPending(key command.KeyID, record Record) {
 func (t *Table) Complete(key command.KeyID, result command.Result) bool {
 	record, wasPending := t.pending.removeRecord(key, t.writer.batch)
 	if wasPending {
-		record.Result = result
-		t.InsertFinal(key, record)
+		t.InsertFinal(key, record.Fingerprint, &result)
 	}
 	return wasPending
 }
@@ -309,9 +306,8 @@ func mixHash(hash, value uint64) uint64 {
 	return hash ^ hash>>32
 }
 
-func (t *Table) updateHash(key command.KeyID, record *Record) {
-	result := &record.Result
-	t.hash = mixHash(t.hash, key.Low^record.Fingerprint^uint64(result.Code)<<56)
+func (t *Table) updateHash(key command.KeyID, fingerprint uint64, result *command.Result) {
+	t.hash = mixHash(t.hash, key.Low^fingerprint^uint64(result.Code)<<56)
 	t.hash = mixHash(t.hash, result.Version<<32^result.Reference^uint64(result.Value)<<16)
 }
 

@@ -23,6 +23,11 @@ func makeOpaqueKey(random *rand.Rand) command.KeyID {
 	return command.KeyID{High: 1<<63 | random.Uint64(), Low: random.Uint64()}
 }
 
+func insertFinal(table *Table, key command.KeyID, now hlc.Timestamp) {
+	record := makeRecord(key, now)
+	table.InsertFinal(key, record.Fingerprint, &record.Result)
+}
+
 func makeRecord(key command.KeyID, now hlc.Timestamp) Record {
 	return Record{Fingerprint: ^key.Low, Result: command.Result{Version: key.Low % 1000, Timestamp: now}}
 }
@@ -190,7 +195,7 @@ func (m *tableTest) advanceProposal() {
 	record, status := m.applyEntry(func(table *Table) (Record, Status) {
 		record, status := table.Check(next.key, next.evidence)
 		if status == StatusNew {
-			insert(table, next.key, inserted.record)
+			insert(table, next.key, inserted.record.Fingerprint, &inserted.record.Result)
 		}
 		return record, status
 	})
@@ -283,7 +288,7 @@ func TestEvictedKeysAreFoundInPagesUntilTheyExpire(t *testing.T) {
 				key.Low >>= 2 // Leaves most of the run's partitions empty.
 			}
 			keys = append(keys, key)
-			table.InsertFinal(key, makeRecord(key, testStart))
+			insertFinal(table, key, testStart)
 		}
 		store.Apply(writeCheckpoint(table))
 	}
@@ -322,7 +327,7 @@ func runLoad(table *Table, now hlc.Timestamp, keyCount int, makeKey func(hlc.Tim
 		}
 		key := makeKey(now)
 		table.Check(key, nil)
-		table.InsertFinal(key, makeRecord(key, now))
+		insertFinal(table, key, now)
 		if index%300_000 == 299_999 || index == keyCount-1 {
 			sizeBytes += writeCheckpoint(table).SizeBytes()
 		}
@@ -358,7 +363,7 @@ func TestMemoryIsBoundedUnderSustainedLoad(t *testing.T) {
 func FuzzStoredRecords(f *testing.F) {
 	key, table := makeTimedKey(testStart, rand.New(rand.NewPCG(1, 2))), New()
 	table.Advance(testStart)
-	table.InsertFinal(key, makeRecord(key, testStart))
+	insertFinal(table, key, testStart)
 	f.Add(table.generations[0].chunks[0])
 	store := kv.NewMemory()
 	store.Apply(writeCheckpoint(table))
