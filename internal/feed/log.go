@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -140,13 +141,21 @@ func (l *changeLog) trim(retainedSizeBytes int) {
 	}
 }
 
-// iterateChanges iterates over the changes of records read from a changeLog.
-func iterateChanges(records []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for decoder := wire.NewDecoder(records); decoder.Len() > 0; {
-			readPosition(&decoder)
-			if !yield(decoder.ReadBytes()) {
-				return
+// shardRecords is what changeLog.readUnapplied has returned for a shard.
+type shardRecords struct {
+	shard   topology.ShardID
+	data    []byte
+	reached Position
+}
+
+// iterateChanges iterates over the changes of each record in batch.
+func iterateChanges(batch []shardRecords) iter.Seq2[topology.ShardID, []byte] {
+	return func(yield func(topology.ShardID, []byte) bool) {
+		for _, records := range batch {
+			for decoder := wire.NewDecoder(records.data); decoder.Len() > 0; {
+				if readPosition(&decoder); !yield(records.shard, decoder.ReadBytes()) {
+					return
+				}
 			}
 		}
 	}

@@ -12,8 +12,9 @@ import (
 
 // View holds the current contents of all shards. Calls for one shard never overlap.
 type View interface {
-	// ApplyChanges applies the changes of consecutive entries.
-	ApplyChanges(shard topology.ShardID, changes iter.Seq[[]byte]) error
+	// ApplyChanges applies the changes of consecutive entries of each of several
+	// shards. It returns an error for each shard whose changes were malformed.
+	ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error
 	// ApplySnapshot replaces the shard's contents.
 	ApplySnapshot(shard topology.ShardID, snapshot []byte) error
 	// EncodeSnapshot returns the shard's contents in the format of ApplySnapshot.
@@ -27,8 +28,9 @@ type shardFeed struct {
 	mutex     sync.Mutex
 	log       changeLog
 	summary   Update
-	// headTimestamp is log.head.Timestamp, for readers that take no lock.
-	headTimestamp atomic.Int64
+	// These two mirror the log, for readers that take no lock.
+	hasPendingSnapshot atomic.Bool
+	headTimestamp      atomic.Int64
 	// publishedAt is the timestamp of the last entry from the local replica.
 	publishedAt atomic.Int64
 }
@@ -36,6 +38,9 @@ type shardFeed struct {
 // unlockLog releases mutex after a change to the log.
 func (f *shardFeed) unlockLog() {
 	f.headTimestamp.Store(int64(f.log.head.Timestamp))
+	if isPending := f.log.hasPendingSnapshot(); isPending != f.hasPendingSnapshot.Load() {
+		f.hasPendingSnapshot.Store(isPending)
+	}
 	f.mutex.Unlock()
 }
 

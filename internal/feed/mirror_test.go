@@ -27,10 +27,10 @@ func newConcatenatingView() *concatenatingView {
 	return &concatenatingView{contents: map[topology.ShardID][]byte{}}
 }
 
-func (v *concatenatingView) ApplyChanges(shard topology.ShardID, changes iter.Seq[[]byte]) error {
+func (v *concatenatingView) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for change := range changes {
+	for shard, change := range changes {
 		v.contents[shard] = append(v.contents[shard], change...)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type regionFeed struct {
 	loadingAt     atomic.Int64
 	waiterCount   atomic.Int32
 	applyRequests chan struct{}
+	// batch is reused by applyShards.
+	batch []shardRecords
 	// flushed is closed and replaced when subscribers should read the logs.
 	flushed atomic.Pointer[chan struct{}]
 }
@@ -61,6 +64,13 @@ func (r *regionFeed) initialize(shardCount int) {
 	r.status.Store(&RegionStatus{Watermarks: make([]hlc.Timestamp, shardCount), replaced: make(chan struct{})})
 	r.applyRequests = make(chan struct{}, 1)
 	r.flushed.Store(new(make(chan struct{})))
+}
+
+// recordChange runs before the View gets a change with timestamp.
+func (r *regionFeed) recordChange(timestamp hlc.Timestamp) {
+	if int64(timestamp) > r.changedAt.Load() {
+		r.changedAt.Store(int64(timestamp))
+	}
 }
 
 // flush wakes the region's subscribers and the goroutine that applies it.
@@ -115,16 +125,8 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 		status.AdvancedAt = now
 	}
 	var errs error
-	for index, feed := range region.shards {
-		if feed.headTimestamp.Load() == 0 {
-			continue
-		}
-		shard := topology.NewShardID(regionID, index)
-		watermark, err := m.applyShard(shard, status.cut)
-		if err != nil {
-			errs = errors.Join(errs, fmt.Errorf("apply the feed of shard %v: %w", shard, err))
-		}
-		status.Watermarks[index] = watermark
+	for shard, err := range m.applyShards(regionID, status) {
+		errs = errors.Join(errs, fmt.Errorf("apply the feed of shard %v: %w", shard, err))
 	}
 	status.Watermark = slices.Min(status.Watermarks)
 	region.status.Store(status)
@@ -132,42 +134,83 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 	return errs
 }
 
-// applyShard applies shard's log up to cut and returns the View's watermark.
-// After an error the shard is unloaded, so that its source sends a snapshot.
-func (m *Mirror) applyShard(shard topology.ShardID, cut hlc.Timestamp) (hlc.Timestamp, error) {
-	region, feed := &m.regions[shard.Region()], m.getShard(shard)
+// applyShards applies a region's logs up to the cut of status, and sets its
+// Watermarks. The View gets all shards' changes in one call, because a large
+// region has too few per shard to overlap their cache misses.
+func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) map[topology.ShardID]error {
+	region, failures := &m.regions[regionID], map[topology.ShardID]error{}
+	for index, feed := range region.shards {
+		if shard := topology.NewShardID(regionID, index); feed.hasPendingSnapshot.Load() {
+			if err := m.applySnapshot(shard, status.cut); err != nil {
+				failures[shard] = err
+			}
+		}
+	}
+	batch := region.batch[:0]
+	for index, feed := range region.shards {
+		if feed.headTimestamp.Load() == 0 {
+			continue
+		}
+		feed.viewMutex.Lock()
+		feed.mutex.Lock()
+		records := shardRecords{shard: topology.NewShardID(regionID, index)}
+		if log := &feed.log; !log.hasPendingSnapshot() {
+			var changedAt hlc.Timestamp
+			if records.data, changedAt, records.reached = log.readUnapplied(status.cut); len(records.data) == 0 {
+				log.applied = records.reached
+			}
+			region.recordChange(changedAt)
+		}
+		status.Watermarks[index] = feed.log.applied.Timestamp
+		if feed.mutex.Unlock(); len(records.data) > 0 {
+			batch = append(batch, records)
+		} else {
+			feed.viewMutex.Unlock()
+		}
+	}
+	if len(batch) > 0 {
+		maps.Copy(failures, m.view.ApplyChanges(iterateChanges(batch)))
+	}
+	for _, records := range batch {
+		feed := m.getShard(records.shard)
+		status.Watermarks[records.shard.Index()] = m.finishApply(feed, records.reached, failures[records.shard])
+		feed.viewMutex.Unlock()
+	}
+	clear(batch)
+	region.batch = batch
+	return failures
+}
+
+// applySnapshot applies shard's pending snapshot, unless it is beyond cut.
+func (m *Mirror) applySnapshot(shard topology.ShardID, cut hlc.Timestamp) error {
+	feed := m.getShard(shard)
 	feed.viewMutex.Lock()
 	defer feed.viewMutex.Unlock()
 	feed.mutex.Lock()
+	snapshot, base := feed.log.snapshot, feed.log.base
+	if feed.mutex.Unlock(); base.Timestamp > cut {
+		return nil
+	}
+	m.regions[shard.Region()].recordChange(base.Timestamp)
+	err := m.view.ApplySnapshot(shard, snapshot)
+	m.finishApply(feed, base, err)
+	return err
+}
+
+// finishApply records that the View has reached a position, and returns its
+// watermark. After an error the shard is unloaded, so that its source sends a snapshot.
+func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.Timestamp {
+	feed.mutex.Lock()
 	defer feed.unlockLog()
 	log := &feed.log
-	advance := func(changedAt hlc.Timestamp, reached Position, apply func() error) error {
-		region.changedAt.Store(max(region.changedAt.Load(), int64(changedAt)))
-		feed.mutex.Unlock()
-		err := apply()
-		feed.mutex.Lock()
-		if log.applied = reached; err != nil {
-			*log = changeLog{}
-		}
-		return err
+	if log.applied = reached; err != nil {
+		*log = changeLog{}
 	}
-	if snapshot := log.snapshot; log.hasPendingSnapshot() && log.base.Timestamp <= cut {
-		if err := advance(log.base.Timestamp, log.base, func() error { return m.view.ApplySnapshot(shard, snapshot) }); err != nil {
-			return 0, err
-		}
+	if !log.hasPendingSnapshot() {
+		log.snapshot = nil
+		log.trim(m.retainedSizeBytes)
 	}
-	if log.hasPendingSnapshot() {
-		return log.applied.Timestamp, nil
-	}
-	log.snapshot = nil
-	records, changedAt, reached := log.readUnapplied(cut)
-	if len(records) == 0 {
-		log.applied = reached
-	} else if err := advance(changedAt, reached, func() error { return m.view.ApplyChanges(shard, iterateChanges(records)) }); err != nil {
-		return 0, err
-	}
-	log.trim(m.retainedSizeBytes)
-	return log.applied.Timestamp, nil
+	return log.applied.Timestamp
 }
 
 // WaitForTimestamp waits until region's cut reaches timestamp, until deadline,

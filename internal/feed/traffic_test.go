@@ -21,9 +21,12 @@ var entrySizeBytes = flag.Int("entry-size", 8, "the bytes of changes per entry; 
 
 type discardingView struct{}
 
-func (discardingView) ApplyChanges(topology.ShardID, iter.Seq[[]byte]) error { return nil }
-func (discardingView) ApplySnapshot(topology.ShardID, []byte) error          { return nil }
-func (discardingView) EncodeSnapshot(topology.ShardID) []byte                { return nil }
+func (discardingView) ApplyChanges(iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	return nil
+}
+
+func (discardingView) ApplySnapshot(topology.ShardID, []byte) error { return nil }
+func (discardingView) EncodeSnapshot(topology.ShardID) []byte       { return nil }
 
 // trafficCounter counts what a node sends and receives.
 type trafficCounter struct{ writeCount, sizeBytes atomic.Int64 }

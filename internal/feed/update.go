@@ -110,7 +110,7 @@ type Cursor struct {
 }
 
 // protocolVersion covers the framing and the payloads of all views.
-const protocolVersion = 3
+const protocolVersion = 4
 
 // subscription asks for one or more shards of one region.
 type subscription struct {

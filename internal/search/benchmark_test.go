@@ -1,6 +1,7 @@
 package search
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -8,26 +9,31 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/heap"
 	"github.com/sulvane/sunreach/internal/topology"
 )
+
+var shardCount = flag.Int("shards", 240, "the number of shards in BenchmarkFullSizeIndex")
 
 // BenchmarkFullSizeIndex uses 3M listings of 5,000 item types. Item type 1 has
 // 200,000 listings, and the rest follow a Zipf distribution.
 func BenchmarkFullSizeIndex(b *testing.B) {
 	const listingCount, assetCount, priceCount = 3_000_000, 5000, 1_000_000
+	heap.StartTuning(b.Context())
 	random := rand.New(rand.NewPCG(1, 2))
 	zipf := rand.NewZipf(random, 1.1, 10, assetCount-2)
-	shards := testLayout.ListShards()
-	getListingID := func(sequence int) uint64 { return topology.NewObjectID(shards[sequence%len(shards)], uint64(sequence)) }
+	layout := topology.Layout{{Name: "east", ShardCount: *shardCount}}
+	shards := layout.ListShards()
+	buildListingID := func(sequence int) uint64 { return topology.NewObjectID(shards[sequence%len(shards)], uint64(sequence)) }
 	appendListing := func(payload []byte, sequence int) []byte {
 		asset := catalog.AssetID(2 + zipf.Uint64())
 		if sequence%(listingCount/200_000) == 0 {
 			asset = 1
 		}
-		listing := generateListing(random, getListingID(sequence), asset, priceCount)
+		listing := generateListing(random, buildListingID(sequence), asset, priceCount)
 		return AppendListing(payload, &listing)
 	}
-	index := newTestIndex()
+	index := NewIndex(layout)
 	var loadDuration time.Duration
 	for shardIndex, shard := range shards {
 		var snapshot []byte
@@ -57,8 +63,10 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 		{"small_item", Query{Assets: []catalog.AssetID{4000}}, 0},
 		{"large_item", Query{Assets: category[:1]}, priceCount},
 		{"large_item_by_closing_in_price_range", Query{Assets: category[:1], IsSortedByClosing: true}, priceCount / 100},
+		{"small_category", Query{Assets: category[:20]}, priceCount},
 		{"category", Query{Assets: category}, priceCount},
 		{"everything", Query{MatchesAllAssets: true}, 0},
+		{"everything_in_price_range", Query{MatchesAllAssets: true}, priceCount},
 		{"everything_by_closing_in_price_range", Query{MatchesAllAssets: true, IsSortedByClosing: true}, 100},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
@@ -79,16 +87,33 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 			}
 		})
 	}
-	// One call applies about 32 changes at full load.
-	b.Run("32_changes", func(b *testing.B) {
-		var payload []byte
+	sequences, nextSequence := make([]int, listingCount), listingCount
+	for sequence := range sequences {
+		sequences[sequence] = sequence
+	}
+	// A region's batch has about 400 changes at full load.
+	b.Run("400_changes", func(b *testing.B) {
+		payloads := make([][]byte, len(shards))
 		for b.Loop() {
-			payload = payload[:0]
-			for range 16 {
-				sequence := random.IntN(listingCount/len(shards)) * len(shards)
-				payload = appendListing(AppendRemoval(payload, getListingID(sequence)), sequence)
+			b.StopTimer()
+			for shardIndex := range payloads {
+				payloads[shardIndex] = payloads[shardIndex][:0]
 			}
-			applyChanges(b, index, shards[0], payload)
+			for range 200 {
+				removed, added := random.IntN(listingCount), nextSequence
+				payloads[sequences[removed]%len(shards)] = AppendRemoval(payloads[sequences[removed]%len(shards)], buildListingID(sequences[removed]))
+				payloads[added%len(shards)] = appendListing(payloads[added%len(shards)], added)
+				sequences[removed], nextSequence = added, added+1
+			}
+			b.StartTimer()
+			failures := index.ApplyChanges(func(yield func(topology.ShardID, []byte) bool) {
+				for shardIndex := 0; shardIndex < len(shards) && yield(shards[shardIndex], payloads[shardIndex]); {
+					shardIndex++
+				}
+			})
+			if len(failures) > 0 {
+				b.Fatal(failures)
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -23,7 +24,7 @@ type storedListing struct {
 }
 
 type shardContents struct {
-	listings   map[uint64]storedListing
+	listings   flat.Map[uint64, storedListing]
 	arena      arena
 	prices     priceTable
 	generation uint16
@@ -40,7 +41,9 @@ type Index struct {
 	// shards is indexed by region, then by shard index.
 	shards [][]shardContents
 	books  map[catalog.AssetID][]*book
-	prices priceTable
+	// allBooks has the elements of books.
+	allBooks []*book
+	prices   priceTable
 	// edits is empty unless a writer holds mutex.
 	edits editBatch
 }
@@ -51,7 +54,7 @@ func NewIndex(layout topology.Layout) *Index {
 	for _, region := range layout {
 		shards := make([]shardContents, region.ShardCount)
 		for shardIndex := range shards {
-			shards[shardIndex].listings, shards[shardIndex].prices = map[uint64]storedListing{}, priceTable{}
+			shards[shardIndex].prices = priceTable{}
 		}
 		index.shards = append(index.shards, shards)
 	}
@@ -63,43 +66,41 @@ func (x *Index) getShard(shard topology.ShardID) *shardContents {
 }
 
 // ApplyChanges implements feed.View.
-func (x *Index) ApplyChanges(shard topology.ShardID, changes iter.Seq[[]byte]) error {
-	write := x.beginWrite(shard)
-	defer write.finishWrite()
-	for payload := range changes {
-		if err := write.applyPayload(payload); err != nil {
-			return err
-		}
+func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	write := x.beginWrite()
+	for shard, payload := range changes {
+		write.queuePayload(shard, payload)
 	}
-	return nil
+	return write.finishWrite()
 }
 
 // ApplySnapshot implements feed.View. It applies the difference in place, so
 // the shard's listings stay searchable, and each only moves forward.
 func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
-	write := x.beginWrite(shard)
-	defer write.finishWrite()
-	write.contents.generation++
-	if err := write.applyPayload(snapshot); err != nil {
-		return err
-	}
-	for listingID, stored := range write.contents.listings {
-		if stored.generation != write.contents.generation {
-			write.removeListing(listingID)
+	write, contents := x.beginWrite(), x.getShard(shard)
+	hadListings := contents.listings.Len() > 0
+	contents.generation++
+	write.queuePayload(shard, snapshot)
+	if write.applyItems(); hadListings && len(write.failures) == 0 {
+		var removals []byte
+		for body := range contents.arena.iterateStrings() {
+			if stored, _ := contents.listings.Get(getListingID(body)); stored.generation != contents.generation {
+				removals = AppendRemoval(removals, getListingID(body))
+			}
 		}
-		write.countItem()
+		write.queuePayload(shard, removals)
 	}
-	return nil
+	return write.finishWrite()[shard]
 }
 
 // EncodeSnapshot implements feed.View. It takes no lock, because it reads only
 // the shard's own contents, which nothing modifies during the call.
 func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
 	contents := x.getShard(shard)
-	snapshot := make([]byte, 0, len(contents.listings)*128)
-	for _, stored := range contents.listings {
+	snapshot := make([]byte, 0, contents.listings.Len()*128)
+	for body := range contents.arena.iterateStrings() {
 		header, bodyOffset := beginItem(snapshot, itemListing)
-		snapshot = finishItem(append(header, contents.arena.get(stored.location)...), bodyOffset)
+		snapshot = finishItem(append(header, body...), bodyOffset)
 	}
 	return contents.prices.appendRows(snapshot)
 }
@@ -112,7 +113,7 @@ func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
 	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	stored, exists := x.getShard(shard).listings[listingID]
+	stored, exists := x.getShard(shard).listings.Get(listingID)
 	if !exists {
 		return nil, false
 	}
@@ -126,7 +127,7 @@ func (x *Index) CountListings() int {
 	count := 0
 	for _, shards := range x.shards {
 		for index := range shards {
-			count += len(shards[index].listings)
+			count += shards[index].listings.Len()
 		}
 	}
 	return count

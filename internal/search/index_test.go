@@ -24,7 +24,7 @@ func newTestIndex() *Index { return NewIndex(testLayout) }
 
 func applyChanges(t testing.TB, index *Index, shard topology.ShardID, payload []byte) {
 	t.Helper()
-	if err := index.ApplyChanges(shard, slices.Values([][]byte{payload})); err != nil {
+	if err := index.ApplyChanges(maps.All(map[topology.ShardID][]byte{shard: payload}))[shard]; err != nil {
 		t.Fatal(err)
 	}
 }
@@ -123,14 +123,18 @@ func TestSearchMatchesFullScan(t *testing.T) {
 				continue
 			}
 			listing := generateListing(random, listingID, catalog.AssetID(1+random.IntN(1+random.IntN(4))), 400)
+			if random.IntN(20) == 0 {
+				// These make more books than one group holds.
+				listing.Asset = catalog.AssetID(5 + random.IntN(bookGroupSize))
+			}
 			if random.IntN(10) == 0 {
 				listing.Document = append(listing.Document, make([]byte, random.IntN(1500))...)
 			}
 			listings[listingID] = listing
 			payloads[shard] = AppendListing(payloads[shard], &listing)
 		}
-		for shard, payload := range payloads {
-			applyChanges(t, index, shard, payload)
+		if failures := index.ApplyChanges(maps.All(payloads)); len(failures) > 0 {
+			t.Fatal(failures)
 		}
 		checkRandomQueries(t, random, index, listings)
 		for _, shard := range shards {
@@ -163,6 +167,15 @@ func TestPriceHistorySumsShardsOnce(t *testing.T) {
 	put(1, 240+prices.RetentionHourCount, prices.NewSale(1, 1))
 	if rows := index.GetPriceHistory(market, 0, 1); len(rows) != 2 || rows[0].Hour != 241 {
 		t.Errorf("hourly rows = %+v, expected hour 240 to have expired", rows)
+	}
+}
+
+func TestMalformedChangesFailOnlyTheirShard(t *testing.T) {
+	index := newTestIndex()
+	listing := generateListing(rand.New(rand.NewPCG(1, 1)), topology.NewObjectID(1, 1), 1, 100)
+	failures := index.ApplyChanges(maps.All(map[topology.ShardID][]byte{0: {itemRemoval, 1, 0, 7}, 1: AppendListing(nil, &listing)}))
+	if len(failures) != 1 || failures[0] == nil || index.CountListings() != 1 {
+		t.Errorf("failures = %v with %d listings, expected a failure of shard 0 and the listing of shard 1", failures, index.CountListings())
 	}
 }
 

@@ -39,14 +39,14 @@ func AppendPriceRow(payload []byte, row *prices.Row) []byte {
 
 // putPriceRow adds to the world's totals the sales that the shard's row has
 // gained. A row only grows, so a repeated one changes nothing.
-func (w *writer) putPriceRow(body []byte) error {
+func (w *writer) putPriceRow(contents *shardContents, body []byte) error {
 	decoder := wire.NewDecoder(body)
 	row := prices.ReadRow(&decoder)
-	previous := w.contents.prices[row.Hour][row.Market]
+	previous := contents.prices[row.Hour][row.Market]
 	if decoder.Err() != nil || row.SaleCount <= previous.SaleCount {
 		return decoder.Err()
 	}
-	w.contents.prices.put(row)
+	contents.prices.put(row)
 	gained := row.Statistics
 	gained.SaleCount -= previous.SaleCount
 	gained.Quantity -= previous.Quantity

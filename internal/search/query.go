@@ -30,6 +30,12 @@ type Query struct {
 	IsShardExcluded func(topology.ShardID) bool
 }
 
+const (
+	typicalPageSize = 32
+	// bookGroupSize is the number of books whose seeks overlap.
+	bookGroupSize = 16
+)
+
 // maxNarrowAssetCount is the number of item types that a search covers in about 0.1 ms.
 const maxNarrowAssetCount = 64
 
@@ -53,19 +59,21 @@ func (x *Index) Search(query *Query, copyPage func([]Result)) *Key {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if query.MatchesAllAssets {
-		for _, books := range x.books {
-			page.scanBooks(books)
-		}
+		page.queueBooks(x.allBooks)
 	} else {
 		for _, asset := range query.Assets {
-			page.scanBooks(x.books[asset])
+			page.queueBooks(x.books[asset])
 		}
 	}
-	// Locating all documents before copying any lets their cache misses overlap.
+	page.scanQueuedBooks()
 	results := make([]Result, min(len(page.entries), query.Limit))
-	for index := range results {
-		found := &page.entries[index]
-		results[index] = Result{found.ListingID, getDocument(x.getShard(topology.GetObjectShard(found.ListingID)).arena.get(found.stored))}
+	slots := make([][]byte, 0, typicalPageSize)
+	for _, found := range page.entries[:len(results)] {
+		slots = append(slots, x.getShard(topology.GetObjectShard(found.ListingID)).arena.getSlot(found.stored))
+	}
+	prefetchSlots(slots)
+	for index, slot := range slots {
+		results[index] = Result{page.entries[index].ListingID, getDocument(readSlot(slot))}
 	}
 	copyPage(results)
 	if len(page.entries) > query.Limit {
@@ -83,10 +91,14 @@ type pageBuilder struct {
 	priceLower, priceUpper Key
 	// lower and upper bound the page's keys. They narrow as the page improves.
 	lower, upper Key
+	// The first queuedCount books are still to be scanned, from their seeks.
+	queuedBooks [bookGroupSize]*book
+	seeks       [bookGroupSize]seek
+	queuedCount int
 }
 
-func newPageBuilder(query *Query) *pageBuilder {
-	page := &pageBuilder{
+func newPageBuilder(query *Query) pageBuilder {
+	page := pageBuilder{
 		Query:      query,
 		entries:    make([]entry, 0, query.Limit+2),
 		priceLower: Key{Value: query.MinPrice, ListingID: 0},
@@ -106,35 +118,83 @@ func newPageBuilder(query *Query) *pageBuilder {
 	return page
 }
 
-func (p *pageBuilder) scanBooks(books []*book) {
+// queueBooks scans the books that match. Those that need a seek wait for a group of them.
+func (p *pageBuilder) queueBooks(books []*book) {
+	lower, upper, isDescending := p.getCandidateRange()
 	for _, current := range books {
+		list := &current.byPrice
+		if p.IsSortedByClosing && !p.hasPriceRange() {
+			list = &current.byClosing
+		}
+		start, isStartOutside := *lower, lower.IsLess(list.first)
+		if isDescending {
+			start, isStartOutside = *upper, list.last.IsLess(*upper)
+		}
 		switch {
-		case current.byPrice.length == 0, p.Currency != 0 && p.Currency != current.currency,
-			current.isAuction && p.ExcludesAuctions, !current.isAuction && p.ExcludesFixedPrice:
-		case !p.IsSortedByClosing:
-			current.byPrice.scan(p.lower, p.upper, p.IsDescending, p.offerEntry)
-		case p.isPriceRangeSelective(current):
-			current.byPrice.scan(p.priceLower, p.priceUpper, false, func(e entry) bool {
-				e.Value = e.otherValue
-				p.offerEntry(e)
-				return true
-			})
+		case list.length == 0, p.Currency != 0 && p.Currency != current.currency,
+			current.isAuction && p.ExcludesAuctions, !current.isAuction && p.ExcludesFixedPrice,
+			upper.IsLess(list.first), list.last.IsLess(*lower):
+		case isStartOutside:
+			p.scanBook(current)
 		default:
-			current.byClosing.scan(p.lower, p.upper, p.IsDescending, func(e entry) bool {
-				if e.otherValue < p.MinPrice || e.otherValue > p.MaxPrice {
-					return p.isInRange(e.Key)
-				}
-				return p.offerEntry(e)
-			})
+			p.queuedBooks[p.queuedCount], p.seeks[p.queuedCount] = current, newSeek(list, start)
+			if p.queuedCount++; p.queuedCount == bookGroupSize {
+				p.scanQueuedBooks()
+			}
 		}
 	}
 }
+
+// getCandidateRange returns the range that a book must have a key in, and the
+// direction of the seek. It is the price range, if the page's own is of closing times.
+func (p *pageBuilder) getCandidateRange() (lower, upper *Key, isDescending bool) {
+	if p.IsSortedByClosing && p.hasPriceRange() {
+		return &p.priceLower, &p.priceUpper, false
+	}
+	return &p.lower, &p.upper, p.IsDescending
+}
+
+// scanQueuedBooks runs the seeks at once, and scans only the books that have a key in range.
+func (p *pageBuilder) scanQueuedBooks() {
+	seeks := p.seeks[:p.queuedCount]
+	p.queuedCount = 0
+	findLeaves(seeks)
+	findEntries(seeks)
+	lower, upper, isDescending := p.getCandidateRange()
+	for index := range seeks {
+		if key, exists := seeks[index].getFirstKey(isDescending); exists && !key.IsLess(*lower) && !upper.IsLess(key) {
+			p.scanBook(p.queuedBooks[index])
+		}
+	}
+}
+
+func (p *pageBuilder) scanBook(current *book) {
+	switch {
+	case !p.IsSortedByClosing:
+		current.byPrice.scan(p.lower, p.upper, p.IsDescending, p.offerEntry)
+	case p.isPriceRangeSelective(current):
+		current.byPrice.scan(p.priceLower, p.priceUpper, false, func(e entry) bool {
+			e.Value = e.otherValue
+			p.offerEntry(e)
+			return true
+		})
+	default:
+		current.byClosing.scan(p.lower, p.upper, p.IsDescending, func(e entry) bool {
+			if e.otherValue < p.MinPrice || e.otherValue > p.MaxPrice {
+				return p.isInRange(e.Key)
+			}
+			return p.offerEntry(e)
+		})
+	}
+}
+
+func (p *pageBuilder) hasPriceRange() bool { return p.MinPrice > 1 || p.MaxPrice != math.MaxInt64 }
 
 // isPriceRangeSelective chooses the plan for a page sorted by closing time.
 // Visiting the price range costs matchCount entries. Filtering in closing
 // order costs about Limit * length / matchCount.
 func (p *pageBuilder) isPriceRangeSelective(current *book) bool {
-	if p.MinPrice <= 1 && p.MaxPrice == math.MaxInt64 {
+	if !p.hasPriceRange() {
 		return false
 	}
 	matchCount := current.byPrice.estimateCount(p.priceLower, p.priceUpper)

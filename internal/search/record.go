@@ -23,6 +23,8 @@ const (
 // of attributes and about 500 bytes of names and numbers.
 const maxListingSizeBytes = 2048
 
+const listingIDSizeBytes = 8
+
 // Listing is an open listing: what it is filtered and sorted by, and what a search returns.
 type Listing struct {
 	ID              uint64
@@ -54,14 +56,14 @@ func readItem(decoder *wire.Decoder) (kind byte, body []byte) {
 }
 
 // AppendListing appends to a payload an item that adds or replaces listing.
-// The first byte of its body is the offset of the document.
+// Its body begins with the ID, like a removal's, and the offset of the document.
 func AppendListing(payload []byte, listing *Listing) []byte {
 	payload, bodyOffset := beginItem(payload, itemListing)
-	payload = wire.AppendBool(binary.LittleEndian.AppendUint64(append(payload, 0), listing.ID), listing.IsAuction)
+	payload = wire.AppendBool(append(binary.LittleEndian.AppendUint64(payload, listing.ID), 0), listing.IsAuction)
 	for _, value := range [...]int64{int64(listing.Asset), int64(listing.Currency), listing.UnitPrice, int64(listing.ClosesAt)} {
 		payload = binary.AppendUvarint(payload, uint64(value))
 	}
-	payload[bodyOffset] = byte(len(payload) - bodyOffset)
+	payload[bodyOffset+listingIDSizeBytes] = byte(len(payload) - bodyOffset)
 	return finishItem(append(payload, listing.Document...), bodyOffset)
 }
 
@@ -74,9 +76,9 @@ func AppendRemoval(payload []byte, listingID uint64) []byte {
 // decodeListing parses an item's body. Document aliases body.
 func decodeListing(body []byte) (Listing, error) {
 	decoder := wire.NewDecoder(body)
-	documentOffset := int(decoder.ReadUint8())
+	listingID, documentOffset := decoder.ReadUint64(), int(decoder.ReadUint8())
 	listing := Listing{
-		ID:        decoder.ReadUint64(),
+		ID:        listingID,
 		IsAuction: decoder.ReadBool(),
 		Asset:     catalog.AssetID(decoder.ReadUvarint()),
 		Currency:  catalog.AssetID(decoder.ReadUvarint()),
@@ -91,4 +93,7 @@ func decodeListing(body []byte) (Listing, error) {
 }
 
 // getDocument returns the document of a body that decodeListing has accepted.
-func getDocument(body []byte) []byte { return body[body[0]:] }
+func getDocument(body []byte) []byte { return body[body[listingIDSizeBytes]:] }
+
+// getListingID reads the body of an itemListing or itemRemoval.
+func getListingID(body []byte) uint64 { return binary.LittleEndian.Uint64(body) }

@@ -63,9 +63,12 @@ func (p *leafPool) release(entries []entry) {
 type sortedList struct {
 	leaves []leaf
 	length int
+	// first and last are the extreme keys of a list that is not empty. They let a
+	// search of many lists skip most without reading a leaf.
+	first, last Key
 }
 
-// findLeaf returns the index of the leaf that key belongs in. The list must not be empty.
+// findLeaf returns the index of the leaf that key belongs in. It is zero in an empty list.
 func (s *sortedList) findLeaf(key Key) int {
 	low, high := 1, len(s.leaves)
 	for low < high {
@@ -76,6 +79,15 @@ func (s *sortedList) findLeaf(key Key) int {
 		}
 	}
 	return low - 1
+}
+
+// findLeafNear is findLeaf, but fast if the result is expectedIndex.
+func (s *sortedList) findLeafNear(key Key, expectedIndex int) int {
+	if expectedIndex < len(s.leaves) && (expectedIndex == 0 || !key.IsLess(s.leaves[expectedIndex].lowerBound)) &&
+		(expectedIndex+1 == len(s.leaves) || key.IsLess(s.leaves[expectedIndex+1].lowerBound)) {
+		return expectedIndex
+	}
+	return s.findLeaf(key)
 }
 
 // findEntry returns the index of the first of entries that is not less than
@@ -89,11 +101,11 @@ func findEntry(entries []entry, key Key) int {
 	return len(entries)
 }
 
-func (s *sortedList) insert(added entry, pool *leafPool) {
+// insert adds an entry to the leaf that it belongs in, which is zero in an empty list.
+func (s *sortedList) insert(leafIndex int, added entry, pool *leafPool) {
 	if len(s.leaves) == 0 {
 		s.leaves = []leaf{{}}
 	}
-	leafIndex := s.findLeaf(added.Key)
 	if full := s.leaves[leafIndex].entries; len(full) == leafCapacity {
 		upper := append(pool.allocate(), full[leafCapacity/2:]...)
 		s.leaves[leafIndex].entries = full[:leafCapacity/2]
@@ -104,25 +116,35 @@ func (s *sortedList) insert(added entry, pool *leafPool) {
 	}
 	entries := &s.leaves[leafIndex].entries
 	*entries = slices.Insert(*entries, findEntry(*entries, added.Key), added)
+	if s.length == 0 || added.IsLess(s.first) {
+		s.first = added.Key
+	}
+	if s.length == 0 || s.last.IsLess(added.Key) {
+		s.last = added.Key
+	}
 	s.length++
 }
 
-// remove deletes the entry with key, which must be present.
-func (s *sortedList) remove(key Key, pool *leafPool) {
-	leafIndex := s.findLeaf(key)
+// remove deletes the entry with key, which must be present in the given leaf.
+func (s *sortedList) remove(leafIndex int, key Key, pool *leafPool) {
 	entries := &s.leaves[leafIndex].entries
 	index := findEntry(*entries, key)
 	*entries = slices.Delete(*entries, index, index+1)
 	s.length--
-	switch {
-	case len(*entries) == 0:
-	case leafIndex > 0 && len(s.leaves[leafIndex-1].entries)+len(*entries) <= leafCapacity/2:
-		s.leaves[leafIndex-1].entries = append(s.leaves[leafIndex-1].entries, *entries...)
-	default:
-		return
+	if canMerge := leafIndex > 0 && len(s.leaves[leafIndex-1].entries)+len(*entries) <= leafCapacity/2; canMerge || len(*entries) == 0 {
+		if canMerge {
+			s.leaves[leafIndex-1].entries = append(s.leaves[leafIndex-1].entries, *entries...)
+		}
+		pool.release(*entries)
+		s.leaves = slices.Delete(s.leaves, leafIndex, leafIndex+1)
 	}
-	pool.release(*entries)
-	s.leaves = slices.Delete(s.leaves, leafIndex, leafIndex+1)
+	if s.length > 0 && key == s.first {
+		s.first = s.leaves[0].entries[0].Key
+	}
+	if s.length > 0 && key == s.last {
+		lastEntries := s.leaves[len(s.leaves)-1].entries
+		s.last = lastEntries[len(lastEntries)-1].Key
+	}
 }
 
 // estimateCount estimates the number of entries with keys in [lower, upper].

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/wire"
 )
@@ -19,78 +20,129 @@ const (
 	wideLockedItemCount = 64 * lockedItemCount
 )
 
-// writer modifies one shard, and yields the Index's locks at intervals.
+// queuedItem is an item of a payload, which its body aliases.
+type queuedItem struct {
+	shard topology.ShardID
+	kind  byte
+	body  []byte
+	// listings is the shard's map, or nil if the item is not about a listing.
+	listings *flat.Map[uint64, storedListing]
+}
+
+// writer applies items in groups, and holds the Index's mutex only during each.
+// Nothing else modifies its shards, so it reads their contents without it.
 type writer struct {
 	*Index
-	shard     topology.ShardID
-	contents  *shardContents
-	itemCount int
+	items      []queuedItem
+	itemBuffer [lockedItemCount]queuedItem
+	groupCount int
+	failures   map[topology.ShardID]error
+	// checksum keeps the compiler from removing the loads of prefetchListings.
+	checksum uint64
 }
 
-func (x *Index) beginWrite(shard topology.ShardID) *writer {
+func (x *Index) beginWrite() *writer {
 	x.wideMutex.Lock()
-	x.mutex.Lock()
-	return &writer{Index: x, shard: shard, contents: x.getShard(shard)}
+	write := &writer{Index: x}
+	write.items = write.itemBuffer[:0]
+	return write
 }
 
-func (w *writer) finishWrite() {
-	w.edits.apply()
-	w.mutex.Unlock()
+// finishWrite returns an error for each shard that had a malformed item.
+func (w *writer) finishWrite() map[topology.ShardID]error {
+	w.applyItems()
 	w.wideMutex.Unlock()
+	return w.failures
 }
 
-// countItem admits the searches that are waiting, at intervals.
-func (w *writer) countItem() {
-	if w.itemCount++; w.itemCount%lockedItemCount != 0 {
-		return
+func (w *writer) recordFailure(shard topology.ShardID, err error) {
+	if w.failures == nil {
+		w.failures = map[topology.ShardID]error{}
+	}
+	w.failures[shard] = err
+}
+
+func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
+	for decoder := wire.NewDecoder(payload); decoder.Len() > 0; {
+		item := queuedItem{shard: shard}
+		if item.kind, item.body = readItem(&decoder); item.kind == itemListing || item.kind == itemRemoval {
+			if item.listings = &w.getShard(shard).listings; len(item.body) < listingIDSizeBytes {
+				decoder.Fail()
+			}
+		}
+		if err := decoder.Err(); err != nil {
+			w.recordFailure(shard, err)
+		} else if w.items = append(w.items, item); len(w.items) == lockedItemCount {
+			w.applyItems()
+		}
+	}
+}
+
+// prefetchListings warms the cache with the items' map slots, and then with their stored listings.
+func (w *writer) prefetchListings() {
+	for index := range w.items {
+		if item := &w.items[index]; item.listings != nil {
+			w.checksum += item.listings.Prefetch(getListingID(item.body))
+		}
+	}
+	slots := make([][]byte, 0, lockedItemCount)
+	for index := range w.items {
+		if item := &w.items[index]; item.listings != nil {
+			if stored, exists := item.listings.Get(getListingID(item.body)); exists {
+				slots = append(slots, w.getShard(item.shard).arena.getSlot(stored.location))
+			}
+		}
+	}
+	prefetchSlots(slots)
+}
+
+// applyItems applies the queued items, and admits the searches that are waiting.
+func (w *writer) applyItems() {
+	w.prefetchListings()
+	w.mutex.Lock()
+	for _, item := range w.items {
+		if err := w.applyItem(item); err != nil {
+			w.recordFailure(item.shard, err)
+		}
 	}
 	w.edits.apply()
 	w.mutex.Unlock()
-	if w.itemCount%wideLockedItemCount == 0 {
+	w.items = w.items[:0]
+	if w.groupCount++; w.groupCount%(wideLockedItemCount/lockedItemCount) == 0 {
 		w.wideMutex.Unlock()
 		w.wideMutex.Lock()
 	}
-	w.mutex.Lock()
 }
 
-func (w *writer) applyPayload(payload []byte) error {
-	for decoder := wire.NewDecoder(payload); decoder.Len() > 0; w.countItem() {
-		var err error
-		switch kind, body := readItem(&decoder); {
-		case decoder.Err() != nil:
-			err = decoder.Err()
-		case kind == itemListing:
-			err = w.putListing(body)
-		case kind == itemRemoval:
-			idDecoder := wire.NewDecoder(body)
-			w.removeListing(idDecoder.ReadUint64())
-		case kind == itemPriceRow:
-			err = w.putPriceRow(body)
-		default:
-			err = fmt.Errorf("item has unknown kind=%d", kind)
-		}
-		if err != nil {
-			return err
-		}
+func (w *writer) applyItem(item queuedItem) error {
+	switch contents := w.getShard(item.shard); item.kind {
+	case itemListing:
+		return w.putListing(item.shard, item.body)
+	case itemRemoval:
+		w.removeListing(contents, getListingID(item.body))
+		return nil
+	case itemPriceRow:
+		return w.putPriceRow(contents, item.body)
+	default:
+		return fmt.Errorf("item has unknown kind=%d", item.kind)
 	}
-	return nil
 }
 
-func (w *writer) putListing(body []byte) error {
+func (w *writer) putListing(shard topology.ShardID, body []byte) error {
 	listing, err := decodeListing(body)
 	if err != nil {
 		return err
 	}
-	if topology.GetObjectShard(listing.ID) != w.shard {
+	if topology.GetObjectShard(listing.ID) != shard {
 		return fmt.Errorf("listing id=%d belongs to another shard", listing.ID)
 	}
-	contents := w.contents
-	stored, exists := contents.listings[listing.ID]
+	contents := w.getShard(shard)
+	stored, exists := contents.listings.Get(listing.ID)
 	var previous Listing
 	if exists {
 		previousBody := contents.arena.get(stored.location)
 		if bytes.Equal(previousBody, body) {
-			contents.listings[listing.ID] = storedListing{stored.location, contents.generation}
+			contents.listings.Set(listing.ID, storedListing{stored.location, contents.generation})
 			return nil
 		}
 		previous, _ = decodeListing(previousBody) // It was validated when it was stored.
@@ -102,19 +154,19 @@ func (w *writer) putListing(body []byte) error {
 		}
 		w.queueEdits(&listing, updated)
 	}
-	contents.listings[listing.ID] = storedListing{updated, contents.generation}
+	contents.listings.Set(listing.ID, storedListing{updated, contents.generation})
 	return nil
 }
 
-func (w *writer) removeListing(listingID uint64) {
-	stored, exists := w.contents.listings[listingID]
+func (w *writer) removeListing(contents *shardContents, listingID uint64) {
+	stored, exists := contents.listings.Get(listingID)
 	if !exists {
 		return
 	}
-	listing, _ := decodeListing(w.contents.arena.get(stored.location)) // It was validated when it was stored.
+	listing, _ := decodeListing(contents.arena.get(stored.location)) // It was validated when it was stored.
 	w.queueEdits(&listing, location{})
-	w.contents.arena.free(stored.location)
-	delete(w.contents.listings, listingID)
+	contents.arena.free(stored.location)
+	contents.listings.Delete(listingID)
 }
 
 func hasSameEntries(a, b *Listing) bool {
@@ -136,6 +188,6 @@ func (w *writer) findOrCreateBook(asset, currency catalog.AssetID, isAuction boo
 		return books[index]
 	}
 	created := &book{currency: currency, isAuction: isAuction}
-	w.books[asset] = append(books, created)
+	w.books[asset], w.allBooks = append(books, created), append(w.allBooks, created)
 	return created
 }
