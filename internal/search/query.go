@@ -135,7 +135,7 @@ func (p *pageBuilder) queueBooks(books []*book) {
 			current.isAuction && p.ExcludesAuctions, !current.isAuction && p.ExcludesFixedPrice,
 			upper.IsLess(list.first), list.last.IsLess(*lower):
 		case isStartOutside:
-			p.scanBook(current)
+			p.scanBook(current, list.findScanStart(start, isDescending))
 		default:
 			p.queuedBooks[p.queuedCount], p.seeks[p.queuedCount] = current, newSeek(list, start)
 			if p.queuedCount++; p.queuedCount == bookGroupSize {
@@ -163,23 +163,29 @@ func (p *pageBuilder) scanQueuedBooks() {
 	lower, upper, isDescending := p.getCandidateRange()
 	for index := range seeks {
 		if key, exists := seeks[index].getFirstKey(isDescending); exists && !key.IsLess(*lower) && !upper.IsLess(key) {
-			p.scanBook(p.queuedBooks[index])
+			p.scanBook(p.queuedBooks[index], seeks[index].position)
 		}
 	}
 }
 
-func (p *pageBuilder) scanBook(current *book) {
+// scanBook scans a book in whose candidate range nothing precedes start.
+func (p *pageBuilder) scanBook(current *book, start position) {
 	switch {
 	case !p.IsSortedByClosing:
-		current.byPrice.scan(p.lower, p.upper, p.IsDescending, p.offerEntry)
+		current.byPrice.scan(start, p.lower, p.upper, p.IsDescending, p.offerEntry)
 	case p.isPriceRangeSelective(current):
-		current.byPrice.scan(p.priceLower, p.priceUpper, false, func(e entry) bool {
+		current.byPrice.scan(start, p.priceLower, p.priceUpper, false, func(e entry) bool {
 			e.Value = e.otherValue
 			p.offerEntry(e)
 			return true
 		})
 	default:
-		current.byClosing.scan(p.lower, p.upper, p.IsDescending, func(e entry) bool {
+		if p.hasPriceRange() && p.IsDescending {
+			start = current.byClosing.findScanStart(p.upper, true)
+		} else if p.hasPriceRange() {
+			start = current.byClosing.findScanStart(p.lower, false)
+		}
+		current.byClosing.scan(start, p.lower, p.upper, p.IsDescending, func(e entry) bool {
 			if e.otherValue < p.MinPrice || e.otherValue > p.MaxPrice {
 				return p.isInRange(e.Key)
 			}

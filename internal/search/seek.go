@@ -9,7 +9,8 @@ type seek struct {
 	key  Key
 	// The result is among the candidateCount leaves from leafIndex on, and then
 	// among the candidateCount entries from entryIndex on.
-	leafIndex, entryIndex, candidateCount int
+	position
+	candidateCount int
 	// entries are those of the leaf, once it is found.
 	entries []entry
 }

@@ -157,24 +157,45 @@ func (s *sortedList) estimateRank(key Key) int {
 	return leafIndex*s.length/len(s.leaves) + findEntry(s.leaves[leafIndex].entries, key)
 }
 
-// scan calls visit for the entries with keys in [lower, upper], in ascending or
-// descending order, until it returns false. The list must not be empty.
-func (s *sortedList) scan(lower, upper Key, isDescending bool, visit func(entry) bool) {
+// position addresses an entry of a list.
+type position struct{ leafIndex, entryIndex int }
+
+// findScanStart returns the first position, in scan order, of the leaf that key belongs in.
+func (s *sortedList) findScanStart(key Key, isDescending bool) position {
+	var start position
+	if !key.IsLess(s.first) {
+		start.leafIndex = s.findLeafNear(key, len(s.leaves)-1)
+	}
 	if isDescending {
-		for leafIndex := s.findLeaf(upper); leafIndex >= 0; leafIndex-- {
-			for _, current := range slices.Backward(s.leaves[leafIndex].entries) {
+		start.entryIndex = len(s.leaves[start.leafIndex].entries) - 1
+	}
+	return start
+}
+
+// scan calls visit for the entries from start on with keys in [lower, upper], in
+// ascending or descending order, until it returns false.
+func (s *sortedList) scan(start position, lower, upper Key, isDescending bool, visit func(entry) bool) {
+	entries := s.leaves[start.leafIndex].entries
+	if isDescending {
+		for leafIndex, entries := start.leafIndex, entries[:start.entryIndex+1]; ; entries = s.leaves[leafIndex].entries {
+			for _, current := range slices.Backward(entries) {
 				if !upper.IsLess(current.Key) && (current.IsLess(lower) || !visit(current)) {
 					return
 				}
 			}
+			if leafIndex--; leafIndex < 0 {
+				return
+			}
 		}
-		return
 	}
-	for leafIndex := s.findLeaf(lower); leafIndex < len(s.leaves); leafIndex++ {
-		for _, current := range s.leaves[leafIndex].entries {
+	for leafIndex, entries := start.leafIndex, entries[start.entryIndex:]; ; entries = s.leaves[leafIndex].entries {
+		for _, current := range entries {
 			if !current.IsLess(lower) && (upper.IsLess(current.Key) || !visit(current)) {
 				return
 			}
+		}
+		if leafIndex++; leafIndex == len(s.leaves) {
+			return
 		}
 	}
 }
