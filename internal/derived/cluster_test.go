@@ -167,6 +167,7 @@ func TestDerivedDataOnCluster(t *testing.T) {
 		{"WatchesFollowChanges", checkWatches},
 		{"HTTPServesEveryQuery", checkHTTP},
 		{"NodeWithoutIndexRelaysAndFailsOver", checkRelay},
+		{"LeaderboardHonorsTokens", checkLeaderboardTokens},
 		{"LeaderboardRecoversAfterAllLeadersFall", checkRescan},
 		{"PartitionMarksDataAndHealCatchesUp", checkPartition},
 		{"RestartOfAllNodesRebuildsEverything", checkRebuild},
@@ -285,6 +286,32 @@ func checkRelay(w *testWorld) {
 	w.requireNoError(w.cluster.Resume(peer.ID))
 	if err != nil || !slices.Equal(listIDs(page), []uint64{listingID}) {
 		w.Errorf("page = %v while an index node is paused, expected listing %d: err=%v", page, listingID, err)
+	}
+}
+
+// checkLeaderboardTokens raises one score and asks the nodes in turn, each with the previous answer's token.
+func checkLeaderboardTokens(w *testWorld) {
+	const seller, buyer, unitPrice = remoteRegion + ":700", remoteRegion + ":701", 9
+	w.mint(buyer, "gold", 1000)
+	listingID := w.createListing(seller, "obsidian_ore", unitPrice)
+	request := &sunreachv1.GetLeaderboardRequest{Kind: "top_sellers", Currency: "gold", Region: remoteRegion}
+	var minScore int64
+	for index, node := range w.nodes[len(w.nodes)-10:] {
+		if w.buy(buyer, listingID, 1); index%5 == 0 {
+			request.ConsistencyToken, minScore = w.session.GetToken(), int64(index+1)*unitPrice
+		}
+		w.waitOnNodes([]topology.Node{node}, func(market sunreachv1.MarketServiceClient) error {
+			board, err := market.GetLeaderboard(w.ctx, request)
+			if err != nil || board.GetRegions()[0].GetStale() {
+				return fmt.Errorf("leaderboard = %v, expected one that is not stale: err=%w", board, err)
+			}
+			rank := slices.IndexFunc(board.GetEntries(), func(entry *sunreachv1.LeaderboardEntry) bool { return entry.GetPlayer() == seller })
+			if rank < 0 || board.GetEntries()[rank].GetScore() < minScore {
+				w.Fatalf("leaderboard = %v, expected %s with at least %d", board, seller, minScore)
+			}
+			request.ConsistencyToken, minScore = board.GetConsistencyToken(), board.GetEntries()[rank].GetScore()
+			return nil
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/feed"
+	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/leaderboard"
 	"github.com/sulvane/sunreach/internal/search"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -65,6 +66,13 @@ func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *eco
 	}
 }
 
+// getSummaryRound returns the start of the summaryInterval that contains timestamp.
+// A shard's summary of a round is that after its first entry, on every replica.
+// So two nodes that have the same round have the same ranking.
+func getSummaryRound(timestamp hlc.Timestamp) hlc.Timestamp {
+	return timestamp - timestamp%hlc.Timestamp(summaryInterval.Microseconds())
+}
+
 // OnApply implements shard.Observer.
 func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.Output) {
 	p := s.publishers[shard]
@@ -82,6 +90,12 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	for rowIndex := range output.PriceChanges {
 		p.payload = search.AppendPriceRow(p.payload, &output.PriceChanges[rowIndex])
 	}
+	if round := getSummaryRound(output.Timestamp); round > getSummaryRound(p.position.Timestamp) {
+		if summary, isComplete := p.tracker.EncodeSummary(*s.floors.Load()); isComplete {
+			// The shard exists, so it cannot fail.
+			_ = s.mirror.Receive(feed.Update{Kind: feed.KindSummary, Shard: shard, Position: feed.Position{Index: index, Timestamp: round}, Data: summary})
+		}
+	}
 	previousIndex := p.position.Index
 	p.position = feed.Position{Index: index, Timestamp: output.Timestamp}
 	// After a gap the local source counts as stalled, so the Mirror takes the
@@ -98,21 +112,14 @@ func (s *Service) OnReset(shard topology.ShardID) {
 	p.tracker, p.nextTracker, p.encoder = nil, nil, listingEncoder{}
 }
 
-// publishSummaries publishes the top players of each local replica, and starts
-// in group the rescans that are due.
-func (s *Service) publishSummaries(ctx context.Context, group *sync.WaitGroup) {
-	floors := s.getFloors(ctx)
+// startRescans starts in group the rescans that are due.
+func (s *Service) startRescans(ctx context.Context, group *sync.WaitGroup) {
 	for shard, p := range s.publishers {
 		p.mutex.Lock()
-		if p.tracker != nil {
-			if summary, isComplete := p.tracker.EncodeSummary(floors); isComplete {
-				_ = s.mirror.Receive(feed.Update{Kind: feed.KindSummary, Shard: shard, Position: p.position, Data: summary}) // The shard exists.
-			}
-			if p.nextTracker == nil && p.tracker.NeedsRescan() {
-				next := &leaderboard.Tracker{}
-				p.nextTracker = next
-				group.Go(func() { s.rescanScores(ctx, shard, next) })
-			}
+		if p.tracker != nil && p.nextTracker == nil && p.tracker.NeedsRescan() {
+			next := &leaderboard.Tracker{}
+			p.nextTracker = next
+			group.Go(func() { s.rescanScores(ctx, shard, next) })
 		}
 		p.mutex.Unlock()
 	}

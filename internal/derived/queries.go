@@ -53,7 +53,7 @@ func (s *Service) readLocally(ctx context.Context, request *sunreachv1.ReadReque
 	case *sunreachv1.ReadRequest_GetPriceHistory:
 		return s.readPriceHistory(ctx, query.GetPriceHistory)
 	case *sunreachv1.ReadRequest_GetLeaderboard:
-		return s.readLeaderboard(query.GetLeaderboard)
+		return s.readLeaderboard(ctx, query.GetLeaderboard)
 	default:
 		return protocol.BuildReadError(command.CodeInvalidArgument, "query of type %T is not on derived data", query)
 	}

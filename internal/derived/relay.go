@@ -32,8 +32,8 @@ const (
 const (
 	// relayHedgeDelay is how long a query waits for one peer before it is sent to the next too.
 	relayHedgeDelay = 50 * time.Millisecond
-	// relayTimeout covers the hedges and a wait for a consistency token.
-	relayTimeout = 2 * maxTokenWait
+	// relayTimeout covers the hedges and the longest wait for a consistency token.
+	relayTimeout = maxRankingWait + relayPeerCount*relayHedgeDelay
 	// relayKeepaliveInterval is gRPC's minimum.
 	relayKeepaliveInterval = 10 * time.Second
 	// relayWindowSizeBytes is static, which saves the pings that would estimate it.

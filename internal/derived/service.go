@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/feed"
+	"github.com/sulvane/sunreach/internal/leaderboard"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/search"
 	"github.com/sulvane/sunreach/internal/shard"
@@ -49,7 +50,8 @@ type Service struct {
 	mirror  *feed.Mirror
 	// publishers has an element for each shard of the world, and is never modified.
 	publishers map[topology.ShardID]*publisher
-	// role is never nil.
+	// floors and role are never nil.
+	floors     atomic.Pointer[leaderboard.Rankings]
 	role       atomic.Pointer[role]
 	rankings   rankingCache
 	watches    watchHub
@@ -60,6 +62,7 @@ type Service struct {
 func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
 	s := &Service{layout: layout, backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
 	s.role.Store(&role{})
+	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex(layout)
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
 	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, topics: map[watchTarget]*topic{}}
@@ -91,7 +94,8 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 	group.Go(func() {
 		runPeriodically(ctx, summaryInterval, func(time.Time) {
 			s.role.Load().connectPeers()
-			s.publishSummaries(ctx, &group)
+			s.startRescans(ctx, &group)
+			s.floors.Store(new(s.getFloors(ctx)))
 		})
 	})
 	return func() {

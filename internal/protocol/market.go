@@ -178,6 +178,7 @@ type LeaderboardQuery struct {
 	Board   leaderboard.Board
 	Regions topology.RegionSet
 	Limit   int
+	Token   token.Token
 }
 
 // TranslateLeaderboardQuery validates request.
@@ -190,6 +191,7 @@ func (t *Translator) TranslateLeaderboardQuery(request *sunreachv1.GetLeaderboar
 		},
 		Regions: t.findRegions(request.GetRegion()),
 		Limit:   int(checkRange(t, "limit", cmp.Or(request.GetLimit(), leaderboard.MaxEntryCount), 1, leaderboard.MaxEntryCount)),
+		Token:   t.parseToken(request.GetConsistencyToken()),
 	}
 	return query, t.failure
 }

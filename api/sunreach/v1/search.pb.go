@@ -401,9 +401,12 @@ type GetLeaderboardRequest struct {
 	// Empty for the global leaderboard.
 	Region string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	// The default and the limit are 100.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The ranking is at least as recent as this token, except in the regions that
+	// it marks as stale. The token of a write can take a second to reach.
+	ConsistencyToken string `protobuf:"bytes,5,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetLeaderboardRequest) Reset() {
@@ -464,13 +467,22 @@ func (x *GetLeaderboardRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *GetLeaderboardRequest) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
+}
+
 // Leaderboard ranks players by descending score.
 type Leaderboard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*LeaderboardEntry    `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	Regions       []*LeaderboardRegion   `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*LeaderboardEntry    `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Regions []*LeaderboardRegion   `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	// Pass it to the next query, so that no node answers with an older ranking.
+	ConsistencyToken string `protobuf:"bytes,3,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Leaderboard) Reset() {
@@ -515,6 +527,13 @@ func (x *Leaderboard) GetRegions() []*LeaderboardRegion {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *Leaderboard) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
 }
 
 // LeaderboardEntry is one ranked player.
@@ -761,15 +780,17 @@ const file_sunreach_v1_search_proto_rawDesc = "" +
 	"\bturnover\x18\x04 \x01(\x03R\bturnover\x12$\n" +
 	"\x0emin_unit_price\x18\x05 \x01(\x03R\fminUnitPrice\x12$\n" +
 	"\x0emax_unit_price\x18\x06 \x01(\x03R\fmaxUnitPrice\x12,\n" +
-	"\x12average_unit_price\x18\a \x01(\x03R\x10averageUnitPrice\"u\n" +
+	"\x12average_unit_price\x18\a \x01(\x03R\x10averageUnitPrice\"\xa2\x01\n" +
 	"\x15GetLeaderboardRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x80\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12+\n" +
+	"\x11consistency_token\x18\x05 \x01(\tR\x10consistencyToken\"\xad\x01\n" +
 	"\vLeaderboard\x127\n" +
 	"\aentries\x18\x01 \x03(\v2\x1d.sunreach.v1.LeaderboardEntryR\aentries\x128\n" +
-	"\aregions\x18\x02 \x03(\v2\x1e.sunreach.v1.LeaderboardRegionR\aregions\"j\n" +
+	"\aregions\x18\x02 \x03(\v2\x1e.sunreach.v1.LeaderboardRegionR\aregions\x12+\n" +
+	"\x11consistency_token\x18\x03 \x01(\tR\x10consistencyToken\"j\n" +
 	"\x10LeaderboardEntry\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x16\n" +
 	"\x06player\x18\x02 \x01(\tR\x06player\x12\x14\n" +
