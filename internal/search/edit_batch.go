@@ -1,5 +1,7 @@
 package search
 
+import "github.com/sulvane/sunreach/internal/prefetch"
+
 // entriesPerCacheLine assumes lines of 64 bytes.
 const entriesPerCacheLine = 2
 
@@ -7,11 +9,10 @@ const entriesPerCacheLine = 2
 // misses, one after the other. Those of different edits can overlap.
 type editBatch struct {
 	// entries are inserted into the list of the seek with the same index, or removed if their location is zero.
-	entries []entry
-	seeks   []seek
-	leaves  leafPool
-	// checksum keeps the compiler from removing the loads of prefetchLeaves.
-	checksum int64
+	entries    []entry
+	seeks      []seek
+	leaves     leafPool
+	prefetches prefetch.Queue
 }
 
 func (b *editBatch) add(list *sortedList, changed entry) {
@@ -35,12 +36,11 @@ func (b *editBatch) apply() {
 // prefetchLeaves finds the edits' leaves, and warms the cache with them.
 func (b *editBatch) prefetchLeaves() {
 	findLeaves(b.seeks)
-	var checksum int64
 	for index := range b.seeks {
 		entries := b.seeks[index].entries
 		for offset := 0; offset < len(entries); offset += entriesPerCacheLine {
-			checksum += entries[offset].Value
+			prefetch.AddLine(&b.prefetches, &entries[offset])
 		}
 	}
-	b.checksum = checksum
+	b.prefetches.Flush()
 }

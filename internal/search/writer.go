@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/prefetch"
 	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/wire"
 )
@@ -37,8 +38,7 @@ type writer struct {
 	itemBuffer [lockedItemCount]queuedItem
 	groupCount int
 	failures   map[topology.ShardID]error
-	// checksum keeps the compiler from removing the loads of prefetchListings.
-	checksum uint64
+	prefetches prefetch.Queue
 }
 
 func (x *Index) beginWrite() *writer {
@@ -82,9 +82,10 @@ func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
 func (w *writer) prefetchListings() {
 	for index := range w.items {
 		if item := &w.items[index]; item.listings != nil {
-			w.checksum += item.listings.Prefetch(getListingID(item.body))
+			item.listings.Prefetch(&w.prefetches, getListingID(item.body))
 		}
 	}
+	w.prefetches.Flush()
 	slots := make([][]byte, 0, lockedItemCount)
 	for index := range w.items {
 		if item := &w.items[index]; item.listings != nil {
