@@ -99,8 +99,7 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 // PrepareLookup returns nil if memory decides the command. Otherwise it
 // returns a function, safe to call on any goroutine, that reads the evidence
 // for EntryBuilder.AddCommand from disk.
-func (s *State) PrepareLookup(encoded []byte) func(kv.Reader) ([]byte, error) {
-	header := command.Peek(encoded)
+func (s *State) PrepareLookup(header command.Header) func(kv.Reader) ([]byte, error) {
 	lookUpKey := s.keys.PrepareLookup(header.Key)
 	if header.Operation == command.OperationCompensate {
 		return s.prepareCompensationLookup(header, lookUpKey)

@@ -219,7 +219,7 @@ func (w *world) commitEntry(shard *testShard) {
 func (w *world) queueCommand(request *command.Command) *testShard {
 	shard, encoded := w.byID[w.layout.GetPlayerShard(request.Player)], request.Append(nil)
 	var evidence []byte
-	if lookup := shard.leader.state.PrepareLookup(encoded); lookup != nil {
+	if lookup := shard.leader.state.PrepareLookup(command.Peek(encoded)); lookup != nil {
 		var err error
 		evidence, err = lookup(shard.leader.store)
 		requireNoError(w.t, err)

@@ -125,7 +125,7 @@ func (w *testWorld) executeWrite(request *sunreachv1.WriteRequest) command.Resul
 	var builder economy.EntryBuilder
 	var evidence []byte
 	id, encoded := w.world.Regions.GetPlayerShard(translated.Player), translated.Append(nil)
-	if lookup := w.states[id].PrepareLookup(encoded); lookup != nil {
+	if lookup := w.states[id].PrepareLookup(command.Peek(encoded)); lookup != nil {
 		var err error
 		if evidence, err = lookup(w.stores[id]); err != nil {
 			w.t.Fatal(err)

@@ -24,6 +24,8 @@ const (
 	maxProposalCount = 3
 	// maxLookupCount bounds a shard's disk lookups, queued and running.
 	maxLookupCount = 1 << 16
+	// maxOverLimitLookupCount is that bound for a hot key's excess, so that other keys do not wait behind it.
+	maxOverLimitLookupCount = 1 << 10
 	// lookupBatchSize is the number of lookups in one executor task.
 	lookupBatchSize = 64
 	// minRetryAge is the age of a UUIDv7 key from which its write may be a retry.
@@ -38,11 +40,18 @@ type proposal struct {
 	proposedAt time.Duration
 }
 
+type acceptedWrite struct {
+	call        *Call
+	fairnessKey uint64
+	// isOverLimit says that the write is shed, unless it is a duplicate.
+	isOverLimit bool
+}
+
 // keyLookup is a write that needs its idempotency key read from disk.
 type keyLookup struct {
-	call *Call
-	run  func(kv.Reader) ([]byte, error)
-	err  error
+	acceptedWrite
+	run func(kv.Reader) ([]byte, error)
+	err error
 }
 
 // trackedKey is a fairness key in a form that status reports can print.
@@ -109,28 +118,30 @@ func (l *leader) acceptCall(call *Call) {
 		l.enqueueRead(call)
 		return
 	}
-	call.evidence = nil
-	switch run := l.replica.PrepareLookup(call.Command); {
+	header := command.Peek(call.Command)
+	call.key, call.evidence = header.Key, nil
+	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
+	run := l.replica.PrepareLookup(header)
+	if run == nil && l.isLikelyDuplicate(call) && l.answerDuplicate(call) {
+		return
+	}
+	write := acceptedWrite{call: call, fairnessKey: header.FairnessKey, isOverLimit: !l.isWithinRateLimit(&header)}
+	switch {
 	case run == nil:
-		l.enqueueWrite(call)
-	case l.lookupCount >= maxLookupCount:
+		l.enqueueWrite(write)
+	case l.lookupCount >= maxLookupCount || write.isOverLimit && l.lookupCount >= maxOverLimitLookupCount:
 		l.shedCall(call)
 	default:
 		l.lookupCount++
-		l.unstartedLookups = append(l.unstartedLookups, keyLookup{call: call, run: run})
+		l.unstartedLookups = append(l.unstartedLookups, keyLookup{acceptedWrite: write, run: run})
 	}
 }
 
-func (l *leader) enqueueWrite(call *Call) {
-	header := command.Peek(call.Command)
-	call.key = header.Key
-	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
-	switch {
-	case l.isLikelyDuplicate(call) && l.answerDuplicate(call):
-	case l.isWithinRateLimit(&header):
-		l.queue.Enqueue(call, header.FairnessKey, 1+len(call.Command)/costUnitSizeBytes, l.engine.now)
-	default:
-		l.shedCall(call)
+func (l *leader) enqueueWrite(write acceptedWrite) {
+	if write.isOverLimit {
+		l.shedCall(write.call)
+	} else {
+		l.queue.Enqueue(write.call, write.fairnessKey, 1+len(write.call.Command)/costUnitSizeBytes, l.engine.now)
 	}
 }
 
@@ -191,8 +202,8 @@ func (l *leader) finishLookups(lookups []keyLookup) {
 		case lookup.err != nil:
 			l.engine.logger.Error("idempotency key lookup failed", "shard", l.replica.shard, "error", lookup.err)
 			l.engine.failCall(lookup.call, command.CodeUnavailable)
-		default:
-			l.enqueueWrite(lookup.call)
+		case !l.answerDuplicate(lookup.call):
+			l.enqueueWrite(lookup.acceptedWrite)
 		}
 	}
 }
