@@ -85,6 +85,7 @@ func newState(shard topology.ShardID) *State {
 		drops: dropSet{byID: map[uint64]*drop{}, byListingID: map[uint64]*drop{}},
 	}
 	registerTable(s, &s.players, recordPlayer, s.appendPlayer, s.loadPlayer)
+	s.players.prefetchValue = s.prefetchPlayerRecord
 	registerTable(s, &s.items, recordItem, s.appendItem, s.loadItem)
 	registerTable(s, &s.holds, recordHold, appendHold, s.loadHold)
 	registerTable(s, &s.listings, recordListing, s.appendListing, s.loadListing)
@@ -197,8 +198,9 @@ func (s *State) BeginCheckpoint() {
 func (s *State) ContinueCheckpoint() *kv.Batch {
 	rowCount := 0
 	for _, stored := range s.tables {
-		for stored.writeDirtyRow() {
-			if rowCount++; rowCount == checkpointStepRowCount {
+		for writtenCount := 1; writtenCount > 0; {
+			writtenCount = stored.writeDirtyRows(&s.prefetchQueue)
+			if rowCount += writtenCount; rowCount >= checkpointStepRowCount {
 				return nil
 			}
 		}

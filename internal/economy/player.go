@@ -6,6 +6,7 @@ import (
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/prefetch"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -103,6 +104,11 @@ func (s *State) executeCreatePlayer(request *command.Command, owner *playerRow) 
 func (s *State) executeAcquireLease(owner *playerRow) command.Result {
 	s.changePlayer(owner).value.leaseEpoch++
 	return command.Result{Code: command.CodeOK, Reference: owner.value.leaseEpoch}
+}
+
+func (s *State) prefetchPlayerRecord(source *playerRow) {
+	s.stacks.Prefetch(&s.prefetchQueue, source.value.stacks, 0)
+	prefetch.AddLine(&s.prefetchQueue, s.getExtension(&source.value))
 }
 
 func (s *State) appendPlayer(buffer []byte, source *playerRow) []byte {

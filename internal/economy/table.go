@@ -27,6 +27,8 @@ type table[V any] struct {
 	recordType  byte
 	checkpoint  *checkpointer
 	appendValue func(buffer []byte, source *row[V]) []byte
+	// prefetchValue, if set, queues what appendValue reads outside the row.
+	prefetchValue func(source *row[V])
 	// loadValue decodes a row and rebuilds the indexes and timers that refer to it.
 	loadValue func(decoder *wire.Decoder, target *row[V])
 
@@ -40,8 +42,9 @@ type table[V any] struct {
 // storedTable is the part of a table that does not depend on its value type.
 type storedTable interface {
 	beginCheckpoint()
-	// writeDirtyRow reports false if the running checkpoint has all rows.
-	writeDirtyRow() bool
+	// writeDirtyRows returns the number of rows that it wrote, which is zero once
+	// the running checkpoint has all.
+	writeDirtyRows(queue *prefetch.Queue) int
 	loadRows(reader kv.Reader) error
 	visitRecords(visit func(key, value []byte))
 }
@@ -135,12 +138,28 @@ func (t *table[V]) beginCheckpoint() {
 	t.epoch = 3 - t.epoch
 }
 
-func (t *table[V]) writeDirtyRow() bool {
-	handle := t.dirty.Pop()
-	if handle != 0 {
-		t.writeRow(t.rows.Get(handle))
+func (t *table[V]) writeDirtyRows(queue *prefetch.Queue) int {
+	const windowRowCount = 32
+	rows := make([]*row[V], 0, windowRowCount)
+	for len(rows) < windowRowCount {
+		handle := t.dirty.Pop()
+		if handle == 0 {
+			break
+		}
+		rows = append(rows, t.rows.Get(handle))
+		prefetch.AddValue(queue, rows[len(rows)-1])
 	}
-	return handle != 0
+	queue.Flush()
+	if t.prefetchValue != nil {
+		for _, source := range rows {
+			t.prefetchValue(source)
+		}
+		queue.Flush()
+	}
+	for _, source := range rows {
+		t.writeRow(source)
+	}
+	return len(rows)
 }
 
 func (t *table[V]) loadRows(reader kv.Reader) error {
