@@ -227,7 +227,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 		return err
 	}
 	r.generator, err = load.NewGenerator(ctx, load.Config{
-		Scenario: r.scenario, World: r.target.world, Catalog: r.target.catalog, RoundTrips: r.target.roundTrips,
+		Scenario: r.scenario, World: r.target.world, Catalog: r.target.catalog, CatalogFile: r.Catalog, RoundTrips: r.target.roundTrips,
 		ClientOptions: client.Options{Token: r.target.profile.Token, TLS: r.target.profile.GetTLSConfig()},
 		Seed:          r.Seed, FirstAccount: agreements[0].FirstAccount, ReusesPlayers: r.ReusesPlayers,
 		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline, LatencyLimit: r.LatencyLimit,

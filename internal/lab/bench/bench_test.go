@@ -64,6 +64,11 @@ func TestEveryKindOfTrafficIsSafeUnderFaults(t *testing.T) {
 			t.Errorf("%d requests of operation %s, expected %d", count, operation, expected)
 		}
 	}
+	for _, operation := range []string{"claim_deliveries", "compensate", "set_switch", "update_catalog", "control_drop"} {
+		if report.Results[operation]["ok"] == 0 {
+			t.Errorf("operation %s has results %v, expected some that are ok", operation, report.Results[operation])
+		}
+	}
 	if report.FaultCount != 2 || report.DrainSeconds == bench.Infinite || report.DuplicateAttemptCount < 250 {
 		t.Errorf("fault_count=%d, drain_seconds=%g and duplicate_attempt_count=%d, expected 2, a finite time and every replayed event",
 			report.FaultCount, report.DrainSeconds, report.DuplicateAttemptCount)

@@ -33,6 +33,7 @@ var (
 	writeBuilders = []operationBuilder{
 		buildLoot, buildVendor, buildTransfer, buildList, buildBuy, buildBid, buildCancel,
 		buildTrade, buildUniqueItem, buildLease, buildFreeze, buildRemoval,
+		buildClaim, buildCompensation, buildSwitch, buildCatalogUpdate, buildDropControl,
 	}
 	readBuilders = []operationBuilder{
 		buildWalletRead, buildInventoryRead, buildListingRead, buildSearch, buildPriceHistoryRead, buildLeaderboardRead,
@@ -105,6 +106,11 @@ func buildLoot(w *worker, r *request) {
 func buildVendor(w *worker, r *request) {
 	r.operation = "vendor"
 	r.write = newExchange("vendor", newAmounts(w.drawOwnedItem(r.player), 1), newAmounts(currency, w.drawGoldAmount()))
+}
+
+func buildClaim(_ *worker, r *request) {
+	r.operation = "claim_deliveries"
+	r.write = &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}}
 }
 
 // drawCounterparty returns an active player other than player.

@@ -40,6 +40,8 @@ type Config struct {
 	Scenario *scenario.Scenario
 	World    *topology.World
 	Catalog  *catalog.Catalog
+	// CatalogFile is what Catalog was parsed from.
+	CatalogFile []byte
 	// RoundTrips is indexed by two regions.
 	RoundTrips [][]time.Duration
 	// ClientOptions has the token and TLS configuration.

@@ -97,7 +97,9 @@ type call struct {
 // sendWrite sends r.write for r.player, and the duplicates that the scenario asks for.
 func (w *worker) sendWrite(r *request) {
 	settings := &w.scenario.Client
-	r.write.Player = w.layout.FormatPlayer(r.player)
+	if r.player != defaultOperator {
+		r.write.Player = w.layout.FormatPlayer(r.player)
+	}
 	if r.write.IdempotencyKey == "" {
 		r.write.IdempotencyKey = client.NewKey()
 		if r.class < classSetup && w.drawChance(settings.OpaqueKeyShare) {

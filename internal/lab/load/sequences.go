@@ -110,26 +110,3 @@ func buildLease(w *worker, r *request) {
 		}
 	})
 }
-
-// buildFreeze freezes a player until the response has arrived.
-func buildFreeze(w *worker, r *request) {
-	newFreeze := func(isFrozen bool) *sunreachv1.WriteRequest {
-		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: isFrozen}}}
-	}
-	r.operation, r.write = "freeze", newFreeze(true)
-	r.continueIfOK(func(*sunreachv1.WriteResponse) {
-		release := w.newFollowUp("freeze", r.player, newFreeze(false))
-		release.isRequired = true
-		w.sendWrite(release)
-	})
-}
-
-// buildRemoval is an operator's removal of an auction, which may have a bidder to refund.
-func buildRemoval(w *worker, r *request) {
-	if w.setMarketTarget(r, true) {
-		r.operation = "remove_listing"
-		r.write = &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_RemoveListing{
-			RemoveListing: &sunreachv1.RemoveListing{ListingId: r.target},
-		}}
-	}
-}

@@ -144,12 +144,18 @@ type WriteMix struct {
 	Buy      float64 `toml:"buy"`
 	Bid      float64 `toml:"bid"`
 	Cancel   float64 `toml:"cancel"`
-	// The rest each start a sequence of requests.
-	Trade      float64 `toml:"trade"`
-	UniqueItem float64 `toml:"unique_item"`
-	Lease      float64 `toml:"lease"`
-	Freeze     float64 `toml:"freeze"`
-	Removal    float64 `toml:"removal"`
+	// Most of the rest start a sequence of requests.
+	Trade        float64 `toml:"trade"`
+	UniqueItem   float64 `toml:"unique_item"`
+	Lease        float64 `toml:"lease"`
+	Freeze       float64 `toml:"freeze"`
+	Removal      float64 `toml:"removal"`
+	Claim        float64 `toml:"claim"`
+	Compensation float64 `toml:"compensation"`
+	// These three go to every shard.
+	Switch        float64 `toml:"switch"`
+	CatalogUpdate float64 `toml:"catalog_update"`
+	DropControl   float64 `toml:"drop_control"`
 }
 
 // ReadMix has the relative weight of each background read.
@@ -396,7 +402,10 @@ func (s *Scenario) ListHotKeyNames() []string {
 
 // ListWeights returns the weights in the order of the fields.
 func (m WriteMix) ListWeights() []float64 {
-	return []float64{m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel, m.Trade, m.UniqueItem, m.Lease, m.Freeze, m.Removal}
+	return []float64{
+		m.Loot, m.Vendor, m.Transfer, m.List, m.Buy, m.Bid, m.Cancel, m.Trade, m.UniqueItem, m.Lease, m.Freeze, m.Removal,
+		m.Claim, m.Compensation, m.Switch, m.CatalogUpdate, m.DropControl,
+	}
 }
 
 // ListWeights returns the weights in the order of the fields.
