@@ -58,7 +58,9 @@ var lowestEntry = Entry{Score: 1, Player: topology.PlayerID{Region: math.MaxUint
 type candidateSet struct {
 	board     Board
 	threshold Entry
-	scores    map[topology.PlayerID]int64
+	// scores is keyed by account, because a shard has the players of one region.
+	scores map[uint64]int64
+	region topology.RegionID
 }
 
 func (c *candidateSet) hasFewerThan(count int) bool {
@@ -68,8 +70,8 @@ func (c *candidateSet) hasFewerThan(count int) bool {
 // listEntries returns the candidates that rank at or above floor, in rank order.
 func (c *candidateSet) listEntries(floor Entry) []Entry {
 	var entries []Entry
-	for player, score := range c.scores {
-		if entry := (Entry{player, score}); compareEntries(entry, floor) <= 0 {
+	for account, score := range c.scores {
+		if entry := (Entry{topology.PlayerID{Region: c.region, Account: account}, score}); compareEntries(entry, floor) <= 0 {
 			entries = append(entries, entry)
 		}
 	}
@@ -77,7 +79,7 @@ func (c *candidateSet) listEntries(floor Entry) []Entry {
 	return entries
 }
 
-// Tracker holds the top players of one shard. An update costs two comparisons
+// Tracker holds the top players of one shard. An update costs one comparison
 // unless it concerns a candidate. The zero value is empty and ready to use. It
 // is not safe for concurrent use.
 type Tracker struct {
@@ -87,29 +89,32 @@ type Tracker struct {
 // Update records that a player's score changed from previous to entry.Score. A
 // scan passes zero for previous, and may interleave with changes.
 func (t *Tracker) Update(board Board, entry Entry, previous int64) {
-	set := t.getSet(board)
+	set := t.getSet(board, entry.Player.Region)
+	if max(entry.Score, previous) < set.threshold.Score {
+		return
+	}
 	if compareEntries(entry, set.threshold) > 0 {
 		if compareEntries(Entry{entry.Player, previous}, set.threshold) <= 0 {
-			delete(set.scores, entry.Player)
+			delete(set.scores, entry.Player.Account)
 		}
 		return
 	}
-	if set.scores[entry.Player] = entry.Score; len(set.scores) > maxCandidateCount {
+	if set.scores[entry.Player.Account] = entry.Score; len(set.scores) > maxCandidateCount {
 		entries := set.listEntries(lowestEntry)
 		for _, evicted := range entries[maxCandidateCount/2:] {
-			delete(set.scores, evicted.Player)
+			delete(set.scores, evicted.Player.Account)
 		}
 		set.threshold = entries[maxCandidateCount/2-1]
 	}
 }
 
-func (t *Tracker) getSet(board Board) *candidateSet {
+func (t *Tracker) getSet(board Board, region topology.RegionID) *candidateSet {
 	for index := range t.sets {
 		if t.sets[index].board == board {
 			return &t.sets[index]
 		}
 	}
-	t.sets = append(t.sets, candidateSet{board, lowestEntry, map[topology.PlayerID]int64{}})
+	t.sets = append(t.sets, candidateSet{board, lowestEntry, map[uint64]int64{}, region})
 	return &t.sets[len(t.sets)-1]
 }
 
