@@ -3,32 +3,42 @@ package prefetch
 
 import "unsafe"
 
-const cacheLineSizeBytes = 64
+const (
+	cacheLineSizeBytes = 64
+	// queueCapacity is 32 KiB of lines, about as much as a first-level cache holds.
+	queueCapacity = 512
+)
 
 // Queue collects addresses, and prefetches them in one tight loop. A prefetch
 // that misses the TLB holds its slot in the processor's instruction window, so
-// misses overlap only if few other instructions lie between them. The zero value
-// is empty.
+// misses overlap only if few other instructions lie between them. A full Queue
+// drops its oldest address. The zero value is empty.
 type Queue struct {
 	// A prefetch never faults, so these need not keep their objects alive.
-	addresses []uintptr
+	addresses  [queueCapacity]uintptr
+	addedCount uint
+}
+
+func (q *Queue) addAddress(address uintptr) {
+	q.addresses[q.addedCount%queueCapacity] = address
+	q.addedCount++
 }
 
 // AddLine adds the cache line at target, which may be nil.
 func AddLine[T any](queue *Queue, target *T) {
-	queue.addresses = append(queue.addresses, uintptr(unsafe.Pointer(target)))
+	queue.addAddress(uintptr(unsafe.Pointer(target)))
 }
 
 // AddValue adds every cache line of the value at target.
 func AddValue[T any](queue *Queue, target *T) {
 	start := uintptr(unsafe.Pointer(target))
 	for address := start &^ (cacheLineSizeBytes - 1); address < start+unsafe.Sizeof(*target); address += cacheLineSizeBytes {
-		queue.addresses = append(queue.addresses, address)
+		queue.addAddress(address)
 	}
 }
 
 // Flush starts the loads, and empties the queue.
 func (q *Queue) Flush() {
-	prefetchLines(q.addresses)
-	q.addresses = q.addresses[:0]
+	prefetchLines(q.addresses[:min(q.addedCount, queueCapacity)])
+	q.addedCount = 0
 }

@@ -11,17 +11,19 @@ func TestValueIsCoveredOncePerLine(t *testing.T) {
 		var queue Queue
 		AddValue(&queue, (*[cacheLineSizeBytes + 2]byte)(storage[offset:]))
 		start := uintptr(unsafe.Pointer(&storage[offset]))
-		if expectedCount := int((start+cacheLineSizeBytes+1)/cacheLineSizeBytes-start/cacheLineSizeBytes) + 1; len(queue.addresses) != expectedCount {
-			t.Errorf("a value at offset=%d queued %d lines, expected %d", offset, len(queue.addresses), expectedCount)
+		if expectedCount := int((start+cacheLineSizeBytes+1)/cacheLineSizeBytes-start/cacheLineSizeBytes) + 1; int(queue.addedCount) != expectedCount {
+			t.Errorf("a value at offset=%d queued %d lines, expected %d", offset, int(queue.addedCount), expectedCount)
 		}
 	}
 }
 
-func TestFlushAcceptsNilAndEmptiesQueue(t *testing.T) {
+func TestFlushEmptiesOverfullQueueOfNilAddresses(t *testing.T) {
 	var queue Queue
 	queue.Flush()
-	AddLine[int](&queue, nil)
-	if queue.Flush(); len(queue.addresses) != 0 {
-		t.Errorf("the queue has %d addresses after Flush, expected 0", len(queue.addresses))
+	for range queueCapacity + 1 {
+		AddLine[int](&queue, nil)
+	}
+	if queue.Flush(); int(queue.addedCount) != 0 {
+		t.Errorf("the queue has %d addresses after Flush, expected 0", int(queue.addedCount))
 	}
 }

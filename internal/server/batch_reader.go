@@ -58,10 +58,9 @@ func (r *batchReader) readMessage() error {
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
 	calls, sizeBytes := r.calls, 0
 	for kind, elements := range r.batch.Elements {
-		for index, element := range elements {
-			call := calls[index]
+		for index, call := range shard.IterateCalls(calls[:len(elements)], true) {
 			call.Tag = r.batch.IDs[kind][index]
-			if failure := r.addCall(call, grpccodec.Kind(kind), element); failure != nil {
+			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
 				failCall(call, failure)
 				r.failedCalls = append(r.failedCalls, call)
 			}

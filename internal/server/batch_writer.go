@@ -77,7 +77,7 @@ func (s *batchStream) runWriter() error {
 // sendResponses sends at least one message.
 func (w *batchWriter) sendResponses(calls []*shard.Call) error {
 	w.builder.loadConfiguration()
-	for _, call := range calls {
+	for _, call := range shard.IterateCalls(calls, false) {
 		if len(w.frame.Data) >= responseSizeBytes {
 			if err := w.sendMessage(); err != nil {
 				return err

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"iter"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/prefetch"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -44,6 +46,43 @@ type attempt struct {
 	// with no answer. From then on a transient failure is reported as unknown.
 	mayHaveEffect bool
 	hasWaited     bool
+}
+
+// IterateCalls is slices.All, and loads the next calls into the processor's
+// cache, with their commands if usesCommands. A call passes through several threads, each of which
+// would otherwise wait for its cache lines one by one.
+func IterateCalls(calls []*Call, usesCommands bool) iter.Seq2[int, *Call] {
+	return func(yield func(int, *Call) bool) {
+		for index, call := range calls {
+			if index%callPrefetchCount == 0 && index+1 < len(calls) {
+				prefetchCalls(calls[index:min(index+callPrefetchCount, len(calls))], usesCommands)
+			}
+			if !yield(index, call) {
+				return
+			}
+		}
+	}
+}
+
+const (
+	callPrefetchCount       = 64
+	typicalCommandSizeBytes = 48
+)
+
+func prefetchCalls(calls []*Call, usesCommands bool) {
+	var queue prefetch.Queue
+	for _, call := range calls {
+		prefetch.AddValue(&queue, call)
+	}
+	if queue.Flush(); !usesCommands {
+		return
+	}
+	for _, call := range calls {
+		if cap(call.Command) >= typicalCommandSizeBytes {
+			prefetch.AddValue(&queue, (*[typicalCommandSizeBytes]byte)(call.Command[:typicalCommandSizeBytes]))
+		}
+	}
+	queue.Flush()
 }
 
 // Receiver takes completed calls. Its dynamic type must be comparable.

@@ -154,7 +154,7 @@ func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 
 // Submit starts calls. It does not retain the slice.
 func (e *Engine) Submit(calls []*Call) {
-	for _, call := range calls {
+	for _, call := range IterateCalls(calls, true) {
 		call.attempt = attempt{}
 		e.startCall(call)
 	}
@@ -334,7 +334,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 }
 
 func (e *Engine) drainCalls(replica *replica) {
-	for _, call := range replica.completedCalls {
+	for _, call := range IterateCalls(replica.completedCalls, false) {
 		call.Leader = e.self
 		e.completeCall(call)
 	}

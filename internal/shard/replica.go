@@ -70,7 +70,7 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 	r.appliedCatalog.Store(r.GetCatalog())
 	if r.leader != nil {
 		if calls, isOwn := r.leader.takeProposal(index, term); isOwn {
-			for callIndex, call := range calls {
+			for callIndex, call := range IterateCalls(calls, false) {
 				call.Result = r.output.Results[callIndex]
 				r.resolveCall(call)
 			}
