@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -158,6 +159,12 @@ func (c *cell) seedPlayers(playerCount int) {
 	})
 }
 
+func (c *cell) generateListing(_ int, request *command.Command) {
+	request.Operation, request.Player.Account = command.OperationCreateListing, c.random.Uint64N(benchmarkPlayerCount)
+	request.Debits = append(request.Debits, command.Amount{Asset: firstStackID + catalog.AssetID(request.Player.Account%10), Quantity: 1})
+	request.Currency, request.Price, request.DurationMilliseconds = goldID, 200, 3_600_000
+}
+
 func (c *cell) reportCosts(b *testing.B, count int) {
 	b.ReportMetric(float64(c.applyTime.Nanoseconds())/float64(count), "ns/op")
 	// Unlike the mean, the median is not affected by preemption on a busy machine.
@@ -186,11 +193,6 @@ func BenchmarkApply(b *testing.B) {
 			request.Debits = append(request.Debits, command.Amount{Asset: goldID, Quantity: 1})
 		}
 	}
-	generateListing := func(_ int, request *command.Command) {
-		request.Operation, request.Player.Account = command.OperationCreateListing, getUniform()
-		request.Debits = append(request.Debits, command.Amount{Asset: firstStackID + catalog.AssetID(request.Player.Account%10), Quantity: 1})
-		request.Currency, request.Price, request.DurationMilliseconds = goldID, 200, 3_600_000
-	}
 	runBenchmark := func(name string, prepare func(count int), generate func(int, *command.Command)) {
 		b.Run(name, func(b *testing.B) {
 			if c.createdIDs, c.commandsPerEntry, c.evictionBuffer = nil, saturatedEntryLength, nil; prepare != nil {
@@ -206,8 +208,8 @@ func BenchmarkApply(b *testing.B) {
 		request.Operation, request.Player.Account, request.Reason = command.OperationExchange, zipf.Uint64(), []byte("loot")
 		request.Credits = append(request.Credits, command.Amount{Asset: firstStackID + catalog.AssetID(c.random.IntN(200)), Quantity: 1})
 	})
-	runBenchmark("list", nil, generateListing)
-	runBenchmark("buy", func(count int) { c.runCommands(count, generateListing) }, func(index int, request *command.Command) {
+	runBenchmark("list", nil, c.generateListing)
+	runBenchmark("buy", func(count int) { c.runCommands(count, c.generateListing) }, func(index int, request *command.Command) {
 		request.Operation, request.Player.Account, request.Target = command.OperationBuy, getUniform(), c.createdIDs[index]
 		request.Currency, request.Price, request.Quantity = goldID, 200, 1
 	})
@@ -216,7 +218,7 @@ func BenchmarkApply(b *testing.B) {
 	mixedPlayers, mixedItems := rand.NewZipf(c.random, 1.01, 1, benchmarkPlayerCount-1), rand.NewZipf(c.random, 1.01, 1, 199)
 	generateTransfer := newTransfer(mixedPlayers.Uint64)
 	runBenchmark("mixed", func(count int) {
-		c.runCommands(count/4+1, generateListing)
+		c.runCommands(count/4+1, c.generateListing)
 		c.random.Shuffle(len(c.createdIDs), reflect.Swapper(c.createdIDs))
 		c.commandsPerEntry, c.evictionBuffer = 32, make([]byte, 2<<20)
 	}, func(index int, request *command.Command) {
@@ -232,7 +234,7 @@ func BenchmarkApply(b *testing.B) {
 		case percentile < 73:
 			generateTransfer(index, request)
 		case percentile < 86:
-			generateListing(index, request)
+			c.generateListing(index, request)
 		default:
 			request.Operation, request.Target = command.OperationBuy, c.createdIDs[0]
 			request.Currency, request.Price, request.Quantity, c.createdIDs = goldID, 200, 1, c.createdIDs[1:]
@@ -240,7 +242,7 @@ func BenchmarkApply(b *testing.B) {
 	})
 	runBenchmark("hot_bid", func(int) {
 		c.runCommands(1, func(index int, request *command.Command) {
-			generateListing(index, request)
+			c.generateListing(index, request)
 			request.Price, request.Auction = 0, command.AuctionTerms{StartingBid: 1, MinIncrement: 1}
 		})
 	}, func(index int, request *command.Command) {
@@ -248,8 +250,46 @@ func BenchmarkApply(b *testing.B) {
 		request.Currency, request.Price = goldID, int64(index+1)
 	})
 	runBenchmark("expire", nil, func(index int, request *command.Command) {
-		generateListing(index, request)
+		c.generateListing(index, request)
 		request.DurationMilliseconds = 1
+	})
+}
+
+// BenchmarkQuery reports the time of the most frequent reads, in groups of 64,
+// among a million players and 200,000 listings on one shard.
+func BenchmarkQuery(b *testing.B) {
+	heap.StartTuning(b.Context())
+	c := newCell(b, 1)
+	c.seedPlayers(benchmarkPlayerCount)
+	c.runCommands(benchmarkPlayerCount/5, c.generateListing)
+	newPlayerQuery := func(assets ...string) func(*sunreachv1.ReadRequest) {
+		return func(request *sunreachv1.ReadRequest) {
+			player := c.layout.FormatPlayer(topology.PlayerID{Account: c.random.Uint64N(benchmarkPlayerCount)})
+			request.Query = &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, Assets: assets}}
+		}
+	}
+	runBenchmark := func(name string, generate func(*sunreachv1.ReadRequest)) {
+		requests := make([]sunreachv1.ReadRequest, 1<<19)
+		for index := range requests {
+			generate(&requests[index])
+		}
+		b.Run(name, func(b *testing.B) {
+			const groupLength = 64
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index = (index + 1) % len(requests) {
+				if index%groupLength == 0 {
+					c.states[0].PrefetchQueries(groupLength, func(offset int) *sunreachv1.ReadRequest { return &requests[index+offset] })
+				}
+				if response, _ := c.states[0].Query(&requests[index]); response.GetResult() == nil {
+					b.Fatalf("response = %v, expected a result", response)
+				}
+			}
+		})
+	}
+	runBenchmark("wallet", newPlayerQuery("gold"))
+	runBenchmark("inventory", newPlayerQuery())
+	runBenchmark("listing", func(request *sunreachv1.ReadRequest) {
+		request.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: choose(c.random, c.createdIDs...)}}
 	})
 }
 

@@ -2,7 +2,6 @@ package economy
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -203,9 +202,8 @@ func (s *State) appendListing(buffer []byte, source *listingRow) []byte {
 	return buffer
 }
 
-// decode reads the fields that appendListing wrote. The caller must then
-// exhaust the returned events, which have their sequence numbers.
-func (l *listing) decode(decoder *wire.Decoder) iter.Seq2[uint64, listingEvent] {
+// decode reads what appendListing wrote, and passes each event to visit.
+func (l *listing) decode(decoder *wire.Decoder, visit func(sequence uint64, event listingEvent)) {
 	l.Decode(decoder)
 	readInteger(decoder, &l.initialQuantity)
 	readInteger(decoder, &l.deposit)
@@ -213,25 +211,18 @@ func (l *listing) decode(decoder *wire.Decoder) iter.Seq2[uint64, listingEvent] 
 	l.bidHoldID = decoder.ReadUvarint()
 	readInteger(decoder, &l.saleFee)
 	l.eventCount = decoder.ReadUvarint()
-	return func(yield func(uint64, listingEvent) bool) {
-		for remaining := min(l.eventCount, maxListingEventCount); remaining > 0; remaining-- {
-			event := listingEvent{
-				timestamp: l.CreatedAt + hlc.Timestamp(decoder.ReadUvarint()),
-				quantity:  int64(decoder.ReadUvarint()), price: int64(decoder.ReadUvarint()),
-				player: command.ReadPlayer(decoder), isSale: decoder.ReadBool(),
-			}
-			if !yield(l.eventCount-remaining+1, event) {
-				return
-			}
-		}
+	for remaining := min(l.eventCount, maxListingEventCount); remaining > 0; remaining-- {
+		visit(l.eventCount-remaining+1, listingEvent{
+			timestamp: l.CreatedAt + hlc.Timestamp(decoder.ReadUvarint()),
+			quantity:  int64(decoder.ReadUvarint()), price: int64(decoder.ReadUvarint()),
+			player: command.ReadPlayer(decoder), isSale: decoder.ReadBool(),
+		})
 	}
 }
 
 func (s *State) loadListing(decoder *wire.Decoder, target *listingRow) {
 	value := &target.value
-	for sequence, event := range value.decode(decoder) {
-		*s.events.Put(&value.events, sequence) = event
-	}
+	value.decode(decoder, func(sequence uint64, event listingEvent) { *s.events.Put(&value.events, sequence) = event })
 	s.setListingDeadline(value, value.ClosesAt)
 	s.countListingEscrow(value)
 	if value.DropID == 0 {

@@ -51,9 +51,14 @@ type Formatter struct {
 func (s *State) getFormatter() Formatter { return Formatter{s.layout, s.catalog} }
 
 func (f Formatter) buildAmount(amount command.Amount) *sunreachv1.Amount {
-	return &sunreachv1.Amount{
-		Asset: f.Catalog.GetAssetName(amount.Asset), Quantity: amount.Quantity, Serial: amount.Serial, Attributes: string(amount.Attributes),
-	}
+	built := new(sunreachv1.Amount)
+	f.fillAmount(built, amount)
+	return built
+}
+
+func (f Formatter) fillAmount(target *sunreachv1.Amount, amount command.Amount) {
+	target.Asset, target.Quantity = f.Catalog.GetAssetName(amount.Asset), amount.Quantity
+	target.Serial, target.Attributes = amount.Serial, string(amount.Attributes)
 }
 
 func (s *State) formatToken() string { return token.Format(uint8(s.shard.Region()), int64(s.now)) }

@@ -1,8 +1,6 @@
 package economy
 
 import (
-	"slices"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/protocol"
@@ -11,14 +9,25 @@ import (
 
 var tradeStateNames = map[tradeState]string{tradeOpen: "open", tradeCommitted: "committed", tradeCancelled: "cancelled", tradeExpired: "expired"}
 
+var unsoldEventKinds = map[ListingState]string{ListingCancelled: "cancelled", ListingExpired: "expired"}
+
+// listingStorage backs a listing's messages with one allocation.
+type listingStorage struct {
+	listing sunreachv1.Listing
+	item    sunreachv1.Amount
+}
+
 // BuildListing returns the API form of a listing, without its history.
 func (f Formatter) BuildListing(image *ListingImage) *sunreachv1.Listing {
-	response := &sunreachv1.Listing{
-		ListingId: image.ID, Version: image.Version, State: sunreachv1.ListingState(image.State), DropId: image.DropID,
-		Item:     f.buildAmount(command.Amount{Asset: image.Asset, Quantity: image.Quantity, Serial: image.Serial, Attributes: image.Attributes}),
-		Currency: f.Catalog.GetAssetName(image.Currency), UnitPrice: image.UnitPrice, Auction: buildAuctionTerms(&image.Auction),
-		HighestBid: image.HighestBid, ClosesAt: int64(image.ClosesAt),
-	}
+	return f.fillListing(new(listingStorage), image)
+}
+
+func (f Formatter) fillListing(storage *listingStorage, image *ListingImage) *sunreachv1.Listing {
+	response := &storage.listing
+	f.fillAmount(&storage.item, command.Amount{Asset: image.Asset, Quantity: image.Quantity, Serial: image.Serial, Attributes: image.Attributes})
+	response.ListingId, response.Version, response.State, response.DropId = image.ID, image.Version, sunreachv1.ListingState(image.State), image.DropID
+	response.Item, response.Currency, response.UnitPrice = &storage.item, f.Catalog.GetAssetName(image.Currency), image.UnitPrice
+	response.Auction, response.HighestBid, response.ClosesAt = buildAuctionTerms(&image.Auction), image.HighestBid, int64(image.ClosesAt)
 	if image.DropID == 0 {
 		response.Seller = f.Layout.FormatPlayer(image.Seller)
 	}
@@ -49,55 +58,74 @@ func (s *State) readListing(source *listingRow) ListingImage {
 
 func (s *State) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	formatter, consistencyToken := s.getFormatter(), s.formatToken()
-	buildResponse := func(report []byte) *sunreachv1.ReadResponse {
-		if report == nil {
-			return protocol.BuildReadError(command.CodeListingNotFound, "listing_id=%d does not exist, or closed before the retention", id)
-		}
-		response, err := formatter.decodeListingReport(report)
-		if err != nil {
-			return protocol.BuildReadError(command.CodeInternal, "listing_id=%d: %v", id, err)
-		}
-		return &sunreachv1.ReadResponse{ConsistencyToken: consistencyToken, Result: &sunreachv1.ReadResponse_Listing{Listing: response}}
-	}
 	if source := s.listings.find(id); source != nil {
 		s.checkpoint.valueBuffer = s.appendListingReport(s.checkpoint.valueBuffer[:0], source, s.readListing(source).Attributes)
-		return buildResponse(s.checkpoint.valueBuffer), nil
+		return formatter.buildListingResponse(id, s.checkpoint.valueBuffer, consistencyToken), nil
 	}
 	if !s.hasCreatedListing(id) {
-		return buildResponse(nil), nil
+		return formatter.buildListingResponse(id, nil, consistencyToken), nil
 	}
-	return s.queryArchive(id, buildResponse)
+	return s.queryArchive(id, func(report []byte) *sunreachv1.ReadResponse {
+		return formatter.buildListingResponse(id, report, consistencyToken)
+	})
+}
+
+// buildListingResponse takes a nil report if there is no listing.
+func (f Formatter) buildListingResponse(id uint64, report []byte, consistencyToken string) *sunreachv1.ReadResponse {
+	if report == nil {
+		return protocol.BuildReadError(command.CodeListingNotFound, "listing_id=%d does not exist, or closed before the retention", id)
+	}
+	storage := new(struct {
+		listingStorage
+		response sunreachv1.ReadResponse
+		result   sunreachv1.ReadResponse_Listing
+	})
+	built, err := f.decodeListingReport(&storage.listingStorage, report)
+	if err != nil {
+		return protocol.BuildReadError(command.CodeInternal, "listing_id=%d: %v", id, err)
+	}
+	storage.response.ConsistencyToken, storage.response.Result, storage.result.Listing = consistencyToken, &storage.result, built
+	return &storage.response
 }
 
 // decodeListingReport reads what appendListingReport wrote.
-func (f Formatter) decodeListingReport(report []byte) (*sunreachv1.Listing, error) {
+func (f Formatter) decodeListingReport(storage *listingStorage, report []byte) (*sunreachv1.Listing, error) {
 	decoder := wire.NewDecoder(report)
 	reportedAt, attributes := int64(decoder.ReadUvarint()), decoder.ReadBytes()
 	var value listing
-	events := value.decode(&decoder)
-	response := f.BuildListing(&ListingImage{value.Listing, attributes})
-	history := []*sunreachv1.ListingEvent{{
-		Kind: "created", Timestamp: int64(value.CreatedAt), Player: response.GetSeller(),
-		Quantity: value.initialQuantity, Price: max(value.UnitPrice, value.Auction.StartingBid),
-	}}
+	var eventStorage [maxListingEventCount]listingEvent
+	events := eventStorage[:0]
+	value.decode(&decoder, func(_ uint64, event listingEvent) { events = append(events, event) })
+	built := f.fillListing(storage, &ListingImage{value.Listing, attributes})
+	built.History = f.buildListingHistory(&value, built.GetSeller(), events, reportedAt)
+	return built, decoder.Err()
+}
+
+// buildListingHistory returns the newest event first.
+func (f Formatter) buildListingHistory(value *listing, seller string, events []listingEvent, reportedAt int64) []*sunreachv1.ListingEvent {
+	count := 1 + len(events)
+	unsoldKind := unsoldEventKinds[value.State]
+	if unsoldKind != "" {
+		count++
+	}
+	storage, history := make([]sunreachv1.ListingEvent, count), make([]*sunreachv1.ListingEvent, count)
+	addEvent := func(kind string, timestamp int64, player string, quantity, price int64) {
+		count--
+		added := &storage[count]
+		added.Kind, added.Timestamp, added.Player, added.Quantity, added.Price, history[count] = kind, timestamp, player, quantity, price, added
+	}
+	addEvent("created", int64(value.CreatedAt), seller, value.initialQuantity, max(value.UnitPrice, value.Auction.StartingBid))
 	for _, event := range events {
 		kind := "bid"
 		if event.isSale {
 			kind = "sold"
 		}
-		history = append(history, &sunreachv1.ListingEvent{
-			Kind: kind, Timestamp: int64(event.timestamp), Player: f.Layout.FormatPlayer(event.player), Quantity: event.quantity, Price: event.price,
-		})
+		addEvent(kind, int64(event.timestamp), f.Layout.FormatPlayer(event.player), event.quantity, event.price)
 	}
-	switch value.State {
-	case ListingCancelled:
-		history = append(history, &sunreachv1.ListingEvent{Kind: "cancelled", Timestamp: reportedAt, Quantity: value.Quantity})
-	case ListingExpired:
-		history = append(history, &sunreachv1.ListingEvent{Kind: "expired", Timestamp: reportedAt, Quantity: value.Quantity})
+	if unsoldKind != "" {
+		addEvent(unsoldKind, reportedAt, "", value.Quantity, 0)
 	}
-	slices.Reverse(history)
-	response.History = history
-	return response, decoder.Err()
+	return history
 }
 
 func (s *State) queryTrade(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {

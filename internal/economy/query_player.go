@@ -15,6 +15,7 @@ import (
 const (
 	// DefaultInventoryPageSize is the default of GetPlayerRequest.page_size.
 	DefaultInventoryPageSize = 1000
+	typicalFilterLength      = 8
 	defaultPageSize          = 100
 	// maxScanCount bounds the records that one page examines. A page that
 	// reaches it is short, and has a next_page_token.
@@ -30,7 +31,7 @@ func (s *State) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.Re
 	if failure != nil {
 		return failure
 	}
-	var filter []catalog.AssetID
+	filter := make([]catalog.AssetID, 0, typicalFilterLength)
 	for _, name := range request.GetAssets() {
 		asset := s.catalog.FindAsset(name)
 		if asset == nil {
@@ -39,17 +40,22 @@ func (s *State) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.Re
 		filter = append(filter, asset.ID)
 	}
 	slices.Sort(filter)
-	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{
-		Player: s.buildPlayer(owner, slices.Compact(filter), firstKey, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize))),
-	}}
+	// One allocation backs the three nested messages.
+	storage := new(struct {
+		response sunreachv1.ReadResponse
+		result   sunreachv1.ReadResponse_Player
+		player   sunreachv1.Player
+	})
+	storage.response.Result, storage.result.Player = &storage.result, &storage.player
+	s.fillPlayer(&storage.player, owner, slices.Compact(filter), firstKey, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize)))
+	return &storage.response
 }
 
-func (s *State) buildPlayer(owner *playerRow, filter []catalog.AssetID, firstKey uint64, pageSize int) *sunreachv1.Player {
+func (s *State) fillPlayer(response *sunreachv1.Player, owner *playerRow, filter []catalog.AssetID, firstKey uint64, pageSize int) {
 	value, extension := &owner.value, s.getExtension(&owner.value)
-	response := &sunreachv1.Player{
-		Player: s.layout.FormatPlayer(s.getPlayerID(owner.key)), Version: value.version, Frozen: value.isFrozen, LeaseEpoch: value.leaseEpoch,
-		Held: s.buildSums(extension.held, math.MaxInt), Claimable: s.buildSums(extension.claimableStacks, pageSize),
-	}
+	response.Player = s.layout.FormatPlayer(s.getPlayerID(owner.key))
+	response.Version, response.Frozen, response.LeaseEpoch = value.version, value.isFrozen, value.leaseEpoch
+	response.Held, response.Claimable = s.buildSums(extension.held, math.MaxInt), s.buildSums(extension.claimableStacks, pageSize)
 	response.Available, response.NextPageToken = s.buildInventoryPage(value, filter, firstKey, pageSize)
 	for serial := range s.idSets.All(extension.claimableSerials) {
 		if len(response.Claimable) >= pageSize {
@@ -60,7 +66,6 @@ func (s *State) buildPlayer(owner *playerRow, filter []catalog.AssetID, firstKey
 	if len(filter) == 0 {
 		response.PendingRequests = s.buildPendingRequests(extension, min(pageSize, defaultPageSize))
 	}
-	return response
 }
 
 func (s *State) buildPendingRequests(owner *playerExtension, maxCount int) []*sunreachv1.PendingRequest {
@@ -83,19 +88,10 @@ func (s *State) buildPendingRequests(owner *playerExtension, maxCount int) []*su
 // Both are one key space, because every serial exceeds every asset ID.
 func (s *State) buildInventoryPage(owner *player, filter []catalog.AssetID, firstKey uint64, pageSize int) ([]*sunreachv1.Amount, string) {
 	capacity := owner.stacks.Len() + owner.serials.Len()
-	stacks, hasUniqueTypes := s.stacks.AllFrom(owner.stacks, catalog.AssetID(min(firstKey, math.MaxUint32))), true
-	if len(filter) > 0 {
-		hasUniqueTypes = slices.ContainsFunc(filter, func(id catalog.AssetID) bool { return s.catalog.GetAsset(id).Kind == catalog.KindUnique })
-		if !hasUniqueTypes {
-			capacity = len(filter)
-		}
-		stacks = func(yield func(catalog.AssetID, *packedQuantity) bool) {
-			for _, asset := range filter {
-				if quantity := s.stacks.Get(owner.stacks, asset); quantity != nil && !yield(asset, quantity) {
-					return
-				}
-			}
-		}
+	hasUniqueTypes := len(filter) == 0 ||
+		slices.ContainsFunc(filter, func(id catalog.AssetID) bool { return s.catalog.GetAsset(id).Kind == catalog.KindUnique })
+	if !hasUniqueTypes {
+		capacity = len(filter)
 	}
 	// One allocation backs all amounts of the page.
 	storage := make([]sunreachv1.Amount, min(capacity, pageSize))
@@ -105,17 +101,19 @@ func (s *State) buildInventoryPage(owner *player, filter []catalog.AssetID, firs
 		amount.Asset, amount.Quantity, page = s.catalog.GetAssetName(asset), quantity, append(page, amount)
 		return amount
 	}
-	for asset, quantity := range stacks {
-		if uint64(asset) < firstKey {
-			continue
+	var nextPageToken string
+	s.visitStacks(owner, filter, catalog.AssetID(min(firstKey, math.MaxUint32)), func(asset catalog.AssetID, quantity *packedQuantity) bool {
+		switch {
+		case uint64(asset) < firstKey:
+		case len(page) == pageSize:
+			nextPageToken = formatPageToken(uint64(asset))
+		default:
+			appendAmount(asset, s.quantities.unpack(quantity))
 		}
-		if len(page) == pageSize {
-			return page, formatPageToken(uint64(asset))
-		}
-		appendAmount(asset, s.quantities.unpack(quantity))
-	}
-	if !hasUniqueTypes {
-		return page, ""
+		return nextPageToken == ""
+	})
+	if nextPageToken != "" || !hasUniqueTypes || owner.serials.Len() == 0 {
+		return page, nextPageToken
 	}
 	scanCount := 0
 	for serial := range s.idSets.AllFrom(owner.serials, firstKey) {
@@ -129,6 +127,18 @@ func (s *State) buildInventoryPage(owner *player, filter []catalog.AssetID, firs
 		}
 	}
 	return page, ""
+}
+
+// visitStacks visits the stacks in filter or, if it is empty, those from firstAsset on, until visit returns false.
+func (s *State) visitStacks(owner *player, filter []catalog.AssetID, firstAsset catalog.AssetID, visit func(catalog.AssetID, *packedQuantity) bool) {
+	if len(filter) == 0 {
+		s.stacks.AllFrom(owner.stacks, firstAsset)(visit)
+	}
+	for _, asset := range filter {
+		if quantity := s.stacks.Get(owner.stacks, asset); quantity != nil && !visit(asset, quantity) {
+			return
+		}
+	}
 }
 
 func (s *State) buildSums(sums flat.Vector, maxCount int) (amounts []*sunreachv1.Amount) {

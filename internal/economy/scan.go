@@ -246,7 +246,7 @@ func (s *State) VisitListingsAndTrades(reader kv.Reader, visitListing func(*sunr
 			visitTrade(decoded)
 			return err
 		}
-		decoded, err := formatter.decodeListingReport(report)
+		decoded, err := formatter.decodeListingReport(new(listingStorage), report)
 		visitListing(decoded)
 		return err
 	}

@@ -154,6 +154,7 @@ func (e *Engine) serveReads() {
 
 // executeReads touches nothing of the Engine, so shards may run it concurrently.
 func (l *leader) executeReads() {
+	l.replica.PrefetchQueries(len(l.reads.admitted), func(index int) *sunreachv1.ReadRequest { return l.reads.admitted[index].call.Query })
 	for index := range l.reads.admitted {
 		read := &l.reads.admitted[index]
 		read.response, read.readDisk = l.replica.Query(read.call.Query)

@@ -72,7 +72,8 @@ func (l Layout) ParsePlayer(text string) (PlayerID, error) {
 
 // FormatPlayer returns the API form of player.
 func (l Layout) FormatPlayer(player PlayerID) string {
-	return l[player.Region].Name + ":" + strconv.FormatUint(player.Account, 10)
+	var buffer [64]byte
+	return string(strconv.AppendUint(append(append(buffer[:0], l[player.Region].Name...), ':'), player.Account, 10))
 }
 
 // FormatShard returns the operator's form of shard, such as "europe/3".
