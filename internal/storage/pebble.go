@@ -21,6 +21,11 @@ const (
 	// cache. Only reads fill the rest.
 	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
 	memTableSizeBytes = 16 << 20
+	// Deleting many files at once discards their blocks and frees their page cache,
+	// which can stall a virtual machine. Pebble exceeds this rate to keep up, and
+	// when the disk has less than unpacedFreeSpaceBytes free.
+	deletionBytesPerSecond = 16 << 20
+	unpacedFreeSpaceBytes  = 1 << 30
 	// backgroundRetryDelay keeps Pebble from retrying a failed flush or
 	// compaction in a busy loop while the node shuts down.
 	backgroundRetryDelay = 10 * time.Millisecond
@@ -51,6 +56,8 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
+		TargetByteDeletionRate:      deletionBytesPerSecond,
+		FreeSpaceThresholdBytes:     unpacedFreeSpaceBytes,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				failure.report(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
