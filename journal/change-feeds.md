@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every node needs every shard's listing changes within a second, in worlds of 15 to 600 nodes, without load on sequencers
+Every index node ([search-index.md](search-index.md)) needs every shard's listing changes within a second, in worlds of 15 to 600 nodes, without load on sequencers
 and without answers that contradict a client's consistency token.
 
 ## Feeds
@@ -11,14 +11,40 @@ and without answers that contradict a client's consistency token.
 continue it. A node serves subscribers from its own log and index. The state machine is read only once, while it is loaded
 off the event loop. A first plan to scan it on the loop in steps was dropped for that hook.
 
-**Routes.** Subscribing to each cell directly needs 120,000 connections at 600 nodes. One tree per source region needs
-fewer than 3,600, of which 20 cross the WAN. Failover adds a second source instead of switching, because a stalled shard
-does not say whether the source or the shard is at fault. It is suppressed while the region is unreachable; otherwise every
+**Routes.** Subscribing to each cell directly needs 120,000 connections at 600 nodes. One tree per source region over all
+nodes needed 3,600, but a collector of the largest region had 80 sources. Trees over the index nodes, with aggregators for groups of
+cells, need fewer than 1,300, of which 20 cross the WAN. A node has at most 26, and one without an index at most one.
+
+Failover adds a second source instead of switching, because a stalled shard does not say whether the source or the shard is at fault. It
+covers only the stalled shards, and a node whose source is a responsive relay waits 1.5 s. Before, one shard's election made every node
+subscribe to the whole region twice. Failover is suppressed while the region is unreachable; otherwise every
 node would pull its own snapshots across the link that the backlog needs at the heal.
 
-**Wake-ups.** A node flushes every 25 ms while listings change, and every 100 ms otherwise. In `bench steady --scale 0.005`
-sending, receiving and applying were 8% of the nodes' CPU samples, about 0.1 core in the world, without their share of the
-scheduler.
+**Packets.** On 150 one-core machines a packet cost 0.11 ms, acknowledgements included. Cells now flush on a wall-clock grid, and a relay sends
+once the cut of the subscribed shards has advanced, because the subscriber could apply nothing sooner. A minimum interval per hop would have
+added its delay at each of up to six hops. Idle log entries are on the same grid, every 100 ms. Rarer ones would delay every search with a fresh token.
+
+`go test ./internal/feed -run Traffic -v -entry-size 325` runs the feeds of 600 nodes in virtual time, with 400 shards and 5.2 MB/s of changes. It
+counts each node's socket writes and bytes per second, sent and received, at the median, p90 and maximum node:
+
+| Version | Idle writes | Busy writes | Busy MB |
+| --- | --- | --- | --- |
+| Every node in the trees, fan-out 8, batches every 10 to 25 ms | 349, 383, 2,887 | 1,262, 1,349, 9,212 | 9.1, 23, 28 |
+| Index nodes, aggregators, fan-out 4, the grid of 50 ms, 100 ms across the WAN | 10, 150, 250 | 19, 344, 682 | 0.03, 9.9, 20 |
+
+These changes were measured only together.
+
+**Snapshots.** On real machines, a restarted node's unpaced snapshots raised its round trip, and its peers', to 300 to 600 ms. Pacing alone would
+have broken three things:
+
+- A connection's other shards would wait behind a snapshot until their logs had moved on, and need snapshots again. So a snapshot goes in
+  parts between the batches, and the source keeps the shard's later changes until it ends.
+- A child would take its loading parent for stalled, and fetch the same snapshots across the WAN. So a source passes on when it last received
+  a part. That counts as progress only for a shard that needs a snapshot anyway. It is a timestamp, because a flag would circulate between an aggregator and its parent.
+- A restarted parent sent snapshots to children that had stayed current through their second source. A subscriber now answers such a part with its cursors.
+
+The price is time. By the rates, 3M listings take at least 16 s to load, and a minute or two at a start of all nodes or after a long cut.
+Meanwhile a node relays its queries, or marks the lagging shards' listings as unreachable.
 
 **Applying at a cut.** The first design applied each shard's changes on arrival. A token has one timestamp per region, so a
 result's token was then ahead of the region's slowest shard. The client's next search would wait for it, and during a
@@ -38,7 +64,10 @@ Scanning every balance each second costs too much, and a heap cannot lower a sco
 a threshold, 300 to 2,000 of them, and rescans in short steps only when too many have fallen below it. The threshold includes
 the account, because seeded worlds give everybody the same balance. Sending each shard's top 100 to every node would grow
 with nodes times shards, so a shard omits entries below its region's 200th. If more than half of a region's leaders fall at
-once, the ranking is therefore inexact for one more round.
+once, the ranking is therefore inexact for one more round. A node without an index fetches that floor from an index node each second.
+
+Summaries were first published by a timer on each replica. A token would then have made nearly every query wait for the next round, since
+no two nodes had the same one. Now each replica publishes at the first entry of each second of log time, and a token names a round.
 
 ## Watches
 

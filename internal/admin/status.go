@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -119,12 +121,13 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, world *topology.World) er
 	return PollUntil(ctx, func() error { return c.GetStatus(ctx, world).CheckHealth() })
 }
 
-// WaitForRegion polls until a region has no problem. While it waits, it passes
-// the problems to reportProgress at intervals.
+// WaitForRegion polls until a region has no problem, and no node is still loading
+// its search index. While it waits, it passes the problems to reportProgress at intervals.
 func (c *Client) WaitForRegion(ctx context.Context, world *topology.World, region topology.RegionID, reportProgress func(string)) error {
 	nextReport := time.Now().Add(progressInterval)
 	return PollUntil(ctx, func() error {
-		err := c.GetRegionStatus(ctx, world, region).CheckHealth()
+		status := c.GetRegionStatus(ctx, world, region)
+		err := cmp.Or(status.CheckHealth(), status.checkIndexes())
 		if err != nil && ctx.Err() == nil && time.Now().After(nextReport) {
 			reportProgress("waiting: " + err.Error())
 			nextReport = time.Now().Add(progressInterval)
@@ -140,6 +143,27 @@ func (s *WorldStatus) CheckHealth() error {
 		return nil
 	}
 	return errors.New(strings.Join(s.Problems[:min(len(s.Problems), maxListedCount)], "; "))
+}
+
+// checkIndexes returns an error if an index node lacks a region that another
+// one has. Restarting that other one could leave searches without the region.
+func (s *WorldStatus) checkIndexes() error {
+	loadedRegions, loadingNodes := map[string]bool{}, map[string]string{}
+	for _, node := range s.Nodes {
+		for _, feed := range node.Status.GetFeeds() {
+			if feed.GetLoaded() {
+				loadedRegions[feed.GetRegion()] = true
+			} else {
+				loadingNodes[feed.GetRegion()] = node.Name
+			}
+		}
+	}
+	for region, node := range loadingNodes {
+		if loadedRegions[region] {
+			return fmt.Errorf("node %s is loading the listings of region %s", node, region)
+		}
+	}
+	return nil
 }
 
 func listGRPCAddresses(nodes []topology.Node) []string {

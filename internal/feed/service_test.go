@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -142,6 +144,25 @@ type network struct {
 	streams map[topology.NodeID]chan net.Conn
 	group   sync.WaitGroup
 	traffic trafficCounter
+	// publishedWorld is the world that the nodes see.
+	publishedWorld atomic.Pointer[topology.World]
+}
+
+// trafficCounter counts what a node sends and receives.
+type trafficCounter struct{ writeCount, sizeBytes atomic.Int64 }
+
+// countingStream adds its writes to counters.
+type countingStream struct {
+	net.Conn
+	counters []*trafficCounter
+}
+
+func (c countingStream) Write(data []byte) (int, error) {
+	for _, counter := range c.counters {
+		counter.writeCount.Add(1)
+		counter.sizeBytes.Add(int64(len(data)))
+	}
+	return c.Conn.Write(data)
 }
 
 // dialPipe passes one end of a pipe to streams, and returns the other. It counts the source's writes.
@@ -166,7 +187,7 @@ func (n *network) startNode(id topology.NodeID) {
 	n.group.Go(func() {
 		Run(ctx, node.mirror, Config{
 			Node: id, Dial: n.dial, Listener: &pipeListener{ctx: ctx, streams: n.streams[id]}, Logger: slog.New(slog.DiscardHandler),
-			GetWorld: func() *topology.World { return n.world }, GetUnreachableRegions: func() topology.RegionSet { return 0 },
+			GetWorld: n.publishedWorld.Load, GetUnreachableRegions: func() topology.RegionSet { return 0 },
 		})
 	})
 }
@@ -220,6 +241,7 @@ func startNetwork(t *testing.T, world *topology.World, initialSizeBytes int) *ne
 		nodes: map[topology.NodeID]*networkNode{}, streams: map[topology.NodeID]chan net.Conn{},
 	}
 	t.Cleanup(n.group.Wait)
+	n.publishedWorld.Store(world)
 	for _, shard := range world.Regions.ListShards() {
 		n.logs[shard] = &committedLog{contents: make([]byte, initialSizeBytes)}
 	}
@@ -232,8 +254,15 @@ func startNetwork(t *testing.T, world *topology.World, initialSizeBytes int) *ne
 	return n
 }
 
+// runInBubble is synctest.Test on one processor. In Go 1.26 a bubble's timers share
+// one context of the race detector, which crashes if two of them run at once.
+func runInBubble(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
+
 func TestServiceRoutesAroundFailedSources(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		n := startNetwork(t, buildWorld(4, 9), 0)
 		n.runAndCheck(time.Second)
 		// Every tree's root, an aggregator and a node without an index fail in turn, and return with an empty Mirror.
@@ -252,9 +281,26 @@ func TestServiceRoutesAroundFailedSources(t *testing.T) {
 	})
 }
 
+func TestNodesBecomeIndexNodesAfterCellRemoval(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		world := buildWorld(1, 10)
+		world.Cells[2].Shards, world.Cells[1].Shards = slices.Concat(world.Cells[1].Shards, world.Cells[2].Shards), nil
+		n := startNetwork(t, world, 100<<10)
+		n.runAndCheck(5 * time.Second)
+		// Every tree changes, and the nodes of one more cell hold the index.
+		n.world = world.Clone()
+		n.world.Cells = slices.Delete(n.world.Cells, 1, 2)
+		n.publishedWorld.Store(n.world)
+		for _, node := range world.Cells[1].Nodes {
+			n.stopNode(node.ID)
+		}
+		n.runAndCheck(5 * time.Second)
+	})
+}
+
 // The transfers outlast the logs' retention and the stall detection.
 func TestSnapshotsArePacedAndSentOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		const shardSizeBytes = 8 << 20
 		n := startNetwork(t, buildWorld(1, 2), shardSizeBytes)
 		shardCount, startedAt := len(n.logs), time.Now()

@@ -1,3 +1,7 @@
+// The race detector slows 600 nodes fortyfold, and the other tests cover the same code.
+
+//go:build !race
+
 package feed
 
 import (
@@ -8,7 +12,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,23 +30,6 @@ func (discardingView) ApplyChanges(iter.Seq2[topology.ShardID, []byte]) map[topo
 
 func (discardingView) ApplySnapshot(topology.ShardID, []byte) error { return nil }
 func (discardingView) EncodeSnapshot(topology.ShardID) []byte       { return nil }
-
-// trafficCounter counts what a node sends and receives.
-type trafficCounter struct{ writeCount, sizeBytes atomic.Int64 }
-
-// countingStream adds its writes to counters.
-type countingStream struct {
-	net.Conn
-	counters []*trafficCounter
-}
-
-func (c countingStream) Write(data []byte) (int, error) {
-	for _, counter := range c.counters {
-		counter.writeCount.Add(1)
-		counter.sizeBytes.Add(int64(len(data)))
-	}
-	return c.Conn.Write(data)
-}
 
 // trafficWorld has the studio's 600 nodes. Its shards have no contents.
 type trafficWorld struct {
