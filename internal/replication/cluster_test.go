@@ -215,7 +215,7 @@ func (c *cluster) transmit(from, to *node, deliver func(*replication.Host)) {
 	if from == to || c.cutLinks[link{from.id, to.id}] || c.random.Float64() < c.disorderRate {
 		return
 	}
-	delay := c.drawDuration(c.networkLatency)
+	delay := c.drawDuration(c.networkLatency) + from.extraLatency + to.extraLatency
 	if c.random.Float64() < c.disorderRate {
 		delay = c.drawDuration(3 * time.Second)
 	}

@@ -118,6 +118,38 @@ func TestRebuiltNodeLeadsNothingUntilAllShardsAreLoaded(t *testing.T) {
 	c.waitUntilBalanced()
 }
 
+func TestSlowNodeGivesUpLeadershipsUntilItIsFastAgain(t *testing.T) {
+	t.Parallel()
+	c := newBalancedCluster(t, 1)
+	slow := c.getNode(2)
+	slow.extraLatency = 10 * time.Millisecond
+	if gap := c.measureWriteGap(4 * time.Second); gap > 100*time.Millisecond {
+		c.failf("the handovers stopped writes for %v", gap)
+	}
+	if first, third := c.getNode(1).countLeaderships(), c.getNode(3).countLeaderships(); first != 3 || third != 3 {
+		c.failf("the fast nodes lead %d and %d shards; expected 3 each", first, third)
+	}
+	expectedCount := c.countElections()
+	if c.runFor(time.Minute); c.countElections() != expectedCount {
+		c.failf("%d more elections took place while the node stayed slow; expected none", c.countElections()-expectedCount)
+	}
+	slow.extraLatency = 0
+	c.runFor(30 * time.Second)
+	c.waitUntilBalanced()
+}
+
+func TestUniformlySlowCellKeepsItsLeaders(t *testing.T) {
+	t.Parallel()
+	c := newBalancedCluster(t, 1)
+	expectedCount := c.countElections()
+	for _, n := range c.nodes {
+		n.extraLatency = 10 * time.Millisecond
+	}
+	if c.runFor(10 * time.Second); c.countElections() != expectedCount {
+		c.failf("%d elections took place; expected none", c.countElections()-expectedCount)
+	}
+}
+
 func TestRollingRestartKeepsWriting(t *testing.T) {
 	t.Parallel()
 	c := newBalancedCluster(t, 1)

@@ -70,7 +70,7 @@ func (g *group) findSuccessor() *follower {
 }
 
 // findPreferredSuccessor returns a follower that precedes this node in the
-// placement and can take over without delay, or nil.
+// placement and can take over without delay, or nil. A slow node ranks last.
 func (g *group) findPreferredSuccessor() *follower {
 	now := g.host.now
 	if now < g.host.nextRebalanceAt {
@@ -78,11 +78,14 @@ func (g *group) findPreferredSuccessor() *follower {
 	}
 	for _, node := range g.placement {
 		if node == g.host.config.Node {
+			if g.host.isSlow() {
+				continue
+			}
 			break
 		}
 		follower := g.findFollower(findReplica(g.data.configuration.voters, node))
 		if g.canSucceed(follower) && follower.match >= g.recentCommit &&
-			now-max(follower.fitSince, g.host.getPeer(node).recoveringAt) >= rebalanceDelay {
+			now-max(follower.fitSince, g.host.getPeer(node).avoidsLeadingAt) >= rebalanceDelay {
 			return follower
 		}
 	}

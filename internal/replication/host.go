@@ -46,6 +46,7 @@ type Host struct {
 	monotonic, now time.Duration
 	nextTickAt     time.Duration
 	clock          cellClock
+	slowness       slowness
 
 	// incarnation identifies this run of the node. It is never zero.
 	incarnation uint64
@@ -138,6 +139,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 		group.tick()
 	}
 	h.tickSnapshotSenders()
+	h.tickSlowness()
 	h.tickPeers()
 }
 

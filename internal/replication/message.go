@@ -27,6 +27,7 @@ const (
 	kindReport
 	kindSnapshotChunk
 	kindSnapshotAcknowledgement
+	kindDelayReport
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -34,7 +35,7 @@ type frameHeader struct {
 	senderIncarnation, receiverIncarnation uint64
 	challenge, echoedChallenge             uint64
 	wall                                   hlc.Timestamp
-	isRecovering                           bool
+	avoidsLeading                          bool
 }
 
 func (f frameHeader) appendTo(buffer []byte) []byte {
@@ -42,7 +43,7 @@ func (f frameHeader) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{f.senderIncarnation, f.receiverIncarnation, f.challenge, f.echoedChallenge, uint64(f.wall)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
 	}
-	return wire.AppendBool(buffer, f.isRecovering)
+	return wire.AppendBool(buffer, f.avoidsLeading)
 }
 
 // message is one unit of a frame.
@@ -62,7 +63,7 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 		challenge:           decoder.ReadUint64(),
 		echoedChallenge:     decoder.ReadUint64(),
 		wall:                hlc.Timestamp(decoder.ReadUint64()),
-		isRecovering:        decoder.ReadBool(),
+		avoidsLeading:       decoder.ReadBool(),
 	}
 	var messages []message
 	for decoder.Len() > 0 {
@@ -78,6 +79,8 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 			messages = append(messages, readSnapshotChunk(&decoder, shard))
 		case kindSnapshotAcknowledgement:
 			messages = append(messages, readSnapshotAcknowledgement(&decoder, shard))
+		case kindDelayReport:
+			messages = append(messages, readDelayReport(&decoder))
 		default:
 			decoder.Fail()
 		}

@@ -39,11 +39,13 @@ func (d disk) openLog() (*wal.Log, error) {
 
 // node is a simulated machine. process is nil while it is down.
 type node struct {
-	cluster     *cluster
-	id          topology.NodeID
-	disk        disk
-	world       *topology.World
-	clockOffset time.Duration
+	// extraLatency delays each frame from or to the node.
+	extraLatency time.Duration
+	cluster      *cluster
+	id           topology.NodeID
+	disk         disk
+	world        *topology.World
+	clockOffset  time.Duration
 	// The process does not run before pausedUntil, nor its disk before stalledUntil.
 	pausedUntil, stalledUntil time.Duration
 	process                   *process

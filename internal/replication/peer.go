@@ -35,9 +35,10 @@ type peer struct {
 	hasReadAcknowledgement bool
 
 	clock peerClock
-	// recoveringAt is the last time that the peer reported Host.isRecovering.
-	recoveringAt  time.Duration
-	lastWarningAt time.Duration
+	path  peerPath
+	// avoidsLeadingAt is the last time that the peer was recovering or slow.
+	avoidsLeadingAt time.Duration
+	lastWarningAt   time.Duration
 }
 
 func (h *Host) getPeer(node topology.NodeID) *peer {
@@ -97,7 +98,7 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 		challenge:           to.challenge,
 		echoedChallenge:     to.echoedChallenge,
 		wall:                h.clock.localWall,
-		isRecovering:        h.isRecovering(),
+		avoidsLeading:       h.isRecovering() || h.isSlow(),
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
 
@@ -119,6 +120,7 @@ func (h *Host) encodeOutgoing(to *peer, onFrame func([]byte)) {
 		to.clearOutgoing()
 	}
 	capacityBytes := min(to.outgoingDataBytes, 2*frameSizeBytes) + len(to.outgoing)*messageOverheadBytes
+	to.path.sentBytes += to.outgoingDataBytes
 	frame := h.newFrame(to, capacityBytes)
 	for _, outgoing := range to.outgoing {
 		if len(frame) >= frameSizeBytes {
@@ -150,8 +152,9 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	peer.clock.addSample(header.wall)
-	if header.isRecovering {
-		peer.recoveringAt = h.now
+	peer.path.addReceivedFrame(time.Duration(h.clock.localWall-header.wall)*time.Microsecond, len(frame))
+	if header.avoidsLeading {
+		peer.avoidsLeadingAt = h.now
 	}
 	for _, received := range messages {
 		received.deliver(h, peer)
