@@ -18,6 +18,8 @@ every commit.
 
 ## Detecting silence
 
+This is the first design. [node-transport.md](node-transport.md) has the one that replaced it.
+
 `TCP_USER_TIMEOUT` cannot work behind a proxy, whose kernel keeps acknowledging. The receiver instead sends a byte count
 every 250 ms while there is traffic, and the sender closes after 1.5 s without one. Idle connections cost nothing.
 
