@@ -1,7 +1,7 @@
 // Package flat has the pointer-free containers that hold a shard's live state.
 //
 // With pointer-free element types, the garbage collector scans one pointer per
-// chunk instead of one per record. Every container grows by fixed-size chunks,
+// chunk instead of one per record. Every container grows by chunks of bounded size,
 // so no operation copies or rehashes a whole container.
 //
 // The zero value of every container is empty and ready to use. None is safe
@@ -9,9 +9,29 @@
 package flat
 
 const (
-	chunkBits   = 9
-	chunkLength = 1 << chunkBits
+	// A container's first chunks are small, so that a small container is. The
+	// others are 1<<chunkGrowthBits times larger, so that the list of a large
+	// container's chunks stays in the processor's cache.
+	chunkGrowthBits = 4
+	// arrayChunkBits is the logarithm of the length of an Array's first chunks.
+	arrayChunkBits = 9
 )
+
+// getChunkLength returns the length of a chunk, if that of the first is 1<<firstBits.
+func getChunkLength(chunkIndex, firstBits uint) int {
+	if chunkIndex < 1<<chunkGrowthBits {
+		return 1 << firstBits
+	}
+	return 1 << (firstBits + chunkGrowthBits)
+}
+
+// locateInChunks returns the position of index in a list of chunks.
+func locateInChunks(index, firstBits uint) (chunkIndex, offset uint) {
+	// A branch would be unpredictable. The mask is zero in a small chunk.
+	mask := uint(-int(index>>(firstBits+chunkGrowthBits)) >> 63)
+	shift := (firstBits + chunkGrowthBits&mask) & 63
+	return index>>shift + (1<<chunkGrowthBits-1)&mask, index & (1<<shift - 1)
+}
 
 // Array is a growable array whose elements never move.
 type Array[T any] struct {
@@ -27,13 +47,14 @@ func (a *Array[T]) Len() int { return a.length }
 
 // Get returns the element at index, which must be below Len.
 func (a *Array[T]) Get(index int) *T {
-	return &a.chunks[index>>chunkBits][index&(chunkLength-1)]
+	chunkIndex, offset := locateInChunks(uint(index), arrayChunkBits)
+	return &a.chunks[chunkIndex][offset]
 }
 
 // Append adds value at the end.
 func (a *Array[T]) Append(value T) {
-	if a.length>>chunkBits == len(a.chunks) {
-		a.chunks = append(a.chunks, a.allocator.Allocate(chunkLength))
+	if chunkIndex, _ := locateInChunks(uint(a.length), arrayChunkBits); chunkIndex == uint(len(a.chunks)) {
+		a.chunks = append(a.chunks, a.allocator.Allocate(getChunkLength(chunkIndex, arrayChunkBits)))
 	}
 	*a.Get(a.length) = value
 	a.length++

@@ -21,7 +21,7 @@ func drawRandom(t *rapid.T) *rand.Rand {
 func TestSlabReusesZeroedElements(t *testing.T) {
 	var slab Slab[int]
 	expected := map[Handle]int{}
-	for value := 1; value <= 3*chunkLength; value++ {
+	for value := 1; value <= 3<<(arrayChunkBits+chunkGrowthBits); value++ {
 		handle, element := slab.Allocate()
 		if *element != 0 || expected[handle] != 0 {
 			t.Fatalf("Allocate returned handle=%d with element=%d, expected an unused, zeroed one", handle, *element)
@@ -43,10 +43,10 @@ func TestSlabReusesZeroedElements(t *testing.T) {
 
 func TestMapMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		random, keyCount := drawRandom(t), rapid.Uint64Range(1, 5000).Draw(t, "keyCount")
+		random, keyCount := drawRandom(t), rapid.Uint64Range(1, 3*maxSegmentLength).Draw(t, "keyCount")
 		var actual Map[uint64, int]
 		expected := map[uint64]int{}
-		for value := range 4000 {
+		for value := range 4 * int(keyCount) {
 			key := random.Uint64N(keyCount)
 			expectedValue, isPresent := expected[key]
 			if actualValue, found := actual.Get(key); found != isPresent || actualValue != expectedValue {

@@ -4,24 +4,25 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/prefetch"
 )
 
 const (
-	segmentLength   = 512
-	segmentMask     = segmentLength - 1
-	maxSegmentCount = segmentLength * 3 / 4
+	// A map's only segment doubles up to maxSegmentLength, and then splits. Long
+	// segments keep a large map's directory in the processor's cache.
+	minSegmentLength, maxSegmentLength = 64, 4096
 	// occupiedBit is set in every stored hash. It lies between the bits that
 	// select a slot and those that select a segment.
-	occupiedBit = segmentLength
+	occupiedBit = maxSegmentLength
 )
 
 // hashSeed is random, so that clients cannot choose colliding keys. No result
 // depends on it, because a Map cannot be iterated.
 var hashSeed = maphash.MakeSeed()
 
-// Map is a hash table. It uses extendible hashing: a directory of fixed-size
+// Map is a hash table. It uses extendible hashing: a directory of bounded
 // segments with linear probing, of which one insertion splits at most one.
 // journal/flat-containers.md compares it with the built-in map.
 type Map[K comparable, V any] struct {
@@ -33,7 +34,7 @@ type Map[K comparable, V any] struct {
 }
 
 type segment[K comparable, V any] struct {
-	// slots has segmentLength elements. Array.chunks says why it is a slice.
+	// The length of slots is a power of two. Array.chunks says why it is a slice.
 	slots  []slot[K, V]
 	header *segmentHeader
 }
@@ -65,14 +66,19 @@ func hashKey[K comparable](key K) uint32 {
 	return uint32(maphash.Comparable(hashSeed, key)) | occupiedBit
 }
 
-func (m *Map[K, V]) allocateSegment(depth uint8) segment[K, V] {
-	return segment[K, V]{slots: m.allocator.Allocate(segmentLength), header: &segmentHeader{depth: depth}}
+func (m *Map[K, V]) allocateSegment(length int, depth uint8) segment[K, V] {
+	return segment[K, V]{slots: m.allocator.Allocate(length), header: &segmentHeader{depth: depth}}
 }
+
+func (s segment[K, V]) getMask() uint32 { return uint32(len(s.slots) - 1) }
+
+func (s segment[K, V]) isFull() bool { return int(s.header.count) >= len(s.slots)*3/4 }
 
 // findSlot returns the index of the slot that holds key, or of the empty slot
 // where key belongs.
 func (s segment[K, V]) findSlot(hash uint32, key K) uint32 {
-	for index := hash & segmentMask; ; index = (index + 1) & segmentMask {
+	mask := s.getMask()
+	for index := hash & mask; ; index = (index + 1) & mask {
 		if candidate := &s.slots[index]; candidate.hash == 0 || candidate.hash == hash && candidate.key == key {
 			return index
 		}
@@ -102,20 +108,26 @@ func (m *Map[K, V]) Get(key K) (V, bool) {
 func (m *Map[K, V]) Prefetch(queue *prefetch.Queue, key K) {
 	if m.length > 0 {
 		hash := hashKey(key)
-		prefetch.AddLine(queue, &m.getSegment(hash).slots[hash&segmentMask])
+		target := m.getSegment(hash)
+		prefetch.AddLine(queue, &target.slots[hash&target.getMask()])
 	}
 }
 
 // Set stores value under key.
 func (m *Map[K, V]) Set(key K, value V) {
 	if m.directory == nil {
-		m.directory = []segment[K, V]{m.allocateSegment(0)}
+		m.directory = []segment[K, V]{m.allocateSegment(minSegmentLength, 0)}
 	}
 	hash := hashKey(key)
-	for m.getSegment(hash).header.count >= maxSegmentCount {
-		m.splitSegment(hash)
-	}
 	target := m.getSegment(hash)
+	for ; target.isFull(); target = m.getSegment(hash) {
+		if len(target.slots) < maxSegmentLength {
+			m.directory[0] = m.allocateSegment(2*len(target.slots), 0)
+			m.reinsertSlots(target.slots)
+		} else {
+			m.splitSegment(hash)
+		}
+	}
 	found := &target.slots[target.findSlot(hash, key)]
 	if found.hash == 0 {
 		target.header.count++
@@ -136,8 +148,9 @@ func (m *Map[K, V]) Delete(key K) bool {
 		return false
 	}
 	// Shift the rest of the probe sequence back, so that no tombstone is needed.
-	for index := (vacant + 1) & segmentMask; target.slots[index].hash != 0; index = (index + 1) & segmentMask {
-		if (index-target.slots[index].hash)&segmentMask >= (index-vacant)&segmentMask {
+	mask := target.getMask()
+	for index := (vacant + 1) & mask; target.slots[index].hash != 0; index = (index + 1) & mask {
+		if (index-target.slots[index].hash)&mask >= (index-vacant)&mask {
 			target.slots[vacant] = target.slots[index]
 			vacant = index
 		}
@@ -160,17 +173,21 @@ func (m *Map[K, V]) splitSegment(hash uint32) {
 		m.depth++
 	}
 	depth := lower.header.depth + 1
-	upper := m.allocateSegment(depth)
+	upper := m.allocateSegment(maxSegmentLength, depth)
 	span := uint32(1) << (m.depth - depth)
 	upperStart := (hash>>(32-depth) | 1) * span
 	for index := range span {
 		m.directory[upperStart+index] = upper
 	}
-	previous := [segmentLength]slot[K, V](lower.slots)
+	previous := slices.Clone(lower.slots)
 	clear(lower.slots)
 	*lower.header = segmentHeader{depth: depth}
-	for index := range previous {
-		if moved := &previous[index]; moved.hash != 0 {
+	m.reinsertSlots(previous)
+}
+
+func (m *Map[K, V]) reinsertSlots(slots []slot[K, V]) {
+	for index := range slots {
+		if moved := &slots[index]; moved.hash != 0 {
 			target := m.getSegment(moved.hash)
 			target.slots[target.findSlot(moved.hash, moved.key)] = *moved
 			target.header.count++

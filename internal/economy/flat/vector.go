@@ -13,7 +13,8 @@ const (
 	// blockGranularity, so a block needs no capacity field.
 	blockGranularity = 4
 	maxBlockLength   = 64
-	blocksPerChunk   = 64
+	// blockChunkBits is the logarithm of the number of blocks in a class's first chunks.
+	blockChunkBits = 6
 )
 
 // Vector is an ordered map whose entries live in a Pool. The zero value is
@@ -67,8 +68,9 @@ func (p *Pool[K, V]) getBlock(block Vector) []vectorEntry[K, V] {
 		return nil
 	}
 	classIndex := getClassIndex(block.length)
-	start := block.handle % blocksPerChunk * (classIndex + 1) * blockGranularity
-	return p.classes[classIndex].chunks[block.handle/blocksPerChunk][start : start+block.length]
+	chunkIndex, offset := locateInChunks(uint(block.handle), blockChunkBits)
+	start := uint32(offset) * (classIndex + 1) * blockGranularity
+	return p.classes[classIndex].chunks[chunkIndex][start : start+block.length]
 }
 
 func (p *Pool[K, V]) allocateBlock(length uint32) Vector {
@@ -80,8 +82,8 @@ func (p *Pool[K, V]) allocateBlock(length uint32) Vector {
 	if class.free.Len() > 0 {
 		return Vector{handle: class.free.Pop(), length: length}
 	}
-	if class.blockCount%blocksPerChunk == 0 {
-		class.chunks = append(class.chunks, class.allocator.Allocate(int(blocksPerChunk*(classIndex+1)*blockGranularity)))
+	if chunkIndex, offset := locateInChunks(uint(class.blockCount), blockChunkBits); offset == 0 {
+		class.chunks = append(class.chunks, class.allocator.Allocate(getChunkLength(chunkIndex, blockChunkBits)*int(classIndex+1)*blockGranularity))
 	}
 	class.blockCount++
 	return Vector{handle: class.blockCount - 1, length: length}
