@@ -43,8 +43,7 @@ func appendBoard(summary []byte, board Board, entries []Entry) []byte {
 // top entries, until it is replaced after a rescan.
 func (t *Tracker) EncodeSummary(floors Rankings) ([]byte, bool) {
 	var summary []byte
-	for index := range t.sets {
-		set := &t.sets[index]
+	for _, set := range t.sets {
 		if set.hasFewerThan(MaxEntryCount) {
 			return nil, false
 		}

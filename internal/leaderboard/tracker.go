@@ -20,6 +20,8 @@ const (
 	// candidates, so that many leaders must fall before a rescan is needed.
 	rescanCandidateCount = 3 * MaxEntryCount
 	maxCandidateCount    = 20 * MaxEntryCount
+
+	recentSlotBits = 8
 )
 
 // Metric is what a leaderboard ranks by. The values are part of the wire format.
@@ -61,6 +63,40 @@ type candidateSet struct {
 	// scores is keyed by account, because a shard has the players of one region.
 	scores map[uint64]int64
 	region topology.RegionID
+	// recent is a write-back cache of scores, which spares the busiest candidates
+	// the map. It has only accounts that scores has. A free slot has no score.
+	recent [1 << recentSlotBits]recentScore
+}
+
+type recentScore struct {
+	account uint64
+	score   int64
+}
+
+func (c *candidateSet) getRecentSlot(account uint64) *recentScore {
+	return &c.recent[account*0x9e3779b97f4a7c15>>(64-recentSlotBits)]
+}
+
+func (c *candidateSet) setScore(account uint64, score int64) {
+	slot := c.getRecentSlot(account)
+	if slot.account != account || slot.score == 0 {
+		c.writeBack(slot)
+		c.scores[account] = score
+	}
+	*slot = recentScore{account, score}
+}
+
+func (c *candidateSet) writeBack(slot *recentScore) {
+	if slot.score != 0 {
+		c.scores[slot.account], slot.score = slot.score, 0
+	}
+}
+
+func (c *candidateSet) removeAccount(account uint64) {
+	if slot := c.getRecentSlot(account); slot.account == account {
+		slot.score = 0
+	}
+	delete(c.scores, account)
 }
 
 func (c *candidateSet) hasFewerThan(count int) bool {
@@ -69,6 +105,9 @@ func (c *candidateSet) hasFewerThan(count int) bool {
 
 // listEntries returns the candidates that rank at or above floor, in rank order.
 func (c *candidateSet) listEntries(floor Entry) []Entry {
+	for index := range c.recent {
+		c.writeBack(&c.recent[index])
+	}
 	var entries []Entry
 	for account, score := range c.scores {
 		if entry := (Entry{topology.PlayerID{Region: c.region, Account: account}, score}); compareEntries(entry, floor) <= 0 {
@@ -83,7 +122,7 @@ func (c *candidateSet) listEntries(floor Entry) []Entry {
 // unless it concerns a candidate. The zero value is empty and ready to use. It
 // is not safe for concurrent use.
 type Tracker struct {
-	sets []candidateSet
+	sets []*candidateSet
 }
 
 // Update records that a player's score changed from previous to entry.Score. A
@@ -95,31 +134,31 @@ func (t *Tracker) Update(board Board, entry Entry, previous int64) {
 	}
 	if compareEntries(entry, set.threshold) > 0 {
 		if compareEntries(Entry{entry.Player, previous}, set.threshold) <= 0 {
-			delete(set.scores, entry.Player.Account)
+			set.removeAccount(entry.Player.Account)
 		}
 		return
 	}
-	if set.scores[entry.Player.Account] = entry.Score; len(set.scores) > maxCandidateCount {
+	if set.setScore(entry.Player.Account, entry.Score); len(set.scores) > maxCandidateCount {
 		entries := set.listEntries(lowestEntry)
 		for _, evicted := range entries[maxCandidateCount/2:] {
-			delete(set.scores, evicted.Player.Account)
+			set.removeAccount(evicted.Player.Account)
 		}
 		set.threshold = entries[maxCandidateCount/2-1]
 	}
 }
 
 func (t *Tracker) getSet(board Board, region topology.RegionID) *candidateSet {
-	for index := range t.sets {
-		if t.sets[index].board == board {
-			return &t.sets[index]
+	for _, set := range t.sets {
+		if set.board == board {
+			return set
 		}
 	}
-	t.sets = append(t.sets, candidateSet{board, lowestEntry, map[uint64]int64{}, region})
-	return &t.sets[len(t.sets)-1]
+	t.sets = append(t.sets, &candidateSet{board: board, threshold: lowestEntry, scores: map[uint64]int64{}, region: region})
+	return t.sets[len(t.sets)-1]
 }
 
 // NeedsRescan reports whether so many candidates have fallen below a threshold
 // that a new Tracker should be filled from the shard's state.
 func (t *Tracker) NeedsRescan() bool {
-	return slices.ContainsFunc(t.sets, func(set candidateSet) bool { return set.hasFewerThan(rescanCandidateCount) })
+	return slices.ContainsFunc(t.sets, func(set *candidateSet) bool { return set.hasFewerThan(rescanCandidateCount) })
 }
