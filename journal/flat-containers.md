@@ -39,3 +39,4 @@ advised it and freed it, so that the heap grew into that range. `BenchmarkApply`
 | Longest entry | 5 to 22 ms | 12 to 80 ms |
 
 The gain is about 10% at best, and the stalls were longer, though the machine was too loaded to attribute them with certainty.
+They were adopted later; see [tails.md](tails.md).

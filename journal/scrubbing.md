@@ -14,6 +14,7 @@ had never shown this, and neither can the simulator, whose store is not Pebble.
 | Verify in the background, and withhold readiness until then | Chosen |
 
 A scan alone is not enough: it reads no Bloom filter, and skips blocks under a range deletion. So the scrub validates every block of
-every table, and then scans for the values in blob files.
+every table, and scans for the values in blob files. At first it scanned the whole store, so a start read the players three times. Now it
+scans only the key ranges of tables that refer to blob files, two tasks at a time. The second read stays, because loading skips the filters too.
 
 With the scrub, the same seed ran its 30 minutes and 895 faults with every cell recovering, and so did seed 72.

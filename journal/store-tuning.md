@@ -31,3 +31,27 @@ between 185 and 244 MiB over 160 rounds. Compression would save a fifth of the d
 **What remains** is about half per key (sorting the batch, flushing and compacting the player records) and half the `write` of the
 pages. Rounds now start after 256 MiB of log instead of 128, so that a busy player is written half as often; that change was not
 measured by itself.
+
+## A large node for half an hour
+
+The options above were tuned on 1M players and a minute of load. With 8.4M players, nodes wrote 10 to 95 MB/s at only 31,000 writes/s,
+and deleted 600 MB at a time. There were two causes. With a base level of 4 GiB everything was in the last level, so each compaction of L0
+rewrote every player. And every few compactions exceeded the blob reference depth of 20, and rewrote the history too.
+
+Synthetic batches of that shape (8M players, 180 rounds of 42 MB, half of it history) were written to a store in memory, once for each set of options:
+
+| Options | Written by compactions | Most in one round |
+| --- | --- | --- |
+| As above | 30.8 GB | 1.65 GB |
+| No limit on the reference depth | 24.3 GB | 1.22 GB |
+| No limit, tables split at each kind of record | 43.3 GB | 1.03 GB |
+| No limit, base level 64 MiB | 9.6 GB | 0.63 GB |
+| No limit, split tables, base level 64 MiB | 6.5 GB | 0.41 GB |
+| **No limit, state and each kind of history split, base level 256 MiB** | **6.9 GB** | **0.26 GB** |
+
+Splitting helps only once there is a level above the last, in which the active players' versions merge. Pebble's compaction metrics include the
+3.8 GB of blob files that flushes wrote, which is subtracted here. With batches like those of `transfer-peak` the old and new options
+took the same CPU, 169 and 170 s. State is now kept out of blob files, because it is overwritten in random order.
+
+Deletions are limited to 16 MiB/s, because freeing much page cache at once stalled the network of those virtual machines for 40 to 100 ms.
+The limit was not measured by itself.

@@ -35,7 +35,7 @@ column below is a round and only figures in one column of one table are comparab
 | Collector headroom of 128 MiB or 20% instead of 100% | Peak RSS of `steady --scale 0.05` fell from 12.0 to 10.3 GB at about equal CPU, in one pair on a busy machine |
 
 **Huge pages.** With `transparent_hugepage=madvise`, the Go heap gets none. Advice given in advance is lost, because the runtime maps each new part of
-the heap afresh just before it uses it. So the node collapses what has grown, once a second. That is expensive while the heap grows: 14% of all CPU in
+the heap afresh just before it uses it. So the node collapsed what had grown, once a second, until [tails.md](tails.md) replaced that. That is expensive while the heap grows: 14% of all CPU in
 a run with 3 s of warm-up on a busy machine. It is paid once per byte of heap, which is why the runs above warm up longer. We had expected the
 prefetch to gain most; its share barely moved, and system calls and `memmove` nearly halved in the pair that we compared, so much of the gain is probably fewer page faults.
 

@@ -1,0 +1,35 @@
+# Memory per player
+
+**Problem.** 40M players on three replicas took 106 GiB, so the whole world could not share a 125 GiB machine with its load
+generator. A player with 20 stacks was 491 bytes of heap: about 335 for stacks, 128 for the row and 27 for the index.
+
+| Change | Bytes saved |
+| --- | --- |
+| A stack is 8 bytes instead of 16. A quantity of 2^31 or more is a handle to a slab, at 9 bytes and one more cache miss | About 160 |
+| The row is 64 bytes. Eight vectors that only the market and overflowing inventories use moved to an extension of 64 bytes, allocated on first use | 64, for a player without one |
+
+`go test ./internal/economy -run '^$' -bench 'PlayerSize|Load'` measured the two together, 491 to 267 bytes; the split is from the
+layouts. No operation's cost depends on the inventory's size any more than before. Building each inventory in one allocation,
+instead of inserting stack by stack, together with the smaller records took a load from 1,630 to 920 ns per player (one run each).
+
+Not built:
+
+- Entries of 12 bytes with the whole quantity: simpler, but about 350 bytes per player.
+- Variable-length entries: about 160 bytes per player, but each change would decode and rewrite a block.
+- Index slots without the key: 13 bytes less, and a lookup of an absent key could touch a row.
+- Inactive players in the store only. Their first request would wait for the disk, and a drop brings 400,000 of them at once.
+
+## What grows under load
+
+Heap profiles of one node, 4 minutes apart, in `steady` at 4,500 writes/s:
+
+| Part | Bound |
+| --- | --- |
+| Idempotency keys | One minute, or 2^20 keys per shard. Flat |
+| Ledger pages, closed listings, Raft log | Until the next checkpoint, at most 10 s. Flat |
+| Outbox | Until acknowledged. Flat |
+| Change feeds | Twice their retention. They were still filling |
+| The latest bids and sales of open listings | 16 events of 56 bytes per listing. They grew by 8 bytes per write |
+| Player extensions | One per player who has used the market; never freed |
+
+Containers reuse freed blocks but never shrink, so a shard keeps its peak until it is loaded again.
