@@ -21,7 +21,7 @@ const (
 	rescanCandidateCount = 3 * MaxEntryCount
 	maxCandidateCount    = 20 * MaxEntryCount
 
-	recentSlotBits = 8
+	recentSlotBits = 12
 )
 
 // Metric is what a leaderboard ranks by. The values are part of the wire format.
