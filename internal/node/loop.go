@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/parallelism"
 	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/transport"
@@ -76,11 +77,12 @@ func newEventLoop() *eventLoop {
 }
 
 // run runs cycles until ctx is done. Calls that are then unanswered never complete.
-func (l *eventLoop) run(ctx context.Context, logger *slog.Logger) {
+func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, logger *slog.Logger) {
 	startedAt := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var current inputs
+	var deadline time.Duration
 	slowCycleWarnings := rate.Sometimes{Interval: time.Second}
 	for ctx.Err() == nil {
 		l.mutex.Lock()
@@ -106,7 +108,10 @@ func (l *eventLoop) run(ctx context.Context, logger *slog.Logger) {
 		}
 		current.reset()
 
-		if timeout := l.engine.GetNextDeadline() - time.Since(startedAt); timeout > 0 && l.beginSleep() {
+		endedAt := time.Now()
+		governor.ObserveCycle(endedAt, endedAt.Sub(startedAt)-min(deadline, now.Sub(startedAt)))
+		deadline = max(l.engine.GetNextDeadline(), endedAt.Sub(startedAt))
+		if timeout := deadline - time.Since(startedAt); timeout > 0 && l.beginSleep() {
 			timer.Reset(timeout)
 			select {
 			case <-l.wake:

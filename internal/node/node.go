@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/derived"
 	"github.com/sulvane/sunreach/internal/monitoring"
+	"github.com/sulvane/sunreach/internal/parallelism"
 	"github.com/sulvane/sunreach/internal/replication"
 	"github.com/sulvane/sunreach/internal/server"
 	"github.com/sulvane/sunreach/internal/shard"
@@ -71,8 +72,9 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 // the requests that it has accepted. It returns early only with an error.
 func Run(ctx context.Context, config Config) error {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.NodeID)
+	governor := parallelism.StartGovernor(ctx, getCPUTime)
 	for {
-		err := runOnce(ctx, config, logger)
+		err := runOnce(ctx, config, governor, logger)
 		if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
 			return err
 		}
@@ -80,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
+func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger) error {
 	world, err := config.LoadWorld()
 	if err != nil {
 		return err
@@ -154,7 +156,7 @@ func runOnce(ctx context.Context, config Config, logger *slog.Logger) error {
 		stopLoop(nil)
 	}()
 	logger.Info("started", "peer_address", addresses.PeerAddress, "grpc_address", addresses.GRPCAddress, "http_address", addresses.HTTPAddress)
-	n.loop.run(loopContext, logger)
+	n.loop.run(loopContext, governor, logger)
 	n.loop.stop()
 	<-shutDown
 	if err := context.Cause(loopContext); !errors.Is(err, context.Canceled) {

@@ -1,0 +1,123 @@
+// Package parallelism adapts GOMAXPROCS to a node's load.
+//
+// While a processor is idle, the Go scheduler wakes a thread for nearly every
+// goroutine that becomes runnable. A lightly loaded node spends more CPU on that
+// than on its requests. See journal/parallelism.md.
+package parallelism
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"time"
+)
+
+// unlimited is the limit that leaves GOMAXPROCS to the runtime.
+const unlimited = 0
+
+const (
+	// sampleInterval is the shortest time over which CPU use is measured.
+	sampleInterval = 20 * time.Millisecond
+	// A limit is lifted by one sample that uses more than maxUtilization of it,
+	// or by one cycle that ends more than maxCycleDelay after it was due.
+	maxUtilization = 0.85
+	maxCycleDelay  = 10 * time.Millisecond
+	// A new limit is chosen from the mean CPU use in a period without either event.
+	period = time.Second
+	// The mean CPU use, in cores, below which one and two processors suffice.
+	maxCoresForOneProcessor  = 0.2
+	maxCoresForTwoProcessors = 1.2
+)
+
+// Governor chooses the limit. One goroutine may call ObserveCycle.
+type Governor struct {
+	getCPUTime func() time.Duration
+	// limits holds the latest limit until it is applied.
+	limits                   chan int
+	limit                    int
+	sampleStart, periodStart reading
+}
+
+type reading struct {
+	takenAt time.Time
+	cpuTime time.Duration
+}
+
+func (r reading) getCoresSince(start reading) float64 {
+	return float64(r.cpuTime-start.cpuTime) / float64(r.takenAt.Sub(start.takenAt))
+}
+
+func newGovernor(now time.Time, getCPUTime func() time.Duration) *Governor {
+	start := reading{now, getCPUTime()}
+	return &Governor{getCPUTime: getCPUTime, limits: make(chan int, 1), sampleStart: start, periodStart: start}
+}
+
+// StartGovernor returns a Governor that sets GOMAXPROCS until ctx is done,
+// unless the operator has set it. getCPUTime returns that of the process.
+func StartGovernor(ctx context.Context, getCPUTime func() time.Duration) *Governor {
+	governor := newGovernor(time.Now(), getCPUTime)
+	if os.Getenv("GOMAXPROCS") == "" {
+		go applyLimits(ctx, governor.limits)
+	}
+	return governor
+}
+
+// applyLimits has a goroutine of its own, because a change of GOMAXPROCS waits
+// for a garbage collection to end.
+func applyLimits(ctx context.Context, limits <-chan int) {
+	defaultCount := runtime.GOMAXPROCS(0)
+	for {
+		select {
+		case <-ctx.Done():
+			runtime.SetDefaultGOMAXPROCS()
+			return
+		case limit := <-limits:
+			if limit != unlimited && limit < defaultCount {
+				runtime.GOMAXPROCS(limit)
+			} else {
+				runtime.SetDefaultGOMAXPROCS()
+			}
+		}
+	}
+}
+
+// ObserveCycle records that a cycle of the event loop ended at now, which is
+// delay after it was due to start. It does not block.
+func (g *Governor) ObserveCycle(now time.Time, delay time.Duration) {
+	isLate := delay > maxCycleDelay
+	if !isLate && now.Sub(g.sampleStart.takenAt) < sampleInterval {
+		return
+	}
+	current := reading{now, g.getCPUTime()}
+	switch {
+	case isLate || g.limit != unlimited && current.getCoresSince(g.sampleStart) > maxUtilization*float64(g.limit):
+		g.setLimit(unlimited, current)
+	case now.Sub(g.periodStart.takenAt) >= period:
+		g.setLimit(chooseLimit(current.getCoresSince(g.periodStart)), current)
+	}
+	g.sampleStart = current
+}
+
+func chooseLimit(meanCores float64) int {
+	switch {
+	case meanCores < maxCoresForOneProcessor:
+		return 1
+	case meanCores < maxCoresForTwoProcessors:
+		return 2
+	default:
+		return unlimited
+	}
+}
+
+func (g *Governor) setLimit(limit int, current reading) {
+	g.periodStart = current
+	if limit == g.limit {
+		return
+	}
+	g.limit = limit
+	select {
+	case <-g.limits:
+	default:
+	}
+	g.limits <- limit
+}

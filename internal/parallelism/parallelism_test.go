@@ -1,0 +1,88 @@
+package parallelism
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type simulatedProcess struct {
+	*Governor
+	now     time.Time
+	cpuTime time.Duration
+}
+
+func newSimulatedProcess() *simulatedProcess {
+	process := &simulatedProcess{}
+	process.Governor = newGovernor(process.now, func() time.Duration { return process.cpuTime })
+	return process
+}
+
+func (p *simulatedProcess) runCycles(duration time.Duration, cores float64) {
+	for range duration / time.Millisecond {
+		p.now, p.cpuTime = p.now.Add(time.Millisecond), p.cpuTime+time.Duration(cores*float64(time.Millisecond))
+		p.ObserveCycle(p.now, time.Millisecond)
+	}
+}
+
+func (p *simulatedProcess) requireLimit(t *testing.T, phase string, expected int) {
+	t.Helper()
+	if p.limit != expected {
+		t.Fatalf("limit = %d %s, expected %d", p.limit, phase, expected)
+	}
+}
+
+func TestLimitFollowsTheMeanLoad(t *testing.T) {
+	process := newSimulatedProcess()
+	for _, step := range []struct {
+		cores    float64
+		expected int
+	}{{3, unlimited}, {0.05, 1}, {0.5, 2}, {1.4, unlimited}, {0.9, 2}} {
+		process.runCycles(2*period, step.cores)
+		process.requireLimit(t, "after two periods", step.expected)
+	}
+	if limit := <-process.limits; limit != 2 {
+		t.Errorf("unapplied limit = %d, expected the latest one, 2", limit)
+	}
+}
+
+func TestSaturationLiftsTheLimitWithinTwoSamples(t *testing.T) {
+	process := newSimulatedProcess()
+	process.runCycles(period+period/2, 0.05)
+	process.requireLimit(t, "while idle", 1)
+	process.runCycles(2*sampleInterval, 1)
+	process.requireLimit(t, "after a burst", unlimited)
+}
+
+func TestLateCycleLiftsTheLimitForAPeriod(t *testing.T) {
+	process := newSimulatedProcess()
+	process.runCycles(period+period/2, 0.5)
+	process.ObserveCycle(process.now, 2*maxCycleDelay)
+	process.runCycles(period-sampleInterval, 0.5)
+	process.requireLimit(t, "after a late cycle", unlimited)
+	process.runCycles(2*sampleInterval, 0.5)
+	process.requireLimit(t, "a period after a late cycle", 2)
+}
+
+func TestLimitsNeverExceedTheDefaultAndEndWithTheContext(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	runtime.SetDefaultGOMAXPROCS()
+	defaultCount := runtime.GOMAXPROCS(0)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		limits := make(chan int)
+		go applyLimits(ctx, limits)
+		for _, step := range [][2]int{{1, 1}, {unlimited, defaultCount}, {defaultCount + 1, defaultCount}, {1, 1}} {
+			limits <- step[0]
+			if synctest.Wait(); runtime.GOMAXPROCS(0) != step[1] {
+				t.Errorf("GOMAXPROCS = %d with limit=%d, expected %d", runtime.GOMAXPROCS(0), step[0], step[1])
+			}
+		}
+		cancel()
+		if synctest.Wait(); runtime.GOMAXPROCS(0) != defaultCount {
+			t.Errorf("GOMAXPROCS = %d after the context ended, expected %d", runtime.GOMAXPROCS(0), defaultCount)
+		}
+	})
+}
