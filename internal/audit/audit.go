@@ -122,22 +122,21 @@ func (a *Auditor) AddExports(ctx context.Context, client *admin.Client, world *t
 	})
 }
 
-// AddReplica reads a replica and runs the checks that need no other shard.
-func (a *Auditor) AddReplica(replica Replica) error {
-	isFirst, visit := a.claimShard(replica.Shard), a.VisitPart
-	if !isFirst {
-		visit = nil
+// AddReplica reads a replica. For the first of a shard, it runs the checks that
+// need no other shard. Each further one must have the same hash, which covers
+// everything that those checks read.
+func (a *Auditor) AddReplica(replica Replica) (err error) {
+	var findings Findings
+	result := &replicaAudit{}
+	if !a.claimShard(replica.Shard) {
+		result.hash, err = readReplica(replica, &sortedRecords{}, nil, false)
+	} else if result, err = auditReplica(replica, a.VisitPart); err == nil {
+		findings.Shards, findings.ViolationCount = []ShardSummary{result.ShardSummary}, len(result.violations)
 	}
-	result, err := auditReplica(replica, visit)
 	if err != nil {
 		return err
 	}
-	findings := Findings{
-		Replicas: []ReplicaHash{{replica.Shard, replica.Node, replica.Index, fmt.Sprintf("%016x", result.hash)}}, ViolationCount: len(result.violations),
-	}
-	if isFirst {
-		findings.Shards = []ShardSummary{result.ShardSummary}
-	}
+	findings.Replicas = []ReplicaHash{{replica.Shard, replica.Node, replica.Index, fmt.Sprintf("%016x", result.hash)}}
 	for _, violation := range result.violations {
 		findings.Violations = append(findings.Violations, fmt.Sprintf("shard=%s node=%d: %s", replica.Shard, replica.Node, violation))
 	}

@@ -167,9 +167,39 @@ func TestPlayersOfEveryPartAreCountedAndCompared(t *testing.T) {
 	deletion.Delete(binary.BigEndian.AppendUint64([]byte{kv.SpaceState, 'p'}, playerCount))
 	withoutLastPlayer := east.Clone()
 	withoutLastPlayer.Apply(&deletion)
-	violations := strings.Join(runAudit(t, west, east, withoutLastPlayer).Violations, "\n")
-	if !strings.Contains(violations, "account=5000: the inventory differs") || !strings.Contains(violations, "replicas differ") {
-		t.Errorf("violations = %q, expected the lost player and different replicas", violations)
+	if violations := runAudit(t, west, withoutLastPlayer).Violations; !strings.Contains(strings.Join(violations, "\n"), "account=5000: the inventory differs") {
+		t.Errorf("violations = %q, expected the lost player", violations)
+	}
+}
+
+// Only a shard's first replica is replayed, so the hash must cover every record that the checks read.
+func TestLossOfAnyRecordOfAFurtherReplicaIsFound(t *testing.T) {
+	steps := runTransfer(t)
+	deletedCount := 0
+	err := scanRecords(steps.debited, func(key, _ []byte) error {
+		if !ledger.IsPageKey(key) && !economy.IsRowKey(key) {
+			return nil
+		}
+		var deletion kv.Batch
+		deletion.Delete(key)
+		damaged := steps.debited.Clone()
+		damaged.Apply(&deletion)
+		deletedCount++
+		if violations := runAudit(t, steps.beforeCredit, steps.debited, damaged).Violations; len(violations) != 1 || !strings.Contains(violations[0], "replicas differ") {
+			t.Errorf("without key=%x: violations = %q, expected different replicas", key, violations)
+		}
+		return nil
+	})
+	if err != nil || deletedCount < 4 {
+		t.Errorf("deleted %d records with error %v, expected pages, a player and totals", deletedCount, err)
+	}
+}
+
+func TestHashOfStoredRecordsIsTheStateHash(t *testing.T) {
+	east := newTestShard(t, 0)
+	east.mintAsset("east:1", "sunblade", 1)
+	if hash := runAudit(t, newTestShard(t, 1).takeCheckpoint(), east.takeCheckpoint()).Replicas[0].Hash; hash != fmt.Sprintf("%016x", east.state.GetHash()) {
+		t.Errorf("hash=%s, expected %016x for a shard without a sealed ledger page", hash, east.state.GetHash())
 	}
 }
 

@@ -118,21 +118,37 @@ func FingerprintHolding(asset uint32, serial uint64, isSetAside bool, quantity i
 	return (hash ^ hash>>31 | 1) * uint64(quantity)
 }
 
-// auditReplica keeps the closed listings and trades only for visit, which may be nil.
-func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) (*replicaAudit, error) {
-	var records sortedRecords
-	s := &replicaAudit{ShardSummary: ShardSummary{Shard: replica.Shard, Assets: map[catalog.AssetID]*assetSums{}}}
-	s.replay.fingerprints.sums = map[uint64]uint64{}
-	err := replica.ReadRecords(func(key, value []byte) error {
+// readReplica returns a hash of a replica's state and ledger. It passes the ledger's
+// entries to replay, and adds the state to records. Without replay, it leaves out the rows.
+func readReplica(replica Replica, records *sortedRecords, replay *ledgerReplay, keepsArchive bool) (hash uint64, err error) {
+	err = replica.ReadRecords(func(key, value []byte) error {
+		isPage := ledger.IsPageKey(key)
+		if isPage || economy.IsRowKey(key) {
+			if hash += economy.HashRecord(key, value); replay == nil {
+				return nil
+			}
+		}
 		switch {
-		case ledger.IsPageKey(key):
-			return ledger.VisitPage(value, s.replay.addEntry)
-		case len(key) > 0 && key[0] == kv.SpaceState, visit != nil && economy.IsArchiveKey(key):
+		case isPage:
+			return ledger.VisitPage(value, replay.addEntry)
+		case len(key) > 0 && key[0] == kv.SpaceState, keepsArchive && economy.IsArchiveKey(key):
 			return records.add(key, value)
 		}
 		return nil
 	})
 	if err != nil {
+		return 0, err
+	}
+	rest, err := economy.HashWithoutRows(replica.Shard, records)
+	return hash + rest, err
+}
+
+// auditReplica keeps the closed listings and trades only for visit, which may be nil.
+func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) (_ *replicaAudit, err error) {
+	var records sortedRecords
+	s := &replicaAudit{ShardSummary: ShardSummary{Shard: replica.Shard, Assets: map[catalog.AssetID]*assetSums{}}}
+	s.replay.fingerprints.sums = map[uint64]uint64{}
+	if s.hash, err = readReplica(replica, &records, &s.replay, visit != nil); err != nil {
 		return nil, err
 	}
 	err = economy.LoadParts(replica.Shard, &records, func(part *economy.State, source kv.Reader) error {
@@ -156,7 +172,7 @@ func (s *replicaAudit) addPart(part *economy.State) error {
 		}
 	}
 	counts := part.GetCounts()
-	s.hash, s.PlayerCount, s.ListingCount = s.hash+part.GetHash(), s.PlayerCount+counts.Players, s.ListingCount+counts.Listings
+	s.PlayerCount, s.ListingCount = s.PlayerCount+counts.Players, s.ListingCount+counts.Listings
 	return part.VisitHoldings(s.addHolding)
 }
 

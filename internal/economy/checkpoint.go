@@ -220,18 +220,21 @@ func (s *State) FinishCheckpoint() {
 	s.ledger.FinishCheckpoint()
 }
 
+// HashRecord returns one record's term of a sum of hashes.
+func HashRecord(key, value []byte) uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	_, _ = digest.Write(key) // A Digest never fails.
+	_, _ = digest.Write(value)
+	return digest.Sum64()
+}
+
 // GetHash returns a hash of the whole replicated state. It is equal on replicas
 // that have applied the same entries, whenever they checkpointed or loaded.
 // It takes time proportional to the state.
 func (s *State) GetHash() uint64 {
 	var sum uint64
-	var digest xxhash.Digest
-	addRecord := func(key, value []byte) {
-		digest.Reset()
-		_, _ = digest.Write(key) // A Digest never fails.
-		_, _ = digest.Write(value)
-		sum += digest.Sum64()
-	}
+	addRecord := func(key, value []byte) { sum += HashRecord(key, value) }
 	addRecord(headerKey, appendIntegers(s.appendHeader(nil), s.keys.GetHash(), s.ledger.GetHash()))
 	addRecord(catalogKey, s.catalog.Append(nil))
 	addRecord(factsKey, s.facts.append(nil))

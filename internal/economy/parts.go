@@ -15,26 +15,50 @@ const partPlayerCount = 2048
 
 var playerPrefix = []byte{kv.SpaceState, recordPlayer}
 
-// withoutPlayers is a Reader whose scan of the players is empty.
-type withoutPlayers struct{ kv.Reader }
+// tableRecordTypes are those of the tables that newState registers.
+var tableRecordTypes = []byte{recordPlayer, recordItem, recordHold, recordListing, recordTrade, recordTotals, recordPrice}
 
-func (r withoutPlayers) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	if bytes.HasPrefix(lower, playerPrefix) {
+// withoutTables is a Reader whose scans of some tables are empty.
+type withoutTables struct {
+	kv.Reader
+	recordTypes []byte
+}
+
+func (r withoutTables) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if hasRecordType(lower, r.recordTypes) {
 		return nil
 	}
 	return r.Reader.Scan(lower, upper, visit)
 }
 
+func hasRecordType(key, recordTypes []byte) bool {
+	return len(key) > 1 && key[0] == kv.SpaceState && bytes.IndexByte(recordTypes, key[1]) >= 0
+}
+
+// IsRowKey reports whether key is the store key of a table's row. Equal replicas
+// store the same bytes for a row, which is not true of every other record.
+func IsRowKey(key []byte) bool { return hasRecordType(key, tableRecordTypes) }
+
+// HashWithoutRows returns the GetHash of the state in reader, minus the
+// HashRecord of each row. It reads no row.
+func HashWithoutRows(shard topology.ShardID, reader kv.Reader) (uint64, error) {
+	state, err := Load(shard, withoutTables{reader, tableRecordTypes})
+	if err != nil {
+		return 0, err
+	}
+	return state.GetHash(), nil
+}
+
 // LoadParts loads a shard as a sequence of read-only states, so that an audit
 // needs no memory for all players at once. Each record is in exactly one part.
 // The first has everything but the players that no other record refers to; the
-// others have only players. Equal states give equal parts.
+// others have only players.
 //
 // visit also gets the reader that the part was loaded from.
 func LoadParts(shard topology.ShardID, reader kv.Reader, visit func(part *State, source kv.Reader) error) error {
 	first := newState(shard)
 	first.deferredPlayers = reader
-	if err := first.loadRecords(withoutPlayers{reader}); err != nil {
+	if err := first.loadRecords(withoutTables{reader, []byte{recordPlayer}}); err != nil {
 		return fmt.Errorf("load shard %s: %w", shard, err)
 	}
 	if err := visit(first, reader); err != nil {
