@@ -50,6 +50,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.shard }} refuses requests as overloaded."}
 
+      - alert: SunreachNodeOverloaded
+        expr: rate(sunreach_node_shed_total[1m]) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is over capacity and refuses requests."}
+
       - alert: SunreachReplicaNotReady
         expr: sunreach_replica_ready == 0
         for: 15m

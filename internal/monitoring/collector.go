@@ -80,6 +80,8 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeFlag("draining", "1 while the node shuts down.", status.Draining)
 	w.writeCounter("reads_total", "Reads received from clients.", status.ReadCount)
 	w.writeCounter("forwarded_total", "Requests forwarded to another node.", status.ForwardedCount)
+	w.writeCounter("node_shed_total", "Requests refused before decoding, because the node was over capacity.", status.ShedRequestCount)
+	w.writeGauge("queue_delay_seconds", "How long requests have recently waited for the event loop.", status.QueueDelayMs/1e3)
 	w.writeCounter("cycles_total", "Cycles of the event loop.", status.CycleCount)
 	w.writeGauge("open_requests", "Requests accepted and not yet answered.", float64(status.OpenCallCount))
 	w.writeGauge("clock_offset_seconds", "The node's wall clock minus that of its cell's majority.", status.ClockOffsetMs/1e3)

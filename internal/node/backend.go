@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/catalog"
@@ -19,6 +20,9 @@ import (
 
 // Submit starts calls. It does not retain the slice.
 func (n *Node) Submit(calls []*shard.Call) { n.loop.submit(calls) }
+
+// GetQueueDelay returns how long inputs have recently waited for the event loop.
+func (n *Node) GetQueueDelay() time.Duration { return time.Duration(n.loop.queueDelay.Load()) }
 
 // GetWorld returns the current topology.
 func (n *Node) GetWorld() *topology.World { return n.world.Load() }
@@ -44,6 +48,7 @@ func (n *Node) GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error) {
 	statistics := n.transport.GetStatistics()
 	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
 	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)
+	status.ShedRequestCount, status.QueueDelayMs = n.apiServer.GetShedCount(), n.GetQueueDelay().Seconds()*1000
 	n.derived.AddStatus(status)
 	return status, addProcessUsage(status)
 }

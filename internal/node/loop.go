@@ -25,6 +25,13 @@ const maxQueuedFrameBytes = 32 << 20
 // slowCycleDuration is the length of a cycle that is worth a log line.
 const slowCycleDuration = 50 * time.Millisecond
 
+const (
+	// queueDelayTimeConstant is that of the moving average of the queue delay.
+	queueDelayTimeConstant = 50 * time.Millisecond
+	// maxQueueDelaySample limits how long one stall raises that average.
+	maxQueueDelaySample = 100 * time.Millisecond
+)
+
 // ErrStopped means that the node's event loop has ended.
 var ErrStopped = errors.New("the node has stopped")
 
@@ -36,10 +43,12 @@ type receivedFrame struct {
 
 // inputs is what other goroutines have queued for the next cycle.
 type inputs struct {
-	calls      []*shard.Call
-	frames     []receivedFrame
-	frameBytes int
-	tasks      []func()
+	calls []*shard.Call
+	// firstQueuedAt is when the first input was queued, or zero.
+	firstQueuedAt time.Time
+	frames        []receivedFrame
+	frameBytes    int
+	tasks         []func()
 }
 
 func (i *inputs) isEmpty() bool { return len(i.calls)+len(i.frames)+len(i.tasks) == 0 }
@@ -61,6 +70,9 @@ type eventLoop struct {
 	stopped chan struct{}
 	// unreachable is a topology.RegionSet, copied from the Engine in each cycle.
 	unreachable atomic.Uint32
+	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited.
+	queueDelay     atomic.Int64
+	cycleStartedAt time.Time
 
 	mutex      sync.Mutex
 	hasSpace   sync.Cond
@@ -91,6 +103,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.hasSpace.Broadcast()
 
 		now := time.Now()
+		l.recordQueueDelay(&current, now)
 		l.engine.Advance(now.Sub(startedAt), hlc.FromTime(now))
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)
@@ -121,6 +134,16 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 	}
 }
 
+func (l *eventLoop) recordQueueDelay(current *inputs, now time.Time) {
+	var sample time.Duration
+	if !current.firstQueuedAt.IsZero() {
+		sample = min(now.Sub(current.firstQueuedAt), maxQueueDelaySample)
+	}
+	weight := min(1, float64(now.Sub(l.cycleStartedAt))/float64(queueDelayTimeConstant))
+	l.cycleStartedAt = now
+	l.queueDelay.Add(int64(weight * float64(int64(sample)-l.queueDelay.Load())))
+}
+
 func (l *eventLoop) beginSleep() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -141,6 +164,9 @@ func (l *eventLoop) stop() {
 
 // unlockAndWake releases the mutex after an input was queued.
 func (l *eventLoop) unlockAndWake(isUrgent bool) {
+	if l.queued.firstQueuedAt.IsZero() {
+		l.queued.firstQueuedAt = time.Now()
+	}
 	needsWake := l.isSleeping && (isUrgent || !l.isBatching)
 	l.isSleeping = l.isSleeping && !needsWake
 	l.mutex.Unlock()

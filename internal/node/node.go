@@ -33,6 +33,7 @@ const (
 
 // Node is a running server. Its exported methods are safe for concurrent use.
 type Node struct {
+	apiServer *server.Server
 	config    Config
 	logger    *slog.Logger
 	startedAt time.Time
@@ -119,6 +120,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond,
 	})
+	n.apiServer = apiServer
 	n.registerHistory(apiServer)
 	apiServer.RegisterMarket(n.derived)
 	if n.loop.engine, err = n.newEngine(disk, stopLoop, []shard.Observer{n.derived}); err != nil {

@@ -48,6 +48,8 @@ type batchStream struct {
 	mutex sync.Mutex
 	// completed are the calls that wait for the writer.
 	completed []*shard.Call
+	// refused are the shed requests that wait for the writer. They count as outstanding.
+	refused refusedIDs
 	// free holds cleared calls by grpccodec.Kind. Those for writes own a buffer.
 	free [2][]*shard.Call
 	// The outstanding calls are those whose response has not been sent.
@@ -78,6 +80,7 @@ func notify(signal chan struct{}) {
 
 // Complete implements shard.Receiver.
 func (s *batchStream) Complete(calls []*shard.Call) {
+	s.server.finishCalls(calls)
 	s.mutex.Lock()
 	for _, call := range calls {
 		if call.Query == nil || call.Response == nil {
@@ -115,16 +118,17 @@ func (s *batchStream) waitForCapacity(ctx context.Context) error {
 }
 
 // acquireCalls appends a cleared call for each element of batch to calls, and
-// counts them as outstanding.
-func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch) []*shard.Call {
+// passes refused to the writer. It counts both as outstanding.
+func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch, refused *refusedIDs) []*shard.Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.outstandingCount == 0 {
-		// The writer starts its heartbeats.
+	if s.outstandingCount == 0 || refused.Len() > 0 {
+		// The writer starts its heartbeats, or sends the refusals.
 		notify(s.writerSignal)
 	}
-	s.outstandingCount += batch.Len()
+	s.outstandingCount += batch.Len() + refused.Len()
 	for kind, elements := range batch.Elements {
+		s.refused[kind] = append(s.refused[kind], refused[kind]...)
 		if missingCount := len(elements) - len(s.free[kind]); missingCount > 0 {
 			s.allocateSlab(grpccodec.Kind(kind), max(missingCount, minCallSlabSize))
 		}
@@ -151,8 +155,9 @@ func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
 // getRequestSize returns what a call adds to outstandingSizeBytes.
 func getRequestSize(call *shard.Call) int { return len(call.Command) + call.Query.SizeVT() }
 
-// releaseCalls clears calls whose responses have been sent.
-func (s *batchStream) releaseCalls(calls []*shard.Call) {
+// releaseCalls clears calls whose responses have been sent, along with those
+// of refusedCount shed requests.
+func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
 	sizeBytes := 0
 	for _, call := range calls {
 		sizeBytes += getRequestSize(call)
@@ -170,7 +175,7 @@ func (s *batchStream) releaseCalls(calls []*shard.Call) {
 		}
 		s.free[kind] = append(s.free[kind], call)
 	}
-	s.outstandingCount -= len(calls)
+	s.outstandingCount -= len(calls) + refusedCount
 	s.outstandingSizeBytes -= sizeBytes
 	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
 		s.free = [2][]*shard.Call{}

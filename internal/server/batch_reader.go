@@ -20,6 +20,7 @@ type batchReader struct {
 	builder callBuilder
 	frame   grpccodec.Frame
 	batch   grpccodec.Batch
+	refused refusedIDs
 	write   sunreachv1.WriteRequest
 	// calls are those of the current message, each of which is also in one of
 	// the other three lists.
@@ -54,7 +55,9 @@ func (r *batchReader) readMessage() error {
 	if r.builder.beginRequests(); r.builder.failure != nil && r.builder.failure.Code == command.CodeUnauthenticated {
 		r.isDraining.Store(true)
 	}
-	r.calls = r.acquireCalls(r.calls[:0], &r.batch)
+	r.refused.reset()
+	r.server.shedLoad(&r.batch, &r.refused)
+	r.calls = r.acquireCalls(r.calls[:0], &r.batch, &r.refused)
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
 	calls, sizeBytes := r.calls, 0
 	for kind, elements := range r.batch.Elements {

@@ -111,6 +111,42 @@ func newWriteBatch(count int) *sunreachv1.BatchRequest {
 	return batch
 }
 
+func TestShedRequestsAreRefusedWithoutEffect(t *testing.T) {
+	var startedCount atomic.Uint64
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool {
+		startedCount.Add(1)
+		return false
+	}})
+	node := world.Nodes[0]
+	node.QueueDelay.Store(int64(time.Second))
+	var sentCount uint64
+	servertest.WaitUntil(t, "the node sheds", func() bool {
+		if sentCount += 100; openBatch(t, world).Send(newWriteBatch(100)) != nil {
+			t.Fatal("could not send a batch")
+		}
+		servertest.WaitUntil(t, "each request is started or shed", func() bool { return startedCount.Load()+node.Server.GetShedCount() == sentCount })
+		return node.Server.GetShedCount() > 0
+	})
+
+	expectedCount, batch := startedCount.Load(), newWriteBatch(8000)
+	batch.ReadIds, batch.Reads = []uint64{0}, []*sunreachv1.ReadRequest{servertest.NewGetPlayer("europe:1")}
+	writes, reads, err := exchangeBatch(openBatch(t, world), batch)
+	if err != nil || len(writes) != len(batch.GetWrites()) || reads[0].GetError().GetRetryAfterMs() == 0 {
+		t.Fatalf("%d write responses, reads = %v, error = %v", len(writes), reads, err)
+	}
+	if writes[0], err = sunreachv1.NewEconomyServiceClient(dial(t, world)).Write(withToken(t, world.Token), batch.GetWrites()[0]); err != nil {
+		t.Fatal(err)
+	}
+	for _, response := range writes {
+		if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_REFUSED || response.GetError().GetCode() != "overloaded" {
+			t.Fatalf("response = %v, expected overloaded", response)
+		}
+	}
+	if count := startedCount.Load(); count != expectedCount {
+		t.Errorf("%d refused requests reached the backend", count-expectedCount)
+	}
+}
+
 func TestBatchSendsHeartbeatsWhileCallsAreOutstanding(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool { return false }})
 	stream := openBatch(t, world)

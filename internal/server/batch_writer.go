@@ -39,18 +39,21 @@ func (s *batchStream) runWriter() error {
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
 	var calls []*shard.Call
+	var refused refusedIDs
 	// The first message tells the client that the stream is accepted.
 	for isMessageDue := true; ; {
 		s.mutex.Lock()
 		calls, s.completed = s.completed, calls[:0]
+		refused.reset()
+		refused, s.refused = s.refused, refused
 		s.unsentReadCount, s.unsentReadSizeBytes = 0, 0
-		remainingCount, isReaderDone, readerError := s.outstandingCount-len(calls), s.isReaderDone, s.readerError
+		remainingCount, isReaderDone, readerError := s.outstandingCount-len(calls)-refused.Len(), s.isReaderDone, s.readerError
 		s.mutex.Unlock()
-		if isMessageDue || len(calls) > 0 {
-			if err := writer.sendResponses(calls); err != nil {
+		if isMessageDue || len(calls)+refused.Len() > 0 {
+			if err := writer.sendResponses(calls, &refused); err != nil {
 				return err
 			}
-			s.releaseCalls(calls)
+			s.releaseCalls(calls, refused.Len())
 		}
 		switch {
 		case remainingCount > 0:
@@ -75,13 +78,11 @@ func (s *batchStream) runWriter() error {
 }
 
 // sendResponses sends at least one message.
-func (w *batchWriter) sendResponses(calls []*shard.Call) error {
+func (w *batchWriter) sendResponses(calls []*shard.Call, refused *refusedIDs) error {
 	w.builder.loadConfiguration()
 	for _, call := range shard.IterateCalls(calls, false) {
-		if len(w.frame.Data) >= responseSizeBytes {
-			if err := w.sendMessage(); err != nil {
-				return err
-			}
+		if err := w.sendFullMessage(); err != nil {
+			return err
 		}
 		if call.Query == nil {
 			w.builder.fillWriteResponse(&w.write, call)
@@ -93,6 +94,22 @@ func (w *batchWriter) sendResponses(calls []*shard.Call) error {
 		if call.Leader != 0 && call.Leader != w.server.config.Node && call.Shard.Region() == w.region {
 			w.leaders[call.Shard] = call.Leader
 		}
+	}
+	for kind, ids := range refused {
+		for _, id := range ids {
+			if err := w.sendFullMessage(); err != nil {
+				return err
+			}
+			w.frame.Data = grpccodec.AppendElement(w.frame.Data, grpccodec.Kind(kind), id, encodedRefusals[kind])
+		}
+	}
+	return w.sendMessage()
+}
+
+// sendFullMessage sends the current message if it has reached responseSizeBytes.
+func (w *batchWriter) sendFullMessage() error {
+	if len(w.frame.Data) < responseSizeBytes {
+		return nil
 	}
 	return w.sendMessage()
 }

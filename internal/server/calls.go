@@ -8,6 +8,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/auth"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/grpccodec"
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/shard"
 )
@@ -135,6 +136,10 @@ func (s *Server) executeCall(ctx context.Context, call *shard.Call) error {
 // Write executes one write for the auth.Principal of ctx. Every outcome is a
 // response; the error is for a context that ends first.
 func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
+	if !s.admitUnary(grpccodec.KindWrite, request) {
+		return newWriteRefusal(), nil
+	}
+	defer s.shedder.finishRequests(1, 0)
 	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{}
 	builder.beginRequests()
 	if failure := builder.buildWrite(call, request); failure != nil {
@@ -150,6 +155,10 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 // Read executes one read for the auth.Principal of ctx. It returns a failure as
 // a gRPC error with a sunreachv1.Error detail, which a unary RPC can return.
 func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	if !s.admitUnary(grpccodec.KindRead, request) {
+		return nil, newStatusError(errNodeOverloaded.BuildDetail())
+	}
+	defer s.shedder.finishRequests(1, 0)
 	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{Query: request}
 	builder.beginRequests()
 	switch handler, failure := builder.buildRead(call); {

@@ -51,7 +51,10 @@ func (h *ReadHandler) tryRead(call *shard.Call) bool {
 // startReadHandler passes call to receiver once handler.Start has answered it.
 func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *shard.Call, receiver shard.Receiver) {
 	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
+	// A watch is no load while it waits.
+	s.shedder.runningCount.Add(-1)
 	handler.Start(call.Query, isCancelled, func(response *sunreachv1.ReadResponse) {
+		s.shedder.runningCount.Add(1)
 		// A client that can still receive the answer was cancelled by a drain.
 		if call.Response = response; response == nil {
 			call.Response = &sunreachv1.ReadResponse{Error: describeError(errDraining)}

@@ -54,6 +54,8 @@ const (
 type Backend interface {
 	// Submit passes each call to its Receiver exactly once. It does not retain the slice.
 	Submit(calls []*shard.Call)
+	// GetQueueDelay returns how long inputs have recently waited for the event loop.
+	GetQueueDelay() time.Duration
 	GetWorld() *topology.World
 	// GetCatalog returns nil until the node has loaded a replica, and never after.
 	GetCatalog() *catalog.Catalog
@@ -94,6 +96,9 @@ type Server struct {
 	handlerSlots                          chan struct{}
 	playerLimiter                         *auth.PlayerLimiter
 	serviceStreamSlots, playerStreamSlots *semaphore.Weighted
+	shedder                               loadShedder
+	// startedAt is the origin of the shedder's time.
+	startedAt time.Time
 	// logsEveryWrite caches whether the logger has the debug level.
 	logsEveryWrite bool
 	// serving is cancelled when Shutdown begins.
@@ -104,7 +109,7 @@ type Server struct {
 // New returns a Server with the economy, admin, health and reflection services.
 func New(config Config) *Server {
 	s := &Server{
-		config: config, healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
+		config: config, startedAt: time.Now(), healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
 		readHandlers: map[reflect.Type]*ReadHandler{}, handlerSlots: make(chan struct{}, maxRunningHandlerCount),
 		playerLimiter:      auth.NewPlayerLimiter(cmp.Or(config.PlayerRequestsPerSecond, defaultPlayerRequestsPerSecond)),
 		serviceStreamSlots: semaphore.NewWeighted(maxServiceStreamCount), playerStreamSlots: semaphore.NewWeighted(maxPlayerStreamCount),

@@ -111,6 +111,10 @@ type NodeStatus struct {
 	PeerReceivedBytes uint64 `protobuf:"varint,32,opt,name=peer_received_bytes,json=peerReceivedBytes,proto3" json:"peer_received_bytes,omitempty"`
 	// Bytes in the send queues to other nodes.
 	PeerQueuedBytes uint64 `protobuf:"varint,33,opt,name=peer_queued_bytes,json=peerQueuedBytes,proto3" json:"peer_queued_bytes,omitempty"`
+	// Requests that the node refused before decoding them, because it was over capacity.
+	ShedRequestCount uint64 `protobuf:"varint,50,opt,name=shed_request_count,json=shedRequestCount,proto3" json:"shed_request_count,omitempty"`
+	// How long requests have recently waited for the event loop.
+	QueueDelayMs float64 `protobuf:"fixed64,51,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	// The open listings of the whole world in the node's search index.
 	IndexedListingCount uint64        `protobuf:"varint,40,opt,name=indexed_listing_count,json=indexedListingCount,proto3" json:"indexed_listing_count,omitempty"`
 	Feeds               []*FeedStatus `protobuf:"bytes,41,rep,name=feeds,proto3" json:"feeds,omitempty"`
@@ -368,6 +372,20 @@ func (x *NodeStatus) GetPeerReceivedBytes() uint64 {
 func (x *NodeStatus) GetPeerQueuedBytes() uint64 {
 	if x != nil {
 		return x.PeerQueuedBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetShedRequestCount() uint64 {
+	if x != nil {
+		return x.ShedRequestCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetQueueDelayMs() float64 {
+	if x != nil {
+		return x.QueueDelayMs
 	}
 	return 0
 }
@@ -1345,7 +1363,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"7\n" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
-	"omitTotals\"\x91\n" +
+	"omitTotals\"\xe5\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
@@ -1385,7 +1403,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x1f \x01(\x03R\tstartedAt\x12.\n" +
 	"\x13peer_received_bytes\x18  \x01(\x04R\x11peerReceivedBytes\x12*\n" +
-	"\x11peer_queued_bytes\x18! \x01(\x04R\x0fpeerQueuedBytes\x122\n" +
+	"\x11peer_queued_bytes\x18! \x01(\x04R\x0fpeerQueuedBytes\x12,\n" +
+	"\x12shed_request_count\x182 \x01(\x04R\x10shedRequestCount\x12$\n" +
+	"\x0equeue_delay_ms\x183 \x01(\x01R\fqueueDelayMs\x122\n" +
 	"\x15indexed_listing_count\x18( \x01(\x04R\x13indexedListingCount\x12-\n" +
 	"\x05feeds\x18) \x03(\v2\x17.sunreach.v1.FeedStatusR\x05feeds\"S\n" +
 	"\n" +

@@ -86,6 +86,8 @@ type Node struct {
 	Server *server.Server
 	// Pause, while write-locked, blocks all output of the node's gRPC connections.
 	Pause sync.RWMutex
+	// QueueDelay is the time.Duration that GetQueueDelay returns.
+	QueueDelay atomic.Int64
 
 	world *World
 }
@@ -208,6 +210,9 @@ func (n *Node) Submit(calls []*shard.Call) {
 		completed[0].Receiver.Complete(completed)
 	}
 }
+
+// GetQueueDelay returns QueueDelay.
+func (n *Node) GetQueueDelay() time.Duration { return time.Duration(n.QueueDelay.Load()) }
 
 // GetWorld returns the topology.
 func (n *Node) GetWorld() *topology.World { return n.world.topology.Load() }
