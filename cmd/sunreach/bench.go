@@ -43,6 +43,7 @@ type benchCommand struct {
 	PartIndex    int    `group:"Running world" help:"This process's index among those that generate the load."`
 	PartCount    int    `group:"Running world" default:"1" help:"The number of processes that generate the load."`
 	PartRegion   string `group:"Running world" placeholder:"NAME" help:"The region whose load this part shares (default: its index modulo the region count)."`
+	PartAffinity bool   `group:"Running world" help:"The parts of a region divide its cells instead of its requests. For regions of many nodes."`
 	Coordinator  string `group:"Running world" placeholder:"HOST:PORT" help:"The address at which part 0 listens for the other parts."`
 }
 
@@ -76,7 +77,7 @@ func (c *benchCommand) newOptions() (options bench.Options, err error) {
 	options = bench.Options{
 		Seed: c.Seed, LatencyLimit: c.LatencyLimit, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep}, ReusesPlayers: c.ReusePlayers,
 		SkipsCheck: c.SkipCheck, DefersCheck: c.DeferCheck, AppendsHistory: c.Append, ExportsOneReplica: c.OneReplica,
-		Part: bench.Part{Index: c.PartIndex, Count: c.PartCount, Region: c.PartRegion}, CoordinatorAddress: c.Coordinator,
+		Part: bench.Part{Index: c.PartIndex, Count: c.PartCount, Region: c.PartRegion}, CoordinatorAddress: c.Coordinator, HasPartAffinity: c.PartAffinity,
 	}
 	if c.Scale != nil {
 		c.Set = append(c.Set, fmt.Sprintf("scale=%e", *c.Scale))

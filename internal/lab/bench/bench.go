@@ -73,6 +73,10 @@ type Options struct {
 	// on the address, injects the faults and produces the report.
 	Part               Part
 	CoordinatorAddress string
+	// HasPartAffinity makes the parts of a region divide its cells, so that each
+	// fills batches to a few nodes. It is off because a hot player then loads one
+	// part, and it needs a cell for each; see journal/load-generator.md.
+	HasPartAffinity bool
 	// StartAt, if set, is the end of the warm-up on part 0's clock.
 	StartAt time.Time
 
@@ -201,7 +205,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	modes := []any{r.LatencyLimit, r.ReusesPlayers, r.AppendsHistory, r.DefersCheck, r.ExportsOneReplica}
+	modes := []any{r.LatencyLimit, r.HasPartAffinity, r.ReusesPlayers, r.AppendsHistory, r.DefersCheck, r.ExportsOneReplica}
 	agreements, err := gather(ctx, r.parts, agreement{
 		Digest:       sha256.Sum256(fmt.Appendf(encoded, "%d %d %v %s", r.Seed, r.target.world.Epoch, modes, r.Catalog)),
 		Region:       r.Part.Region,
@@ -230,7 +234,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 		Scenario: r.scenario, World: r.target.world, Catalog: r.target.catalog, CatalogFile: r.Catalog, RoundTrips: r.target.roundTrips,
 		ClientOptions: client.Options{Token: r.target.profile.Token, TLS: r.target.profile.GetTLSConfig()},
 		Seed:          r.Seed, FirstAccount: agreements[0].FirstAccount, ReusesPlayers: r.ReusesPlayers,
-		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline, LatencyLimit: r.LatencyLimit,
+		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, HasPartAffinity: r.HasPartAffinity, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline, LatencyLimit: r.LatencyLimit,
 	})
 	if err != nil {
 		return err

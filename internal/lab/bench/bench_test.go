@@ -173,6 +173,20 @@ func runParts(t *testing.T, options ...bench.Options) (*bench.Report, error) {
 	return reports[0], errors.Join(errs...)
 }
 
+func TestPartsWithAffinitySendEveryRequestOnce(t *testing.T) {
+	world := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{{Name: "europe", CellCount: 2, ShardCount: 4}}})
+	options := bench.Options{Profile: world.GetProfile(), HasPartAffinity: true, Scenario: loadScenario(t, "testdata/small.toml",
+		"world.regions=[{name='europe', weight=1}]", "world.links=[]", "client.timeout=2m", "drops=[{participant_count=300, stock_count=10, curve=[{duration='1s', relative_rate=1}]}]")}
+	report, err := runParts(t, options, options)
+	requireSafe(t, report, err)
+	if report.DropRequestCount != 300 || report.DropSoldCount != 10 {
+		t.Errorf("sold %d copies to %d requests, expected 10 to 300", report.DropSoldCount, report.DropRequestCount)
+	}
+	if _, err = runParts(t, options, options, options); err == nil || !strings.Contains(err.Error(), "has 2 cells for 3 parts") {
+		t.Errorf("three parts ended with %v, expected an error that names the cell count", err)
+	}
+}
+
 func TestPartsShareRunsOnOneWorld(t *testing.T) {
 	world := startWorld(t)
 	drop := "drops=[{participant_count=300, stock_count=10, curve=[{duration='1s', relative_rate=1}]}]"

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -28,6 +29,11 @@ func (r *run) recordState(ctx context.Context, phase history.Phase) error {
 	if r.Part.Count > 1 {
 		options.Group = r.parts
 	}
+	if options.AllReplicas {
+		if err := r.waitForOwnRegions(ctx, world); err != nil {
+			return err
+		}
+	}
 	auditor := checker.NewDumpAuditor(r.recorder, phase)
 	cut, err := auditor.AddExports(ctx, r.target.admin, world, options)
 	if err != nil {
@@ -45,6 +51,22 @@ func (r *run) recordState(ctx context.Context, phase history.Phase) error {
 		return err
 	}
 	return checker.FinishDump(r.recorder, phase, report)
+}
+
+// waitForOwnRegions keeps the export from leaving out a restarted node, to which
+// this part's connection may still be in its backoff.
+func (r *run) waitForOwnRegions(ctx context.Context, world *topology.World) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for region, indexes := range r.parts.regionParts {
+		if !slices.Contains(indexes, r.Part.Index) {
+			continue
+		}
+		if err := r.target.admin.WaitForRegion(ctx, world, topology.RegionID(region), func(text string) { r.printf("  %s", text) }); err != nil {
+			return fmt.Errorf("wait for region %s: %w", world.Regions[region].Name, err)
+		}
+	}
+	return nil
 }
 
 // OwnsShard implements admin.ExportGroup.

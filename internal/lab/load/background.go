@@ -41,6 +41,9 @@ var (
 	}
 )
 
+// listingReadIndex is that of buildListingRead in readBuilders.
+const listingReadIndex = 2
+
 // recentListings are the latest listings that this process created in one region.
 type recentListings struct{ fixed, auctions listingRing }
 
@@ -72,25 +75,52 @@ func (p *plan) planBackground() {
 		settings.Curve,
 		[]scenario.Step{{Duration: scenario.Duration{Duration: rest}, RelativeRate: 1}},
 	), settings.WritesPerSecond)
-	writeMix, readMix := weights(settings.Writes.ListWeights()), weights(settings.Reads.ListWeights())
 	for _, region := range p.regions {
 		if settings.UnfundedShare > 0 {
 			region.unfunded = p.addEmptyPlayers(region.id, unfundedPlayerCount)
 		}
-		p.addLoad(region.id, arrivals.multiply(region.share), func(w *worker, _ int, scheduled time.Duration) {
-			home := w.drawRegion(region, settings.RoamingShare)
-			r := &request{scheduled: scheduled, player: home.drawActivePlayer(w.random)}
-			if w.drawChance(settings.UnfundedShare) {
-				r.player = home.unfunded.getPlayer(w.random.IntN(home.unfunded.count))
-			}
-			writeBuilders[writeMix.draw(w.random)](w, r)
-			w.sendWrite(r)
-		})
-		p.addLoad(region.id, arrivals.multiply(region.share*settings.ReadsPerWrite), func(w *worker, _ int, scheduled time.Duration) {
-			r := &request{scheduled: scheduled, player: w.drawRegion(region, settings.RoamingShare).drawActivePlayer(w.random)}
-			readBuilders[readMix.draw(w.random)](w, r)
-			w.sendFirstCall(r)
-		})
+		p.addBackgroundWrites(region, arrivals.multiply(region.share))
+		p.addBackgroundReads(region, arrivals.multiply(region.share*settings.ReadsPerWrite))
+	}
+}
+
+func (p *plan) addBackgroundWrites(region *regionPlan, arrivals schedule) {
+	settings, seed := &p.scenario.Background, p.seeds.Uint64()
+	mix := weights(settings.Writes.ListWeights())
+	getPlayer := func(w *worker, index int) topology.PlayerID {
+		random := w.getIndexedRandom(seed, index)
+		home := p.drawRegionWith(random, region, settings.RoamingShare)
+		if drawChance(random, settings.UnfundedShare) {
+			return home.unfunded.getPlayer(random.IntN(home.unfunded.count))
+		}
+		return home.drawActivePlayer(random)
+	}
+	p.addLoad(region.id, arrivals, func(w *worker, index int, scheduled time.Duration) {
+		r := &request{scheduled: scheduled, player: getPlayer(w, index)}
+		writeBuilders[mix.draw(w.random)](w, r)
+		w.sendWrite(r)
+	}).routeByPlayer(getPlayer)
+}
+
+func (p *plan) addBackgroundReads(region *regionPlan, arrivals schedule) {
+	settings, seed := &p.scenario.Background, p.seeds.Uint64()
+	mix := weights(settings.Reads.ListWeights())
+	drawRead := func(w *worker, index int) (player topology.PlayerID, builderIndex int) {
+		random := w.getIndexedRandom(seed, index)
+		return p.drawRegionWith(random, region, settings.RoamingShare).drawActivePlayer(random), mix.draw(random)
+	}
+	p.addLoad(region.id, arrivals, func(w *worker, index int, scheduled time.Duration) {
+		player, builderIndex := drawRead(w, index)
+		r := &request{scheduled: scheduled, player: player}
+		readBuilders[builderIndex](w, r)
+		w.sendFirstCall(r)
+	}).findShard = func(w *worker, index int) topology.ShardID {
+		player, builderIndex := drawRead(w, index)
+		if builderIndex == listingReadIndex {
+			// Listings are spread evenly, and buildListingRead draws one of this part's.
+			return topology.NewShardID(region.id, w.indexedRandom.IntN(p.layout[region.id].ShardCount))
+		}
+		return p.layout.GetPlayerShard(player)
 	}
 }
 

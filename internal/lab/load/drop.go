@@ -79,7 +79,7 @@ func (p *plan) planDrop(index int, drop scenario.Drop) error {
 	addParticipants := func(entryRegion topology.RegionID, count int, getPlayer func(int) topology.PlayerID) {
 		p.addLoad(entryRegion, arrivals.withCount(count), func(w *worker, participant int, scheduled time.Duration) {
 			w.sendParticipant(index, &drop, getPlayer(participant), scheduled)
-		})
+		}).routeByPlayer(func(_ *worker, participant int) topology.PlayerID { return getPlayer(participant) })
 	}
 	for regionIndex, count := range p.divideParticipants(drop) {
 		region, seed := p.regions[regionIndex], p.seeds.Uint64()

@@ -54,10 +54,12 @@ type Config struct {
 	ReusesPlayers bool
 	// RegionParts has, for each region, the indexes of the processes that share its load.
 	RegionParts [][]int
-	PartIndex   int
-	Clock       measure.Clock
-	Recorder    *history.Recorder
-	Timeline    *measure.Timeline
+	// HasPartAffinity divides a region's traffic among its parts by cell instead of by index.
+	HasPartAffinity bool
+	PartIndex       int
+	Clock           measure.Clock
+	Recorder        *history.Recorder
+	Timeline        *measure.Timeline
 	// LatencyLimit is the latency above which a bystander request is counted as slow.
 	LatencyLimit time.Duration
 }
@@ -83,6 +85,9 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{plan: planned, config: config, clock: config.Clock, timeline: config.Timeline}
+	if err := g.checkAffinity(); err != nil {
+		return nil, err
+	}
 	g.addWorkers()
 	connections, ctx := errgroup.WithContext(ctx)
 	for _, workers := range g.clientGroups {

@@ -20,11 +20,13 @@ const setupInFlightCount, maxSetupCellCount = 8192, 8
 
 // plan is a run's traffic, as a deterministic function of the scenario and the seed.
 type plan struct {
-	scenario      *scenario.Scenario
-	layout        topology.Layout
-	catalog       *catalog.Catalog
-	nodes         []topology.NodeID
-	cellCounts    [topology.MaxRegionCount]int
+	scenario   *scenario.Scenario
+	layout     topology.Layout
+	catalog    *catalog.Catalog
+	nodes      []topology.NodeID
+	cellCounts [topology.MaxRegionCount]int
+	// cellIndexes has the position of each shard's cell within its region.
+	cellIndexes   map[topology.ShardID]int
 	roundTrips    [][]time.Duration
 	hasNodeFaults bool
 	// seeds gives each traffic its own random values.
@@ -51,6 +53,7 @@ func newPlan(config Config) (*plan, error) {
 		scenario: config.Scenario, layout: config.World.Regions, catalog: config.Catalog, roundTrips: config.RoundTrips,
 		hasNodeFaults: slices.ContainsFunc(config.Scenario.ListFaultKinds(), scenario.FaultKind.IsNodeFault),
 		seeds:         rand.New(rand.NewPCG(config.Seed, 0)),
+		cellIndexes:   map[topology.ShardID]int{},
 		firstAccount:  config.FirstAccount,
 		nextAccount:   config.FirstAccount,
 	}
@@ -58,6 +61,9 @@ func newPlan(config Config) (*plan, error) {
 		p.nodes = append(p.nodes, node.ID)
 	}
 	for _, cell := range config.World.Cells {
+		for _, shard := range cell.Shards {
+			p.cellIndexes[shard] = p.cellCounts[cell.Region]
+		}
 		p.cellCounts[cell.Region]++
 	}
 	for _, region := range p.scenario.World.Regions {
@@ -193,8 +199,12 @@ func (p *plan) getOtherWeights(region topology.RegionID) weights {
 
 // drawRegion returns another region than home with the given probability, if there is one.
 func (w *worker) drawRegion(home *regionPlan, crossRegionShare float64) *regionPlan {
-	if len(w.regions) > 1 && w.drawChance(crossRegionShare) {
-		return w.regions[home.otherWeights.draw(w.random)]
+	return w.drawRegionWith(w.random, home, crossRegionShare)
+}
+
+func (p *plan) drawRegionWith(random *rand.Rand, home *regionPlan, crossRegionShare float64) *regionPlan {
+	if len(p.regions) > 1 && drawChance(random, crossRegionShare) {
+		return p.regions[home.otherWeights.draw(random)]
 	}
 	return home
 }

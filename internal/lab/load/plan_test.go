@@ -50,13 +50,26 @@ func TestScheduleFollowsItsCurve(t *testing.T) {
 // emitAll returns the requests of a built-in scenario's load, from workers that send nothing.
 func emitAll(t *testing.T, name string, overrides ...string) []*request {
 	t.Helper()
+	return slices.Concat(emitByPart(t, false, name, overrides...)...)
+}
+
+// emitByPart is emitAll for each of three parts. A region has three cells of two shards.
+func emitByPart(t *testing.T, hasAffinity bool, name string, overrides ...string) [][]*request {
+	t.Helper()
 	described, err := scenario.Load(name, overrides...)
 	if err != nil {
 		t.Fatal(err)
 	}
 	described.ApplyScale()
 	config := Config{Scenario: described, World: &topology.World{}, Catalog: catalog.GetDefault(), FirstAccount: 1 << 40}
-	for _, region := range described.World.Regions {
+	config.HasPartAffinity = hasAffinity
+	for index, region := range described.World.Regions {
+		id := topology.RegionID(index)
+		for cell := range 3 {
+			shards := []topology.ShardID{topology.NewShardID(id, 2*cell), topology.NewShardID(id, 2*cell+1)}
+			config.World.Cells = append(config.World.Cells, topology.Cell{Region: id, Shards: shards})
+		}
+		config.RegionParts = append(config.RegionParts, []int{0, 1, 2})
 		config.World.Regions = append(config.World.Regions, topology.Region{Name: region.Name, ShardCount: 6})
 		config.RoundTrips = append(config.RoundTrips, make([]time.Duration, len(described.World.Regions)))
 	}
@@ -65,13 +78,17 @@ func emitAll(t *testing.T, name string, overrides ...string) []*request {
 		t.Fatal(err)
 	}
 	for _, region := range planned.regions {
-		listings := []uint64{topology.NewObjectID(topology.NewShardID(region.id, 0), 1)}
+		var listings []uint64
+		for index := range 6 {
+			listings = append(listings, topology.NewObjectID(topology.NewShardID(region.id, index), 1))
+		}
 		planned.fixtures.FixedListings[region.id], planned.fixtures.Auctions[region.id] = listings, listings
 	}
-	const workerCount = 3
-	var requests []*request
-	generator := &Generator{plan: planned, clock: measure.NewClock(0)}
+	const partCount, workerCount = 3, 6
+	requests := make([][]*request, partCount)
 	for workerIndex := range workerCount * len(planned.regions) {
+		config.PartIndex = workerIndex % partCount
+		generator := &Generator{plan: planned, config: config, clock: measure.NewClock(0)}
 		w := &worker{
 			Generator: generator, region: topology.RegionID(workerIndex / workerCount), index: workerIndex % workerCount,
 			count: workerCount, random: rand.New(rand.NewPCG(1, uint64(workerIndex))),
@@ -80,7 +97,7 @@ func emitAll(t *testing.T, name string, overrides ...string) []*request {
 			w.emitDue(time.Hour)
 		}
 		for _, sent := range w.outgoing {
-			requests = append(requests, sent.request)
+			requests[config.PartIndex] = append(requests[config.PartIndex], sent.request)
 		}
 	}
 	return requests
@@ -98,6 +115,35 @@ func TestDropParticipantsAreDistinctAtAnyScale(t *testing.T) {
 	const oceania = 4
 	if len(participants) != 20_000 || regionCounts[oceania] != 5 {
 		t.Errorf("%d distinct participants, by region %v; expected 20000, and 5 in oceania", len(participants), regionCounts)
+	}
+}
+
+func TestAffinityDividesTheSameTrafficByCell(t *testing.T) {
+	type arrival struct {
+		scheduled time.Duration
+		player    topology.PlayerID
+		isRead    bool
+	}
+	overrides := []string{"scale=0.002", "drops.0.participant_count=2000", "drops.0.auction_count=0", "probes={hot_shard_writes_per_second=10}"}
+	counts := map[arrival]int{}
+	for _, r := range emitAll(t, "drop", overrides...) {
+		counts[arrival{r.scheduled, r.player, r.read != nil}]++
+	}
+	for partIndex, requests := range emitByPart(t, true, "drop", overrides...) {
+		for _, r := range requests {
+			counts[arrival{r.scheduled, r.player, r.read != nil}]--
+			if r.route.HomeShard.Index()/2 != partIndex {
+				t.Fatalf("part %d sent %s to shard %v of another part's cell", partIndex, r.operation, r.route.HomeShard)
+			}
+		}
+	}
+	for key, difference := range counts {
+		if difference != 0 {
+			t.Fatalf("arrival %+v occurs %d times more often without affinity", key, difference)
+		}
+	}
+	if len(counts) < 20_000 {
+		t.Errorf("compared %d arrivals, expected at least 20000", len(counts))
 	}
 }
 

@@ -122,15 +122,20 @@ func (p *plan) planGrants() {
 		amountsByAsset[stack.Asset] = &sunreachv1.Amount{Asset: p.catalog.GetAssetName(catalog.AssetID(stack.Asset)), Quantity: stack.Quantity}
 	}
 	for _, region := range p.regions {
-		p.playerTraffics = append(p.playerTraffics, p.newSetup(region.id, region.playerCount, func(w *worker, index int) {
-			player := topology.PlayerID{Region: region.id, Account: uint64(index) + 1}
+		getPlayer := func(_ *worker, index int) topology.PlayerID {
+			return topology.PlayerID{Region: region.id, Account: uint64(index) + 1}
+		}
+		grants := p.newSetup(region.id, region.playerCount, func(w *worker, index int) {
+			player := getPlayer(w, index)
 			holdings := p.population.AppendHoldings(make([]history.Stack, 0, 64), player)
 			amounts := make([]*sunreachv1.Amount, len(holdings))
 			for position, holding := range holdings {
 				amounts[position] = amountsByAsset[holding.Asset]
 			}
 			w.sendRequired(&request{class: classPopulation, player: player, write: newMint("import", amounts)}, nil)
-		}))
+		})
+		grants.routeByPlayer(getPlayer)
+		p.playerTraffics = append(p.playerTraffics, grants)
 	}
 }
 
@@ -138,9 +143,12 @@ func (p *plan) planGrants() {
 func (p *plan) planListings() {
 	const minQuantity, maxQuantity = 20, 60
 	for index, count := range p.regionWeights.divide(p.scenario.Population.ListingCount) {
-		region := p.regions[index]
-		p.listingTraffics = append(p.listingTraffics, p.newSetup(region.id, count, func(w *worker, _ int) {
-			seller := region.drawAnyPlayer(w.random)
+		region, seed := p.regions[index], p.seeds.Uint64()
+		getSeller := func(w *worker, index int) topology.PlayerID {
+			return region.drawAnyPlayer(w.getIndexedRandom(seed, index))
+		}
+		listings := p.newSetup(region.id, count, func(w *worker, index int) {
+			seller := getSeller(w, index)
 			terms := w.drawListingTerms(seller, minQuantity+w.random.Int64N(maxQuantity-minQuantity), w.drawLongDuration())
 			w.sendWrite(&request{
 				operation: "setup", class: classSetup, player: seller, write: newCreateListing(terms),
@@ -155,7 +163,9 @@ func (p *plan) planListings() {
 					}
 				},
 			})
-		}))
+		})
+		listings.routeByPlayer(getSeller)
+		p.listingTraffics = append(p.listingTraffics, listings)
 	}
 }
 

@@ -55,7 +55,7 @@ func (p *plan) addShardProbe(shard topology.ShardID, playerCount int, rate float
 			operation: "probe", class: probeClass, hotKeyIndex: hotKeyIndex, scheduled: scheduled,
 			player: players[index%playerCount], write: newProbeGrant(),
 		})
-	})
+	}).findShard = func(*worker, int) topology.ShardID { return shard }
 }
 
 // addDeliveryProbe times transfers to accounts that are empty until their transfer arrives.

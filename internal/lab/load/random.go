@@ -54,6 +54,8 @@ func (z *zipf) invertIntegral(integral float64) float64 {
 	return math.Exp(math.Log1p((1-z.exponent)*integral) / (1 - z.exponent))
 }
 
+func drawChance(random *rand.Rand, share float64) bool { return share > 0 && random.Float64() < share }
+
 // weights draws an index with probability proportional to its weight.
 type weights []float64
 

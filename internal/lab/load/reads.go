@@ -21,7 +21,7 @@ func buildInventoryRead(w *worker, r *request) {
 }
 
 func buildListingRead(w *worker, r *request) {
-	if r.target = w.drawListing(w.regions[r.player.Region], w.drawChance(w.scenario.Population.AuctionShare)); r.target == 0 {
+	if r.target = w.drawPartListing(w.regions[r.player.Region], w.drawChance(w.scenario.Population.AuctionShare)); r.target == 0 {
 		buildWalletRead(w, r)
 		return
 	}

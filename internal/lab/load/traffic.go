@@ -19,6 +19,9 @@ type traffic struct {
 	inFlightCount int
 	end           time.Duration
 	emit          emitFunc
+	// findShard, if set, returns the shard that the request with the given index
+	// is sent to. It is the same function in every part.
+	findShard func(w *worker, index int) topology.ShardID
 }
 
 // emitFunc sends the request with the given index, or starts what it stands for.
@@ -32,35 +35,46 @@ func (t *traffic) getArrivalTime(index int) time.Duration {
 type cursor struct {
 	*traffic
 	index, stride int
+	// workerCount share the traffic. It exceeds stride if the cursor skips other parts' shards.
+	workerCount int
 	// outstandingCount is the number of undecided requests that this cursor emitted.
 	outstandingCount int
 	nextTime         time.Duration
 }
 
-func newCursor(source *traffic, firstIndex, stride int) *cursor {
-	return &cursor{traffic: source, index: firstIndex, stride: stride, nextTime: source.getArrivalTime(firstIndex)}
+func (w *worker) newCursor(source *traffic) *cursor {
+	created := &cursor{traffic: source, index: w.index, stride: w.count, workerCount: w.count}
+	if w.config.HasPartAffinity && source.findShard != nil && w.ownTraffic == nil {
+		// The parts' workers alternate, so this is the worker's position within its part.
+		partCount := len(w.config.RegionParts[w.region])
+		created.index, created.stride = w.index/partCount, w.count/partCount
+	}
+	created.nextTime = source.getArrivalTime(created.index)
+	return created
 }
 
 func (c *cursor) isExhausted(now time.Duration) bool {
 	return c.index >= c.count || c.end > 0 && now >= c.end
 }
 
-// emitNext emits the next request if it is due, and reports whether it was.
+// emitNext emits or skips the next request if it is due, and reports whether it was.
 func (c *cursor) emitNext(w *worker, now time.Duration) bool {
 	if c.nextTime > now || c.isExhausted(now) {
 		return false
 	}
 	scheduled := c.nextTime
 	if c.inFlightCount > 0 {
-		if c.outstandingCount*c.stride >= c.inFlightCount {
+		if c.outstandingCount*c.workerCount >= c.inFlightCount {
 			return false
 		}
 		scheduled = now
 	}
-	w.emittingCursor = c
-	c.emit(w, c.index, scheduled)
-	w.emittingCursor = nil
-	w.emittedCount++
+	if c.stride == c.workerCount || w.ownsShard(c.findShard(w, c.index)) {
+		w.emittingCursor = c
+		c.emit(w, c.index, scheduled)
+		w.emittingCursor = nil
+		w.emittedCount++
+	}
 	c.index += c.stride
 	c.nextTime = c.getArrivalTime(c.index)
 	return true

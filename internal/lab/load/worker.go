@@ -53,8 +53,11 @@ type worker struct {
 	completed      []*call
 
 	// mutex guards the rest against the readers of measurements and progress.
-	mutex          sync.Mutex
-	random         *rand.Rand
+	mutex  sync.Mutex
+	random *rand.Rand
+	// indexed is reseeded by getIndexedRandom.
+	indexed        rand.PCG
+	indexedRandom  *rand.Rand
 	history        *history.Writer
 	measurements   *measure.Measurements
 	cursors        []*cursor
@@ -116,7 +119,7 @@ func (w *worker) startCursors(traffics []*traffic) {
 	w.lastProgress = w.clock.Now()
 	for _, source := range traffics {
 		if source.region == w.region {
-			w.cursors = append(w.cursors, newCursor(source, w.index, w.count))
+			w.cursors = append(w.cursors, w.newCursor(source))
 		}
 	}
 }
@@ -188,7 +191,7 @@ func (w *worker) checkProgress(now time.Duration) (isDone bool, err error) {
 
 func (w *worker) addTimer(at time.Duration, run func()) { heap.Push(&w.timers, timer{at, run}) }
 
-func (w *worker) drawChance(share float64) bool { return share > 0 && w.random.Float64() < share }
+func (w *worker) drawChance(share float64) bool { return drawChance(w.random, share) }
 
 // observeAttempt times refusals, which the client's retries would otherwise hide.
 func (w *worker) observeAttempt(_ *client.Call, attempt client.Attempt) {
