@@ -31,8 +31,10 @@ item types and category searches it gains a tenth, for filtered feeds, merged pa
 pages, tokens and partial results stay those of one index.
 
 The subset does not make the busiest node cheaper. With equal machines and shards an index node is the limit, as every node was before,
-and the arithmetic gives about 70% of linear at 150 saturated nodes. What it allows is to give only those nodes more cores or fewer
-shards. Cells without shards would reach about 90% on paper, but a node takes its catalog from its replicas, so they were not built.
+and the arithmetic gives about 70% of linear at 150 saturated nodes. What it allows is to give only those nodes more cores. In one run of
+`steady` at scale 0.1 on a loaded machine, with 48 nodes in one region, index nodes used 0.40 to 0.43 core and 360 to 390 MiB, and the others
+0.31 to 0.35 core and 150 to 170 MiB (one node sampled per cell). Placing fewer shards on index nodes could so gain about a tenth, and was left out.
+Cells without shards would reach about 90% on paper, but a node takes its catalog from its replicas, so they were not built.
 
 The square root keeps all nodes of a region of up to 12, where a node's network could not carry the searches of three. At 600 nodes it
 gives 165 index nodes. A third of the nodes would be 200, and a fixed number would not grow with the searches.
