@@ -1,0 +1,71 @@
+# A world of 600 nodes
+
+**Problem.** With 600 nodes and the full load, a shard makes about 125 messages a second for 600 different shards, so nothing
+batches: a message is a frame, and a frame is several packets. In a first run at a tenth of the load a node had about 1,200
+connections and used 0.27 cores. On 150 one-core machines behind a user-space tunnel, a packet in either direction cost about
+0.11 ms of CPU, and 100 messages a second took 1,850 packets. That network also delays the first packet to a peer after 30 s of
+silence. So the costs are packets and distinct peers.
+
+## What a node sends
+
+`go test ./internal/lab/simulator -run PeerCount -v -region-node-count 120` runs the production event loop on 600 simulated nodes
+in five equal regions, with one shard each and the full load's transfers and purchases, for 2 s. A frame counts under its first record.
+The window includes a few changes of leader from the rebalancing after the start. One run each; a run is deterministic.
+
+| Frames per second and node | Before | Gateways, one kind of ping | And delayed acknowledgements |
+| --- | --- | --- | --- |
+| Segments | 116 | 147 | 113 |
+| Acknowledgements | 112 | 129 | 65 |
+| Pings, answers and keepalives | 139 | 71 | 60 |
+| Leader announcements | 55 | 16 | 10 |
+| Sum | 423 | 363 | 247 |
+| Raft | 580 | 577 | 593 |
+| Peers in those 2 s | 280, and all 599 in time | 128 | 125, and 135 in time |
+
+The simulator has no TCP. Before, most of the 423 frames were alone on their connection, and each drew an acknowledgement frame from
+the transport; [node-transport.md](node-transport.md) removed those. Raft is now most of what a node sends.
+
+## Decisions
+
+- **Gateways for regions of more than 24 nodes.** A node already pinged two nodes of every other region, so it sends through one of
+  them, which knows its region's leaders. That is one more hop on a path of 80 ms or more, and more segment frames, not fewer. It
+  bounds the peers, keeps every WAN connection busy, and lets announcements stay in the region. A few dedicated gateways per region
+  would batch better, but a node's share of 600 nodes' traffic is already what two cores can carry.
+- **A full mesh inside a region.** A grid of two hops would need 22 peers instead of 119, but it doubles the frames and puts another
+  node's pauses into every local purchase. Not built.
+- **Gateways return to a preferred node.** Targets used to move on until one answered, and stay. In a world that starts over half a
+  minute, the first nodes up would have become everybody's gateways.
+- **A keepalive every 10 s to each direct peer,** with the shards that the sender leads. It rides on other traffic if there is any.
+  It also fixed a fault that had no symptom but a hop: a restarted node never learned the leaders of other cells from its messages, only from elections.
+- **Acknowledgements wait up to 1 s for another frame,** unless they answer a probe, a gap, congestion or a segment of 1 KiB. The first
+  attempt only put a request's acknowledgement into the frame of its result. It gained nothing (129 frames): through gateways the result takes
+  another path, and results and transfers have no answer to ride on.
+- **The second forwarder answers through its own gateway.** At first it sent the acknowledgement straight to the origin, and each change of
+  leader opened connections across the WAN. The test's bound of 16 remote peers found that.
+
+## What it costs
+
+A remote purchase sent at the moment of a fault, in the simulator, before the acknowledgements were delayed:
+
+| Fault | Result after |
+| --- | --- |
+| The seller's leader is killed | 212 ms |
+| It loses power | 691 ms |
+| The buyer's gateway is killed | 290 ms |
+| It loses power | 590 ms |
+| Only the link from the gateway to the leader is cut | 1.5 s |
+
+The first four do not depend on probes, and `TestPurchaseThroughGatewaySurvivesFailures` bounds all five. The last does: the delayed
+acknowledgements took it past 3 s, and a gateway that tries another node after one unanswered probe brought it under 2.5 s. Inside
+a large region, a cut between two nodes of different cells is likewise bypassed after 2.2 s instead of 1.2 s.
+
+## Looked at and left
+
+- **The drop.** Facts travel on results, so they add no frames. A bucket sends its hint to each shard of its region when it sells out or a
+  region runs out of stock: a burst of 120 frames, a few times per drop. Reports go to four other buckets.
+- **A hot key fed by every node** gets up to one frame per commit round from each node of its region. Its node would spend more on packets
+  than on requests. Aggregating through a tree is the remedy; it is neither built nor measured.
+- **The Go client** has three connections to every node of its region. With 120 nodes a connection gets too few requests for a send window
+  of 1 ms to batch, so such a world needs few clients and a longer window.
+- **The topology** is encoded once per version instead of once per recipient. Its publisher sends it to its direct peers, and the other regions get
+  it in answer to their pings.
