@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// guaranteedRate is the requests per second that a key gets under any
+	// guaranteedRate is the requests per second that a key gets under mild
 	// congestion. It is the 40,000 that a hot key must be served, with slack.
 	guaranteedRate = 60_000
 	// guaranteedColdShare is the part of the region's cold traffic that a key gets,
@@ -30,8 +30,8 @@ const (
 type KeyStatus struct {
 	// IsShared says that every shard of the region admits requests for the key.
 	IsShared bool
-	// IsCongested says that a shard that executes those requests commits slowly.
-	IsCongested bool
+	// Congestion is that of the shards that execute those requests.
+	Congestion Congestion
 }
 
 // limitedKey is a token bucket. Rates are requests per second.
@@ -110,7 +110,7 @@ func (l *Limiter[K]) adjustLimits(now time.Duration) {
 		updateMeanRate(&limited.admittedRate, &limited.admittedCountDuringPeriod, elapsed)
 		status := l.getStatus(limited.key)
 		limit := min(limited.limit*increaseFactor, limited.admittedRate*maxHeadroom)
-		if status.IsCongested {
+		if status.Congestion != NoCongestion {
 			limit = min(limited.limit, limited.admittedRate) * decreaseFactor
 		}
 		limited.setLimit(limit, l.getGuaranteedRate(status))
@@ -137,7 +137,7 @@ func (k *limitedKey[K]) setLimit(limit, guaranteed float64) {
 }
 
 func (l *Limiter[K]) getGuaranteedRate(status KeyStatus) float64 {
-	rate := max(guaranteedRate, l.coldRate*float64(l.regionShardCount)*guaranteedColdShare)
+	rate := max(guaranteedRate*status.Congestion.getGuaranteedShare(), l.coldRate*float64(l.regionShardCount)*guaranteedColdShare)
 	if status.IsShared {
 		return rate / float64(l.regionShardCount)
 	}

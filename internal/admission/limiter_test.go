@@ -18,15 +18,17 @@ type limiterRun struct {
 	limiter *Limiter[uint64]
 	now     time.Duration
 	// capacity is the admitted requests per second above which the shard is congested.
-	capacity    float64
-	isCongested bool
+	capacity float64
+	// slowLatency is the commit latency above capacity.
+	slowLatency time.Duration
+	meter       CongestionMeter
 	lastColdKey uint64
 }
 
 func newLimiterRun(t *testing.T, capacity float64) *limiterRun {
-	run := &limiterRun{T: t, capacity: capacity, lastColdKey: firstColdKey}
+	run := &limiterRun{T: t, capacity: capacity, slowLatency: 8 * time.Millisecond, lastColdKey: firstColdKey}
 	run.limiter = NewLimiter(testShardCount, func(key uint64) KeyStatus {
-		return KeyStatus{IsShared: key%2 == 1, IsCongested: run.isCongested}
+		return KeyStatus{IsShared: key%2 == 1, Congestion: run.meter.GetCongestion()}
 	})
 	return run
 }
@@ -51,7 +53,11 @@ func (r *limiterRun) offerLoad(duration time.Duration, coldRate int, hotRates ..
 				r.Fatalf("cold key=%d was shed", r.lastColdKey)
 			}
 		}
-		r.isCongested = float64(admittedCount*roundsPerSecond) > r.capacity
+		latency := 3 * time.Millisecond
+		if float64(admittedCount*roundsPerSecond) > r.capacity {
+			latency = r.slowLatency
+		}
+		r.meter.ObserveCommit(r.now, latency, admittedCount)
 	}
 	return admittedRates
 }
@@ -89,4 +95,19 @@ func TestSmallPartOfTheRegionsLoadIsNotShed(t *testing.T) {
 	admittedRates := run.offerLoad(2*time.Second, 80_000, 120_000, 20_000)
 	run.requireRate("the busiest sender", admittedRates[0], 119_999, 120_001)
 	run.requireRate("the busiest recipient", admittedRates[1], 19_999, 20_001)
+}
+
+func TestSaturatedShardShedsOnlyItsLargestKeys(t *testing.T) {
+	run := newLimiterRun(t, 0)
+	run.slowLatency = 20 * time.Millisecond
+	hotRates := []int{300_000, 0, 200_000, 0, 100_000, 0, 100_000, 0, 20_000}
+	run.offerLoad(2*time.Second, 2000, hotRates...)
+	admittedRates := run.offerLoad(time.Second, 2000, hotRates...)
+	const expected = (guaranteedWorkRate - 22_000) / 4
+	for key := 0; key < 8; key += 2 {
+		run.requireRate("a large key", admittedRates[key], expected*0.95, expected*1.05)
+	}
+	run.requireRate("the small key", admittedRates[8], 19_999, 20_001)
+	run.offerLoad(500*time.Millisecond, 2000, 55_000)
+	run.requireRate("the only remaining key", run.offerLoad(time.Second, 2000, 55_000)[0], 54_999, 55_001)
 }

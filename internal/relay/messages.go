@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/admission"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -55,8 +56,8 @@ type Acknowledgement struct {
 	ResumeSequence uint64
 	// Timestamp is not before that of the entry that applied Sequence.
 	Timestamp hlc.Timestamp
-	// IsCongested asks the source to admit fewer writes to the destination's hot keys.
-	IsCongested bool
+	// Congestion limits the writes that the source admits to the destination's hot keys.
+	Congestion admission.Congestion
 }
 
 // Append appends the acknowledgement's encoding to buffer.
@@ -64,7 +65,7 @@ func (a *Acknowledgement) Append(buffer []byte) []byte {
 	for _, field := range [...]uint64{uint64(a.Source), uint64(a.Destination), uint64(a.Lane), uint64(a.Origin), a.Generation, a.Sequence, a.ResumeSequence} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return binary.LittleEndian.AppendUint64(wire.AppendBool(buffer, a.IsCongested), uint64(a.Timestamp))
+	return binary.LittleEndian.AppendUint64(append(buffer, byte(a.Congestion)), uint64(a.Timestamp))
 }
 
 // Decode reads a value written by Append.
@@ -72,7 +73,7 @@ func (a *Acknowledgement) Decode(decoder *wire.Decoder) {
 	a.Source, a.Destination = topology.ShardID(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint())
 	a.Lane, a.Origin = outbox.Lane(decoder.ReadUvarint()), topology.NodeID(decoder.ReadUvarint())
 	a.Generation, a.Sequence, a.ResumeSequence = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	a.IsCongested, a.Timestamp = decoder.ReadBool(), hlc.Timestamp(decoder.ReadUint64())
+	a.Congestion, a.Timestamp = admission.Congestion(decoder.ReadUint8()), hlc.Timestamp(decoder.ReadUint64())
 }
 
 // Ping asks for an answer, answers the receiver's latest ping, or does both.

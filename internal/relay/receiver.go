@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/admission"
 	"github.com/sulvane/sunreach/internal/deque"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -43,9 +44,9 @@ type Receiver struct {
 	inbox       *outbox.Inbox
 	channels    map[channelKey]*inboundChannel
 	// The senders' windows bound the queues.
-	queues      [outbox.LaneCount]deque.Deque[outbox.Batch]
-	unreported  []*inboundChannel
-	isCongested bool
+	queues     [outbox.LaneCount]deque.Deque[outbox.Batch]
+	unreported []*inboundChannel
+	congestion admission.Congestion
 }
 
 // NewReceiver returns a Receiver that continues from inbox's high-water marks.
@@ -125,8 +126,8 @@ func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID
 	}
 }
 
-// SetCongested sets what later acknowledgements say about the shard.
-func (r *Receiver) SetCongested(isCongested bool) { r.isCongested = isCongested }
+// SetCongestion sets what later acknowledgements say about the shard.
+func (r *Receiver) SetCongestion(congestion admission.Congestion) { r.congestion = congestion }
 
 // NeedsReport reports whether any channel may need an acknowledgement.
 func (r *Receiver) NeedsReport() bool { return len(r.unreported) > 0 }
@@ -140,7 +141,9 @@ func (r *Receiver) Report(timestamp hlc.Timestamp, send func(nextHop topology.No
 			acknowledgement := Acknowledgement{
 				Source: channel.remote, Destination: r.destination, Lane: channel.lane,
 				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp,
-				IsCongested: r.isCongested && mark >= channel.reportedSequence+minCongestedMessageCount,
+			}
+			if mark >= channel.reportedSequence+minCongestedMessageCount {
+				acknowledgement.Congestion = r.congestion
 			}
 			if channel.hasGap {
 				acknowledgement.ResumeSequence = channel.queuedSequence + 1

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/sulvane/sunreach/internal/admission"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/relay"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -135,7 +136,7 @@ func (e *Engine) sendAcknowledgement(nextHop topology.NodeID, acknowledgement re
 		return
 	}
 	sendAt := e.now
-	isUrgent := acknowledgement.ResumeSequence != 0 || acknowledgement.IsCongested || e.now < to.needsAcknowledgementsUntil
+	isUrgent := acknowledgement.ResumeSequence != 0 || acknowledgement.Congestion != admission.NoCongestion || e.now < to.needsAcknowledgementsUntil
 	if !isUrgent && e.largeRegions.Contains(acknowledgement.Destination.Region()) {
 		sendAt += acknowledgementDelay
 	}
@@ -164,9 +165,7 @@ func (e *Engine) acceptAcknowledgement(acknowledgement relay.Acknowledgement) {
 		// messages, or a cut between them would lose the messages.
 		leader.observeTimestamp(acknowledgement.Timestamp)
 		leader.sender.Acknowledge(acknowledgement, e.now)
-		if acknowledgement.IsCongested {
-			leader.observeCongestion(acknowledgement.Destination)
-		}
+		leader.recordCongestion(acknowledgement.Destination, acknowledgement.Congestion)
 	}
 }
 

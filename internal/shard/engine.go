@@ -227,7 +227,7 @@ func (e *Engine) runCommitRound(isTick bool) {
 	hasWork, commitLatency := false, time.Duration(0)
 	for _, replica := range e.replicas {
 		if leader := replica.leader; leader != nil {
-			hasWork, commitLatency = hasWork || leader.hasWork(), max(commitLatency, leader.commitLatency)
+			hasWork, commitLatency = hasWork || leader.hasWork(), max(commitLatency, leader.congestion.GetLatency())
 			leader.propose(isTick)
 			leader.requestReads()
 		}

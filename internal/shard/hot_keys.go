@@ -9,12 +9,14 @@ import (
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
-const (
-	// maxCommitLatency is the mean time from proposal to apply above which a shard is congested.
-	maxCommitLatency = 5 * time.Millisecond
-	// congestionReportLifetime spans two acknowledgements of a busy channel.
-	congestionReportLifetime = 2 * reportInterval
-)
+// congestionReportLifetime spans several acknowledgements of a busy channel, whose commits may be slow.
+const congestionReportLifetime = 5 * reportInterval
+
+// congestionReport is the latest congestion that another shard has reported.
+type congestionReport struct {
+	congestion admission.Congestion
+	expiresAt  time.Duration
+}
 
 // keyRole is the part that a key has in a write.
 type keyRole uint8
@@ -57,17 +59,17 @@ func (l *leader) getKeyStatus(key rateKey) admission.KeyStatus {
 	case key.role == roleRecipient && int(key.region) < len(layout):
 		owner = layout.GetPlayerShard(topology.PlayerID{Region: key.region, Account: key.id})
 	}
-	return admission.KeyStatus{IsShared: key.role != roleLocal, IsCongested: l.isCongested() || l.engine.now < l.congestedUntil[owner]}
+	status := admission.KeyStatus{IsShared: key.role != roleLocal, Congestion: l.congestion.GetCongestion()}
+	if report := l.congestionReports[owner]; l.engine.now < report.expiresAt {
+		status.Congestion = report.congestion
+	} else if owner != l.replica.shard && status.Congestion != admission.NoCongestion {
+		status.Congestion = admission.MildCongestion // Only the owner knows the key's total rate.
+	}
+	return status
 }
 
-func (l *leader) isCongested() bool { return l.commitLatency > maxCommitLatency }
-
-func (l *leader) observeCommitLatency(latency time.Duration) {
-	l.commitLatency += (latency - l.commitLatency) / 4
-	l.receiver.SetCongested(l.isCongested())
-}
-
-// observeCongestion records that destination has reported congestion.
-func (l *leader) observeCongestion(destination topology.ShardID) {
-	l.congestedUntil[destination] = l.engine.now + congestionReportLifetime
+func (l *leader) recordCongestion(destination topology.ShardID, congestion admission.Congestion) {
+	if congestion != admission.NoCongestion {
+		l.congestionReports[destination] = congestionReport{congestion, l.engine.now + congestionReportLifetime}
+	}
 }

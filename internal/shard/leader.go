@@ -38,6 +38,8 @@ type proposal struct {
 	index      uint64
 	calls      []*Call
 	proposedAt time.Duration
+	// liveWorkCount counts the commands and the messages outside the backlog lane.
+	liveWorkCount int
 }
 
 type acceptedWrite struct {
@@ -72,11 +74,9 @@ type leader struct {
 	hotKeys   admission.HotKeyTracker[trackedKey]
 	shedCount uint64
 
-	limiter *admission.Limiter[rateKey]
-	// commitLatency is the mean time from proposal to apply.
-	commitLatency time.Duration
-	// congestedUntil has the destinations that have reported congestion.
-	congestedUntil map[topology.ShardID]time.Duration
+	limiter           *admission.Limiter[rateKey]
+	congestion        admission.CongestionMeter
+	congestionReports map[topology.ShardID]congestionReport
 
 	unstartedLookups []keyLookup
 	lookupCount      int
@@ -96,15 +96,15 @@ type leader struct {
 
 func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 	l := &leader{
-		engine:         engine,
-		replica:        replica,
-		term:           term,
-		isServing:      true,
-		hotKeys:        admission.HotKeyTracker[trackedKey]{Window: time.Second},
-		congestedUntil: map[topology.ShardID]time.Duration{},
-		timestamp:      replica.GetTimestamp(),
-		sender:         relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),
-		receiver:       relay.NewReceiver(replica.shard, replica.Inbox()),
+		engine:            engine,
+		replica:           replica,
+		term:              term,
+		isServing:         true,
+		hotKeys:           admission.HotKeyTracker[trackedKey]{Window: time.Second},
+		congestionReports: map[topology.ShardID]congestionReport{},
+		timestamp:         replica.GetTimestamp(),
+		sender:            relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),
+		receiver:          relay.NewReceiver(replica.shard, replica.Inbox()),
 	}
 	l.limiter = admission.NewLimiter(engine.world.Regions[replica.shard.Region()].ShardCount, l.getKeyStatus)
 	l.queue = admission.NewQueue(admissionLimits, l.shedCall)
@@ -247,9 +247,13 @@ func (l *leader) propose(isTick bool) {
 		builder.AddCommand(call.Command, call.evidence)
 		calls = append(calls, call)
 	})
+	liveWorkCount := len(calls)
 	l.receiver.Dequeue(len(calls), func(batch outbox.Batch) {
 		builder.AddMessages(batch)
 		engine.pacer.workCount += batch.Count
+		if batch.Lane != outbox.LaneBacklog {
+			liveWorkCount += batch.Count
+		}
 	})
 	l.timestamp = max(l.timestamp+1, engine.host.GetWallTime())
 	l.lastProposedAt = engine.now
@@ -263,7 +267,7 @@ func (l *leader) propose(isTick bool) {
 		}
 		return
 	}
-	l.proposals.PushBack(proposal{index, calls, engine.now})
+	l.proposals.PushBack(proposal{index, calls, engine.now, liveWorkCount})
 }
 
 // takeProposal returns the calls of the entry at index, if this leader proposed it.
@@ -272,7 +276,8 @@ func (l *leader) takeProposal(index, term uint64) (calls []*Call, isOwn bool) {
 		return nil, false
 	}
 	own := l.proposals.PopFront()
-	l.observeCommitLatency(l.engine.now - own.proposedAt)
+	l.congestion.ObserveCommit(l.engine.now, l.engine.now-own.proposedAt, own.liveWorkCount)
+	l.receiver.SetCongestion(l.congestion.GetCongestion())
 	return own.calls, true
 }
 
