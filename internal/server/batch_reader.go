@@ -93,16 +93,7 @@ func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []b
 	var failure *protocol.Error
 	var err error
 	if kind == grpccodec.KindWrite {
-		// The request's strings alias the frame. The command copies what it needs.
-		if err = r.write.UnmarshalVTUnsafe(element); err == nil {
-			failure = r.builder.buildWrite(call, &r.write)
-		}
-		if err == nil && failure == nil {
-			r.write.ResetVT()
-		} else {
-			// An invalid request may be too large to keep for reuse.
-			r.write.Reset()
-		}
+		failure, err = r.buildWrite(call, element)
 	} else {
 		call.Query = &sunreachv1.ReadRequest{}
 		if err = call.Query.UnmarshalVT(element); err == nil {
@@ -120,6 +111,43 @@ func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []b
 		r.backendCalls = append(r.backendCalls, call)
 	}
 	return nil
+}
+
+// buildWrite decodes a write into call. The error is for malformed protobuf.
+//
+// Decoding merges into r.write, which keeps the emptied messages of the previous
+// transfer or exchange, so that a run of those allocates nothing.
+func (r *batchReader) buildWrite(call *shard.Call, element []byte) (failure *protocol.Error, err error) {
+	kept := r.write.Operation
+	// The request's strings alias the frame. The command copies what it needs.
+	if err = r.write.UnmarshalVTUnsafe(element); err == nil {
+		failure = r.builder.buildWrite(call, &r.write)
+	}
+	if err != nil || failure != nil {
+		// An invalid request may be too large to keep for reuse.
+		if r.write.Reset(); kept != nil {
+			// A request without an operation has been taken for an empty one of the kept type.
+			return r.buildWrite(call, element)
+		}
+		return failure, err
+	}
+	operation := r.write.Operation
+	if kept != nil && kept != operation {
+		r.write.Operation = kept
+		r.write.ResetVT()
+	}
+	switch typed := operation.(type) {
+	case *sunreachv1.WriteRequest_Transfer:
+		typed.Transfer.ResetVT()
+		r.write = sunreachv1.WriteRequest{Operation: operation}
+	case *sunreachv1.WriteRequest_Exchange:
+		typed.Exchange.ResetVT()
+		r.write = sunreachv1.WriteRequest{Operation: operation}
+	default:
+		r.write.Operation = operation
+		r.write.ResetVT()
+	}
+	return nil, nil
 }
 
 // runHandlers answers the reads of one message that have a ReadHandler.

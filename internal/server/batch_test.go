@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -89,6 +92,41 @@ func TestBatchAnswersEachRequestByID(t *testing.T) {
 	if err != nil || writes[7].GetError().GetMessage() != "idempotency_key is required" || writes[8].GetOutcome() != sunreachv1.Outcome_OUTCOME_OK ||
 		reads[7].GetPlayer().GetPlayer() != "europe:5" || reads[9].GetError().GetCode() != "invalid_argument" {
 		t.Fatalf("writes = %v, reads = %v, error = %v", writes, reads, err)
+	}
+}
+
+// The stream reuses its decoded request, so each is sent after each.
+func TestWriteIsIndependentOfThePreviousOne(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+		call.Result = command.Result{Code: command.CodeOK, Version: uint64(crc32.ChecksumIEEE(call.Command))}
+		return true
+	}})
+	var requests []*sunreachv1.WriteRequest
+	for _, text := range []string{
+		``, `transfer {}`, `create_player {}`, `mint {reason: "a" amounts {asset: "gold" quantity: 1}}`,
+		`transfer {recipient: "europe:2" amounts {asset: "gold" quantity: 1}}`,
+		`expected_version: 3 lease_epoch: 4 transfer {recipient: "europe:3" amounts {asset: "gold" quantity: 2} amounts {asset: "gold" quantity: 3}}`,
+		`exchange {reason: "b" sink {asset: "gold" quantity: 1}}`, `exchange {reason: "c" mint {asset: "gold" quantity: 2}}`,
+	} {
+		requests = append(requests, new(sunreachv1.WriteRequest))
+		if err := prototext.Unmarshal([]byte(`player: "europe:1" idempotency_key: "k" `+text), requests[len(requests)-1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, request := range requests {
+		batch := &sunreachv1.BatchRequest{WriteIds: []uint64{0}, Writes: []*sunreachv1.WriteRequest{request}}
+		for index, previous := range requests {
+			batch.WriteIds, batch.Writes = append(batch.WriteIds, uint64(2*index+1), uint64(2*index+2)), append(batch.Writes, previous, request)
+		}
+		writes, _, err := exchangeBatch(openBatch(t, world), batch)
+		if err != nil || len(writes) != len(batch.Writes) {
+			t.Fatalf("got %d responses and error %v, expected %d", len(writes), err, len(batch.Writes))
+		}
+		for index, previous := range requests {
+			if actual := writes[uint64(2*index+2)]; !proto.Equal(actual, writes[0]) {
+				t.Errorf("request {%v} after {%v} got {%v}, expected {%v}", request, previous, actual, writes[0])
+			}
+		}
 	}
 }
 
