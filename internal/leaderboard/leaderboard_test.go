@@ -93,6 +93,26 @@ func TestMergedSummariesMatchFullSort(t *testing.T) {
 	}
 }
 
+func TestRepeatedUpdatesOfCandidatesAreListed(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	shard := &testShard{scores: make([]int64, maxCandidateCount), tracker: &Tracker{}}
+	for range 5 {
+		for range 20 * maxCandidateCount {
+			shard.setScore(random.IntN(len(shard.scores)), random.Int64N(10), shard.tracker)
+		}
+		var expected []Entry
+		for index, score := range shard.scores {
+			if score > 0 {
+				expected = append(expected, shard.getEntry(index))
+			}
+		}
+		slices.SortFunc(expected, compareEntries)
+		if actual := shard.tracker.sets[0].listEntries(lowestEntry); !slices.Equal(actual, expected) {
+			t.Fatalf("the tracker lists %d entries that differ from the %d expected", len(actual), len(expected))
+		}
+	}
+}
+
 func TestSummaryIsWithheldWithoutEnoughCandidates(t *testing.T) {
 	shard := &testShard{scores: slices.Repeat([]int64{1000}, 3*maxCandidateCount)}
 	shard.rescan(rand.New(rand.NewPCG(5, 6)))
