@@ -8,6 +8,7 @@ package heap
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -19,6 +20,10 @@ const (
 	minPercent, maxPercent = 20, 100
 
 	adjustmentInterval = time.Second
+
+	// profileIntervalBytes is the mean allocation between samples of the heap
+	// profile. Each unwinds a stack, and the runtime's default is 512 KiB.
+	profileIntervalBytes = 8 << 20
 )
 
 func computePercent(liveBytes uint64) int {
@@ -27,7 +32,10 @@ func computePercent(liveBytes uint64) int {
 
 // StartTuning reserves huge pages for the heap, and then follows it until ctx
 // ends. Call it once, before the heap grows.
-func StartTuning(ctx context.Context) { go followHeap(ctx, reserveAddresses()) }
+func StartTuning(ctx context.Context) {
+	runtime.MemProfileRate = profileIntervalBytes
+	go followHeap(ctx, reserveAddresses())
+}
 
 // followHeap adjusts the collector's target percentage, unless the operator has
 // set GOGC, and keeps resident the memory that the heap will use before the next
