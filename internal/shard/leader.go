@@ -243,10 +243,10 @@ func (l *leader) propose(isTick bool) {
 	if last := len(l.freeCallLists) - 1; last >= 0 {
 		calls, l.freeCallLists = l.freeCallLists[last], l.freeCallLists[:last]
 	}
-	l.queue.Dequeue(maxEntryCost, engine.now, func(call *Call) {
+	l.queue.Dequeue(maxEntryCost, engine.now, func(call *Call) { calls = append(calls, call) })
+	for _, call := range IterateCalls(calls, true) {
 		builder.AddCommand(call.Command, call.evidence)
-		calls = append(calls, call)
-	})
+	}
 	liveWorkCount := len(calls)
 	l.receiver.Dequeue(len(calls), func(batch outbox.Batch) {
 		builder.AddMessages(batch)
