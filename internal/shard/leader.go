@@ -229,7 +229,8 @@ func (l *leader) needsEntry() bool {
 // propose appends one entry with the admitted commands and the queued messages.
 func (l *leader) propose(isTick bool) {
 	engine := l.engine
-	isIdle := isTick && engine.now-l.lastProposedAt >= tickInterval/2
+	// A search with a fresh token waits for the next entry of every shard of the region.
+	isIdle := isTick && engine.now-l.lastProposedAt >= tickInterval/10
 	if !l.canPropose() || !isIdle && !l.needsEntry() {
 		return
 	}
