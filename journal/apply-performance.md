@@ -35,14 +35,63 @@ varint decoder without a loop together took a transfer from 1.51–1.54 µs to 1
 **Huge pages, first attempt.** Advising one large allocation at the start of the benchmark gave only 196 MB of huge pages,
 because the runtime maps new memory for later growth, so the result said nothing. `write-path.md` has the version that works.
 
-Not tried: keeping currency balances in the player's row, which would remove the third load (about 4% of a node's CPU
-in `transfer-peak`), and a cheaper close of a listing, which touches eight structures and is why a buy costs five transfers.
+## Second round
+
+On real machines a write of the background mix took 11 µs per replica, nearly all of it cache misses, because entries are short and
+the node does other work between them. So the benchmark got a `mixed` case: that mix, 32 commands per entry, and 2 MiB written before each entry.
+
+**Method.** The virtual machine has no performance counters, and one binary varied by a factor of two with the load on the sibling
+hyperthread. Running versions side by side, or time-sliced on one core, did not help enough. What did: the versions' processes take turns of about 0.2 s on the same core,
+each reports its median entry, and we take the median ratio over 16 to 60 turns. Quartiles were typically ±4%, so less than 2% is not a result.
+The turns used a variant of the benchmark: 512 transfers per entry among players with one stack, and the mix among 500,000 players with 20.
+
+| Change, against the row above | Time of a transfer | Time of a mixed write |
+| --- | --- | --- |
+| Decode each step once into a window of 32. Prefetch instructions instead of loads, also for local recipients, holds, listings, sellers, dirty marks and per-asset totals | −12% | −16% |
+| Pass `Result` in memory | −4% | −6% |
+| One-byte path first in `ReadUvarint` and `ReadBytes` | −2% | None |
+| Collect a level's addresses, and prefetch them in one tight loop | −10% | −9% |
+| Write the result in place, and index generations from the end | −2% | Not timed |
+| Larger chunks and hash segments in large containers | −12% | −7% |
+| Product of the rows | −36% | −33% |
+
+**A software pipeline was slower.** We expected the best result from spacing a step's levels three steps apart, so that memory
+loads while the rules run. It was 10 to 19% slower than the old batched loads, with a third of the time on the prefetch instruction itself. Our reading
+is that a prefetch that misses the TLB holds its slot in the instruction window during the nested page walk. So prefetches overlap only with their
+neighbours, which is why the tight loop gains. That comparison ran without huge pages, side by side.
+
+**`Result` in registers.** It has nine fields, so Go returns it in nine registers. The caller stores them one by one and then copies the struct with
+16-byte loads, which cannot be forwarded from those stores. The lines that only pass a result on were 13% of the profile. A zero-size array field moves it to memory.
+
+**Directories were hidden levels.** The list of a pool's chunks (24 bytes per 64 blocks), of a slab's, and a map's directory were 100 KiB per shard of
+170,000 players, and missed too. Larger constants everywhere gained 17%, but would cost megabytes per small container. Chunks that grow after the first 16 keep 12%.
+
+| No gain, or within the noise | |
+| --- | --- |
+| A window of 64 steps | 0% |
+| Varint encoding without branches in the ledger | 0% |
+| Padding `Result` to 48 bytes | 0% |
+| Building amounts and score changes in place | −2% |
+| Prefetching a listing's timer node and price row, and amounts stored inside the step | −2% of a mixed write |
+| Chunks that grow 64 times instead of 16 | 0% |
+
+Not tried: currency balances in the player's row, which is now exactly one cache line.
+
+## Reads
+
+`-bench Query`: uniform reads among a million players, in groups of 64. Ranges of three runs, side by side on the busy machine.
+
+| µs (allocations) | Before | With prefetch | And nested messages in one allocation, no escaping closures |
+| --- | --- | --- | --- |
+| One balance | 2.7 to 3.8 (12) | 1.2 to 2.2 | 0.8 to 1.2 (4) |
+| 20 stacks | 3.5 to 3.9 (12) | 2.3 to 2.8 | 1.7 to 2.4 (4) |
+| A listing | 2.2 to 2.8 (15) | 1.4 to 1.9 | 0.8 to 1.1 (5) |
 
 ## Size
 
 `-bench 'PlayerSize|Load' -benchtime 1x`: a player with 20 stacks took 488 bytes of memory before its row was padded from
 120 to 128 bytes, and takes 103 bytes in a checkpoint. Loading took 2.1 to 2.5 µs per player on one busy core.
 
-Tables grow by fixed chunks, an entry fires at most 256 timers, and a checkpoint step encodes at most 512 rows. While a shard grew to a
+Tables grow by bounded chunks, an entry fires at most 256 timers, and a checkpoint step encodes at most 512 rows. While a shard grew to a
 million players, the slowest entry of 256 mints with 20 stacks each took 5 to 9 ms, against a mean of about 2 ms. A request for a
 listing whose timer is still queued closes it first, so the bound on timers changes no result.

@@ -3,7 +3,8 @@
 **Problem.** Live state must be pointer-free, and no growth may pause apply. A hash table that doubles rehashes millions of
 slots at once, and a slice that doubles copies them.
 
-**Choice.** Everything grows by fixed chunks: slabs of 512 elements, a hash table of 512-slot segments (extendible hashing),
+**Choice.** Everything grows by bounded chunks: slabs of 512 and then 8,192 elements, a hash table of segments of up to 4,096 slots
+(extendible hashing; [apply-performance.md](apply-performance.md#second-round) says why these sizes),
 and sorted blocks of at most 64 entries for inventories, with a directory of blocks above that. `flat.Map` has a random seed and
 no iterator, so its order cannot leak into a result.
 
