@@ -28,7 +28,11 @@ import (
 	"github.com/sulvane/sunreach/internal/transport"
 )
 
-const maxConcurrentNodeCount = 8
+const (
+	maxConcurrentNodeCount = 8
+	// maxSeedCellCount lets a client reach its region while one cell is down.
+	maxSeedCellCount = 2
+)
 
 // Directory is the path of a world directory.
 type Directory string
@@ -110,14 +114,26 @@ func (d Directory) updateWorld(world *topology.World) error {
 
 // saveWorld writes the topology file last, so its presence marks a complete directory.
 func (d Directory) saveWorld(world *topology.World, clientProfile *profile.Profile) error {
-	clientProfile.Addresses = nil
-	for _, member := range world.ListNodes() {
-		clientProfile.Addresses = append(clientProfile.Addresses, member.GRPCAddress)
-	}
+	clientProfile.Addresses = listSeedAddresses(world)
 	if err := clientProfile.Save(d.GetProfilePath()); err != nil {
 		return err
 	}
 	return topology.SaveWorld(d.GetWorldPath(), world)
+}
+
+// listSeedAddresses returns the addresses of each region's first cells. A client
+// dials all of a profile's addresses at once, and learns the other nodes from one.
+func listSeedAddresses(world *topology.World) (addresses []string) {
+	var cellCounts [topology.MaxRegionCount]int
+	for _, cell := range world.Cells {
+		if cellCounts[cell.Region]++; cellCounts[cell.Region] > maxSeedCellCount {
+			continue
+		}
+		for _, member := range cell.Nodes {
+			addresses = append(addresses, member.GRPCAddress)
+		}
+	}
+	return addresses
 }
 
 // writeNodes writes the directories of the given nodes of world.
