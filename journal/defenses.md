@@ -4,7 +4,8 @@
 
 Each patch in `experiments/defenses` removes one defense. It ran alternately with the unpatched build, at the default scale
 on a quiet 32-vCPU machine, with the same seed. There is one pair of runs for each row, so only large differences mean
-anything. None of these runs had a violation.
+anything. None of these runs had a violation. They are of commit 9533103, before hot keys had a
+[rate limit](hot-keys.md).
 
 | Defense | Scenario | Figure | Without | With |
 | --- | --- | --- | --- | --- |
@@ -65,13 +66,11 @@ fair queue. We ran shortened scenarios in the order without, with, with, without
 | `transfer-peak`: p99 | 62, 62 ms | 59, 77 ms |
 
 It protects bystanders far better at twice the ceiling, at the cost of a quarter of that ceiling. It does not help uniform overload,
-where smaller entries only lose batching, and these runs cannot show that it is harmless to `transfer-peak`. It is not merged. The next step
-is to shrink entries only while a key is hot, and to measure that on a quiet machine. The two changes were not measured separately.
+where smaller entries only lose batching, and these runs cannot show that it is harmless to `transfer-peak`. It is not merged: a rate limit
+for each hot key took its place ([hot-keys.md](hot-keys.md)). The two changes were not measured separately.
 
 ## Not solved
 
-- **Transfers into a hot account are never shed.** Admission sees them under their senders' keys. At 640,000 requests/s offered, 390,000
-  messages queued up, and the credits filled the hot shard's entries. The patch above is the closest that we came.
 - **Goodput under overload** falls from 200,000 to about 137,000 writes/s at twice the capacity of three cores. A request is
   decrypted, decoded and routed before its shard sheds it, and we assume that this cost is the difference. Refusing whole batches at the
   stream would be the next thing to try.

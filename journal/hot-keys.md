@@ -1,0 +1,90 @@
+# Limiting a hot key, and pacing expiry
+
+## Problem
+
+In `hot-saturation`, half of the requests are transfers into one account. They queue under their senders' keys, so no queue
+shed them. At 640,000 requests/s offered, bystanders had a p99 of 483 ms. Fair queueing was not enough for the outgoing half either:
+a hot key may fill each entry, every node of the cell applies that entry, and the next round waits for it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Queue a transfer under a hot recipient, and shrink entries while rounds overrun | 147 and 229 ms; see [defenses.md](defenses.md). It also shrank entries when no key was hot |
+| Cap each source shard's unacknowledged credits per recipient, as bids are capped | Not built. A window that carries 40,000/s over 250 ms admits over 300,000/s inside a region |
+| A fixed rate per key | Measured below. It protects bystanders best, and sheds at 120,000/s what an idle cell could serve |
+| A rate per key that follows the commit latency, with a guaranteed minimum | Chosen |
+
+The limit is a token bucket in front of the queue, so the excess holds no memory and debits nothing. A sampled Misra-Gries counter
+finds the hot keys in 20 ms windows, and other keys cost one comparison per hot key.
+
+**`transfer-peak` has a hot key too.** Its busiest account has 12% of the transfers, about 95,000/s each way, and its closed loop keeps
+the cell congested. Shedding that account would slow the whole loop and relieve nobody. So the guaranteed rate is at least half of
+the region's cold writes. In two alternating pairs nothing was shed: 784,000 and 758,000/s without the limit, and 774,000 and 738,000/s
+with it. The four runs fell in the order in which they ran, so they show only that the cost is under 3%. A command's header has
+since been decoded once instead of twice.
+
+## The latency threshold
+
+One run for each row on a 32-vCPU machine, with 1M players: an expiry, a drop, an auction and then one account at rising rates, 3 s each.
+Each cell is the worst second's bystander p99, and then the answers/s to the account. The baseline was 19 ms.
+
+| Congested above | 160,000/s | 320,000/s | 640,000/s |
+| --- | --- | --- | --- |
+| No limit | 65 ms; all | 231 ms; 270,000 | 2,916 ms; 226,000 |
+| 8 ms | 30, 26 ms; all | 47, 46 ms; 183,000, 210,000 | 90, 78 ms; 120,000, 128,000 |
+| 5 ms | 28 ms; all | 58 ms; 141,000 | 52 ms; 123,000 |
+| Always, so a fixed rate | 26 ms; 128,000 | 37 ms; 120,000 | 48 ms; 120,000 |
+
+The run without a limit waited 162 s for its host's CPUs and the first at 8 ms 27 s, against 1 to 3 s for the others. Both were invalid, so
+the 483 ms above is the fairer figure for no limit. We chose 5 ms. After followers' applies had left the event loop, `hot-saturation`
+itself answered 315,000 of 320,000/s at 25 and 30 ms, and had 38 and 57 ms at 640,000/s.
+
+The threshold is absolute. Where a commit always takes over 5 ms, a hot key's ceiling is its guaranteed rate.
+
+What remains at 640,000/s is the cost of refusing. A refusal is decrypted, decoded and looked up, because a key with a result must get it.
+The generator's own send lag, which counts as latency, is then 7 to 14 ms.
+
+## Guarantees add up
+
+The first version guaranteed 60,000/s to each key from each region. An account with 500,000/s from five regions, or three keys with
+150,000/s each on one shard, therefore had 340,000/s admitted. Bystanders had 81 and 105 ms, and 315 and 582 ms in a run on a busy host.
+
+Cutting a key that exceeds its guarantee to a lower rate was rejected: its own retries would keep it there. Only the key's shard
+sees the sum, so its acknowledgements now carry the share of the guarantee that it can afford. One share for all keys sheds the largest first.
+
+We could compare the two only on a machine with a load average of up to 127, where every run was invalid and the latencies mean little.
+With the account at 500,000/s, the queued messages grew to 283,000 and 371,000 in 3 s with fixed guarantees, and stayed under 100,000 in one run with shrinking
+ones. The answers/s were about 300,000 and 190,000.
+
+## Mistakes that the tests found
+
+- A sudden hot key counted as cold traffic until it was found, and so raised its own guarantee. Its count is now subtracted.
+- The cold senders of shed transfers flooded the counter, which then missed a fifth hot key of 40,000/s. Only requests without a hot key are sampled now.
+
+## A stale `pending`
+
+A shed retry got its key's recorded result from the leader's memory. That is right for a final result, which never changes. But a
+paused and deposed leader answered `pending` for a bid that its successor had already reported as `ok`; we found it by reading, and
+`TestDeposedLeaderDoesNotShedDecidedKeyAsPending` reproduced it. A `pending` from memory is now a read, behind ReadIndex. The same
+path answers any likely duplicate without a log entry. Its gain was not measured by itself.
+
+## Mass expiry
+
+Each entry fired up to 256 timers, so 50,000 listings ended within about 15 rounds, on all shards and search indexes at once. The budget is
+now a rate in log time, which does not depend on the length of a round, and it grows with the delay so that a backlog ends.
+
+| In the runs above | The expiry's second | The seconds before and after |
+| --- | --- | --- |
+| 256 timers per entry, on the busy host | 86 ms | 25, 24 ms |
+| 4,000/s per shard, four runs | 21 to 25 ms | 19 to 20 ms |
+
+`mass-expiry` itself, with 4M players, had 20 and 24 ms in that second in two valid runs, against baselines of 19 and 20. The first had 47 ms
+in the next second, which we did not explain; the second had 45 ms ten seconds before the expiry. A third run, on a busy machine, was invalid.
+
+The cost is that the last of a shard's 3,300 listings settles about 0.6 s late.
+
+## Reads in parallel
+
+At full scale, building read responses took 13% of the event loop's time while most cores were idle. A node now answers the reads of the
+shards that it leads in parallel, from 96 reads in a cycle. A node usually leads two, so this can save half of that at most. It was not measured by itself.
