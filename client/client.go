@@ -33,10 +33,12 @@ type Client struct {
 
 	routes atomic.Pointer[routeTable]
 	// refreshSignal asks the refresh goroutine to fetch the routes again.
-	refreshSignal  chan struct{}
-	callCount      atomic.Int64
-	retryBudget    retryBudget
-	defaultSession *Session
+	refreshSignal chan struct{}
+	callCount     atomic.Int64
+	// retryQueueLength counts the calls that wait to retry an overloaded refusal.
+	retryQueueLength atomic.Int64
+	retryBudget      retryBudget
+	defaultSession   *Session
 }
 
 // Connect fetches the routes from one of options.Addresses, and returns once a

@@ -375,6 +375,21 @@ func TestRetriesStayWithinBudget(t *testing.T) {
 	}
 }
 
+func TestFullRetryQueueReturnsRefusal(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: servertest.AnswerCode(command.CodeOverloaded)})
+	connected, completed := connect(t, world, client.Options{MaxRetryQueueLength: 1}), make(chan *client.Call, 2)
+	for range cap(completed) {
+		connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(call *client.Call) { completed <- call }})
+	}
+	if outcome := (<-completed).WriteResponse.GetOutcome(); outcome != sunreachv1.Outcome_OUTCOME_REFUSED {
+		t.Errorf("first outcome = %v, expected refused", outcome)
+	}
+	world.SetScript(servertest.AnswerOK)
+	if outcome := (<-completed).WriteResponse.GetOutcome(); outcome != sunreachv1.Outcome_OUTCOME_OK {
+		t.Errorf("outcome of the queued call = %v, expected OK", outcome)
+	}
+}
+
 func TestGracefulStopFailsNoAttempt(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
 		servertest.AnswerOK(node, call)

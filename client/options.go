@@ -48,6 +48,10 @@ type Options struct {
 	// sends a message at least every 100 ms. The default is 300 ms; raise it if
 	// the round trip to the region exceeds 150 ms.
 	SilenceTimeout time.Duration
+	// MaxRetryQueueLength bounds the calls that wait to retry after overloaded.
+	// Further ones end with that refusal, so that an overload leaves no backlog
+	// behind. The default is 16,384.
+	MaxRetryQueueLength int
 	// OnAttempt, if set, observes the end of every attempt, under the same rules
 	// as Call.Done.
 	OnAttempt func(*Call, Attempt)
@@ -58,6 +62,7 @@ type Options struct {
 func (o *Options) applyDefaults() {
 	o.SendWindow = cmp.Or(o.SendWindow, time.Millisecond)
 	o.Timeout = cmp.Or(o.Timeout, 10*time.Second)
+	o.MaxRetryQueueLength = cmp.Or(o.MaxRetryQueueLength, 1<<14)
 	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, 300*time.Millisecond)
 }
 

@@ -72,11 +72,13 @@ func (c *Client) scheduleAttempt(call *Call, now, delay time.Duration) {
 // scheduleBudgetedAttempt is scheduleAttempt for a retry that needs a token. It
 // doubles delay each time that the retry budget is empty.
 func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
-	if now+delay >= call.deadline || c.isAbandoned(call) {
+	if c.retryQueueLength.Add(1) > int64(c.options.MaxRetryQueueLength) || now+delay >= call.deadline || c.isAbandoned(call) {
+		c.retryQueueLength.Add(-1)
 		c.completeCall(call)
 		return
 	}
 	time.AfterFunc(delay, func() {
+		c.retryQueueLength.Add(-1)
 		now := c.getTime()
 		if call.holdsRetryToken = c.retryBudget.take(now); call.holdsRetryToken {
 			c.scheduleAttempt(call, now, 0)

@@ -44,8 +44,9 @@ type stream struct {
 	sendSignal chan struct{}
 	// isDispatching is true while the receiver runs callbacks instead of reading.
 	isDispatching atomic.Bool
-	// baseLatency follows the fastest responses, downwards at once and upwards as a
-	// moving average, so that requests that wait for other regions do not raise it.
+	// baseLatency follows the fastest responses other than overloaded, downwards at
+	// once and upwards as a moving average, so that requests that wait for other
+	// regions do not raise it.
 	baseLatency atomic.Int64
 
 	mutex    sync.Mutex
@@ -249,7 +250,9 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 					s.client.routes.Load().suspectNode(s.node, call, now)
 				}
 				retryTokenCount += call.getRetryTokens(detail.GetCode())
-				latestStart = max(latestStart, call.attemptStart)
+				if detail.GetCode() != codeOverloaded {
+					latestStart = max(latestStart, call.attemptStart)
+				}
 				s.client.finishAttempt(call, s, now)
 			} else if hedge := recipients[index].hedge; hedge != nil {
 				hedge.receiveResponse(grpccodec.Kind(kind), element, now)
@@ -257,8 +260,8 @@ func (s *stream) dispatchResponses(batch *grpccodec.Batch, recipients []recipien
 		}
 		recipients = recipients[len(elements):]
 	}
+	s.client.retryBudget.add(retryTokenCount)
 	if latestStart > 0 {
-		s.client.retryBudget.add(retryTokenCount)
 		s.observeLatency(now - latestStart)
 	}
 }

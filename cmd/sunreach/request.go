@@ -26,6 +26,7 @@ func (f *connectionFlags) connectClient(ctx context.Context, region string) (*cl
 	}
 	options := loaded.GetClientOptions()
 	options.Region, options.SilenceTimeout = region, operatorSilenceTimeout
+	options.MaxRetryQueueLength = maxImportWindowSize
 	return client.Connect(ctx, options)
 }
 

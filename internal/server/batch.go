@@ -122,8 +122,8 @@ func (s *batchStream) waitForCapacity(ctx context.Context) error {
 func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch, refused *refusedIDs) []*shard.Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.outstandingCount == 0 || refused.Len() > 0 {
-		// The writer starts its heartbeats, or sends the refusals.
+	if s.outstandingCount == 0 {
+		// The writer starts its heartbeats. Otherwise refusals wait for its next message.
 		notify(s.writerSignal)
 	}
 	s.outstandingCount += batch.Len() + refused.Len()
@@ -179,6 +179,10 @@ func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
 	s.outstandingSizeBytes -= sizeBytes
 	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
 		s.free = [2][]*shard.Call{}
+	}
+	if s.refused.Len() > 0 {
+		// The writer may have found nothing outstanding before these arrived.
+		notify(s.writerSignal)
 	}
 	s.mutex.Unlock()
 	clear(calls)

@@ -159,7 +159,7 @@ func TestShedRequestsAreRefusedWithoutEffect(t *testing.T) {
 	node.QueueDelay.Store(int64(time.Second))
 	var sentCount uint64
 	servertest.WaitUntil(t, "the node sheds", func() bool {
-		if sentCount += 100; openBatch(t, world).Send(newWriteBatch(100)) != nil {
+		if sentCount += 500; openBatch(t, world).Send(newWriteBatch(500)) != nil {
 			t.Fatal("could not send a batch")
 		}
 		servertest.WaitUntil(t, "each request is started or shed", func() bool { return startedCount.Load()+node.Server.GetShedCount() == sentCount })

@@ -19,7 +19,7 @@ const (
 	// The limit is the number of requests that the node serves in targetLatency.
 	targetLatency = 100 * time.Millisecond
 	// minConcurrencyLimit keeps batches efficient on a node that cannot meet targetLatency.
-	minConcurrencyLimit = 8192
+	minConcurrencyLimit = 16384
 	// The limit grows by limitGrowthFactor in each interval with a queue delay under idleDelay.
 	idleDelay           = 5 * time.Millisecond
 	limitGrowthFactor   = 1.25

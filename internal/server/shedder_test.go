@@ -11,7 +11,7 @@ import (
 
 const (
 	// modelCapacity is in requests per millisecond.
-	modelCapacity = 100
+	modelCapacity = 200
 	hotPlayer     = "europe:0"
 )
 
