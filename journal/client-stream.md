@@ -68,4 +68,4 @@ Writes, shard reads and searches now have a connection each. The cost is up to t
 constant timeout the world collapsed: once the latency passed 60 ms no attempt could succeed, 180M duplicate attempts
 followed, and throughput averaged 47,000 of 150,000 writes/s and was near zero when the load ended. With a timeout that
 quadruples after each one, the same scenario made 14M duplicates and kept 146,000 writes/s, although its latency stayed far
-above the limit. One run each.
+above the limit. One run each. [overload.md](overload.md) continues from there.

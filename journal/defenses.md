@@ -69,8 +69,4 @@ It protects bystanders far better at twice the ceiling, at the cost of a quarter
 where smaller entries only lose batching, and these runs cannot show that it is harmless to `transfer-peak`. It is not merged: a rate limit
 for each hot key took its place ([hot-keys.md](hot-keys.md)). The two changes were not measured separately.
 
-## Not solved
-
-- **Goodput under overload** falls from 200,000 to about 137,000 writes/s at twice the capacity of three cores. A request is
-  decrypted, decoded and routed before its shard sheds it, and we assume that this cost is the difference. Refusing whole batches at the
-  stream would be the next thing to try.
+Uniform overload is in [overload.md](overload.md).

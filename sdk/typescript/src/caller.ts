@@ -9,6 +9,8 @@ const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 80;
 /** Bounds the interval at which a call polls an empty retry budget. */
 const MAX_BUDGET_BACKOFF_MS = 1000;
+/** Bounds the calls that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
+const MAX_RETRY_QUEUE_LENGTH = 16_384;
 /** Lengthens a call's attempts after each timeout, so that a slow call makes few of them. */
 const ATTEMPT_TIMEOUT_FACTOR = 4;
 
@@ -27,6 +29,7 @@ export class Caller {
   readonly #writes: Batcher;
   readonly #reads: Batcher;
   readonly #budget = new RetryBudget();
+  #retryQueueLength = 0;
 
   constructor(readonly transport: Transport) {
     this.#writes = new Batcher(transport, "write");
@@ -80,7 +83,11 @@ export class Caller {
       const isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
       holdsToken = isOverloaded;
       const delayMs = Math.max(detail?.retryAfterMs ?? 0, backoffMs);
-      if (!isRetryable || !(await this.#waitForRetry(execution, delayMs, holdsToken))) {
+      this.#retryQueueLength += Number(isOverloaded);
+      const isQueueFull = isOverloaded && this.#retryQueueLength > MAX_RETRY_QUEUE_LENGTH;
+      const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, holdsToken));
+      this.#retryQueueLength -= Number(isOverloaded);
+      if (!canRetry) {
         throw new SunreachError(uncertainOutcome ?? outcome, detail, call.key);
       }
     }

@@ -1,0 +1,82 @@
+# Beyond capacity
+
+Every figure is from one run. "Quiet" is a 32-vCPU machine with no other work, and "busy" the same type at a load average
+of 50 or more, where only large differences mean anything. No run had a violation.
+
+## Retries
+
+**Problem.** `retry-storm` collapsed at full scale. The client discarded the response to a timed-out attempt, so once the
+latency exceeded the timeout, each request was executed at least twice and the retry went through a follower. A refused
+call was sent again every 80 ms for 10 s.
+
+**Changes.** A timed-out attempt stays outstanding, and its final result completes the call. A retry after a timeout or
+`overloaded` needs a token from a budget of a tenth of the answers. The send window grows with the stream's latency,
+because the generator spent 60% of its CPU per batch, not per request.
+
+We reproduced it with `retry-storm` in two regions on five cores, quiet: 45,000 writes/s, 108,000 reads/s, 200,000
+participants in 5 s, and no replaying server. That is at the nodes' capacity. Each row adds to those above it.
+
+| | Writes/s | Write p99 | Worst bystander p99 | Duplicates | Generator cores |
+| --- | --- | --- | --- | --- | --- |
+| Neither late responses nor a budget (invalid: send lag 17 ms) | 29,466 | Infinite | Infinite | 8.0M | 6.2 |
+| Both | 45,831 | 170 ms | 442 ms | 1.7M | 4.6 |
+| The adaptive send window | 45,841 | 303 ms | 1,458 ms | 1.7M | 4.3 |
+| Shedding at the node | 45,790 | 242 ms | 492 ms | 1.7M | 4.7 |
+
+Late responses and the budget end the collapse; they were not measured apart. The other rows differ by noise, so the
+window's gain is unproven. It should matter with tens of nodes, where a client's batches to other regions hold a
+request or two. On four cores, busy, beyond capacity, the same two changes and the window took the world from 7 to 26,578 writes/s.
+
+**The budget alone leaves a backlog.** After 2 s at 1.2M writes/s with retries, the refused calls waited in the clients
+for their whole timeout. Goodput then alternated between 11,000 and 180,000 writes/s for 12 s, with idle CPU. A client now
+keeps at most 16,384 such calls, and returns the other refusals. The generator cannot keep that schedule, so those runs
+were invalid, with the bound too.
+
+## Shedding at the node
+
+**Problem.** At two to three times the capacity of three cores, goodput fell to a third of the peak or less, and stayed low
+after the load: the backlog sat in gRPC's buffers, and was executed after its clients had given up. In a profile, the
+admission queue and its refusals took 21% of the CPU and the stream reader 23%, much of it in cache misses on calls that
+had waited 100 ms. Apply had 15%.
+
+**A rate limit lost** (`experiments/overload`). It set a token bucket from the served rate, to hold the event loop's
+queue delay at 20 ms. On a busy machine much of that delay has nothing to do with the load, so the limit kept falling:
+about 55,000 writes/s where the unprotected cell served 150,000. A delay does not say whether work is waiting.
+
+**A concurrency limit** refuses only while a backlog exists. It is the served rate times 100 ms, with a minimum, and
+applies only while the loop is also behind, because an election or a partition leaves many requests open and the CPU
+idle. The reader refuses before decoding, with a response that is encoded once. It hashes two fields of each excess request,
+so that hot keys are refused first.
+
+Committed writes/s in `overload` with these steps of 3 s each, quiet:
+
+| Offered | No limit (invalid: send lag 16 ms) | Minimum 8,192 | Minimum 16,384 |
+| --- | --- | --- | --- |
+| 200,000 | 195,000 | 197,000 | 193,000 |
+| 500,000 | 143,000 | 195,000 | 185,000 |
+| 250,000 | 179,000 | 161,000 | 183,000 |
+| 500,000 | 68,000 | 154,000 | 172,000 |
+| 300,000 | 72,000 | 191,000 | 190,000 |
+| 500,000 | 69,000 | 152,000 | 171,000 |
+| Mean at 500,000, of the best step | 48% | 85% | 91% |
+| Write p99 in the second second after the load | Infinite | 54 ms | 122 ms |
+
+We chose 16,384 for its goodput. By Little's law, an admitted request on such a small node then takes about 270 ms. A node that
+serves over 164,000 requests/s has the 100 ms. With a minimum of 4,096, busy, the first step served 139,000 against 172,000
+without a limit.
+
+With the minimum of 8,192, `transfer-peak` had no refusal, and 956,000 writes/s against 896,000 without the limit. In a
+shortened `hot-saturation` no bystander was retried. Its worst p99 was 186 ms against 71, but both runs were invalid, and the
+host withheld twice as much CPU in the first.
+
+Two later changes are not measured: refusals wait for the stream's next message instead of waking its writer, and do not
+shorten the client's send window.
+
+Wrong guesses:
+
+- The queue delay was first that of calls only. It read zero whenever everything was refused, and the limit oscillated
+  tenfold. It now covers frames and finished disk work too.
+- One limit for all requests, with hot keys stopped at two thirds of it, refused bystanders at the onset, when the hot
+  key's backlog already exceeded the limit. The hot keys' share of the running requests no longer counts for the others.
+
+**Cost.** A node that sheds does not look up idempotency keys, so it may refuse the retry of a decided key.
