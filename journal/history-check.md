@@ -32,6 +32,28 @@ measured separately. With 4M players in 6 shards, the export peaks at 3.5 GiB an
 and 830,000 reads takes 1.6 GiB and 8 s on 8 cores. The checker still keeps about 500 bytes per listing, by estimate, so its
 memory grows with the length of a run.
 
+## A faster, smaller export
+
+At 40M players, the export and check took 5 to 8 minutes and 26 GiB on one 8-core machine, while the whole world waited. A profile
+at 4M players and 90 replicas showed the export as 260 CPU-seconds and 4.8 GiB on 32 cores: a B-tree of records, a whole `State` per replica,
+and two map updates per stack. Across regions, each connection's 8 MiB window also limits it, by arithmetic to 32 MB/s at 250 ms.
+
+| Change, in order | Result at 4M players, one run each on a busy machine |
+| --- | --- |
+| Records in compressed 4 KiB blocks; players loaded 2,048 at a time; one map update per run of an account | 260 to 130 CPU-seconds, 4.8 to 2.2 GiB. Not measured separately |
+| Only a shard's first replica is replayed and loaded. The others are hashed as they arrive | 130 to 55 CPU-seconds. The hash now covers the ledger's pages too, which equal replicas store alike; the idempotency table and the outbox are still loaded to be hashed |
+| Every generator exports a share of its own region's shards, on one agreed cut | Divides the rest by the number of machines, and keeps it off the links. Not timed here |
+| Asset IDs in the dump as differences | 72 to 62 MB. We expected far more: Snappy had already found the repetition |
+| Checker: repeated keys are joined by a 128-bit hash and never re-encoded, strings alias one copy of a call, and a listing's search results merge by state | A `retry-storm` history: 91 to 67 CPU-seconds, 2.4 to 1.7 GiB |
+| Checker: the tables' values in slabs instead of one object each | 65 to 58 CPU-seconds. Not kept: it would share containers with the product, and zero tens of MB for every simulator seed |
+
+Export and check together, with `GOMAXPROCS=8`, three alternating runs each on a busy machine: 176 to 184 CPU-seconds and 2.4 to 2.7 GiB
+before, 70 to 77 and 1.6 GiB after. The first change alone gave only 29–30 s against 24–27 s on a quiet machine at 6M players, which is why
+the second followed. The checker is bound by cache misses and the collector, and still runs on one machine.
+
+Dividing the export introduced a gap that a test caught: a part whose connection to a restarted node was still in its backoff
+exported 10 of 12 replicas and reported no error. Each part now waits until it sees its own region healthy.
+
 ## Linearizability
 
 The plan was Porcupine on every key. Its search is exponential in the number of concurrent calls, and a hot auction has thousands.

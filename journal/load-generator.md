@@ -11,7 +11,7 @@ and record each for the checker. On separate machines, several processes must do
   divide a traffic by index and exchange only object IDs and a start time. It also makes counts exact: a drop has
   400,000 participants, not about that many. The cost is that arrivals are stratified rather than Poisson. With a 1 ms
   tick and a 5 ms commit round, we did not expect that to show, and did not measure it.
-- **Requests are allocated, not pooled.** A pool would have to hold every variant of the protobuf request, and a key
+- **Requests are allocated, and calls are reused.** A pool would have to hold every variant of the protobuf request, and a key
   can have several calls at once. In `transfer-peak` at 630,000 requests/s the whole process used 4.1 cores, or 6.5 µs
   a request: a quarter in building requests, 18% in recording them, and 14% in the allocator. That was enough.
 - **Staleness is timed from outside.** The writer and the reader of a probe follow the same schedule in different
@@ -21,6 +21,27 @@ and record each for the checker. On separate machines, several processes must do
 - **An external node fault is observed, not taken as declared.** Its exemption lasts a second, and a script that
   powers a machine off is not that punctual. We first planned to hold slow samples back for 2 s and classify them
   later. That was needless: a status poll notices the failure before the failover lets any affected request complete.
+
+## The generator's own cost
+
+At full scale, `retry-storm` was invalid on ten 8-core machines. We guessed that the collector and the workers' mutexes were the
+cause. They were the smaller part: about 60% of the CPU is per batch (a timer, two goroutine wake-ups, TLS and two system calls), and
+a client sends up to one batch a millisecond on each of three streams to every node.
+
+| Change | Result |
+| --- | --- |
+| Read results stay encoded, and calls are reused | Allocation in 8 s fell from 3.2 to 0.6 GB |
+| The client's goroutines only timestamp a completion, and the worker handles it at its next tick. Workers, which are sized for duplicates too, share clients | With the row above, on 4 quiet cores at 128,000 requests/s and 57,000 duplicates/s, three runs each: 60–63 CPU-seconds became 57–58, and the p99 send lag of 6.8, 9.1 and 21 ms became 6.5, 6.7 and 6.8 |
+| Fewer clients | Not done. It would make the nodes' batches larger, and so the workload lighter. `client.count_per_region` sets it |
+| `--part-region` | Europe has 40% of the load, and had a fifth of the parts |
+| `--part-affinity`: every part derives each arrival's player from its index, and keeps those of its own cells | 36 nodes and 4 parts on a busy machine, three runs each: 1.2–1.3 cores a part became 0.9–1.2. At under one request per millisecond and stream, batches also need a longer `client.send_window` |
+
+The first comparison, on a busy machine, showed the old generator using less CPU. It was probably starved, and so sent larger batches.
+`top -H` suggested a spinning thread; it shows the whole process on the main thread's row.
+
+For 600 nodes, three things grew with the world. A status carried every replica's totals of 200 assets, which part 0 parsed each
+second. Every health poll fetched and parsed the topology from every node. Each client dialled all nodes of its region for the
+routes, and again every second while one was down. Polls now omit the totals and reuse the topology, and a client knows six seeds.
 
 ## What went wrong
 
