@@ -61,6 +61,17 @@ Transfers to an unreachable region now wait in one of two staging lanes, by the 
 to the backlog, or both to the live lane once the region is reachable. The lanes are ordinary channels, so checkpoints, exports and the audit
 needed one exception between them.
 
+`backlog` at scale 0.03 with 1M transfers behind a cut of 15 s, seed 2, one run of each on a busy machine. The second build has other changes too,
+and the first run's generator was late (a send lag of 13 ms at p99).
+
+| | `healed_link_excess_p99_ms` | Drain |
+| --- | --- | --- |
+| Before | 1,835 | 3.03 s |
+| After | 549 | 1.82 s |
+
+A run with 600,000 transfers and without the staging lanes gave 705 ms. `retry_after` stays at 500 ms, which is about the two round trips of the
+longest link; on a short link it is now most of a refused purchase's wait.
+
 ## One kind of ping
 
 Cell peers were pinged by the event loop every 100 ms and again by the region health, and each ping had a pong of its own. Now `relay.Health`
