@@ -1,8 +1,8 @@
-// Package parallelism adapts GOMAXPROCS to a node's load.
+// Package parallelism runs a nearly idle node on one Go processor.
 //
 // While a processor is idle, the Go scheduler wakes a thread for nearly every
-// goroutine that becomes runnable. A lightly loaded node spends more CPU on that
-// than on its requests. See journal/parallelism.md.
+// goroutine that becomes runnable. That is a quarter of an idle node's CPU use.
+// A limit under real load costs tail latency; see journal/parallelism.md.
 package parallelism
 
 import (
@@ -24,9 +24,8 @@ const (
 	maxCycleDelay  = 10 * time.Millisecond
 	// A new limit is chosen from the mean CPU use in a period without either event.
 	period = time.Second
-	// The mean CPU use, in cores, below which one and two processors suffice.
-	maxCoresForOneProcessor  = 0.2
-	maxCoresForTwoProcessors = 1.2
+	// maxIdleCores is the mean CPU use below which a node is nearly idle.
+	maxIdleCores = 0.12
 )
 
 // Governor chooses the limit. One goroutine may call ObserveCycle.
@@ -99,14 +98,10 @@ func (g *Governor) ObserveCycle(now time.Time, delay time.Duration) {
 }
 
 func chooseLimit(meanCores float64) int {
-	switch {
-	case meanCores < maxCoresForOneProcessor:
+	if meanCores < maxIdleCores {
 		return 1
-	case meanCores < maxCoresForTwoProcessors:
-		return 2
-	default:
-		return unlimited
 	}
+	return unlimited
 }
 
 func (g *Governor) setLimit(limit int, current reading) {

@@ -39,12 +39,12 @@ func TestLimitFollowsTheMeanLoad(t *testing.T) {
 	for _, step := range []struct {
 		cores    float64
 		expected int
-	}{{3, unlimited}, {0.05, 1}, {0.5, 2}, {1.4, unlimited}, {0.9, 2}} {
+	}{{3, unlimited}, {0.05, 1}, {0.5, unlimited}, {0.1, 1}} {
 		process.runCycles(2*period, step.cores)
 		process.requireLimit(t, "after two periods", step.expected)
 	}
-	if limit := <-process.limits; limit != 2 {
-		t.Errorf("unapplied limit = %d, expected the latest one, 2", limit)
+	if limit := <-process.limits; limit != 1 {
+		t.Errorf("unapplied limit = %d, expected the latest one, 1", limit)
 	}
 }
 
@@ -58,12 +58,12 @@ func TestSaturationLiftsTheLimitWithinTwoSamples(t *testing.T) {
 
 func TestLateCycleLiftsTheLimitForAPeriod(t *testing.T) {
 	process := newSimulatedProcess()
-	process.runCycles(period+period/2, 0.5)
+	process.runCycles(period+period/2, 0.05)
 	process.ObserveCycle(process.now, 2*maxCycleDelay)
-	process.runCycles(period-sampleInterval, 0.5)
+	process.runCycles(period-sampleInterval, 0.05)
 	process.requireLimit(t, "after a late cycle", unlimited)
-	process.runCycles(2*sampleInterval, 0.5)
-	process.requireLimit(t, "a period after a late cycle", 2)
+	process.runCycles(2*sampleInterval, 0.05)
+	process.requireLimit(t, "a period after a late cycle", 1)
 }
 
 func TestLimitsNeverExceedTheDefaultAndEndWithTheContext(t *testing.T) {
