@@ -55,7 +55,7 @@ sees the sum, so its acknowledgements now carry the share of the guarantee that 
 
 We could compare the two only on a machine with a load average of up to 127, where every run was invalid and the latencies mean little.
 With the account at 500,000/s, the queued messages grew to 283,000 and 371,000 in 3 s with fixed guarantees, and stayed under 100,000 in one run with shrinking
-ones. The answers/s were about 300,000 and 190,000.
+ones. The answers/s were about 290,000 and 190,000. A second run with shrinking ones, stopped before its report, had 104,000 queued with three keys.
 
 ## Mistakes that the tests found
 
