@@ -33,3 +33,23 @@ Heap profiles of one node, 4 minutes apart, in `steady` at 4,500 writes/s:
 | Player extensions | One per player who has used the market; never freed |
 
 Containers reuse freed blocks but never shrink, so a shard keeps its peak until it is loaded again.
+
+## The whole world on one machine
+
+`drop --scale 1` on an otherwise idle 32-vCPU machine with 125 GiB, at commit 82c178b: 40M players, 3M listings and 150,000 writes/s.
+Seeding took 118 s and the check 53 s. The machine used at most 86 GiB, during the check, and 41 GiB of disk. After the first run all
+15 nodes restarted together, and were ready in 12 s; europe's hold 16M players. One run each, in this order:
+
+| Reads/s | Baseline p99 | Worst bystander p99 | Cores of nodes and generator | Idle CPU |
+| --- | --- | --- | --- | --- |
+| 36,000, straight after seeding | 31 ms | 121 ms | 20.4 and 5.3 | 14% |
+| 36,000, after the restart | 23 ms | 70 ms | 17.9 and 4.7 | 19% |
+| 36,000 | 22 ms | 40.5 ms | 17.7 and 4.4 | 22% |
+| 150,000 | 29 ms | 67 ms | 19.5 and 6.1 | 13% |
+| 360,000; invalid, with a send lag of 32 ms | 83 ms | 178 ms | 19.9 and 6.9 | 10% |
+
+It fits, but **the 50 ms target held in only one of three runs** with a tenth of the reads. The two others had three and two seconds
+above it, nearly all in one region each and in different regions, with no cause established. The nodes' peak memory rose from 74 to 82 GiB over the
+last four runs, each of which left its listings open.
+
+Scale `background.own_search_share` with the reads. Those searches wait for a feed, and once they exceed 1% of reads they can set the p99.
