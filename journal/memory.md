@@ -49,7 +49,7 @@ Seeding took 118 s and the check 53 s. The machine used at most 86 GiB, during t
 | 360,000; invalid, with a send lag of 32 ms | 83 ms | 178 ms | 19.9 and 6.9 | 10% |
 
 It fits, but **the 50 ms target held in only one of three runs** with a tenth of the reads. The two others had three and two seconds
-above it, nearly all in one region each and in different regions, with no cause established. The nodes' peak memory rose from 74 to 82 GiB over the
+above it, three of the five in americas-east, and no cause was established. The nodes' peak memory rose from 74 to 82 GiB over the
 last four runs, each of which left its listings open.
 
 Scale `background.own_search_share` with the reads. Those searches wait for a feed, and once they exceed 1% of reads they can set the p99.

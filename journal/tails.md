@@ -47,6 +47,6 @@ bitmap, and prefetched 32 at a time. `checkpoint-ns/op` of `BenchmarkApply`, in 
 A later trace of a node with 16M players and 60,000 writes/s, on a machine that was 78% busy, still had its longest busy periods, of 21 to
 56 ms, during checkpoint rounds, one of them together with a collection. Their p99 was 1.8 ms, and the longest fsync took 6 ms. The loop does
 not sleep between steps; spreading them out, or encoding off the loop, was not tried. That node collected every 15 to 18 s, marked for
-12 to 31 ms, and released no memory to the system.
+12 to 20 ms, and released no memory to the system.
 
 Compactions are in [store-tuning.md](store-tuning.md#a-large-node-for-half-an-hour).
