@@ -162,6 +162,7 @@ func (s *State) learnDrop(definition *dropDefinition) *drop {
 	if isNew {
 		target = s.insertDrop(definition)
 	}
+	s.expireDueAuctions(target)
 	isRescheduled := target.terms.OpensAt != definition.terms.OpensAt
 	target.dropDefinition = *definition
 	for copyIndex := range int(definition.terms.AuctionCount) {
@@ -184,6 +185,16 @@ func (s *State) learnDrop(definition *dropDefinition) *drop {
 	s.drops.markDirty(target)
 	s.serveWaitlist(target)
 	return target
+}
+
+// expireDueAuctions does the work of target's due timers before its definition
+// changes, so that a late timer never pauses or cancels an auction past its close.
+func (s *State) expireDueAuctions(target *drop) {
+	for copyIndex := range int(target.terms.AuctionCount) {
+		if auction := s.listings.find(target.getAuctionListingID(s.layout, copyIndex)); auction != nil && s.now >= auction.value.ClosesAt {
+			s.expireListing(auction)
+		}
+	}
 }
 
 func (s *State) openDropAuction(definition *dropDefinition, id uint64, copyIndex int) {

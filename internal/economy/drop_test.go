@@ -135,6 +135,29 @@ func TestDropControls(t *testing.T) {
 	})
 }
 
+// More auctions close together than one entry's timers, so the control arrives while most wait for theirs.
+func TestDropControlDoesNotAffectAuctionsPastTheirClose(t *testing.T) {
+	for _, action := range []string{"PAUSE", "CANCEL"} {
+		t.Run(action, func(t *testing.T) {
+			w := newWorld(t, testLayout[:1], 1)
+			id := w.createDrop("auction_count: 1000 auction {starting_bid: 10} auction_duration_ms: 60000")
+			var auctions []uint64
+			for _, auction := range w.getDrop(id).GetAuctionListingIds() {
+				if topology.GetObjectShard(auction) == topology.GetObjectShard(id) {
+					w.requireWrite("ok", w.addPlayer(0, 100), bidFormat, auction, 10)
+					auctions = append(auctions, auction)
+				}
+			}
+			w.now = w.now.Add(time.Minute)
+			w.requireWrite("ok", operator, controlDropFormat, id, action)
+			for _, auction := range auctions {
+				requireEqual(t, "state", w.getListing(auction).GetState(), sunreachv1.ListingState_LISTING_STATE_SOLD)
+			}
+			w.checkInvariants()
+		})
+	}
+}
+
 func TestWaitersSurviveCloseButNotCancellation(t *testing.T) {
 	for action, expected := range map[string]string{"CLOSE": "ok:3", "CANCEL": "drop_closed:1 ok:2"} {
 		t.Run(action, func(t *testing.T) {
