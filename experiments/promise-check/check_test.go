@@ -53,7 +53,8 @@ func deleteFirstEntry(entries []*sunreachv1.LedgerEntry, kind string) []*sunreac
 // TestPlantedDefectsAreFound checks a short real run, and then falsified copies of its record.
 func TestPlantedDefectsAreFound(t *testing.T) {
 	original, err := recordRun(t.Context(), options{
-		Seed: 1, Duration: 5 * time.Second, Rate: 300, ReplicaCount: 3, Faults: []string{"kill"}, Executable: clustertest.BuildExecutable(t),
+		Seed: 1, Duration: 5 * time.Second, Rate: 300, ReplicaCount: 3, CellCounts: []int{2, 1, 1},
+		Faults: []string{"kill"}, Executable: clustertest.BuildExecutable(t),
 	})
 	if err == nil {
 		err = checkRecord(original).printVerdicts()

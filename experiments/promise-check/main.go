@@ -48,6 +48,8 @@ type options struct {
 	Duration     time.Duration `default:"3m" help:"Duration of the load."`
 	Rate         int           `default:"1500" help:"Operations started per second."`
 	ReplicaCount int           `default:"3" enum:"3,5" help:"Nodes per cell."`
+	CellCounts   []int         `default:"2,1,1" help:"Cells of each region. More than 24 nodes in one need gateways and index nodes."`
+	FloodRate    int           `help:"Additional writes per second for the busiest player."`
 	Faults       []string      `help:"Kinds of fault to inject. The default is all."`
 	Executable   string        `type:"existingfile" help:"The sunreach binary. The default is built from this checkout."`
 	Directory    string        `help:"A new directory that keeps the nodes' data and logs. The default is temporary."`
@@ -86,10 +88,14 @@ func recordRun(ctx context.Context, parsed options) (_ *record, err error) {
 	if config.Catalog, err = catalog.Parse([]byte(catalogFile)); err != nil {
 		return nil, err
 	}
-	for _, name := range regionNames {
-		config.Regions = append(config.Regions, cluster.Region{Name: name, ReplicaCount: parsed.ReplicaCount, ShardCount: 4})
+	if len(parsed.CellCounts) != len(regionNames) || parsed.CellCounts[0] < 2 {
+		return nil, fmt.Errorf("--cell-counts: %v must have %d elements, and the first must be at least 2 for shard moves", parsed.CellCounts, len(regionNames))
 	}
-	config.Regions[0].CellCount = 2 // For shard moves.
+	for index, cellCount := range parsed.CellCounts {
+		config.Regions = append(config.Regions, cluster.Region{
+			Name: regionNames[index], CellCount: cellCount, ReplicaCount: parsed.ReplicaCount, ShardCount: max(4, cellCount),
+		})
+	}
 	world, err := cluster.Start(ctx, config)
 	if err != nil {
 		return nil, err
@@ -114,6 +120,9 @@ func recordRun(ctx context.Context, parsed options) (_ *record, err error) {
 	}
 	loadContext, stopLoad := context.WithCancel(ctx)
 	workers.Go(func() { load.runWorkers(loadContext, parsed.Seed, parsed.Rate) })
+	if parsed.FloodRate > 0 {
+		workers.Go(func() { load.runFlood(loadContext, parsed.FloodRate) })
+	}
 	load.record.episodes, err = injectFaults(ctx, world, faultKinds, parsed.Seed, parsed.Duration)
 	stopLoad()
 	workers.Wait()

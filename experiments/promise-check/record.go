@@ -117,7 +117,11 @@ func (r *record) printSummary() {
 	counts := map[string]int{}
 	for _, current := range r.writes {
 		for _, sent := range current.attempts {
-			counts[strings.TrimSpace(fmt.Sprint(sent.response.Outcome, " ", sent.response.GetError().GetCode()))]++
+			name := fmt.Sprint(sent.response.Outcome, " ", sent.response.GetError().GetCode())
+			if sent.response.GetError().GetCode() == "overloaded" {
+				name += ": " + sent.response.Error.Message // It tells a node's refusal from a shard's.
+			}
+			counts[strings.TrimSpace(name)]++
 		}
 	}
 	fmt.Printf("keys=%d reads=%d ledger_entries=%d fault_episodes=%d; attempts:\n", len(r.writes), len(r.reads), len(r.ledger), len(r.episodes))

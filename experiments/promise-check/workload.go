@@ -104,11 +104,16 @@ func (w *workload) sendAttempt(ctx context.Context, target *write, kind attemptK
 			sent.response = &sunreachv1.WriteResponse{Outcome: outcomeError, Error: status.response.GetError()}
 		}
 	}
+	w.addAttempt(target, sent)
+	return sent.response
+}
+
+// addAttempt records an attempt that has just ended.
+func (w *workload) addAttempt(target *write, sent attempt) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	sent.end = getTime()
 	target.attempts = append(target.attempts, sent)
-	return sent.response
 }
 
 func (w *workload) retryWrite(ctx context.Context, target *write, maxAttemptCount int) *sunreachv1.WriteResponse {
