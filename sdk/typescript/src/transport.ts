@@ -2,7 +2,7 @@ import { create, fromJson, type JsonObject, type JsonValue } from "@bufbuild/pro
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
 
 export interface ClientOptions {
-  /** The base URLs of nodes of one region, such as "https://europe-1-a.example.com:7401". */
+  /** The base URLs of nodes of one region, such as "https://europe-1-a.example.com:7402". */
   endpoints: string[];
   /** The bearer token, or a function that is called for each attempt and returns an unexpired one. */
   token: string | (() => string | Promise<string>);
