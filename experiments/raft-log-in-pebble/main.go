@@ -14,12 +14,12 @@ import (
 	"log"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sulvane/sunreach/internal/cputime"
 	"github.com/sulvane/sunreach/internal/storage/wal"
 )
 
@@ -92,14 +92,6 @@ func (l pebbleLog) truncateBelow(index uint64) (err error) {
 	return err
 }
 
-func getProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		log.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // measureLog returns the CPU time per cycle, background work included, and the
 // sorted latencies of the appends.
 func measureLog(open func(string) (raftLog, error), parent string, cycleSizeBytes int) (time.Duration, []time.Duration, error) {
@@ -115,7 +107,7 @@ func measureLog(open func(string) (raftLog, error), parent string, cycleSizeByte
 	entries := make([]byte, cycleSizeBytes)
 	_, err = rand.Read(entries)
 	latencies := make([]time.Duration, min(maxCycleCount, maxTotalBytes/cycleSizeBytes))
-	cpuBefore := getProcessCPUTime()
+	cpuBefore := cputime.GetProcessTime()
 	for index := 0; index < len(latencies) && err == nil; index++ {
 		startedAt := time.Now()
 		err = measured.appendCycle(uint64(index), entries)
@@ -126,7 +118,7 @@ func measureLog(open func(string) (raftLog, error), parent string, cycleSizeByte
 	}
 	err = errors.Join(err, measured.Close())
 	slices.Sort(latencies)
-	return (getProcessCPUTime() - cpuBefore) / time.Duration(len(latencies)), latencies, err
+	return (cputime.GetProcessTime() - cpuBefore) / time.Duration(len(latencies)), latencies, err
 }
 
 func main() {

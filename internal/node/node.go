@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/cputime"
 	"github.com/sulvane/sunreach/internal/derived"
 	"github.com/sulvane/sunreach/internal/monitoring"
 	"github.com/sulvane/sunreach/internal/parallelism"
@@ -73,7 +74,7 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 // the requests that it has accepted. It returns early only with an error.
 func Run(ctx context.Context, config Config) error {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.NodeID)
-	governor := parallelism.StartGovernor(ctx, getCPUTime)
+	governor := parallelism.StartGovernor(ctx, cputime.GetProcessTime)
 	for {
 		err := runOnce(ctx, config, governor, logger)
 		if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {

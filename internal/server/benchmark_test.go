@@ -10,19 +10,12 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/cputime"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/server/servertest"
 	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
 )
-
-func getProcessCPU(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkBatchedTransfer measures the CPU of the Go client and the server
 // together, in front of a Backend that does nothing.
@@ -53,12 +46,12 @@ func BenchmarkBatchedTransfer(b *testing.B) {
 	running.Add(outstandingCount)
 	b.ReportAllocs()
 	b.ResetTimer()
-	startCPU := getProcessCPU(b)
+	startCPU := cputime.GetProcessTime()
 	for index := range outstandingCount {
 		submitNext(&client.Call{Write: servertest.NewTransfer(fmt.Sprint("europe:", 500_000+index), ""), Done: submitNext})
 	}
 	running.Wait()
-	b.ReportMetric(float64(getProcessCPU(b)-startCPU)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
 }
 
 // BenchmarkSendWindow measures the same CPU, and the mean latency, at a steady
@@ -76,7 +69,7 @@ func BenchmarkSendWindow(b *testing.B) {
 			var totalLatency atomic.Int64
 			var running sync.WaitGroup
 			running.Add(b.N)
-			request, startTime, startCPU := servertest.NewTransfer("europe:1", ""), time.Now(), getProcessCPU(b)
+			request, startTime, startCPU := servertest.NewTransfer("europe:1", ""), time.Now(), cputime.GetProcessTime()
 			for index := range b.N {
 				if delay := time.Until(startTime.Add(time.Duration(index) * interval)); delay > 0 {
 					// time.Sleep rounds up to about 1 ms, which would batch the requests by itself.
@@ -89,7 +82,7 @@ func BenchmarkSendWindow(b *testing.B) {
 				}})
 			}
 			running.Wait()
-			b.ReportMetric(float64(getProcessCPU(b)-startCPU)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(totalLatency.Load())/float64(b.N), "latency-ns")
 		})
 	}

@@ -2,20 +2,11 @@ package transport_test
 
 import (
 	"fmt"
-	"syscall"
 	"testing"
-	"time"
 
+	"github.com/sulvane/sunreach/internal/cputime"
 	"github.com/sulvane/sunreach/internal/transport"
 )
-
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkRoundTrip sends a frame over TLS and waits for a short answer, as a
 // commit round does. The CPU time is that of both nodes, for both frames.
@@ -35,11 +26,11 @@ func BenchmarkRoundTrip(b *testing.B) {
 			}
 			exchangeFrames()
 			b.ReportAllocs()
-			startCPUTime := getProcessCPUTime(b)
+			startCPUTime := cputime.GetProcessTime()
 			for b.Loop() {
 				exchangeFrames()
 			}
-			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(cputime.GetProcessTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }

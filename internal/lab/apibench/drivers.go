@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +17,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/cputime"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -145,18 +145,11 @@ func checkStatus(err error) error {
 	return err
 }
 
-func getProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	// Getrusage fails only for invalid arguments.
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // measureRun times run, which fills in the latency of each of count requests.
 func measureRun(count int, run func(latencies []time.Duration) error) (measurement, error) {
-	latencies, startCPU, startTime := make([]time.Duration, count), getProcessCPU(), time.Now()
+	latencies, startCPU, startTime := make([]time.Duration, count), cputime.GetProcessTime(), time.Now()
 	err := run(latencies)
-	return measurement{latencies, time.Since(startTime), getProcessCPU() - startCPU}, err
+	return measurement{latencies, time.Since(startTime), cputime.GetProcessTime() - startCPU}, err
 }
 
 // runBlocking drives an interface that has one call per request.

@@ -11,13 +11,13 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/cputime"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/history"
@@ -336,7 +336,7 @@ func (r *run) generateLoad(ctx context.Context) error {
 	})
 	tasks.Go(func() error { return r.faults.runFaults(ctx) })
 	tasks.Go(func() error { r.printWindows(ctx); return nil })
-	tasks.Go(func() (err error) { r.cores, err = r.measureOwnCores(ctx); return err })
+	tasks.Go(func() error { r.cores = r.measureOwnCores(ctx); return nil })
 	if r.Action != nil {
 		tasks.Go(func() error {
 			r.clock.SleepUntil(ctx, -r.scenario.Warmup.Duration)
@@ -346,17 +346,11 @@ func (r *run) generateLoad(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (r *run) measureOwnCores(ctx context.Context) (float64, error) {
-	var cpuTimes [2]time.Duration
-	for index, at := range []time.Duration{0, r.scenario.Duration.Duration} {
-		r.clock.SleepUntil(ctx, at)
-		var usage syscall.Rusage
-		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-			return 0, fmt.Errorf("getrusage: %w", err)
-		}
-		cpuTimes[index] = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
-	return roundTo((cpuTimes[1]-cpuTimes[0]).Seconds()/r.scenario.Duration.Seconds(), 2), nil
+func (r *run) measureOwnCores(ctx context.Context) float64 {
+	r.clock.SleepUntil(ctx, 0)
+	startCPUTime := cputime.GetProcessTime()
+	r.clock.SleepUntil(ctx, r.scenario.Duration.Duration)
+	return roundTo((cputime.GetProcessTime()-startCPUTime).Seconds()/r.scenario.Duration.Seconds(), 2)
 }
 
 // printWindows prints each window once most of its requests have completed.
