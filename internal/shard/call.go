@@ -49,8 +49,8 @@ type attempt struct {
 }
 
 // IterateCalls is slices.All, and loads the next calls into the processor's
-// cache, with their commands if usesCommands. A call passes through several threads, each of which
-// would otherwise wait for its cache lines one by one.
+// cache, with their commands if usesCommands. A call passes through several
+// threads, each of which would otherwise wait for its cache lines one by one.
 func IterateCalls(calls []*Call, usesCommands bool) iter.Seq2[int, *Call] {
 	return func(yield func(int, *Call) bool) {
 		for index, call := range calls {

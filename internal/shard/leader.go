@@ -7,9 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/deque"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/executor"
 	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/relay"
 	"github.com/sulvane/sunreach/internal/topology"
 )
@@ -22,14 +20,6 @@ const (
 	// maxProposalCount bounds the unapplied entries. It keeps the queue in front
 	// of the log, where admission can still reorder it.
 	maxProposalCount = 3
-	// maxLookupCount bounds a shard's disk lookups, queued and running.
-	maxLookupCount = 1 << 16
-	// maxOverLimitLookupCount is that bound for a hot key's excess, so that other keys do not wait behind it.
-	maxOverLimitLookupCount = 1 << 10
-	// lookupBatchSize is the number of lookups in one executor task.
-	lookupBatchSize = 64
-	// minRetryAge is the age of a UUIDv7 key from which its write may be a retry.
-	minRetryAge = 30 * time.Millisecond
 )
 
 var admissionLimits = admission.Limits{MaxDelay: 100 * time.Millisecond, MaxKeyLength: 1 << 14, MaxLength: 1 << 17}
@@ -40,20 +30,6 @@ type proposal struct {
 	proposedAt time.Duration
 	// liveWorkCount counts the commands and the messages outside the backlog lane.
 	liveWorkCount int
-}
-
-type acceptedWrite struct {
-	call        *Call
-	fairnessKey uint64
-	// isOverLimit says that the write is shed, unless it is a duplicate.
-	isOverLimit bool
-}
-
-// keyLookup is a write that needs its idempotency key read from disk.
-type keyLookup struct {
-	acceptedWrite
-	run func(kv.Reader) ([]byte, error)
-	err error
 }
 
 // trackedKey is a fairness key in a form that status reports can print.
@@ -110,102 +86,6 @@ func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 	l.queue = admission.NewQueue(admissionLimits, l.shedCall)
 	l.reads.confirmed = admission.NewQueue(admissionLimits, func(call *Call) { engine.failCall(call, command.CodeOverloaded) })
 	return l
-}
-
-// acceptCall queues a call that has reached its shard's leader.
-func (l *leader) acceptCall(call *Call) {
-	if call.Command == nil {
-		l.enqueueRead(call)
-		return
-	}
-	header := command.Peek(call.Command)
-	call.key, call.evidence = header.Key, nil
-	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
-	run := l.replica.PrepareLookup(header)
-	if run == nil && l.isLikelyDuplicate(call) && l.answerDuplicate(call) {
-		return
-	}
-	write := acceptedWrite{call: call, fairnessKey: header.FairnessKey, isOverLimit: !l.isWithinRateLimit(&header)}
-	switch {
-	case run == nil:
-		l.enqueueWrite(write)
-	case l.lookupCount >= maxLookupCount || write.isOverLimit && l.lookupCount >= maxOverLimitLookupCount:
-		l.shedCall(call)
-	default:
-		l.lookupCount++
-		l.unstartedLookups = append(l.unstartedLookups, keyLookup{acceptedWrite: write, run: run})
-	}
-}
-
-func (l *leader) enqueueWrite(write acceptedWrite) {
-	if write.isOverLimit {
-		l.shedCall(write.call)
-	} else {
-		l.queue.Enqueue(write.call, write.fairnessKey, 1+len(write.call.Command)/costUnitSizeBytes, l.engine.now)
-	}
-}
-
-// isLikelyDuplicate spares first attempts a lookup on the event loop. Clients
-// send those to the leader, with a new key. Apply finds any other duplicate.
-func (l *leader) isLikelyDuplicate(call *Call) bool {
-	return call.origin != 0 || !call.key.IsTimed() || call.key.GetTimestamp().Add(minRetryAge) < l.timestamp
-}
-
-// answerDuplicate takes a write whose key has a result, without a log entry. A
-// final result never changes, but a later leader may have decided a key that is
-// pending here, so that answer is a read.
-func (l *leader) answerDuplicate(call *Call) (isRecorded bool) {
-	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
-	if result.Code == command.CodePending {
-		l.enqueueRead(call)
-	} else if isRecorded {
-		l.completeWrite(call, result)
-	}
-	return isRecorded
-}
-
-// shedCall refuses a write, unless its key already has a result.
-func (l *leader) shedCall(call *Call) {
-	if !l.answerDuplicate(call) {
-		l.shedCount++
-		l.completeWrite(call, command.Result{Code: command.CodeOverloaded})
-	}
-}
-
-func (l *leader) completeWrite(call *Call, result command.Result) {
-	call.Result, call.Leader = result, l.engine.self
-	l.engine.completeCall(call)
-}
-
-func (l *leader) startLookups() {
-	reader := l.engine.host.GetReader(l.replica.shard)
-	for len(l.unstartedLookups) > 0 {
-		lookups := l.unstartedLookups[:min(lookupBatchSize, len(l.unstartedLookups))]
-		l.unstartedLookups = l.unstartedLookups[len(lookups):]
-		l.engine.executor.Run(executor.QueueLookup, func() {
-			for index := range lookups {
-				lookup := &lookups[index]
-				lookup.call.evidence, lookup.err = lookup.run(reader)
-			}
-		}, func() { l.finishLookups(lookups) })
-	}
-	l.unstartedLookups = nil
-}
-
-func (l *leader) finishLookups(lookups []keyLookup) {
-	l.lookupCount -= len(lookups)
-	for _, lookup := range lookups {
-		switch {
-		case l.replica.leader != l:
-			// The store may have been replaced under the lookup.
-			l.engine.routeCall(lookup.call)
-		case lookup.err != nil:
-			l.engine.logger.Error("idempotency key lookup failed", "shard", l.replica.shard, "error", lookup.err)
-			l.engine.failCall(lookup.call, command.CodeUnavailable)
-		case !l.answerDuplicate(lookup.call):
-			l.enqueueWrite(lookup.acceptedWrite)
-		}
-	}
 }
 
 // hasWork reports whether a commit round would propose an entry or start reads.
