@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/catalog"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/kv"
@@ -36,8 +37,8 @@ type replicaAudit struct {
 	// catalog and retained are those of the first part.
 	catalog  *catalog.Catalog
 	retained *ledger.Ledger
-	// assetsByID caches the values of Assets whose IDs are low.
-	assetsByID [4096]*assetSums
+	// assetsByID has the values of Assets, and finds most without hashing.
+	assetsByID flat.SparseArray[*assetSums]
 }
 
 // assetSums has the three records of one asset on one shard.
@@ -203,18 +204,12 @@ func (s *replicaAudit) addViolation(format string, arguments ...any) {
 }
 
 func (s *replicaAudit) getAssetSums(asset catalog.AssetID) *assetSums {
-	isIndexed := int(asset) < len(s.assetsByID)
-	if isIndexed && s.assetsByID[asset] != nil {
-		return s.assetsByID[asset]
+	sums := s.assetsByID.Put(uint32(asset))
+	if *sums == nil {
+		*sums = &assetSums{}
+		s.Assets[asset] = *sums
 	}
-	sums := s.Assets[asset]
-	if sums == nil {
-		sums = &assetSums{}
-		if s.Assets[asset] = sums; isIndexed {
-			s.assetsByID[asset] = sums
-		}
-	}
-	return sums
+	return *sums
 }
 
 func (s *replicaAudit) addHolding(holding economy.Holding) {
