@@ -101,12 +101,12 @@ func callNodes[Response any](ctx context.Context, c *Client, addresses []string,
 func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	limitWait := sync.OnceFunc(func() { time.AfterFunc(lateAnswerTimeout, cancel) })
+	startLateAnswerTimeout := sync.OnceFunc(func() { time.AfterFunc(lateAnswerTimeout, cancel) })
 	documents, errs := callNodes(ctx, c, c.profile.Addresses,
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (string, error) {
 			document, err := service.GetWorld(ctx, &sunreachv1.GetWorldRequest{})
 			if err == nil {
-				limitWait()
+				startLateAnswerTimeout()
 			}
 			return document.GetWorldToml(), err
 		})

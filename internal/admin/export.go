@@ -43,9 +43,9 @@ type ExportOptions struct {
 type ExportGroup interface {
 	// OwnsShard reports whether this process exports shard.
 	OwnsShard(shard topology.ShardID) bool
-	// Agree waits until every process has called it. It returns the latest of
+	// AgreeOnCut waits until every process has called it. It returns the latest of
 	// their cuts, and an error if any of them passed a failure.
-	Agree(ctx context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error)
+	AgreeOnCut(ctx context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error)
 }
 
 // soleExporter is the ExportGroup of one process.
@@ -53,7 +53,7 @@ type soleExporter struct{}
 
 func (soleExporter) OwnsShard(topology.ShardID) bool { return true }
 
-func (soleExporter) Agree(_ context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error) {
+func (soleExporter) AgreeOnCut(_ context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error) {
 	return cut, failure
 }
 
@@ -121,7 +121,7 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 			cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
 		}
 	}
-	if cut, err = options.Group.Agree(ctx, cut.Add(time.Since(requestedAt)+delay), err); err != nil {
+	if cut, err = options.Group.AgreeOnCut(ctx, cut.Add(time.Since(requestedAt)+delay), err); err != nil {
 		return nil, 0, err
 	}
 
@@ -132,7 +132,7 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 		request := &sunreachv1.ExportShardRequest{Shard: uint32(export.Shard), CutTimestamp: int64(cut), IncludeHistory: options.IncludeHistory}
 		captures.Go(func() error { return export.wrapError(export.open(streamContext, c, request)) })
 	}
-	if _, err := options.Group.Agree(ctx, cut, captures.Wait()); err != nil {
+	if _, err := options.Group.AgreeOnCut(ctx, cut, captures.Wait()); err != nil {
 		for _, export := range exports {
 			export.cancel()
 		}

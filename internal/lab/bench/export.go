@@ -39,7 +39,7 @@ func (r *run) recordState(ctx context.Context, phase history.Phase) error {
 	if err != nil {
 		return err
 	}
-	all, err := collect(ctx, r.parts, auditor.GetFindings())
+	all, err := collectValues(ctx, r.parts, auditor.GetFindings())
 	if err != nil || r.Part.Index != 0 {
 		return err
 	}
@@ -75,19 +75,19 @@ func (p *parts) OwnsShard(shard topology.ShardID) bool {
 	return indexes[shard.Index()%len(indexes)] == p.Index
 }
 
-// cutProposal is one part's arguments of Agree.
+// cutProposal is one part's arguments of AgreeOnCut.
 type cutProposal struct {
 	Cut     hlc.Timestamp
 	Failure string
 }
 
-// Agree implements admin.ExportGroup.
-func (p *parts) Agree(ctx context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error) {
+// AgreeOnCut implements admin.ExportGroup.
+func (p *parts) AgreeOnCut(ctx context.Context, cut hlc.Timestamp, failure error) (hlc.Timestamp, error) {
 	own := cutProposal{Cut: cut}
 	if failure != nil {
 		own.Failure = failure.Error()
 	}
-	proposals, err := gather(ctx, p, own)
+	proposals, err := gatherValues(ctx, p, own)
 	for index, proposal := range proposals {
 		if cut = max(cut, proposal.Cut); proposal.Failure != "" {
 			err = errors.Join(err, fmt.Errorf("part %d: %s", index, proposal.Failure))

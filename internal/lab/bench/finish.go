@@ -30,7 +30,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.generator.Close()
-	results, err := collect(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided, r.cores})
+	results, err := collectValues(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided, r.cores})
 	if err != nil {
 		return nil, err
 	}

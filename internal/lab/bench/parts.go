@@ -138,13 +138,13 @@ func (p *parts) post(ctx context.Context, client *http.Client, path string, body
 	return content, err
 }
 
-// gather returns every part's value, by index, once all parts have called it.
-func gather[T any](ctx context.Context, p *parts, own T) ([]T, error) {
+// gatherValues returns every part's value, by index, once all parts have called it.
+func gatherValues[T any](ctx context.Context, p *parts, own T) ([]T, error) {
 	return exchangeValues(ctx, p, "rounds/", own)
 }
 
-// collect is gather for large values, which only part 0 gets.
-func collect[T any](ctx context.Context, p *parts, own T) ([]T, error) {
+// collectValues is gatherValues for large values, which only part 0 gets.
+func collectValues[T any](ctx context.Context, p *parts, own T) ([]T, error) {
 	return exchangeValues(ctx, p, "collections/", own)
 }
 
