@@ -7,7 +7,7 @@ import (
 
 const (
 	// guaranteedRate is the requests per second that a key gets under mild
-	// congestion. It is the 40,000 that a hot key must be served, with slack.
+	// congestion. It is 1.5 times the design load of one hot key, 40,000.
 	guaranteedRate = 60_000
 	// guaranteedColdShare is the part of the region's cold traffic that a key gets,
 	// if that is more. Shedding a smaller key would not relieve the region.

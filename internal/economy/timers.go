@@ -16,8 +16,8 @@ const (
 // Timers that are due together fire at a rate in log time, so that mass expiry
 // takes a small part of each commit round, however frequent the rounds are.
 const (
-	// timerInterval is the time per timer while timers are punctual. Each
-	// catchUpDelay that they are late adds that rate again, so a backlog ends.
+	// timerInterval is the time per timer while none is overdue. Each
+	// catchUpDelay that they are overdue adds that rate again, so a backlog ends.
 	timerInterval = 250 * time.Microsecond
 	catchUpDelay  = time.Second
 
@@ -27,9 +27,9 @@ const (
 // getTimerBudget returns how many timers the entry after previousTimestamp may fire.
 func (s *State) getTimerBudget(previousTimestamp hlc.Timestamp) int {
 	earliest, _ := s.timers.Peek()
-	punctualCount := min(int64(s.now-previousTimestamp)/timerInterval.Microseconds(), maxTimersPerEntry)
-	catchUpCount := punctualCount * int64(max(0, s.now-earliest.Deadline)) / catchUpDelay.Microseconds()
-	return int(min(max(punctualCount+catchUpCount, minTimersPerEntry), maxTimersPerEntry))
+	baseCount := min(int64(s.now-previousTimestamp)/timerInterval.Microseconds(), maxTimersPerEntry)
+	catchUpCount := baseCount * int64(max(0, s.now-earliest.Deadline)) / catchUpDelay.Microseconds()
+	return int(min(max(baseCount+catchUpCount, minTimersPerEntry), maxTimersPerEntry))
 }
 
 func (s *State) fireTimers(previousTimestamp hlc.Timestamp) {

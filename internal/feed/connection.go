@@ -62,7 +62,7 @@ type connection struct {
 	buffer []byte
 }
 
-// newConnection wraps a stream. Only a subscriber hasReadTimeout: a source
+// newConnection wraps a stream. Only a subscriber sets hasReadTimeout: a source
 // detects a silent path when its heartbeats cannot be written.
 func newConnection(stream net.Conn, hasReadTimeout bool) *connection {
 	wrapped := deadlineConnection{stream, hasReadTimeout}

@@ -16,7 +16,7 @@ const (
 	// region's feeds, independently of each other.
 	collectorCount = 3
 	// minGroupCellCount is the number of cells that one node subscribes to
-	// directly. It is more only where the square root of the region's is.
+	// directly, unless the square root of the region's cell count is greater.
 	minGroupCellCount = 8
 	// aggregatorCount is the number of nodes that each merge one group of cells.
 	aggregatorCount = 2
@@ -62,7 +62,7 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 		sources := listUpstreamNodes(tree, slices.Index(tree, node))
 		if region != home {
 			remoteTree := listTreeNodes(world, region, region)
-			sources = append(sources, rotate(remoteTree[:min(collectorCount, len(remoteTree))], int(home))...)
+			sources = append(sources, rotateNodes(remoteTree[:min(collectorCount, len(remoteTree))], int(home))...)
 		}
 		shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
 		builder.addRoute(Route{Shards: shards, Sources: sources})
@@ -88,7 +88,7 @@ func (b *routeBuilder) addRoute(route Route) {
 }
 
 func (b *routeBuilder) addCellRoute(cell *topology.Cell, preferredIndex int) {
-	b.addRoute(Route{Shards: cell.Shards, Sources: rotate(listNodeIDs(cell.Nodes), preferredIndex), IsDirect: true})
+	b.addRoute(Route{Shards: cell.Shards, Sources: rotateNodes(listNodeIDs(cell.Nodes), preferredIndex), IsDirect: true})
 }
 
 // addCollectionRoutes adds the routes that node has as a collector or an aggregator of region.
@@ -112,7 +112,7 @@ func (b *routeBuilder) addCollectionRoutes(world *topology.World, region topolog
 			for _, cell := range group {
 				shards = append(shards, cell.Shards...)
 			}
-			b.addRoute(Route{Shards: shards, Sources: rotate(mergingNodes, position)})
+			b.addRoute(Route{Shards: shards, Sources: rotateNodes(mergingNodes, position)})
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (b *routeBuilder) addCollectionRoutes(world *topology.World, region topolog
 // source. Each tree starts at another node, which spreads the relaying.
 func listTreeNodes(world *topology.World, region, source topology.RegionID) []topology.NodeID {
 	nodes := ListIndexNodes(world, region)
-	return rotate(nodes, int(source)*max(1, len(nodes)/len(world.Regions)))
+	return rotateNodes(nodes, int(source)*max(1, len(nodes)/len(world.Regions)))
 }
 
 // listUpstreamNodes returns the ancestors of the node at position, nearest
@@ -149,7 +149,7 @@ func listNodeIDs(nodes []topology.Node) []topology.NodeID {
 	return ids
 }
 
-func rotate(nodes []topology.NodeID, count int) []topology.NodeID {
+func rotateNodes(nodes []topology.NodeID, count int) []topology.NodeID {
 	if len(nodes) == 0 {
 		return nil
 	}

@@ -31,7 +31,7 @@ func (discardingView) ApplyChanges(iter.Seq2[topology.ShardID, []byte]) map[topo
 func (discardingView) ApplySnapshot(topology.ShardID, []byte) error { return nil }
 func (discardingView) EncodeSnapshot(topology.ShardID) []byte       { return nil }
 
-// trafficWorld has the studio's 600 nodes. Its shards have no contents.
+// trafficWorld has 600 nodes in five regions. Its shards have no contents.
 type trafficWorld struct {
 	*topology.World
 	mirrors    map[topology.NodeID]*Mirror

@@ -5,8 +5,8 @@ package routing
 // takes the index from no node.
 //
 // Each index node applies every change of the world, and they share the
-// region's searches. Three times the square root of nodeCount, rounded up to a
-// multiple of three, balances the two costs: see journal/search-index.md.
+// region's searches. Three times the ceiling of the square root of nodeCount
+// balances the two costs: see journal/search-index.md.
 func CountIndexNodes(nodeCount int) int {
 	root := 0
 	for root*root < nodeCount {

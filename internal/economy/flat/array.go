@@ -9,8 +9,8 @@
 package flat
 
 const (
-	// A container's first chunks are small, so that a small container is. The
-	// others are 1<<chunkGrowthBits times larger, so that the list of a large
+	// A container's first chunks are small, to save memory in small containers.
+	// The others are 1<<chunkGrowthBits times larger, so that the list of a large
 	// container's chunks stays in the processor's cache.
 	chunkGrowthBits = 4
 	// arrayChunkBits is the logarithm of the length of an Array's first chunks.

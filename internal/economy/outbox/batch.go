@@ -24,11 +24,12 @@ type Lane uint8
 const (
 	// LaneMarket carries requests, results, refunds and settlements.
 	LaneMarket Lane = iota
-	// LaneTransfer carries transfers made while the destination was reachable.
+	// LaneTransfer carries transfers made while the destination was reachable,
+	// and those that are still staged when it becomes reachable again.
 	LaneTransfer
-	// LaneBacklog carries transfers made while the destination was unreachable.
+	// LaneBacklog carries the other transfers made while the destination was unreachable.
 	LaneBacklog
-	// The staging lanes hold the latest of those transfers; see staging.go.
+	// The staging lanes hold such a transfer until its lane is known; see staging.go.
 	laneStagingEven
 	laneStagingOdd
 	// LaneCount is the number of lanes.

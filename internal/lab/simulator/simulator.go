@@ -136,7 +136,7 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 		}
 	}()
 	s.logger = s.newLogger(options.Log)
-	// No region, those of more than three nodes, or all are reached through gateways.
+	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
 	s.buildWorld(getRegions(s.random))
 	s.requireWithin(recoveryTimeout, "the first start", s.findUnreadyShard)
