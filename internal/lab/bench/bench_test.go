@@ -185,6 +185,11 @@ func TestPartsWithAffinitySendEveryRequestOnce(t *testing.T) {
 	if _, err = runParts(t, options, options, options); err == nil || !strings.Contains(err.Error(), "has 2 cells for 3 parts") {
 		t.Errorf("three parts ended with %v, expected an error that names the cell count", err)
 	}
+	late := options
+	late.StartAt = time.Now().Add(time.Hour)
+	if _, err = runParts(t, options, late); err == nil || !strings.Contains(err.Error(), "part 1 has start_at") {
+		t.Errorf("parts with different start times ended with %v, expected an error that names start_at", err)
+	}
 }
 
 func TestPartsShareRunsOnOneWorld(t *testing.T) {

@@ -136,6 +136,13 @@ func (r *run) createEvents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	startTimes, err := gatherValues(ctx, r.parts, r.StartAt)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(startTimes, func(other time.Time) bool { return !other.Equal(startTimes[0]) }); index >= 0 {
+		return fmt.Errorf("part %d has start_at=%d, but part 0 has start_at=%d", index, startTimes[index].Unix(), startTimes[0].Unix())
+	}
 	origin := slices.Max(proposals)
 	if !r.StartAt.IsZero() {
 		if hlc.FromTime(r.StartAt) < origin {
