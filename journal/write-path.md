@@ -2,11 +2,11 @@
 
 ## Problem
 
-The target for `transfer-peak` is 135,000 transfers per CPU-second (7.4 µs each) and 800,000 per second on 12 cores. The baseline
-needed 16 to 20 µs. We reached about 12 µs and 680,000 per second, so **both targets are missed**.
-A run of five minutes, on another instance of the machine, needed 13.4 µs, with no trend over time.
+The target for `transfer-peak` on 12 cores is twice TigerBeetle's transfers per CPU-second, estimated as 135,000 (7.4 µs each), four times its rate,
+and a p99 under 50 ms, for five minutes. The baseline needed 16 to 20 µs, the first round of work 12 to 13.4 µs, and the second 9.0 µs.
+The rate and the p99 are met. **The CPU target is missed**: 111,000 per CPU-second over five minutes, and 1.84 to 2.02 times TigerBeetle side by side.
 
-## Method
+## First round
 
 An otherwise idle 32-vCPU AMD EPYC virtual machine; nodes on cores 0-11 and the generator on the rest; 10 or 12 s of warm-up and 12 s
 measured. Versions alternate, three times each. The host has other tenants, and one binary varied by up to 30% between rounds, so each
@@ -23,8 +23,6 @@ column below is a round and only figures in one column of one table are comparab
 | Just before huge pages | 59,183 | 65,259 | 77,450 |
 | With huge pages | 75,320 | 76,235 | 87,140 |
 
-## What each change gave
-
 | Change | Gain |
 | --- | --- |
 | Prefetch, slices, fewer instructions in apply | See [apply-performance.md](apply-performance.md) |
@@ -40,28 +38,87 @@ a run with 3 s of warm-up on a busy machine. It is paid once per byte of heap, w
 prefetch to gain most; its share barely moved, and system calls and `memmove` nearly halved in the pair that we compared, so much of the gain is probably fewer page faults.
 
 **Profile-guided builds** recompile every dependency, about 6 CPU-minutes, so only `make release` uses one. `cmd/sunreach/node.pgo` is
-`go tool pprof -proto` of 8 s of `/debug/pprof/profile` from every node during `transfer-peak` and `drop`, with file paths reduced to base names.
+`go tool pprof -proto` of 10 s of `/debug/pprof/profile` from every node during `transfer-peak` and `drop`, with file paths reduced to base names.
 
-## Where the time goes
+## Second round
 
-Shares are from the profile of the 87,140 run (11.5 µs per transfer over three replicas), before the last round of changes to apply.
+The same kind of machine, with 20 s of warm-up, because the heap grows for that long, and 20 s measured.
 
-| Part | Share | µs | Estimated floor, µs |
+| Transfers per CPU-second | Round 1 | Round 2 | Round 3 |
 | --- | --- | --- | --- |
-| Apply, on three replicas, with ledger and keys | 51% | 5.9 | 2.4 |
-| Leaderboard updates, on three replicas | 3% | 0.3 | Not included |
-| API: decode, validate, hash the key, respond, TLS | 14% | 1.6 | 1 |
-| Routing, admission, Raft, log and transport | 11% | 1.3 | 2.4 |
-| Checkpoints and the store | 10% | 1.1 | Not included |
-| Scheduler, garbage collector and the rest | 11% | 1.3 | Not included |
+| `baseline` | 48,153 | 62,032 | 61,062 |
+| Both rounds | 98,047 | 107,205 | 122,497 |
+| The same, profile-guided | 116,023 | 111,002 | 120,136 |
 
-Batching has done its job: commits cost less than estimated. The gap is apply, at 1 µs per side and replica against an estimate of 0.4 µs, which was for a dense
-array of balances with no inventory, version, stored result or encoded ledger. Within apply, waiting for memory is about a quarter, decoding a fifth and the
-ledger a ninth; no function exceeds 4% of the node. With apply at its floor, the total would still be 8 µs.
+The totals include the work on [memory](memory.md), [tails](tails.md) and [the event loop](event-loop.md). Runs of the whole node cannot resolve a few
+percent, so small changes were judged by their share of a `perf` profile, one profile before and one after.
+
+| Change | Gain by itself |
+| --- | --- |
+| Prefetching, decoding and containers in apply | 36% of apply; [apply-performance.md](apply-performance.md#second-round) has each step |
+| Prefetch calls at each thread that they pass through | The functions that first touch a call fell from about 9% of the node to 4% |
+| Leaderboard candidates keyed by account | Their map fell from 2.0% to 1.6% |
+| A write-back cache of candidates' scores | None with 256 slots, because about a thousand candidates are busy. With 4,096, leaderboards fell from 3.0% to 2.4% |
+| Keep a transfer's or exchange's decoded messages for the next request | Decoding and validating fell from 9.8% to 8.9% |
+| Prefetch commands while building an entry | Proposing fell from 2.4% to 1.5% |
+| Sample the heap profile every 8 MiB | Sampling was 0.5% |
+| Profile-guided build | +18%, +4% and −2% above; about 9% of apply in its benchmark |
+
+### Designs that lost
+
+The patches are in [experiments/apply](../experiments/apply/README.md).
+
+**Followers that apply the leader's effects.** The prototype covers transfers, passes the effects in memory without encoding them, and ends with equal state hashes. In three
+runs, executing took 1,056 to 1,127 ns per transfer, executing and recording 1,067 to 1,150 ns, and applying the effects 457 to 470 ns. So at best it saves 58% of
+two of the three applies, which is 13% of a node. But the effects are 107 bytes against the entry's 50, and the log and the transport, 6% of a node, would carry them.
+The leader would have to execute before it commits and undo that on losing its term, every table would need a second write path, and the
+comparison of state hashes would no longer detect a wrong execution. We had called it the only idea that could close the gap; it would close about half.
+
+**One thread per shard, and lazy followers.** On the busy machine, with the profiler attached, 12 s of warm-up and 10 s measured:
+
+| | Transfers per CPU-second | Apply's share | Scheduler's share |
+| --- | --- | --- | --- |
+| Any thread | 72,600 (disturbed), 88,000, 91,600, 92,900 | 32% to 34% | 8.1% to 8.5% |
+| One thread per shard | 87,400, 89,300 | 34% | 10.5% to 10.7% |
+| The same, pinned to a core | 85,800, 86,100, 88,700 | 34% to 35% | 10.7% to 11.1% |
+| Followers apply every 20 ms | 87,500 | 33% | 8.7% |
+
+We expected hot rows to stay in the core's cache. Apply's share did not move: prefetching already overlaps those misses, and three nodes
+share the cores. The prototype pays one more wake-up per apply, which explains its loss, but a version without it would have nothing to gain.
+Laziness would only help short entries: the `mixed` benchmark gains 10% with 128 commands per entry instead of 32. That is not worth delaying searches.
+
+## The roofline
+
+Per transfer over three replicas, in the five-minute run of the profile-guided build: 355 million transfers at 1,125,000 per second. The shares are from a
+20 s profile of a plain build on a slower instance; the profiler inflates the scheduler's.
+
+| Part | Share | µs | After the first round | Estimated floor, µs |
+| --- | --- | --- | --- | --- |
+| Apply: rules and decoding 20%, prefetch 5%, ledger 5%, keys 4% | 34% | 3.0 | 5.9 | 2.4 |
+| Leaderboard updates | 2% | 0.2 | 0.3 | Not included |
+| API: gRPC, TLS, decode, validate, hash the key, respond | 17% | 1.5 | 1.6 | 1 |
+| Routing, admission, Raft, log and transport | 14% | 1.3 | 1.3 | 2.4 |
+| Checkpoints and the store | 16% | 1.4 | 1.1 | Not included |
+| Scheduler, garbage collector, page faults | 16% | 1.4 | 1.3 | Not included |
+| Total, of which 2.2 µs in the kernel | | 9.0 | 11.5 | 5.8 |
+
+| Per transfer | Measured | Floor |
+| --- | --- | --- |
+| `read` and `write` system calls | 0.063 | |
+| Context switches | 0.031 | |
+| Disk flushes | 1 per 1,120 | |
+| Network, the client's included | 234 bytes | 100 for 50 bytes of log to two followers, and the protobuf request and response |
+| Written to the device (`/proc/diskstats`) | 400 bytes | 365: three times 50 of log and 72 of store |
+| Growth of the data directories | 215 bytes, or 72 per replica | |
+
+The parts that the estimate covers now take 5.8 µs, as estimated. What it left out takes 3.1 µs. No function of ours exceeds 3.2% of a node.
+The five-minute run spent 2.2 µs in the kernel, and the short runs 1.3 to 1.5 µs; we did not find out why.
+
+**A wrong lead.** `write_bytes` in `/proc/PID/io` is 1,170 per transfer, which looked like write amplification. The device receives 400. The kernel
+probably counts a whole large folio each time a log write dirties part of it.
 
 ## Not tried
 
-- Followers that apply the leader's effects instead of executing commands. It is the only idea that could close the gap, and it gives up the
-  comparison of independently computed state hashes.
-- Pinning each shard to a core. Shards move between threads from cycle to cycle, so their hot rows start cold.
-- Other shard counts, and more requests in flight. The closed loop of 16,384 keeps about 8.5 of the 12 cores busy; more would raise the p99, which is near its limit.
+- Ingesting history pages as finished tables. They are now copied into Pebble's batch, its blocks and the page cache, which is most of the store's share.
+- Sorting a checkpoint's rows before Pebble does, which takes it 1.4% of a node.
+- More requests in flight. The closed loop of 16,384 keeps 10 of the 12 cores busy.
