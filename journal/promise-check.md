@@ -87,3 +87,65 @@ Each round had all 23 kinds of fault, and one run with the race detector in the 
 Both slow recoveries fell in one minute in which the machine's load average rose to about 190. Their node logs were not kept, so
 starvation is the likely cause and not a proven one.
 The same three faults on the same race-detector build, run alone afterwards (seed 109), recovered in 0.7 to 1.1 s, five times of five.
+
+## Round 3: after the work on overload, large worlds and the commit cycle
+
+The check was repeated by a language model that wrote none of those changes (`8cbed01..5f11d6c`), and none of the recorder until then.
+
+**The recorder missed the new mechanisms.** Its regions had at most 10 nodes, so it had no gateway and no relayed search, and at
+1,500 operations a second nothing was shed. `--cell-counts` now builds large regions. `--flood-rate` makes the busiest player a hot
+key, with writes that are always rejected, so the model is unchanged; one in 1,000 of them is recorded and checked like any key.
+
+| Seed | Commit | World | Keys | Fault episodes | Longest recovery |
+| --- | --- | --- | --- | --- | --- |
+| 201 | `d3ee1da` | 12 nodes | 164,755 | 17 | 3.3 s |
+| 202 | `d3ee1da` | 57 nodes, two regions of 27 | 108,263 | 14 | 4.5 s |
+| 203 | `d3ee1da` | 12 nodes, a flood of 400,000 writes/s | 93,950 | 6 | 33.8 s |
+| 204 | `ae056d1` | 12 nodes with the race detector, a flood of 15,000 writes/s | 61,468 | 8 | 43.7 s |
+| 205 | `ae056d1` | 55 nodes in cells of five, two regions of 25 | 87,222 | 16 | 3.1 s |
+| 207 | `5f11d6c` | 57 nodes, a flood of 200,000 writes/s | 99,920 | 15 | 3.8 s |
+| 208 | `5f11d6c` | 12 nodes | 115,733 | 15 | 1.5 s |
+
+The runs had 477,982 successful reads, and 165,044 refused, 229,352 unknown and 64,751 pending attempts. Shards shed 21,144 of the
+refused ones, and nodes 591 before decoding. None of the 33,353 keys with only refusals or errors had a record. Both long recoveries
+include a drain and a rebalance of a cell under the flood, at a load average above 100; the logs show single snapshot transfers of 10 to 25 s.
+
+Seed 206, on `6e01eb4`, was `sunreach bench` with `chaos` at scale 0.02, a hot player (60,000/s) and a hot auction (20,000/s). It had 25
+faults and no violation in 3.5M writes, of which 114,545 ended `overloaded`. Its generator fell behind while a whole cell was down, so it gives no latency.
+
+**G9** used `sunreach bench SCENARIO --seed N` at the default scale on a quiet 32-core AMD EPYC, with the 15 nodes and the generator
+together, once each, on `f5deea3` and `7c2d60a`, which differ in no server code. These figures come from the product's generator, not from the recorder.
+
+| Scenario | Seed | Worst bystander p99 |
+| --- | --- | --- |
+| `drop` | 211 | 57 ms |
+| `hot-keys` | 212 | 94 ms |
+| `backlog` | 213 | 111 ms; 2M transfers were spendable 3.4 s after the heal |
+| `drop-during-cut` | 214 | 40 ms |
+| `hot-player` | 215 | 71 ms |
+| `drop-burst` | 216 | 61 ms |
+
+| Promise | Verdict |
+| --- | --- |
+| G1, G2, G3, G6, G7, G8 | No violation, node crash or data race |
+| G4 | No violation. A recorded key's retry can be refused in more cases than `docs/guarantees.md` said; it now lists them |
+| G5 | **One defect**, found by reading and fixed before seed 204. No violation in the runs |
+| G9 | Met in the six runs, at a tenth of the full background load. Not checked at full scale or during node faults |
+
+**The defect.** Bids, buys and trades close their target if its timer is late, but a drop's controls did not. Paced timers leave an
+auction waiting for seconds during a mass expiry. A pause in that interval moved a close that had passed, so later bids counted, and
+a cancellation took the copy from its winner. A shard now closes a drop's due auctions before it changes the definition
+(`TestDropControlDoesNotAffectAuctionsPastTheirClose`). The recorder cannot find this: it never controls a drop with auctions, and has no timer backlog.
+
+**Read without a finding:** duplicates without a log entry (a final result is immutable, and `pending` waits for a ReadIndex round,
+which also ends the stale `pending` noted above); both shedders, which refuse before anything is proposed; both clients'
+superseded attempts, which always record unknown first; acknowledgements from the log worker, which follow the fsync; background
+applies and parallel reads; shared connections, which drop a failed write's frames and never resend them; staging lanes; relayed
+searches, which carry their token; the reuse of decoded requests; checkpoints in handle order; the scrub; and the audit, whose hash
+covers each further replica's state and ledger. The TypeScript client was only read.
+
+**No fault test or scenario was loosened.** The tests whose expectations changed follow a design change: the staging lanes, the
+feed's routes, the heap's sizing, and one kind of frame record fewer. The history checker merges cached views of one state, and keeps the strictest bounds.
+
+One answer is imprecise, and is now documented: a bid on a drop's auction that overtakes the drop's definition gets a final
+`listing_not_found` (65 attempts with seed 202).
