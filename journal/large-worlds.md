@@ -59,6 +59,28 @@ The first four do not depend on probes, and `TestPurchaseThroughGatewaySurvivesF
 acknowledgements took it past 3 s, and a gateway that tries another node after one unanswered probe brought it under 2.5 s. Inside
 a large region, a cut between two nodes of different cells is likewise bypassed after 2.2 s instead of 1.2 s.
 
+## On real machines
+
+Before these changes, 150 machines of one core at the 600-node load per node had a p99 of 200 to 500 ms, and were half busy when idle. After them, 600 machines of three
+cores had 55 and 57 ms. The machines differ too, so this does not say what the changes gained by themselves. We had expected to miss the limit at that size, from the
+scaling runs below; the larger machines, and generators that each talk to a few cells, made more difference than we guessed.
+
+The scaling runs, on machines of two cores. Each cell is the worst and the median p99 of a step's six seconds, in ms; an asterisk marks a send lag above 10 ms.
+
+| 15 nodes | | 60 nodes | | 150 nodes | |
+| --- | --- | --- | --- | --- | --- |
+| 13,000 writes/s | 102, 71 | 36,000 | 97, 86 | 90,000 | 209, 94 |
+| 24,000 | 89, 84 | 52,000 | 178, 74 | 130,000 | 148, 88 |
+| 32,000 | 117, 111 | 72,000 | 110, 99 | 180,000 | 311, 133* |
+| 42,000 | 141, 123 | 96,000 | 203, 143 | 240,000 | 180, 150* |
+| 54,000 | 145, 135 | 120,000 | 211, 178* | 300,000 | 291, 244* |
+| 68,000 | 299, 145 | 190,000 | 266, 244* | 380,000 | 582, 324* |
+
+By the median, which one noisy machine does not decide, the limit is reached at about 68,000, 96,000 and 240,000 writes/s: 35% of linear at both sizes. So the loss is between one cell
+per region and four, and none follows from four to ten. With one cell, a third of a region's messages never leave their node and the rest go to two peers.
+Throughput itself kept rising: 150 nodes committed 336,000 writes/s. We did not repeat the series without skew or with `--part-affinity`, which would separate the busiest player and
+the generators' tunnels from the cost of the mesh.
+
 ## Looked at and left
 
 - **The drop.** Facts travel on results, so they add no frames. A bucket sends its hint to each shard of its region when it sells out or a

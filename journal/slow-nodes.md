@@ -42,6 +42,10 @@ the search feeds' snapshots were paced too ([change-feeds.md](change-feeds.md)).
 
 A rebuilt node was also given leaderships back as soon as one shard was loaded, while it received the others. It now waits for all.
 
+A drop with a power loss and a wiped machine had a worst p99 of 158 ms before these changes and 72 ms after them, together with the paced feeds and the
+lighter event loop. A run in between, with only the smaller windows, had 377 ms; one of its machines showed 19% steal time a minute later, which is how we found the first cause.
+A cell that has lost a machine remains exposed: every commit needs both of the others, so a stall of either shows. At full scale on 15 machines that gave 193 ms.
+
 ## Stalls of the network
 
 Wrong guess: that the store's bursts of writes held up the virtual machine's I/O thread. Writing 64 MiB at full speed, with or without
