@@ -29,6 +29,7 @@ type agreement struct {
 	FirstAccount uint64
 	ClockError   time.Duration
 	Region       string
+	StartAt      time.Time
 	// Previous is the setup of the history that part 0 appends to.
 	Previous history.Setup
 }
@@ -42,6 +43,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	agreements, err := gatherValues(ctx, r.parts, agreement{
 		Digest:       sha256.Sum256(fmt.Appendf(encoded, "%d %d %v %s", r.Seed, r.target.world.Epoch, modes, r.Catalog)),
 		Region:       r.Part.Region,
+		StartAt:      r.StartAt,
 		FirstAccount: uint64(time.Now().Unix()) << accountRangeBits,
 		ClockError:   r.parts.clockError,
 		Previous:     r.history.previous,
@@ -55,6 +57,9 @@ func (r *run) connectGenerator(ctx context.Context) error {
 		partRegions = append(partRegions, other.Region)
 		if other.Digest != agreements[0].Digest {
 			return fmt.Errorf("part %d has another scenario, seed, catalog, world or flags than part 0", index)
+		}
+		if !other.StartAt.Equal(agreements[0].StartAt) {
+			return fmt.Errorf("part %d has start_at=%d, but part 0 has start_at=%d", index, other.StartAt.Unix(), agreements[0].StartAt.Unix())
 		}
 		r.parts.maxClockError = max(r.parts.maxClockError, other.ClockError)
 	}
@@ -135,13 +140,6 @@ func (r *run) createEvents(ctx context.Context) error {
 	proposals, err := gatherValues(ctx, r.parts, r.clock.GetTimestamp(r.clock.Now()+lead))
 	if err != nil {
 		return err
-	}
-	startTimes, err := gatherValues(ctx, r.parts, r.StartAt)
-	if err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(startTimes, func(other time.Time) bool { return !other.Equal(startTimes[0]) }); index >= 0 {
-		return fmt.Errorf("part %d has start_at=%d, but part 0 has start_at=%d", index, startTimes[index].Unix(), startTimes[0].Unix())
 	}
 	origin := slices.Max(proposals)
 	if !r.StartAt.IsZero() {
