@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/topology"
@@ -21,6 +23,8 @@ type statusSample struct {
 	// queuedCount is the number of messages in all outboxes.
 	queuedCount uint64
 	links       []admin.LinkReport
+	// stealSeconds is the total time that the generator's machine has waited for its hypervisor.
+	stealSeconds float64
 }
 
 // nodeUsage follows one node's resource use across restarts.
@@ -62,7 +66,7 @@ func (m *monitor) fetchStatus(ctx context.Context) *admin.WorldStatus {
 func (m *monitor) addSample(status *admin.WorldStatus) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	sample := statusSample{cpuSeconds: map[topology.NodeID]float64{}, links: status.Links}
+	sample := statusSample{cpuSeconds: map[topology.NodeID]float64{}, links: status.Links, stealSeconds: readStealSeconds()}
 	for _, node := range status.Nodes {
 		if node.Status == nil {
 			continue
@@ -87,6 +91,16 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 	}
 	sample.queuedCount = countQueuedMessages(status)
 	m.samples = append(m.samples, sample)
+}
+
+// readStealSeconds returns zero on a system without /proc.
+func readStealSeconds() float64 {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	statistics, _ := system.Stat()
+	return statistics.CPUTotal.Steal
 }
 
 func countQueuedMessages(status *admin.WorldStatus) uint64 {

@@ -26,6 +26,7 @@ type Window struct {
 	UnansweredCount  uint64  `json:"unanswered_write_count"`
 	QueuedCount      uint64  `json:"queued_message_count"`
 	NodeCores        float64 `json:"node_cores"`
+	StealCores       float64 `json:"steal_cores"`
 	RSSBytes         uint64  `json:"rss_bytes"`
 	// WindowDetail is nil in the progress lines.
 	*WindowDetail
@@ -57,6 +58,7 @@ func (w *Window) addStatus(second int, samples *monitor) {
 	last := samples.getSample(second + 1)
 	w.Second, w.QueuedCount, w.RSSBytes = second, last.queuedCount, last.rssBytes
 	w.NodeCores = roundTo(samples.sumCPUSeconds(measure.Windows{Start: second, End: second + 1}), 2)
+	w.StealCores = roundTo(last.stealSeconds-samples.getSample(second).stealSeconds, 2)
 }
 
 type windowColumn struct {
@@ -83,6 +85,7 @@ func newWindowTable(described *scenario.Scenario) windowTable {
 		{"repeats", described.Client.FanOutShare > 0, func(w Window) string { return formatCount(w.DuplicateCount) }},
 		{"queued", true, func(w Window) string { return formatCount(w.QueuedCount) }},
 		{"cores", true, func(w Window) string { return fmt.Sprintf("%.1f", w.NodeCores) }},
+		{"steal", true, func(w Window) string { return fmt.Sprintf("%.1f", w.StealCores) }},
 		{"send lag", true, func(w Window) string { return formatMilliseconds(w.SendLagP99) }},
 	}
 }
