@@ -147,5 +147,5 @@ covers each further replica's state and ledger. The TypeScript client was only r
 **No fault test or scenario was loosened.** The tests whose expectations changed follow a design change: the staging lanes, the
 feed's routes, the heap's sizing, and one kind of frame record fewer. The history checker merges cached views of one state, and keeps the strictest bounds.
 
-One answer is imprecise, and is now documented: a bid on a drop's auction that overtakes the drop's definition gets a final
-`listing_not_found` (65 attempts with seed 202).
+One answer was wrong: a bid on a drop's auction that overtook the drop's definition got a final `listing_not_found` (65 attempts with
+seed 202). We first only documented it; [unknown-drops.md](unknown-drops.md) has the fix.

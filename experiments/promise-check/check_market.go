@@ -153,7 +153,7 @@ func (c *checker) checkListing(listing *listingModel) {
 		case "bid_too_low":
 			c.expect("G5 bid_too_low is true", decided.request.GetBid().Amount < listing.getMinimumBid(highestBid), decided, highestBid)
 		case "listing_not_found":
-			c.expect("G1 an acknowledged listing exists", listing.seller == "", decided)
+			c.expect("G1 an acknowledged listing exists", false, decided)
 		}
 	}
 }
@@ -171,6 +171,7 @@ func (c *checker) checkDrop(terms *sunreachv1.CreateDrop, final *sunreachv1.Drop
 		c.moveAmounts(player, "", newAmount("gold", terms.Price))
 	}
 	for _, decided := range c.byTarget[final.DropId] {
+		c.expect("G1 an acknowledged drop exists", decided.getCode() != "drop_not_found", decided)
 		if decided.getCode() != "sold_out" || final.State == "cancelled" {
 			continue
 		}

@@ -92,7 +92,7 @@ func (s *State) checkPlayerLimit(target *drop, owner *playerRow) command.Result 
 func (s *State) checkDropBid(listingID uint64, bidder *playerRow) command.Result {
 	target := s.drops.byListingID[listingID]
 	if target == nil {
-		return newResult(command.CodeListingNotFound)
+		return s.rejectUnknownDrop(listingID, command.CodeListingNotFound)
 	}
 	if result := s.checkDropOpen(target); result.Code != 0 || s.counts.Get(s.getExtension(&bidder.value).dropCounts, listingID) != nil {
 		return result
@@ -105,7 +105,7 @@ func (s *State) checkDropBid(listingID uint64, bidder *playerRow) command.Result
 func (s *State) executeBuyDrop(request *command.Command, buyer *playerRow) command.Result {
 	target := s.drops.byID[request.Target]
 	if target == nil {
-		return newResult(command.CodeDropNotFound)
+		return s.rejectUnknownDrop(request.Target, command.CodeDropNotFound)
 	}
 	if result := s.checkDropOpen(target); result.Code != 0 {
 		return result
@@ -133,9 +133,6 @@ func (s *State) executeBuyDrop(request *command.Command, buyer *playerRow) comma
 
 func (s *State) decideBuyDrop(request *message) command.Result {
 	target := s.drops.byID[request.target]
-	if target == nil {
-		return newResult(command.CodeDropNotFound)
-	}
 	if result := s.checkDropOpen(target); result.Code != 0 {
 		return result
 	}

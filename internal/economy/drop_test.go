@@ -85,6 +85,36 @@ func TestDropDuringPartition(t *testing.T) {
 	requireEqual(t, "sold count", w.getDrop(id).GetSoldCount(), 6)
 }
 
+// The drop is created while the west is isolated. After the heal, its definition
+// reaches the requester's shard before the shard that decides the request.
+func TestRequestThatOvertakesDropDefinitionIsDecided(t *testing.T) {
+	for name, format := range map[string]string{
+		"buy_drop": buyDropFormat, "bid": "bid {listing_id: %d currency: 'gold' amount: 10}", "remove_listing": "remove_listing {listing_id: %d}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t)
+			w.isolateRegion(1, true)
+			target := w.createDrop("stock_count: 6 " + dropAuctionTerms)
+			creator, drop := topology.GetObjectShard(target), w.getDrop(target)
+			decider := topology.ShardID(drop.GetBuckets()[1].GetShard())
+			if name != "buy_drop" {
+				target = drop.GetAuctionListingIds()[1]
+				decider = topology.GetObjectShard(target)
+			}
+			w.getDelay = func(source, destination topology.ShardID) time.Duration {
+				if source == creator && destination == decider {
+					return time.Second
+				}
+				return 0
+			}
+			w.healNetwork()
+			w.requireWrite("ok", w.addPlayer(topology.NewShardID(1, 1-decider.Index()), 100), format, target)
+			w.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
+			w.advanceTime(time.Second)
+		})
+	}
+}
+
 func TestDropLimitCountsCopiesRequestsAndBids(t *testing.T) {
 	runPlacements(t, func(t *testing.T, w *world, otherBidder, buyer string) {
 		id := w.createDrop("stock_count: 9 player_limit: 2 " + dropAuctionTerms)

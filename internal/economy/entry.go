@@ -23,6 +23,7 @@ const (
 	partCommandWithEvidence
 	partMessages
 	partAcknowledgement
+	partCommandWithAbsentTarget
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -43,6 +44,12 @@ func (b *EntryBuilder) AddCommand(encoded, evidence []byte) {
 		return
 	}
 	b.parts = wire.AppendBytes(wire.AppendBytes(append(b.parts, partCommandWithEvidence), encoded), evidence)
+}
+
+// AddCommandWithAbsentTarget is AddCommand for a command whose DropLookup has
+// found, since the command arrived, that its target does not exist.
+func (b *EntryBuilder) AddCommandWithAbsentTarget(encoded, evidence []byte) {
+	b.parts = wire.AppendBytes(wire.AppendBytes(append(b.parts, partCommandWithAbsentTarget), encoded), evidence)
 }
 
 // AddMessages adds messages from another shard.
@@ -108,6 +115,12 @@ func (s *State) applyParts(encoded []byte) error {
 			s.pushCommand(decoder.ReadBytes(), nil)
 		case partCommandWithEvidence:
 			s.pushCommand(decoder.ReadBytes(), decoder.ReadBytes())
+		case partCommandWithAbsentTarget:
+			s.executeWindow()
+			s.isTargetAbsent = true
+			s.pushCommand(decoder.ReadBytes(), decoder.ReadBytes())
+			s.executeWindow()
+			s.isTargetAbsent = false
 		case partMessages:
 			var batch outbox.Batch
 			batch.Decode(&decoder)

@@ -96,6 +96,7 @@ func (s *State) sendRequest(request *command.Command, owner *playerRow, decider 
 	s.sendMessage(decider, outbox.LaneMarket, &message{
 		kind: messageRequest, operation: request.Operation, player: request.Player, target: request.Target,
 		holdID: s.createHold(request, owner, request.Target, decider).key, amounts: request.Debits, argument: argument, value: value,
+		payload: s.encodeDropForRequest(request.Target, decider),
 	})
 	return newResult(command.CodePending)
 }

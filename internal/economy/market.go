@@ -90,14 +90,14 @@ func (s *State) hasCreatedListing(id uint64) bool {
 }
 
 func (s *State) executeCancelListing(request *command.Command, seller *playerRow) command.Result {
-	if decider := topology.GetObjectShard(request.Target); decider != s.shard && s.layout.HasShard(decider) {
-		return newResult(command.CodeNotSeller) // A listing lives on its seller's shard.
+	if decider := topology.GetObjectShard(request.Target); s.layout.HasShard(decider) && (decider != s.shard || IsDropAuctionID(request.Target)) {
+		return newResult(command.CodeNotSeller) // A listing lives on its seller's shard, and a drop's auction has no seller.
 	}
 	target, result := s.findOpenListing(request.Target)
 	switch {
 	case target == nil:
 		return result
-	case target.value.DropID != 0 || target.value.Seller.Account != seller.key:
+	case target.value.Seller.Account != seller.key:
 		return newResult(command.CodeNotSeller)
 	case target.value.HighestBid > 0:
 		return newResult(command.CodeListingHasBids)

@@ -18,6 +18,7 @@ const (
 	// messageCredit gives amounts to player: a transfer, its return, or a trade's outcome.
 	messageCredit messageKind = iota + 1
 	// messageRequest asks target's owner for a decision, on behalf of player's hold.
+	// Its payload is empty, or the setting of target's drop.
 	messageRequest
 	// messageSettlement decides a pending hold, or ends a leading bid.
 	messageSettlement
@@ -143,6 +144,9 @@ func (s *State) applyMessage(source topology.ShardID, incoming *message) {
 	case messageCredit:
 		s.applyCredit(incoming)
 	case messageRequest:
+		if len(incoming.payload) > 0 {
+			s.requireValidMessage(source, incoming, s.applySetting(incoming.payload))
+		}
 		s.applyRequest(incoming)
 	case messageSettlement:
 		s.requireValidMessage(source, incoming, s.checkHoldExists(incoming.holdID))

@@ -52,6 +52,8 @@ func (s *State) executeOperatorRequest(request *command.Command, operator *playe
 		return newResult(command.CodeDropNotFound)
 	case !s.layout.HasShard(decider):
 		return newResult(command.CodeListingNotFound)
+	case !isDropControl && IsDropAuctionID(request.Target) && s.drops.byListingID[request.Target] == nil:
+		return s.rejectUnknownDrop(request.Target, command.CodeListingNotFound)
 	case !s.isReachable(decider.Region()): // An operator is not shed with a hot target's bids.
 		return command.Result{Code: command.CodeRegionUnreachable, Region: decider.Region()}
 	}

@@ -4,6 +4,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/topology"
 	"github.com/sulvane/sunreach/internal/wire"
 )
 
@@ -64,6 +65,9 @@ func (s *State) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	}
 	if !s.hasCreatedListing(id) {
 		return formatter.buildListingResponse(id, nil, consistencyToken), nil
+	}
+	if owner := topology.GetObjectShard(id); owner != s.shard { // See PrepareDropLookup.
+		return protocol.BuildReadError(command.CodeUnavailable, "listing_id=%d exists, and belongs to shard %s", id, owner), nil
 	}
 	return s.queryArchive(id, func(report []byte) *sunreachv1.ReadResponse {
 		return formatter.buildListingResponse(id, report, consistencyToken)

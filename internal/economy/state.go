@@ -117,6 +117,9 @@ type applyContext struct {
 	localMessages []byte
 	localMessage  message
 	messageBuffer []byte
+	settingBuffer []byte
+	// isTargetAbsent is set during a command from EntryBuilder.AddCommandWithAbsentTarget.
+	isTargetAbsent bool
 	// commandHoldID is the hold that the current command created. If local
 	// messages decide it, commandResult gets the result.
 	commandHoldID uint64

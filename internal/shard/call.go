@@ -46,6 +46,8 @@ type attempt struct {
 	// with no answer. From then on a transient failure is reported as unknown.
 	mayHaveEffect bool
 	hasWaited     bool
+	// isTargetAbsent is set once a dropLookup has found that the target does not exist.
+	isTargetAbsent bool
 }
 
 // IterateCalls is slices.All, and loads the next calls into the processor's

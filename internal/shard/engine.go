@@ -194,6 +194,10 @@ func (e *Engine) completeCall(call *Call) {
 		e.sendResult(call)
 		return
 	}
+	if lookup, isLookup := call.Receiver.(*dropLookup); isLookup {
+		lookup.Complete([]*Call{call}) // It may complete another call, which completions.deliver does not allow.
+		return
+	}
 	e.statistics.recordCall(call, e.now)
 	e.completions.add(call)
 }

@@ -126,7 +126,11 @@ func (l *leader) propose(isTick bool) {
 	}
 	l.queue.Dequeue(maxEntryCost, engine.now, func(call *Call) { calls = append(calls, call) })
 	for _, call := range IterateCalls(calls, true) {
-		builder.AddCommand(call.Command, call.evidence)
+		if call.isTargetAbsent {
+			builder.AddCommandWithAbsentTarget(call.Command, call.evidence)
+		} else {
+			builder.AddCommand(call.Command, call.evidence)
+		}
 	}
 	liveWorkCount := len(calls)
 	l.receiver.Dequeue(len(calls), func(batch outbox.Batch) {

@@ -65,10 +65,19 @@ func (e *Engine) drainCalls(replica *replica) {
 	}
 	replica.completedCalls = truncate(replica.completedCalls)
 	for _, call := range replica.repeatedCalls {
-		e.deferCall(call)
-		e.hasRouteChange = true
+		if lookup := replica.PrepareDropLookup(call.Result.Reference); lookup != nil {
+			e.startDropLookup(call, lookup)
+		} else {
+			e.repeatCall(call)
+		}
 	}
 	replica.repeatedCalls = truncate(replica.repeatedCalls)
+}
+
+// repeatCall routes call again at the end of a cycle.
+func (e *Engine) repeatCall(call *Call) {
+	e.deferCall(call)
+	e.hasRouteChange = true
 }
 
 func (e *Engine) resign(replica *replica) {

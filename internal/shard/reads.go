@@ -163,9 +163,12 @@ func (l *leader) executeReads() {
 
 func (l *leader) finishReads() {
 	for _, read := range l.reads.admitted {
-		if read.readDisk == nil {
+		switch lookup := l.replica.PrepareDropLookup(read.call.Query.GetGetListing().GetListingId()); {
+		case lookup != nil && !read.call.isTargetAbsent:
+			l.engine.startDropLookup(read.call, lookup)
+		case read.readDisk == nil:
 			l.completeRead(read.call, read.response)
-		} else {
+		default:
 			l.startDiskRead(read.call, read.readDisk)
 		}
 	}

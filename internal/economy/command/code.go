@@ -29,7 +29,7 @@ const (
 	CodeUnavailable
 	CodeRegionUnreachable // Region
 	CodeOutboxFull
-	CodeNeedsLookup // internal: the engine repeats the command with evidence
+	CodeNeedsLookup // internal: the engine repeats the command with evidence. Reference: the target of a drop lookup
 	CodeRateLimited
 	CodeInvalidArgument
 	CodeUnauthenticated
@@ -94,7 +94,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodePending:              {"pending", OutcomePending, "the request is recorded and its owner's decision has not come back"},
 	CodeUnknown:              {"unknown", OutcomeUnknown, "the attempt may or may not take effect"},
 	CodeOverloaded:           {"overloaded", OutcomeRefused, "too many requests are queued for this key"},
-	CodeUnavailable:          {"unavailable", OutcomeRefused, "the shard has no leader"},
+	CodeUnavailable:          {"unavailable", OutcomeRefused, "the shard has no leader, or has not received the drop yet"},
 	CodeRegionUnreachable:    {"region_unreachable", OutcomeRefused, "the region that must decide is unreachable"},
 	CodeOutboxFull:           {"outbox_full", OutcomeRefused, "too many transfers are queued for delivery"},
 	CodeNeedsLookup:          {"needs_lookup", OutcomeRefused, "the idempotency key needs a disk lookup"},

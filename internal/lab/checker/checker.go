@@ -203,7 +203,7 @@ func (c *checker) scanReads() error {
 		case *sunreachv1.ReadRequest_GetListing:
 			c.addListingRead(query.GetListing.GetListingId(), read)
 		case *sunreachv1.ReadRequest_GetDrop:
-			c.addDropRead(read)
+			c.addDropRead(query.GetDrop.GetDropId(), read)
 		case *sunreachv1.ReadRequest_GetTrade:
 			c.addTradeRead(read)
 		case *sunreachv1.ReadRequest_GetRequestStatus:

@@ -174,6 +174,11 @@ var plantedDefects = []struct{ name, original, replacement, expected string }{
 	{"stale listing", "| listing{state:LISTING_STATE_OPEN item{quantity:2}}", "| listing{state:LISTING_STATE_OPEN item{quantity:5}}", "G6: listing=1: a call"},
 	{"invented listing state", "| listing{state:LISTING_STATE_OPEN item{quantity:2}}", "| listing{state:LISTING_STATE_OPEN item{quantity:4}}", "G6: never had"},
 	{"unseen own listing", "| listing{state:LISTING_STATE_OPEN item{quantity:2}}", `| error{code:"listing_not_found"}`, "G6: listing=1: a call"},
+	{"false drop_not_found", `error{code:"sold_out"}`, `error{code:"drop_not_found"}`, "G6: version of drop=3: a call"},
+	{
+		"false listing_not_found for a drop's auction", `buy_drop{drop_id:3} | outcome:OUTCOME_REJECTED version:8 error{code:"sold_out"}`,
+		`bid{listing_id:4 currency:"gold" amount:5} | outcome:OUTCOME_REJECTED version:8 error{code:"listing_not_found"}`, "G6: listing=4: a call",
+	},
 	{"search older than its token", `consistency_token:"2x"`, `consistency_token:"3h"`, "G6: older than its token"},
 	{"search older than its watermark", `"3g" listing_page{`, `"3g" listing_page{watermarks:125 `, "G6: older than its token or watermark"},
 	{"search newer than its token", `consistency_token:"4m"`, `consistency_token:"4k"`, "G6: newer than the token"},

@@ -16,6 +16,8 @@ import (
 type drop struct {
 	// terms is nil unless the history or the initial dump has the drop's creation.
 	terms *sunreachv1.CreateDrop
+	// creation is zero if the drop is older than the run.
+	creation history.Call
 	// initialSoldCount is the number of fixed-price copies sold before the run.
 	initialSoldCount int
 	isInitial        bool
@@ -26,7 +28,7 @@ type drop struct {
 	claims []hlc.Timestamp
 	// firstSoldOut is the sold_out rejection that completed first.
 	firstSoldOut *history.Write
-	// soldCounts and versions have the reads.
+	// soldCounts and versions have the reads. In versions, -1 is a drop_not_found.
 	soldCounts, versions       []observation
 	isCancelled, isRescheduled bool
 	final                      *sunreachv1.Drop
@@ -43,11 +45,14 @@ func (c *checker) addDropWrite(decided operation) {
 	request, response := decided.Request, decided.Response
 	isSoldOut := hasCode(response.Error, command.CodeSoldOut)
 	isClaim := decided.isOK || isSoldOut && !response.RejectedByFact || hasCode(response.Error, command.CodeDropClosed)
-	if !isClaim && !isSoldOut {
+	isNotFound := hasCode(response.Error, command.CodeDropNotFound)
+	if !isClaim && !isSoldOut && !isNotFound {
 		return
 	}
 	c.drops.update(cmp.Or(request.GetBuyDrop().GetDropId(), request.GetControlDrop().GetDropId(), response.Id), func(target *drop) {
 		switch action := request.GetControlDrop().GetAction(); {
+		case isNotFound:
+			target.versions = append(target.versions, observation{decided.Call, -1, -1})
 		case request.GetBuyDrop() != nil:
 			if isClaim {
 				target.claims = append(target.claims, decided.Invoked)
@@ -60,7 +65,7 @@ func (c *checker) addDropWrite(decided operation) {
 			}
 		case !decided.isOK:
 		case request.GetCreateDrop() != nil:
-			target.terms = request.GetCreateDrop()
+			target.terms, target.creation = request.GetCreateDrop(), decided.Call
 		default:
 			target.isCancelled = target.isCancelled || action == sunreachv1.DropAction_DROP_ACTION_CANCEL
 			target.isRescheduled = target.isRescheduled || action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE
@@ -68,9 +73,11 @@ func (c *checker) addDropWrite(decided operation) {
 	})
 }
 
-func (c *checker) addDropRead(read history.Read) {
-	if view := read.Response.GetDrop(); view != nil {
-		c.drops.update(view.DropId, func(target *drop) {
+func (c *checker) addDropRead(id uint64, read history.Read) {
+	if hasCode(read.Response.Error, command.CodeDropNotFound) {
+		c.drops.update(id, func(target *drop) { target.versions = append(target.versions, observation{read.Call, -1, -1}) })
+	} else if view := read.Response.GetDrop(); view != nil {
+		c.drops.update(id, func(target *drop) {
 			target.soldCounts = append(target.soldCounts, observation{read.Call, int64(view.SoldCount), int64(view.SoldCount)})
 			target.versions = append(target.versions, observation{read.Call, int64(view.Version), int64(view.Version)})
 		})
@@ -90,6 +97,7 @@ func (c *checker) defineDropAuctions(id uint64, target *drop) {
 		c.listings.update(listingID, func(auction *listing) {
 			if !target.isInitial {
 				auction.terms = &listingTerms{
+					creation: target.creation,
 					item:     amount{c.findAssetID(target.terms.Item), target.final.FirstSerial + uint64(target.terms.StockCount) + uint64(index), 1},
 					currency: c.findAssetID(target.terms.Currency), auction: target.terms.Auction, initial: listingState{phase: phaseOpen, quantity: 1},
 				}
@@ -137,7 +145,7 @@ func (c *checker) settleDrop(id uint64, target *drop) {
 		}
 	}
 	c.checkOrder("sold_count of drop", id, target.soldCounts)
-	c.checkOrder("version of drop", id, target.versions)
+	c.checkOrder("version of drop", id, append(target.versions, observation{target.creation, 0, -1}))
 }
 
 func (c *checker) settlePurchases(id uint64, target *drop) {

@@ -230,7 +230,7 @@ func matchesState(actual, expected listingState) bool {
 // observeAccepted orders the accepted requests. Buys of one entry may have run
 // in any order, so each gets the range of the entry.
 func (r *listingReplay) observeAccepted(accepted []listingRequest) {
-	if !r.isInitial && r.drop == nil {
+	if !r.isInitial {
 		r.observations = append(r.observations, observation{r.creation, 0, -1})
 	}
 	for index, request := range accepted {
@@ -289,10 +289,7 @@ func (r *listingReplay) findViewedState(view listingState) int {
 
 func (r *listingReplay) observeView(view listingView) {
 	if view.phase == 0 {
-		// A drop's auction may reach its shard after the drop's creation is answered.
-		if r.drop == nil {
-			r.observations = append(r.observations, observation{view.Call, -1, -1})
-		}
+		r.observations = append(r.observations, observation{view.Call, -1, -1})
 		return
 	}
 	if index := int64(r.findViewedState(view.listingState)); index >= 0 {

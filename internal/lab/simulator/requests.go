@@ -150,6 +150,9 @@ func (w *workload) issueDrop(actor *player) {
 		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, w.drawAuctionTerms(terms.Price), w.drawMilliseconds(time.Second, 4*time.Second)
 	}
 	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}, func(response *sunreachv1.WriteResponse) {
+		if w.random.drawBool(0.2) {
+			w.drops = append(w.drops, response.Id+1) // It does not exist until the same shard creates another drop.
+		}
 		w.drops = append(w.drops, response.Id)
 		query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: response.Id}}
 		w.startRead(nil, &sunreachv1.ReadRequest{Query: query}, func(response *sunreachv1.ReadResponse) {

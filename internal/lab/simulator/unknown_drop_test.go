@@ -1,0 +1,106 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/shard"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+const (
+	dropCreation  = `create_drop{item:"mount" currency:"gold" price:100 stock_count:4 player_limit:9 auction_count:4 auction{starting_bid:10} auction_duration_ms:600000}`
+	buyDropFormat = `buy_drop{drop_id:%d}`
+	dropBidFormat = `bid{listing_id:%d currency:"gold" amount:10}`
+	removalFormat = `remove_listing{listing_id:%d}`
+)
+
+// executeRead returns the result code of one attempt at the leader of owner, and its response.
+func (s *script) executeRead(owner topology.ShardID, request *sunreachv1.ReadRequest) (code string, response *sunreachv1.ReadResponse) {
+	s.sendCall(s.findLeader(owner), &shard.Call{Shard: owner, Query: request}, func(call *shard.Call) {
+		if code, response = call.Result.Code.String(), call.Response; response.GetError() != nil {
+			code = response.Error.Code
+		}
+	})
+	s.runUntil(s.now+recoveryTimeout, func() bool { return code != "" })
+	return code, response
+}
+
+func (s *script) requireListingRead(id uint64, expectedCode string) {
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}}
+	if code, _ := s.executeRead(topology.GetObjectShard(id), request); code != expectedCode {
+		s.failRun("get_listing of listing_id=%d has code=%s, expected %s", id, code, expectedCode)
+	}
+}
+
+// requireDrop creates a drop in the first region. The auctions with an odd index are in the second.
+func (s *script) requireDrop() (id uint64, auctions []uint64) {
+	id = s.requireWrite(s.sender, dropCreation).Id
+	_, response := s.executeRead(s.shard, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}})
+	return id, response.GetDrop().GetAuctionListingIds()
+}
+
+func TestDropCreatedDuringCutIsNeverReportedMissing(t *testing.T) {
+	runCase(t, func(s *script) {
+		remoteShard := topology.NewShardID(1, 0)
+		remote := s.createPlayer(remoteShard, 2000)
+		s.awaitRecovery()
+		entry, heal := s.findLeader(remoteShard), s.cutRegions()
+		s.runFor(3 * time.Second)
+		id, auctions := s.requireDrop()
+		for _, request := range []*sunreachv1.WriteRequest{
+			s.newRequest(remote, buyDropFormat, id), s.newRequest(remote, dropBidFormat, auctions[1]), s.newRequest(remote, removalFormat, auctions[3]),
+		} {
+			s.requireOutcome(s.beginAttempt(write{request: request, entry: entry, done: func(response *sunreachv1.WriteResponse) {
+				if response.Outcome != outcomeOK {
+					s.failRun("request {%v} ended with response {%v}, expected ok", request, response)
+				}
+			}}), outcomeRefused, "region_unreachable")
+		}
+		s.requireListingRead(auctions[1], "region_unreachable")
+		heal()
+		s.requireGold(remote, 890)
+		s.requireListingRead(auctions[1], "ok")
+	})
+}
+
+// A client predicts the next drop's ID, and so has it before the broadcast arrives.
+func TestRequestAheadOfDropBroadcastIsRefusedAndThenSucceeds(t *testing.T) {
+	runCase(t, func(s *script) {
+		remoteShard := topology.NewShardID(1, 0)
+		remote := s.createPlayer(remoteShard, 2000)
+		previousID, _ := s.requireDrop()
+		s.awaitRecovery()
+		creator := s.findLeader(s.shard)
+		s.startWrite(write{request: s.newRequest(s.sender, dropCreation), entry: creator})
+		s.runUntil(s.now+recoveryTimeout, func() bool {
+			id, _ := creator.process.engine.GetState(s.shard).FindLatestDrop(s.getWallTime())
+			return id != previousID
+		})
+		first := s.beginAttempt(write{request: s.newRequest(remote, buyDropFormat, previousID+1), entry: s.findLeader(remoteShard)})
+		s.requireOutcome(first, outcomeRefused, "unavailable")
+		s.requireGold(remote, 900)
+	})
+}
+
+func TestMadeUpDropIDsAreRejectedWithoutHoldingFunds(t *testing.T) {
+	runCase(t, func(s *script) {
+		const sequenceOffset = 1000
+		id, auctions := s.requireDrop()
+		s.awaitRecovery()
+		entry := s.findLeader(s.getShard(s.receiver))
+		requireRejection := func(format string, target uint64, code string) {
+			first := s.beginAttempt(write{request: s.newRequest(s.receiver, format, target+sequenceOffset), entry: entry})
+			if s.requireOutcome(first, sunreachv1.Outcome_OUTCOME_REJECTED, code); first.response.Version != 1 {
+				s.failRun("response {%v} shows a change of the player, expected version=1", first.response)
+			}
+		}
+		requireRejection(buyDropFormat, id, "drop_not_found")
+		for _, auction := range auctions {
+			requireRejection(dropBidFormat, auction, "listing_not_found")
+			requireRejection(removalFormat, auction, "listing_not_found")
+			s.requireListingRead(auction+sequenceOffset, "listing_not_found")
+		}
+	})
+}

@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+// dropLookup is the Receiver of a read that asks a drop's creator whether the
+// target of original exists, because original's shard does not have the drop.
+type dropLookup struct {
+	engine   *Engine
+	original *Call
+}
+
+func (e *Engine) startDropLookup(original *Call, lookup *economy.DropLookup) {
+	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original}})
+}
+
+// Complete repeats the original call if its target does not exist, and refuses it otherwise.
+func (d *dropLookup) Complete(calls []*Call) {
+	read := calls[0]
+	switch code := read.Response.GetError().GetCode(); {
+	case code == command.CodeDropNotFound.String(), code == command.CodeListingNotFound.String():
+		d.original.isTargetAbsent = true
+		d.engine.repeatCall(d.original)
+	case read.Result.Code == command.CodeRegionUnreachable && d.original.Command == nil:
+		// A write gets this refusal only from the log, after the check of its key.
+		d.original.Result = read.Result
+		d.engine.completeCall(d.original)
+	default:
+		d.engine.failCall(d.original, command.CodeUnavailable)
+	}
+}
