@@ -67,6 +67,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} stalled."}
 
+      - alert: SunreachNodeSlow
+        expr: sunreach_node_slow == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is slower than its cell and leads no shard."}
+
       - alert: SunreachClockSkewed
         expr: sunreach_clock_skewed == 1
         for: 2m

@@ -54,6 +54,9 @@ func (c *statusCommand) printStatus(status *admin.WorldStatus) {
 	if len(status.Links) > 0 {
 		printLinks(status)
 	}
+	if len(status.HotKeys) > 0 {
+		printHotKeys(status.HotKeys)
+	}
 	if c.Shards {
 		output := newTable("SHARD", "CELL", "LEADER", "TERM", "APPLIED", "OUTBOX")
 		for _, shard := range status.Shards {
@@ -85,9 +88,23 @@ func printNodes(status *admin.WorldStatus) {
 		state := "up"
 		if node.Status.Draining {
 			state = "draining"
+		} else if node.Status.Slow {
+			state = "slow"
 		}
 		output.addRow(node.Name, node.GRPCAddress, state, len(node.Status.Replicas), leaderCount, messageCount,
 			fmt.Sprintf("%d MiB", node.Status.RssBytes>>20))
+	}
+	output.print()
+}
+
+func printHotKeys(hotKeys []admin.HotKeyReport) {
+	const maxRowCount = 10
+	output := newTable("HOT KEY", "REQUESTS/S")
+	for _, hotKey := range hotKeys[:min(len(hotKeys), maxRowCount)] {
+		if hotKey.IsRecipient {
+			hotKey.Key += " (recipient)"
+		}
+		output.addRow(hotKey.Key, int(hotKey.RequestsPerSecond))
 	}
 	output.print()
 }

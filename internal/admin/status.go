@@ -36,7 +36,17 @@ type WorldStatus struct {
 	Problems []string      `json:"problems"`
 	Shards   []ShardReport `json:"shards"`
 	Links    []LinkReport  `json:"links"`
-	Nodes    []NodeReport  `json:"nodes"`
+	// HotKeys has each key's sum over the shards that report it, hottest first.
+	HotKeys []HotKeyReport `json:"hot_keys"`
+	Nodes   []NodeReport   `json:"nodes"`
+}
+
+// HotKeyReport is a player, listing or drop, and a lower bound of its request rate.
+type HotKeyReport struct {
+	Key string `json:"key"`
+	// IsRecipient says that the requests are transfers to the player.
+	IsRecipient       bool    `json:"is_recipient"`
+	RequestsPerSecond float64 `json:"requests_per_second"`
 }
 
 // NodeReport has a node's status, or the error of the request for it.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ type replicaReport struct {
 	node *NodeReport
 }
 
-// SummarizeStatus derives the shards, links and problems from the nodes' reports.
+// SummarizeStatus derives the shards, links, hot keys and problems from the nodes' reports.
 func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	summary := summarizeShards(world, nodes, world.Regions.ListShards())
 	for _, link := range summary.Links {
@@ -28,7 +29,7 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 func summarizeShards(world *topology.World, nodes []NodeReport, shards []topology.ShardID) *WorldStatus {
 	summary := &WorldStatus{
 		World: world, Health: HealthOK, TopologyVersion: world.Version, Nodes: nodes,
-		Problems: []string{}, Links: []LinkReport{},
+		Problems: []string{}, Links: []LinkReport{}, HotKeys: []HotKeyReport{},
 	}
 	replicas := map[topology.ShardID][]replicaReport{}
 	for index := range nodes {
@@ -41,6 +42,7 @@ func summarizeShards(world *topology.World, nodes []NodeReport, shards []topolog
 	for _, shard := range shards {
 		summary.addShard(shard, replicas[shard])
 	}
+	slices.SortStableFunc(summary.HotKeys, func(a, b HotKeyReport) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
 	return summary
 }
 
@@ -129,6 +131,19 @@ func (s *WorldStatus) addLeader(report *ShardReport, leader *replicaReport) {
 			link.BacklogCount += outbox.BacklogCount
 		}
 	}
+	for _, hotKey := range leader.HotKeys {
+		s.addHotKey(hotKey)
+	}
+}
+
+func (s *WorldStatus) addHotKey(added *sunreachv1.HotKey) {
+	index := slices.IndexFunc(s.HotKeys, func(report HotKeyReport) bool {
+		return report.Key == added.Key && report.IsRecipient == added.Recipient
+	})
+	if index < 0 {
+		index, s.HotKeys = len(s.HotKeys), append(s.HotKeys, HotKeyReport{Key: added.Key, IsRecipient: added.Recipient})
+	}
+	s.HotKeys[index].RequestsPerSecond += added.RequestsPerSecond
 }
 
 // checkPlacement reports a shard whose voters are not exactly the nodes of its cell.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,6 +45,16 @@ func TestHealthyWorldCountsOnlyLeadersOutboxes(t *testing.T) {
 	link := status.FindLink("east", "west")
 	if status.Health != HealthOK || status.CheckHealth() != nil || link.UnacknowledgedCount != 5 || link.BacklogCount != 4 {
 		t.Errorf("health = %s, problems = %q, link = %+v", status.Health, status.Problems, link)
+	}
+}
+
+func TestHotKeysAreSummedOverShardsByRole(t *testing.T) {
+	world, reports := createHealthyReports(t)
+	reports[0].Status.Replicas[0].HotKeys = []*sunreachv1.HotKey{{Key: "east:7", RequestsPerSecond: 900}, {Key: "east:7", RequestsPerSecond: 600, Recipient: true}}
+	reports[3].Status.Replicas[0].HotKeys = []*sunreachv1.HotKey{{Key: "east:7", RequestsPerSecond: 700, Recipient: true}}
+	expected := []HotKeyReport{{"east:7", true, 1300}, {"east:7", false, 900}}
+	if actual := SummarizeStatus(world, reports).HotKeys; !slices.Equal(actual, expected) {
+		t.Errorf("hot keys = %v, expected %v", actual, expected)
 	}
 }
 

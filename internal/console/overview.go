@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -25,7 +24,7 @@ type overview struct {
 	Links        []admin.LinkReport   `json:"links"`
 	Nodes        []nodeOverview       `json:"nodes"`
 	Shards       []shardOverview      `json:"shards"`
-	HotKeys      []*sunreachv1.HotKey `json:"hot_keys"`
+	HotKeys      []admin.HotKeyReport `json:"hot_keys"`
 	Supply       []assetSupply        `json:"supply"`
 	Conservation conservationOverview `json:"conservation"`
 	LatestDropID uint64               `json:"latest_drop_id,string,omitempty"`
@@ -90,7 +89,7 @@ func (c *console) getOverview(r *http.Request, node *upstream) (any, error) {
 // buildOverview summarizes status, with the supply of the named currencies.
 func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 	result := &overview{
-		Health: status.Health, Problems: status.Problems, Links: status.Links, HotKeys: []*sunreachv1.HotKey{},
+		Health: status.Health, Problems: status.Problems, Links: status.Links, HotKeys: status.HotKeys[:min(len(status.HotKeys), maxHotKeyCount)],
 		Conservation: conservationOverview{ShardCount: len(status.Shards), Violations: []string{}},
 	}
 	for _, region := range status.World.Regions {
@@ -115,10 +114,6 @@ func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 	replicas := slices.Collect(maps.Values(newestReplicas))
 	result.Conservation.CheckedShardCount = len(replicas)
 	result.Supply, result.LatestDropID = sumSupply(replicas, currencies), findLatestDrop(replicas)
-	slices.SortFunc(result.HotKeys, func(a, b *sunreachv1.HotKey) int {
-		return cmp.Compare(b.GetRequestsPerSecond(), a.GetRequestsPerSecond())
-	})
-	result.HotKeys = result.HotKeys[:min(len(result.HotKeys), maxHotKeyCount)]
 	return result
 }
 
@@ -140,7 +135,6 @@ func describeNode(world *topology.World, node admin.NodeReport) nodeOverview {
 func (o *overview) addReplica(shard *shardOverview, nodeName string, replica *sunreachv1.ReplicaStatus) {
 	lag := shard.AppliedIndex - min(shard.AppliedIndex, replica.GetAppliedIndex())
 	shard.Replicas = append(shard.Replicas, replicaOverview{nodeName, replica.GetState(), lag})
-	o.HotKeys = append(o.HotKeys, replica.GetHotKeys()...)
 	for _, asset := range admin.ListUnbalancedAssets(replica) {
 		o.Conservation.Violations = append(o.Conservation.Violations, fmt.Sprintf("%s on shard %s, node %s", asset, shard.Name, nodeName))
 	}

@@ -87,6 +87,7 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeGauge("clock_offset_seconds", "The node's wall clock minus that of its cell's majority.", status.ClockOffsetMs/1e3)
 	w.writeFlag("clock_skewed", "1 while the node's clock keeps it from leading.", status.ClockSkewed)
 	w.writeFlag("disk_stalled", "1 while the node's disk keeps it from leading.", status.DiskStalled)
+	w.writeFlag("node_slow", "1 while the node is slower than its cell, which keeps it from leading.", status.Slow)
 	w.writeCounter("log_writes_total", "Writes to the Raft log.", status.LogWriteCount)
 	w.writeCounter("log_bytes_total", "Bytes written to the Raft log.", status.LogBytes)
 	w.writeCounter("checkpoint_bytes_total", "Bytes written by checkpoints.", status.CheckpointBytes)

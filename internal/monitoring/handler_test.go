@@ -34,7 +34,7 @@ func createStatus() *sunreachv1.NodeStatus {
 	latencyCounts := make([]uint64, 100)
 	latencyCounts[40], latencyCounts[41], latencyCounts[99] = 5, 2, 1
 	return &sunreachv1.NodeStatus{
-		NodeId: 1, WriteLatencyBuckets: latencyCounts,
+		NodeId: 1, Slow: true, WriteLatencyBuckets: latencyCounts,
 		WriteCounts: []*sunreachv1.CodeCount{{Code: "ok", Count: 8}},
 		Links:       []*sunreachv1.LinkStatus{{Region: "oceania"}},
 		Replicas: []*sunreachv1.ReplicaStatus{{
@@ -54,6 +54,7 @@ func TestMetricsReflectStatus(t *testing.T) {
 	metrics := sendRequest(createStatus(), "/metrics").Body.String()
 	for _, line := range []string{
 		`sunreach_writes_total{code="ok"} 8`,
+		`sunreach_node_slow 1`,
 		`sunreach_link_reachable{destination="oceania"} 0`,
 		`sunreach_outbox_messages{destination="oceania",lane="backlog",shard="europe/1"} 7`,
 		`sunreach_unbalanced_assets{shard="europe/1"} 1`,

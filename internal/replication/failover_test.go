@@ -129,6 +129,11 @@ func TestSlowNodeGivesUpLeadershipsUntilItIsFastAgain(t *testing.T) {
 	if first, third := c.getNode(1).countLeaderships(), c.getNode(3).countLeaderships(); first != 3 || third != 3 {
 		c.failf("the fast nodes lead %d and %d shards; expected 3 each", first, third)
 	}
+	for _, n := range c.nodes {
+		if isSlow := n.process.host.GetStatus().IsSlow; isSlow != (n == slow) {
+			c.failf("node=%d reports is_slow=%t; expected %t", n.id, isSlow, n == slow)
+		}
+	}
 	expectedCount := c.countElections()
 	if c.runFor(time.Minute); c.countElections() != expectedCount {
 		c.failf("%d more elections took place while the node stayed slow; expected none", c.countElections()-expectedCount)
@@ -136,6 +141,9 @@ func TestSlowNodeGivesUpLeadershipsUntilItIsFastAgain(t *testing.T) {
 	slow.extraLatency = 0
 	c.runFor(30 * time.Second)
 	c.waitUntilBalanced()
+	if slow.process.host.GetStatus().IsSlow {
+		c.failf("the recovered node reports is_slow=true; expected false")
+	}
 }
 
 func TestUniformlySlowCellKeepsItsLeaders(t *testing.T) {

@@ -89,8 +89,8 @@ type FollowerStatus struct {
 type Status struct {
 	Replicas []ReplicaStatus
 	// ClockOffset is this node's wall clock minus the cell majority's.
-	ClockOffset                              time.Duration
-	IsClockSkewed, IsDiskStalled, IsDraining bool
+	ClockOffset                                      time.Duration
+	IsClockSkewed, IsDiskStalled, IsSlow, IsDraining bool
 	// The counters start at zero when the node starts.
 	LogWriteCount, LogBytes, CheckpointBytes, ElectionCount, SnapshotCount uint64
 }
@@ -101,6 +101,7 @@ func (h *Host) GetStatus() Status {
 		ClockOffset:     h.clock.offset,
 		IsClockSkewed:   h.clock.isSkewed(),
 		IsDiskStalled:   h.getLogWriteAge() >= stalledDiskTimeout,
+		IsSlow:          h.isSlow(),
 		IsDraining:      h.isDraining,
 		LogWriteCount:   h.counters.logWriteCount,
 		LogBytes:        h.counters.logBytes,

@@ -46,9 +46,10 @@ type leader struct {
 	// isServing is false during a leadership transfer.
 	isServing bool
 
-	queue     *admission.Queue[*Call]
-	hotKeys   admission.HotKeyTracker[trackedKey]
-	shedCount uint64
+	queue         *admission.Queue[*Call]
+	hotKeys       admission.HotKeyTracker[trackedKey]
+	hotRecipients admission.HotKeyTracker[topology.PlayerID]
+	shedCount     uint64
 
 	limiter           *admission.Limiter[rateKey]
 	congestion        admission.CongestionMeter
@@ -77,6 +78,7 @@ func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 		term:              term,
 		isServing:         true,
 		hotKeys:           admission.HotKeyTracker[trackedKey]{Window: time.Second},
+		hotRecipients:     admission.HotKeyTracker[topology.PlayerID]{Window: time.Second},
 		congestionReports: map[topology.ShardID]congestionReport{},
 		timestamp:         replica.GetTimestamp(),
 		sender:            relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),

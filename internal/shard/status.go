@@ -73,6 +73,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		ClockOffsetMs:       toMilliseconds(hostStatus.ClockOffset),
 		ClockSkewed:         hostStatus.IsClockSkewed,
 		DiskStalled:         hostStatus.IsDiskStalled,
+		Slow:                hostStatus.IsSlow,
 		LogWriteCount:       hostStatus.LogWriteCount,
 		LogBytes:            hostStatus.LogBytes,
 		CheckpointBytes:     hostStatus.CheckpointBytes,
@@ -127,15 +128,26 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	}
 	if leader := e.getLocalLeader(source.Shard); leader != nil {
 		status.QueuedCommandCount, status.ShedCount = uint64(leader.queue.Len()), leader.shedCount
-		for _, hotKey := range leader.hotKeys.ListHotKeys(e.now) {
-			name := strconv.FormatUint(hotKey.Key.value, 10)
-			if !hotKey.Key.isTarget {
-				name = e.world.Regions.FormatPlayer(topology.PlayerID{Region: e.region, Account: hotKey.Key.value})
-			}
-			status.HotKeys = append(status.HotKeys, &sunreachv1.HotKey{Key: name, RequestsPerSecond: hotKey.RequestsPerSecond})
-		}
+		status.HotKeys = e.describeHotKeys(leader)
 	}
 	return status
+}
+
+func (e *Engine) describeHotKeys(source *leader) (described []*sunreachv1.HotKey) {
+	layout := e.world.Regions
+	for _, hotKey := range source.hotKeys.ListHotKeys(e.now) {
+		name := strconv.FormatUint(hotKey.Key.value, 10)
+		if !hotKey.Key.isTarget {
+			name = layout.FormatPlayer(topology.PlayerID{Region: e.region, Account: hotKey.Key.value})
+		}
+		described = append(described, &sunreachv1.HotKey{Key: name, RequestsPerSecond: hotKey.RequestsPerSecond})
+	}
+	for _, hotKey := range source.hotRecipients.ListHotKeys(e.now) {
+		if int(hotKey.Key.Region) < len(layout) { // Commands are counted before they are validated.
+			described = append(described, &sunreachv1.HotKey{Key: layout.FormatPlayer(hotKey.Key), RequestsPerSecond: hotKey.RequestsPerSecond, Recipient: true})
+		}
+	}
+	return described
 }
 
 func (e *Engine) describeOutbox(messages *outbox.Outbox) []*sunreachv1.OutboxStatus {

@@ -42,6 +42,9 @@ func (l *leader) acceptCall(call *Call) {
 	header := command.Peek(call.Command)
 	call.key, call.evidence = header.Key, nil
 	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
+	if header.Operation == command.OperationTransfer {
+		l.hotRecipients.Observe(header.Recipient, l.engine.now)
+	}
 	run := l.replica.PrepareLookup(header)
 	if run == nil && l.isLikelyDuplicate(call) && l.answerDuplicate(call) {
 		return

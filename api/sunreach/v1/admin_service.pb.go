@@ -94,16 +94,18 @@ type NodeStatus struct {
 	// Requests that the node has accepted and not answered.
 	OpenCallCount uint64 `protobuf:"varint,18,opt,name=open_call_count,json=openCallCount,proto3" json:"open_call_count,omitempty"`
 	// This node's wall clock minus that of its cell's majority.
-	ClockOffsetMs     float64 `protobuf:"fixed64,19,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
-	ClockSkewed       bool    `protobuf:"varint,20,opt,name=clock_skewed,json=clockSkewed,proto3" json:"clock_skewed,omitempty"`
-	DiskStalled       bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	LogWriteCount     uint64  `protobuf:"varint,22,opt,name=log_write_count,json=logWriteCount,proto3" json:"log_write_count,omitempty"`
-	LogBytes          uint64  `protobuf:"varint,23,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	CheckpointBytes   uint64  `protobuf:"varint,24,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
-	ElectionCount     uint64  `protobuf:"varint,25,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
-	SnapshotCount     uint64  `protobuf:"varint,26,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
-	PeerSentBytes     uint64  `protobuf:"varint,27,opt,name=peer_sent_bytes,json=peerSentBytes,proto3" json:"peer_sent_bytes,omitempty"`
-	DroppedFrameCount uint64  `protobuf:"varint,28,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
+	ClockOffsetMs float64 `protobuf:"fixed64,19,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	ClockSkewed   bool    `protobuf:"varint,20,opt,name=clock_skewed,json=clockSkewed,proto3" json:"clock_skewed,omitempty"`
+	DiskStalled   bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// The node is slower than the others of its cell, so it avoids leading.
+	Slow              bool   `protobuf:"varint,29,opt,name=slow,proto3" json:"slow,omitempty"`
+	LogWriteCount     uint64 `protobuf:"varint,22,opt,name=log_write_count,json=logWriteCount,proto3" json:"log_write_count,omitempty"`
+	LogBytes          uint64 `protobuf:"varint,23,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	CheckpointBytes   uint64 `protobuf:"varint,24,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
+	ElectionCount     uint64 `protobuf:"varint,25,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
+	SnapshotCount     uint64 `protobuf:"varint,26,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	PeerSentBytes     uint64 `protobuf:"varint,27,opt,name=peer_sent_bytes,json=peerSentBytes,proto3" json:"peer_sent_bytes,omitempty"`
+	DroppedFrameCount uint64 `protobuf:"varint,28,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
 	// The version of the binary.
 	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	// When the process started, in microseconds since the Unix epoch.
@@ -295,6 +297,13 @@ func (x *NodeStatus) GetClockSkewed() bool {
 func (x *NodeStatus) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -711,8 +720,10 @@ type HotKey struct {
 	// A player ID, or the decimal ID of a listing or drop.
 	Key               string  `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	RequestsPerSecond float64 `protobuf:"fixed64,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The requests are transfers to the player, which their senders' shards count.
+	Recipient     bool `protobuf:"varint,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HotKey) Reset() {
@@ -757,6 +768,13 @@ func (x *HotKey) GetRequestsPerSecond() float64 {
 		return x.RequestsPerSecond
 	}
 	return 0
+}
+
+func (x *HotKey) GetRecipient() bool {
+	if x != nil {
+		return x.Recipient
+	}
+	return false
 }
 
 // OutboxStatus counts a shard's unacknowledged messages to one region.
@@ -1363,7 +1381,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"7\n" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
-	"omitTotals\"\xe5\n" +
+	"omitTotals\"\xf9\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
@@ -1391,7 +1409,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x0fopen_call_count\x18\x12 \x01(\x04R\ropenCallCount\x12&\n" +
 	"\x0fclock_offset_ms\x18\x13 \x01(\x01R\rclockOffsetMs\x12!\n" +
 	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12!\n" +
-	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12&\n" +
+	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12\x12\n" +
+	"\x04slow\x18\x1d \x01(\bR\x04slow\x12&\n" +
 	"\x0flog_write_count\x18\x16 \x01(\x04R\rlogWriteCount\x12\x1b\n" +
 	"\tlog_bytes\x18\x17 \x01(\x04R\blogBytes\x12)\n" +
 	"\x10checkpoint_bytes\x18\x18 \x01(\x04R\x0fcheckpointBytes\x12%\n" +
@@ -1436,10 +1455,11 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x05ready\x18\x0f \x01(\bR\x05ready\x12\x16\n" +
 	"\x06placed\x18\x10 \x01(\bR\x06placed\x12$\n" +
 	"\x0elatest_drop_id\x18( \x01(\x04R\flatestDropId\x12/\n" +
-	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\"J\n" +
+	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\"\x95\x01\n" +
+	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +
+	"\trecipient\x18\x03 \x01(\bR\trecipient\"\x95\x01\n" +
 	"\fOutboxStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\fmarket_count\x18\x02 \x01(\x04R\vmarketCount\x12%\n" +

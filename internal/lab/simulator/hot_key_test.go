@@ -41,6 +41,30 @@ func (s *script) sendTransfers(senders []string, bystander string, hotCount int,
 	return refusedCount
 }
 
+func TestStatusListsHotRecipientButNotItsSenders(t *testing.T) {
+	runCase(t, func(s *script) {
+		const senderCount, hotCount = 23, 2
+		var senders []string
+		for index := range uint64(senderCount) {
+			senders = append(senders, s.createPlayer(s.shard, 2000+100*index))
+		}
+		bystander := s.createPlayer(s.shard, 100_000)
+		s.awaitRecovery()
+		s.runFor(2 * time.Second) // Leaders are balanced after the start, and a new leader has no counts.
+		s.sendTransfers(senders, bystander, hotCount, 2100*time.Millisecond)
+		rates := map[string]float64{}
+		for _, replica := range s.findLeader(s.shard).process.engine.GetStatus().Replicas {
+			for _, hotKey := range replica.HotKeys {
+				rates[fmt.Sprintf("%s recipient=%t", hotKey.Key, hotKey.Recipient)] = hotKey.RequestsPerSecond
+			}
+		}
+		// The bystander gets 1,000 transfers/s, and each sender makes 130.
+		if rate := rates[s.receiver+" recipient=true"]; rate < 1500 || rate > 2500 || rates[bystander+" recipient=true"] == 0 || len(rates) != 2 {
+			s.failRun("hot keys = %v, expected the recipients %s with about 2000 requests/s and %s", rates, s.receiver, bystander)
+		}
+	})
+}
+
 func TestTransfersToHotRecipientAreShedOnlyWhileItsShardIsCongested(t *testing.T) {
 	runCase(t, func(s *script) {
 		// 48,000/s exceeds the 30,000/s that each of the region's two shards guarantees.

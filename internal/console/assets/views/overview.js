@@ -118,6 +118,7 @@ function createHotKeysPanel({ hot_keys: hotKeys }) {
     createTable(
       [
         { title: "Key", render: ({ key }) => (key.includes(":") ? createPlayerLink(key) : createIdentifier(key)) },
+        { title: "", render: (hotKey) => (hotKey.is_recipient ? "recipient" : "") },
         { title: "", render: (hotKey) => createBar("info", getRate(hotKey), getRate(hotKeys[0])) },
         { title: "Requests/s", isNumeric: true, render: (hotKey) => formatCompact(getRate(hotKey)) },
       ],
