@@ -7,6 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/topology"
 )
 
@@ -83,6 +84,60 @@ func TestDropDuringPartition(t *testing.T) {
 	w.advanceTime(time.Second)
 	requireEqual(t, "codes after the heal", w.countCodes(keys), "ok:5")
 	requireEqual(t, "sold count", w.getDrop(id).GetSoldCount(), 6)
+}
+
+// No request and no report follows the heal, so only the bucket's timer can move the copies.
+func TestDropDonatesToWaitersAfterHeal(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 2 region_weights {region: 'south' weight: 1}")
+	keys := w.buyDrop(id, 0, 2)
+	w.isolateRegion(2, true)
+	w.advanceTime(time.Minute)
+	requireEqual(t, "codes during the cut", w.countCodes(keys), "pending:2")
+	w.healNetwork()
+	w.advanceTime(time.Second)
+	requireEqual(t, "codes after the heal", w.countCodes(keys), "ok:2")
+}
+
+// The south donates its two copies into an undetected cut, and then has buyers of its own.
+func TestDropSellsExactlyItsStockWhenCutHoldsDonatedCopies(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 4 region_weights {region: 'east' weight: 1} region_weights {region: 'south' weight: 1}")
+	keys := w.buyDrop(id, 0, 4)
+	w.isolateRegion(2, false)
+	w.advanceTime(time.Second)
+	keys = append(keys, w.buyDrop(id, 2, 3)...)
+	w.isolateRegion(2, true)
+	w.advanceTime(time.Minute)
+	requireEqual(t, "codes during the cut", w.countCodes(keys), "ok:2 pending:2 sold_out:3")
+	w.restartLeaders()
+	w.healNetwork()
+	w.advanceTime(time.Second)
+	requireEqual(t, "codes after the heal", w.countCodes(keys), "ok:4 sold_out:3")
+	requireEqual(t, "state", w.getDrop(id).GetState(), "sold_out")
+}
+
+// The invalid requests precede the funded ones in the log of a shard that has no bucket.
+func TestUnfundedPlayersAndRepeatedClicksNeverReachTheBucket(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 3 region_weights {region: 'west' weight: 1}")
+	bucket := topology.ShardID(w.getDrop(id).GetBuckets()[1].GetShard())
+	shard := topology.NewShardID(1, 1-bucket.Index())
+	unfunded, clicker := w.addPlayer(shard, 99), w.addPlayer(shard, 10_000)
+	buyers := []string{w.addPlayer(shard, 100), w.addPlayer(shard, 100)}
+	_, previousSequence := w.byID[shard].leader.state.Outbox().GetRange(bucket, outbox.LaneMarket)
+	var invalidKeys, buyerKeys []command.KeyID
+	for range 50 {
+		invalidKeys = append(invalidKeys, w.queueWrite(unfunded, w.newKey(), buyDropFormat, id), w.queueWrite(clicker, w.newKey(), buyDropFormat, id))
+	}
+	for _, buyer := range buyers {
+		buyerKeys = append(buyerKeys, w.queueWrite(buyer, w.newKey(), buyDropFormat, id))
+	}
+	w.runUntilIdle()
+	requireEqual(t, "codes of the unfunded player and the clicks", w.countCodes(invalidKeys), "insufficient_funds:50 ok:1 player_limit:49")
+	requireEqual(t, "codes of the other buyers", w.countCodes(buyerKeys), "ok:2")
+	_, lastSequence := w.byID[shard].leader.state.Outbox().GetRange(bucket, outbox.LaneMarket)
+	requireEqual(t, "messages to the bucket", lastSequence-previousSequence, 3)
 }
 
 // The drop is created while the west is isolated. After the heal, its definition

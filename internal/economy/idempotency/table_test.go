@@ -343,21 +343,23 @@ func measureHeapBytes() int {
 }
 
 func TestMemoryIsBoundedUnderSustainedLoad(t *testing.T) {
-	random, table := rand.New(rand.NewPCG(1, 2)), New()
-	table.limits.generationKeyCount, table.limits.epochKeyCount = 50_000, 5000
-	makeKey := func(now hlc.Timestamp) command.KeyID {
-		if random.IntN(10) == 0 {
-			return makeOpaqueKey(random)
+	for _, opaquePercent := range []int{10, 100} {
+		random, table := rand.New(rand.NewPCG(1, 2)), New()
+		table.limits.generationKeyCount, table.limits.epochKeyCount = 50_000, 5000
+		makeKey := func(now hlc.Timestamp) command.KeyID {
+			if random.IntN(100) < opaquePercent {
+				return makeOpaqueKey(random)
+			}
+			return makeTimedKey(now, random)
 		}
-		return makeTimedKey(now, random)
+		initialBytes := measureHeapBytes()
+		runLoad(table, testStart, 600_000, makeKey)
+		// Keeping every key would take over 25 MB.
+		if heapBytes := measureHeapBytes() - initialBytes; heapBytes > 6<<20 {
+			t.Errorf("with opaque_percent=%d, the table uses %d bytes, expected at most 6 MiB for 60,000 keys", opaquePercent, heapBytes)
+		}
+		runtime.KeepAlive(table)
 	}
-	initialBytes := measureHeapBytes()
-	runLoad(table, testStart, 600_000, makeKey)
-	// Keeping every key would take over 25 MB.
-	if heapBytes := measureHeapBytes() - initialBytes; heapBytes > 6<<20 {
-		t.Errorf("the table uses %d bytes, expected at most 6 MiB for 60,000 keys", heapBytes)
-	}
-	runtime.KeepAlive(table)
 }
 
 func FuzzStoredRecords(f *testing.F) {

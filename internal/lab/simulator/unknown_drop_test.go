@@ -34,10 +34,14 @@ func (s *script) requireListingRead(id uint64, expectedCode string) {
 	}
 }
 
+func newDropQuery(id uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
+}
+
 // requireDrop creates a drop in the first region. The auctions with an odd index are in the second.
 func (s *script) requireDrop() (id uint64, auctions []uint64) {
 	id = s.requireWrite(s.sender, dropCreation).Id
-	_, response := s.executeRead(s.shard, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}})
+	_, response := s.executeRead(s.shard, newDropQuery(id))
 	return id, response.GetDrop().GetAuctionListingIds()
 }
 
@@ -65,22 +69,28 @@ func TestDropCreatedDuringCutIsNeverReportedMissing(t *testing.T) {
 	})
 }
 
-// A client predicts the next drop's ID, and so has it before the broadcast arrives.
+// The client has the IDs at the instant of the creator's commit, before the broadcast arrives.
 func TestRequestAheadOfDropBroadcastIsRefusedAndThenSucceeds(t *testing.T) {
 	runCase(t, func(s *script) {
 		remoteShard := topology.NewShardID(1, 0)
 		remote := s.createPlayer(remoteShard, 2000)
-		previousID, _ := s.requireDrop()
 		s.awaitRecovery()
-		creator := s.findLeader(s.shard)
+		creator, entry := s.findLeader(s.shard), s.findLeader(remoteShard)
 		s.startWrite(write{request: s.newRequest(s.sender, dropCreation), entry: creator})
+		var drop *sunreachv1.Drop
 		s.runUntil(s.now+recoveryTimeout, func() bool {
-			id, _ := creator.process.engine.GetState(s.shard).FindLatestDrop(s.getWallTime())
-			return id != previousID
+			state := creator.process.engine.GetState(s.shard)
+			id, _ := state.FindLatestDrop(s.getWallTime())
+			response, _ := state.Query(newDropQuery(id))
+			drop = response.GetDrop()
+			return drop != nil
 		})
-		first := s.beginAttempt(write{request: s.newRequest(remote, buyDropFormat, previousID+1), entry: s.findLeader(remoteShard)})
-		s.requireOutcome(first, outcomeRefused, "unavailable")
-		s.requireGold(remote, 900)
+		purchase := s.beginAttempt(write{request: s.newRequest(remote, buyDropFormat, drop.DropId), entry: entry})
+		bid := s.beginAttempt(write{request: s.newRequest(remote, dropBidFormat, drop.AuctionListingIds[1]), entry: entry})
+		s.requireListingRead(drop.AuctionListingIds[1], "unavailable")
+		s.requireOutcome(purchase, outcomeRefused, "unavailable")
+		s.requireOutcome(bid, outcomeRefused, "unavailable")
+		s.requireGold(remote, 890)
 	})
 }
 

@@ -1,0 +1,95 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/shard"
+	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/transport"
+)
+
+// The cut keeps the bid pending. It is not detected yet, so nodes still send into it.
+func TestDuplicatesOfPendingKeySendNothingBetweenRegions(t *testing.T) {
+	runCase(t, func(s *script) {
+		const duplicateCount, duration = 1500, 300 * time.Millisecond
+		remoteShard := topology.NewShardID(1, 0)
+		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
+		s.awaitRecovery()
+		heal, entries := s.cutRegions(), s.listShardMachines(remoteShard)
+		bid := write{request: s.newRequest(remote, `bid{listing_id:%d currency:"gold" amount:50}`, auction), entry: entries[0], wait: time.Millisecond}
+		s.requireOutcome(s.beginAttempt(bid), outcomePending, "")
+
+		sentBytes := 0
+		s.network.onFrame = func(from, to *machine, _ transport.Class, frame []byte) {
+			if from.region == remoteShard.Region() && to.region != from.region {
+				sentBytes += len(frame)
+			}
+		}
+		s.runFor(duration)
+		idleBytes := sentBytes
+		var duplicates []*firstAttempt
+		for sentBytes, bid.isRepeat = 0, true; len(duplicates) < duplicateCount; {
+			bid.entry = entries[len(duplicates)%len(entries)]
+			duplicates = append(duplicates, s.beginAttempt(bid))
+		}
+		// Pings and probes vary between two periods by less than one byte per duplicate.
+		if s.runFor(duration); sentBytes >= idleBytes+duplicateCount {
+			s.failRun("sent_bytes=%d with duplicate_count=%d, and %d without duplicates", sentBytes, duplicateCount, idleBytes)
+		}
+		if messageCount := entries[0].process.engine.GetState(remoteShard).Outbox().Len(); messageCount != 1 {
+			s.failRun("the outbox has message_count=%d, expected only the first request", messageCount)
+		}
+		for _, duplicate := range duplicates {
+			s.requireOutcome(duplicate, outcomePending, "")
+		}
+		heal()
+		s.requireGold(remote, 950)
+	})
+}
+
+// sendAbandonedWrite makes one attempt for a client that never reads the response.
+func (s *script) sendAbandonedWrite(entry *machine, request *sunreachv1.WriteRequest) {
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog}
+	translated, failure := translator.TranslateWrite(request)
+	if failure != nil {
+		s.failRun("request {%v} is invalid: %v", request, failure)
+	}
+	s.writer.RecordWrite(request, nil, history.Call{Invoked: s.getWallTime(), Completed: s.getWallTime()})
+	s.sendCall(entry, &shard.Call{Shard: s.world.Regions.GetPlayerShard(translated.Player), Command: translated.Append(nil)}, func(*shard.Call) {})
+}
+
+// The game server dies with grants committed, in flight and unsent, and the
+// shard's leader with it. The first events' keys leave memory before the replay.
+func TestRestartedGameServerGrantsEachEventOnce(t *testing.T) {
+	runCase(t, func(s *script) {
+		const eventCount, committedCount, sentCount = 30, 10, 20
+		leader, firstEventTime := s.getCell()[0], s.getWallTime().Add(-58*time.Second)
+		newGrant := func(index int) *sunreachv1.WriteRequest {
+			request := s.newRequest(s.sender, `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`)
+			request.IdempotencyKey = client.DeriveKey(firstEventTime.Add(time.Duration(index)*time.Second).Time(), fmt.Sprint("event-", index))
+			return request
+		}
+		for index := range sentCount {
+			if index == committedCount {
+				s.runFor(time.Second)
+				s.requireGold(s.sender, 1000+committedCount)
+				leader = s.findLeader(s.shard)
+			}
+			s.sendAbandonedWrite(leader, newGrant(index))
+		}
+		s.runFor(2 * time.Millisecond)
+		restart := s.killNode(leader)
+		s.runFor(5 * time.Second)
+		restart()
+		for index := range eventCount {
+			s.startWrite(write{request: newGrant(index), isRepeat: index < sentCount})
+		}
+		s.requireGold(s.sender, 1000+eventCount)
+	})
+}
