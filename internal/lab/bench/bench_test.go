@@ -81,7 +81,7 @@ func TestEveryKindOfTrafficIsSafeUnderFaults(t *testing.T) {
 		"valid", "violation_count", "writes_per_second", "reads_per_second", "writes_per_cpu_second", "write_p99_ms", "bystander_p99_ms",
 		"remote_excess_p99_ms", "delivery_excess_p99_ms", "drop_request_count", "drop_stock_count", "drop_sold_count", "drop_result_p99_ms",
 		"hot_requests_per_second", "hot_owner_requests_per_second", "duplicate_attempt_count", "backlog_transfer_count", "drain_seconds",
-		"fault_count", "failover_max_ms", "search_lag_p99_ms", "leaderboard_lag_max_ms", "peak_rss_bytes",
+		"fault_count", "failover_max_ms", "search_lag_p99_ms", "leaderboard_lag_max_ms", "peak_rss_bytes", "cut_detection_max_ms",
 	} {
 		if !strings.Contains(string(encoded), `"`+key+`":`) {
 			t.Errorf("the report lacks key %s", key)
@@ -106,6 +106,16 @@ func TestStepsAndSlowRequestsFollowTheLatencyLimit(t *testing.T) {
 		if len(window.SlowOperations) == 0 || len(window.SlowShards) == 0 || len(window.SlowNodes) == 0 || window.Regions["europe"].WriteP99 == 0 {
 			t.Errorf("second %d has detail %+v, expected slow operations, shards and nodes, and europe's p99", window.Second, window.WindowDetail)
 		}
+	}
+}
+
+func TestCutWithoutRefusalsExceedsTheDetectionLimit(t *testing.T) {
+	// The cut is declared and never injected, so the nodes accept purchases until its end.
+	report, err := bench.Run(t.Context(), bench.Options{Cluster: startWorld(t), Scenario: loadScenario(t, "testdata/small.toml",
+		"duration=5s", "faults=[{kind='cut', link=['europe', 'oceania'], at='500ms', duration='4s', external=true}]")})
+	requireSafe(t, report, err)
+	if report.CutDetectionMax == nil || *report.CutDetectionMax <= 2000 {
+		t.Errorf("cut_detection_max_ms is %s, expected over 2000 ms", bench.FormatOptionalTime(report.CutDetectionMax))
 	}
 }
 

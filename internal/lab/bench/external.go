@@ -38,7 +38,7 @@ func (f *faultRunner) observeFault(ctx context.Context, declared scenario.Fault)
 		endOutages := f.startOutages(fault, start)
 		f.clock.SleepUntil(ctx, fault.end)
 		endOutages()
-		if f.Part.Index == 0 && fault.Kind != scenario.FaultDegrade && fault.Kind != scenario.FaultFlap {
+		if f.Part.Index == 0 && fault.Kind.IsCut() {
 			f.checkUnreachable(fault, start, fault.end)
 		}
 	}

@@ -90,6 +90,8 @@ func (f figures) addLatencies() {
 	f.report.DeliveryExcessP99 = getQuantile(measure.DeliveryExcess, 0.99)
 	f.report.HealedLinkExcessP99 = getQuantile(measure.HealedLinkExcess, 0.99)
 	f.report.UnreachableRefusalP99 = getQuantile(measure.UnreachableRefusal, 0.99)
+	f.report.CutDetectionMax = getQuantile(measure.CutDetection, 1)
+	f.report.HealedLinkFirstPurchase = getQuantile(measure.HealedLinkPurchase, 0)
 	f.report.SearchP99 = getQuantile(measure.Search, 0.99)
 	f.report.SearchLagP99 = getQuantile(measure.SearchLag, 0.99)
 	f.report.LeaderboardLagMax = getQuantile(measure.LeaderboardLag, 1)

@@ -147,7 +147,7 @@ func (f *faultRunner) injectLinkFault(ctx context.Context, fault *activeFault) e
 func (f *faultRunner) startOutages(fault *activeFault, start time.Duration) (endOutages func()) {
 	var enders []func(time.Duration)
 	for _, link := range fault.links {
-		enders = append(enders, f.timeline.StartOutage(link[0], link[1], start))
+		enders = append(enders, f.timeline.StartOutage(link[0], link[1], start, fault.Kind.IsCut()))
 	}
 	return func() {
 		for _, endOutage := range enders {

@@ -51,16 +51,18 @@ type Report struct {
 	BaselineP99  *float64 `json:"baseline_p99_ms,omitempty"`
 	BystanderP99 *float64 `json:"bystander_p99_ms,omitempty"`
 	// BystanderWorst names the series and window that had BystanderP99.
-	BystanderWorst        string   `json:"bystander_worst,omitempty"`
-	HotShardBaselineP99   *float64 `json:"hot_shard_baseline_p99_ms,omitempty"`
-	HotShardP99           *float64 `json:"hot_shard_p99_ms,omitempty"`
-	RemoteExcessP99       *float64 `json:"remote_excess_p99_ms,omitempty"`
-	DeliveryExcessP99     *float64 `json:"delivery_excess_p99_ms,omitempty"`
-	HealedLinkExcessP99   *float64 `json:"healed_link_excess_p99_ms,omitempty"`
-	UnreachableRefusalP99 *float64 `json:"unreachable_refusal_p99_ms,omitempty"`
-	SearchP99             *float64 `json:"search_p99_ms,omitempty"`
-	SearchLagP99          *float64 `json:"search_lag_p99_ms,omitempty"`
-	LeaderboardLagMax     *float64 `json:"leaderboard_lag_max_ms,omitempty"`
+	BystanderWorst          string   `json:"bystander_worst,omitempty"`
+	HotShardBaselineP99     *float64 `json:"hot_shard_baseline_p99_ms,omitempty"`
+	HotShardP99             *float64 `json:"hot_shard_p99_ms,omitempty"`
+	RemoteExcessP99         *float64 `json:"remote_excess_p99_ms,omitempty"`
+	DeliveryExcessP99       *float64 `json:"delivery_excess_p99_ms,omitempty"`
+	HealedLinkExcessP99     *float64 `json:"healed_link_excess_p99_ms,omitempty"`
+	UnreachableRefusalP99   *float64 `json:"unreachable_refusal_p99_ms,omitempty"`
+	CutDetectionMax         *float64 `json:"cut_detection_max_ms,omitempty"`
+	HealedLinkFirstPurchase *float64 `json:"healed_link_first_purchase_ms,omitempty"`
+	SearchP99               *float64 `json:"search_p99_ms,omitempty"`
+	SearchLagP99            *float64 `json:"search_lag_p99_ms,omitempty"`
+	LeaderboardLagMax       *float64 `json:"leaderboard_lag_max_ms,omitempty"`
 
 	// LatencyLimit decides which steps are sustained, and which requests are slow.
 	LatencyLimit float64 `json:"latency_limit_ms"`

@@ -91,7 +91,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	addRow("Duplicate attempts", "%s", formatCount(r.DuplicateAttemptCount))
 	if r.FaultCount > 0 {
 		addRow("Faults", "%d: %s", r.FaultCount, formatCounts(r.FaultCounts))
-		addRow("", "%s", formatFigures(figure{"longest failover", r.FailoverMax}, figure{"region_unreachable p99", r.UnreachableRefusalP99}))
+		addRow("", "%s", formatFigures(figure{"longest failover", r.FailoverMax}))
+		addRow("", "%s", formatFigures(figure{"longest cut detection", r.CutDetectionMax},
+			figure{"region_unreachable p99", r.UnreachableRefusalP99}, figure{"first purchase after a heal", r.HealedLinkFirstPurchase}))
 	}
 	addRow("Results", "%s", formatCounts(r.sumResults()))
 	addRow("Generator", "%s cores, send lag p99 %s, valid: %t", strings.Trim(fmt.Sprintf("%.1f", r.GeneratorCores), "[]"), formatMilliseconds(r.SendLagP99), r.Valid)

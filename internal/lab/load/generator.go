@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,6 +77,9 @@ type Generator struct {
 	clientGroups [][]*worker
 	// scheduleEnd is the time after which the current phase starts no new request.
 	scheduleEnd time.Duration
+	// remotePurchases maps the *client.Call of each remote buy or bid to its
+	// measure.Route, for as long as all of its attempts have been refused.
+	remotePurchases sync.Map
 }
 
 // NewGenerator plans the traffic and connects this part's clients.

@@ -138,7 +138,7 @@ func (w *worker) sendFirstCall(r *request) {
 	if r.cursor = w.emittingCursor; r.cursor != nil {
 		r.cursor.outstandingCount++
 	}
-	w.sendCall(r, roleFirst)
+	w.trackRemotePurchase(w.sendCall(r, roleFirst))
 }
 
 func (w *worker) sendCall(r *request, role callRole) *call {
@@ -194,6 +194,9 @@ func (w *worker) completeCall(c *call) {
 	}
 	if c.role == roleFirst {
 		r.route.Node = topology.NodeID(c.FirstNode)
+		if w.isRemotePurchase(r) {
+			w.remotePurchases.Delete(&c.Call)
+		}
 		if r.class < classPoll {
 			w.measurements.RecordLatency(measure.SendLag, int(w.region), r.scheduled, c.invoked-r.scheduled)
 		}

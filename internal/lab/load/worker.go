@@ -192,12 +192,3 @@ func (w *worker) checkProgress(now time.Duration) (isDone bool, err error) {
 func (w *worker) addTimer(at time.Duration, run func()) { heap.Push(&w.timers, timer{at, run}) }
 
 func (w *worker) drawChance(share float64) bool { return drawChance(w.random, share) }
-
-// observeAttempt times refusals, which the client's retries would otherwise hide.
-func (w *worker) observeAttempt(_ *client.Call, attempt client.Attempt) {
-	if attempt.Code == "region_unreachable" {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.measurements.RecordLatency(measure.UnreachableRefusal, 0, w.clock.Now()-attempt.Duration, attempt.Duration)
-	}
-}

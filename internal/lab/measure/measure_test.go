@@ -143,7 +143,7 @@ func TestNodeFaultExemptsOnlyItsRequestsForOneSecond(t *testing.T) {
 
 func TestLinkStateFollowsOutages(t *testing.T) {
 	var timeline Timeline
-	endOutage := timeline.StartOutage(4, 2, 10*time.Second)
+	endOutage := timeline.StartOutage(4, 2, 10*time.Second, true)
 	if state := timeline.GetLinkState(2, 4, time.Hour, time.Hour); state != LinkDisturbed {
 		t.Errorf("state during an open outage = %d, expected LinkDisturbed", state)
 	}

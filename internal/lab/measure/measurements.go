@@ -34,6 +34,10 @@ const (
 	HealedLinkExcess
 	// UnreachableRefusal is an attempt that got region_unreachable.
 	UnreachableRefusal
+	// CutDetection is the time from a cut to an attempt across it that was not promptly refused.
+	CutDetection
+	// HealedLinkPurchase is the time from a heal to the ok of a buy or bid that was sent after it.
+	HealedLinkPurchase
 	// SearchLag is the time until a new listing is found in another region.
 	SearchLag
 	// LeaderboardLag is the time until a new balance is ranked in another region.

@@ -23,7 +23,11 @@ type NodeFault struct {
 }
 
 // Outage is an interval in which a link was cut or degraded. End is Infinite until it ends.
-type Outage struct{ Start, End time.Duration }
+type Outage struct {
+	Start, End time.Duration
+	// IsCut is set if no packet made a round trip during the whole interval.
+	IsCut bool
+}
 
 // Route is the node that a request was first sent to, and the shards that it needs.
 type Route struct {
@@ -61,12 +65,12 @@ func (t *Timeline) AddNodeFault(fault NodeFault) {
 }
 
 // StartOutage records an outage between two regions, and returns the function that ends it.
-func (t *Timeline) StartOutage(first, second topology.RegionID, start time.Duration) (endOutage func(end time.Duration)) {
+func (t *Timeline) StartOutage(first, second topology.RegionID, start time.Duration, isCut bool) (endOutage func(end time.Duration)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	outages := t.getOutages(first, second)
 	index := len(*outages)
-	*outages = append(*outages, Outage{start, Infinite})
+	*outages = append(*outages, Outage{start, Infinite, isCut})
 	return func(end time.Duration) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -89,6 +93,18 @@ func (t *Timeline) FindHeal(first, second topology.RegionID, during time.Duratio
 		}
 	}
 	return during
+}
+
+// FindLatestCut returns the last cut between two regions that started at or before the given time.
+func (t *Timeline) FindLatestCut(first, second topology.RegionID, at time.Duration) (cut Outage, found bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, outage := range slices.Backward(*t.getOutages(first, second)) {
+		if outage.IsCut && outage.Start <= at {
+			return outage, true
+		}
+	}
+	return Outage{}, false
 }
 
 // GetLinkState returns the state of a link for a request that lasted from scheduled to completed.

@@ -63,6 +63,11 @@ var (
 // IsNodeFault reports whether the kind targets nodes rather than links.
 func (k FaultKind) IsNodeFault() bool { return slices.Contains(nodeFaultKinds, k) }
 
+// IsCut reports whether the kind disconnects regions for its whole duration.
+func (k FaultKind) IsCut() bool {
+	return k == FaultCut || k == FaultCutOneWay || k == FaultIsolateRegion
+}
+
 // The values of Fault.Node that select a node when the fault starts.
 const (
 	// NodeBusiest is the node that used the most CPU in the last second.

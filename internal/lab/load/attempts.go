@@ -1,0 +1,65 @@
+package load
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/topology"
+)
+
+// maxRefusalLatency is the latency limit of a request that its home region decides.
+const maxRefusalLatency = 150 * time.Millisecond
+
+func (w *worker) isRemotePurchase(r *request) bool {
+	return r.class == classBystander && r.player.Region == w.region && r.route.OwnerShard.Region() != w.region &&
+		(r.write.GetBuy() != nil || r.write.GetBid() != nil)
+}
+
+func (w *worker) trackRemotePurchase(first *call) {
+	if w.isRemotePurchase(first.request) {
+		w.remotePurchases.Store(&first.Call, first.request.route)
+	}
+}
+
+// observeAttempt times what the client's retries would otherwise hide. It runs
+// on the client's goroutines.
+func (w *worker) observeAttempt(c *client.Call, attempt client.Attempt) {
+	if attempt.Code == "region_unreachable" {
+		w.mutex.Lock()
+		w.measurements.RecordLatency(measure.UnreachableRefusal, 0, w.clock.Now()-attempt.Duration, attempt.Duration)
+		w.mutex.Unlock()
+	}
+	if c.Write.GetBuy() == nil && c.Write.GetBid() == nil {
+		return
+	}
+	if route, found := w.remotePurchases.Load(c); found {
+		// The later attempts of a request in flight wait for the heal.
+		if attempt.Outcome != sunreachv1.Outcome_OUTCOME_REFUSED {
+			w.remotePurchases.Delete(c)
+		}
+		w.timePurchaseAttempt(route.(measure.Route), attempt, w.clock.Now())
+	}
+}
+
+// timePurchaseAttempt relates an attempt that ended at now to the latest cut of its link.
+func (w *worker) timePurchaseAttempt(route measure.Route, attempt client.Attempt, now time.Duration) {
+	sentAt := now - attempt.Duration
+	cut, found := w.timeline.FindLatestCut(route.HomeShard.Region(), route.OwnerShard.Region(), sentAt)
+	if !found {
+		return
+	}
+	route.Node = topology.NodeID(attempt.Node)
+	countedLatency := now - w.timeline.GetCountedStart(route, sentAt, now)
+	isDeclined := attempt.Outcome == sunreachv1.Outcome_OUTCOME_REFUSED || attempt.Outcome == sunreachv1.Outcome_OUTCOME_REJECTED
+	isPrompt := countedLatency < 0 || isDeclined && countedLatency <= maxRefusalLatency
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case sentAt < cut.End && !isPrompt:
+		w.measurements.RecordLatency(measure.CutDetection, 0, sentAt, sentAt-cut.Start)
+	case sentAt >= cut.End && attempt.Outcome == sunreachv1.Outcome_OUTCOME_OK:
+		w.measurements.RecordLatency(measure.HealedLinkPurchase, 0, sentAt, now-cut.End)
+	}
+}
