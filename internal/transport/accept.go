@@ -31,6 +31,13 @@ func (t *Transport) serveAccepted(accepted *connection) {
 	stopAbort := context.AfterFunc(t.context, accepted.abort)
 	remote, class, err := t.acceptHandshake(accepted)
 	stopAbort()
+	if err == nil && class == classSpare {
+		var spare *spareSession
+		if spare, err = accepted.detachSession(); err == nil {
+			remote.spares.accepted.Store(spare)
+			return
+		}
+	}
 	switch {
 	case err != nil:
 		if !isConnectionReset(err) && t.context.Err() == nil {

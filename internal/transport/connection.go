@@ -54,6 +54,8 @@ type connection struct {
 	net.Conn
 	socket   *bufferedSocket
 	openedAt time.Time
+	// hasSpareSession is set if the connection continues a spare session.
+	hasSpareSession bool
 	// isEstablished is set once the peer's hello has been accepted.
 	isEstablished atomic.Bool
 }
@@ -72,7 +74,7 @@ func (c *connection) abort() { _ = c.Close() }
 func (c *connection) startClientTLS(base *tls.Config, serverName string) error {
 	config := base.Clone()
 	config.ServerName = serverName
-	secured := tls.Client(c.socket, config)
+	secured := tls.Client(&socketHandle{c.socket}, config)
 	c.Conn = secured
 	return secured.Handshake()
 }
@@ -81,7 +83,7 @@ func (c *connection) startServerTLS(base *tls.Config) error {
 	config := base.Clone()
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.SessionTicketsDisabled = true
-	secured := tls.Server(c.socket, config)
+	secured := tls.Server(&socketHandle{c.socket}, config)
 	c.Conn = secured
 	return secured.Handshake()
 }

@@ -63,6 +63,9 @@ func (l *link) openSocket(ctx context.Context) (*connection, error) {
 			return nil, ctx.Err()
 		case attempt := <-attempts:
 			if attempt.err == nil && !attempt.isFirst {
+				if l.class == ClassLive {
+					l.transport.continueDialedSession(attempt.socket, l.peer)
+				}
 				l.transport.config.Handler.OnPathRestored(l.peer.id, l.class)
 			}
 			return attempt.socket, attempt.err

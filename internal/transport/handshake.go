@@ -61,7 +61,7 @@ func (t *Transport) validateHello(message hello) error {
 			errIncompatiblePeer, message.Epoch, t.epoch)
 	case message.To != t.config.Node:
 		return fmt.Errorf("%w: destination node %d is not this node %d", errIncompatiblePeer, message.To, t.config.Node)
-	case message.Class > classStream:
+	case message.Class > classSpare:
 		return fmt.Errorf("%w: class=%d is unknown", errIncompatiblePeer, message.Class)
 	}
 	return nil
@@ -73,7 +73,7 @@ func (t *Transport) validateHello(message hello) error {
 func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remote *peer, class Class) error {
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err := dialed.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err == nil && t.config.TLS != nil {
+	if err == nil && t.config.TLS != nil && !dialed.hasSpareSession {
 		err = dialed.startClientTLS(t.config.TLS, GetCertificateName(remote.id))
 	}
 	if !stopAbort() {
@@ -86,6 +86,23 @@ func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remo
 		dialed.abort()
 	}
 	return err
+}
+
+// dialConnection makes one connection attempt, and waits for the end of the handshake.
+func (t *Transport) dialConnection(ctx context.Context, remote *peer, class Class) (*connection, error) {
+	dialed, err := t.connectSocket(ctx, remote)
+	if err == nil {
+		err = t.startHandshake(ctx, dialed, remote, class)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("dial node %d: %w", remote.id, err)
+	}
+	defer context.AfterFunc(ctx, dialed.abort)()
+	if err := t.readHelloReply(dialed, remote); err != nil {
+		dialed.abort()
+		return nil, fmt.Errorf("handshake with node %d: %w", remote.id, err)
+	}
+	return dialed, nil
 }
 
 // readHelloReply completes the dialer's side of the handshake.
@@ -111,7 +128,7 @@ func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
 		return nil, 0, err
 	}
 	if t.config.TLS != nil {
-		if err := current.startServerTLS(t.config.TLS); err != nil {
+		if err := t.acceptSession(current); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -192,6 +192,9 @@ func (l *link) serveConnection(current *connection) {
 			return
 		}
 	}
+	if l.class == ClassLive && l.peer.keepsSpareSession {
+		l.peer.spares.needsRenewal.Store(true)
+	}
 	l.removeConnection(current, l.deliverFrames(current))
 }
 
@@ -212,8 +215,13 @@ func (l *link) removeConnection(failed *connection, err error) {
 	// A running peer also closes a connection, when it finds the path silent.
 	// Only the answer to a new dial shows whether its process has ended.
 	isEstablished := failed.isEstablished.Load()
-	l.reportFailure(err, !isEstablished && isConnectionReset(err))
-	if isEstablished {
+	isRejected := !isEstablished && isConnectionReset(err)
+	l.reportFailure(err, isRejected && !failed.hasSpareSession)
+	if isRejected && failed.hasSpareSession {
+		// The peer has restarted and lost the session, and the frames that used it.
+		l.transport.config.Handler.OnPathRestored(l.peer.id, l.class)
+	}
+	if isEstablished || failed.hasSpareSession {
 		l.enqueueKeepalive()
 	}
 }

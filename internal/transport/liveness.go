@@ -79,6 +79,7 @@ func (t *Transport) monitorLinks() {
 			for class := range remote.links {
 				remote.links[class].checkLiveness()
 			}
+			t.renewSpareSession(remote)
 		}
 	}
 }

@@ -17,17 +17,9 @@ func (t *Transport) DialStream(ctx context.Context, node topology.NodeID) (net.C
 	if remote == nil {
 		return nil, fmt.Errorf("node %d is not in the topology", node)
 	}
-	stream, err := t.connectSocket(ctx, remote)
-	if err == nil {
-		err = t.startHandshake(ctx, stream, remote, classStream)
-	}
+	stream, err := t.dialConnection(ctx, remote, classStream)
 	if err != nil {
-		return nil, fmt.Errorf("dial node %d: %w", node, err)
-	}
-	defer context.AfterFunc(ctx, stream.abort)()
-	if err := t.readHelloReply(stream, remote); err != nil {
-		stream.abort()
-		return nil, fmt.Errorf("handshake with node %d: %w", node, err)
+		return nil, err
 	}
 	return stream, nil
 }

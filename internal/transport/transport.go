@@ -34,6 +34,8 @@ const (
 	frameClassCount = 3
 	// classStream marks a connection opened by DialStream.
 	classStream Class = frameClassCount
+	// classSpare marks a connection that only prepares a spare session.
+	classSpare = classStream + 1
 )
 
 const (
@@ -64,7 +66,7 @@ type Handler interface {
 	// once when an established one closes. A timeout is not reported.
 	OnConnectionReset(node topology.NodeID)
 	// OnPathRestored reports that node has answered a connection attempt after it
-	// left an earlier one unanswered. Frames sent from now on follow the handshake.
+	// left an earlier one unanswered. Frames sent from now on use the new connection.
 	OnPathRestored(node topology.NodeID, class Class)
 }
 
@@ -114,14 +116,16 @@ type Transport struct {
 
 // peer is the state for one remote node at one address.
 type peer struct {
-	id              topology.NodeID
-	address         string
-	hasProxy        bool
-	connectInterval time.Duration
+	id                topology.NodeID
+	address           string
+	hasProxy          bool
+	keepsSpareSession bool
+	connectInterval   time.Duration
 	// context ends when the node leaves the world or the Transport closes.
 	context context.Context
 	cancel  context.CancelFunc
 	links   [frameClassCount]link
+	spares  spareSessions
 }
 
 // New returns a Transport that is accepting connections.
@@ -168,7 +172,7 @@ func (t *Transport) newPeer(node topology.Node, isRemoteRegion bool) *peer {
 		hasProxy: proxy.Address != "" && (isRemoteRegion || proxy.IncludeOwnRegion),
 	}
 	if isRemoteRegion {
-		remote.connectInterval = interRegionConnectInterval
+		remote.connectInterval, remote.keepsSpareSession = interRegionConnectInterval, t.config.TLS != nil
 	}
 	remote.context, remote.cancel = context.WithCancel(t.context)
 	for class := range remote.links {

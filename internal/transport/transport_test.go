@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,6 +33,7 @@ type endpoint struct {
 	frames                        chan receivedFrame
 	resetCount, restoredPathCount atomic.Int64
 	closing                       chan struct{}
+	stop                          func()
 }
 
 func (e *endpoint) OnFrame(from topology.NodeID, class transport.Class, frame []byte) {
@@ -85,19 +87,20 @@ func newNetwork(t testing.TB) *network {
 	return n
 }
 
+func startEndpoint(t testing.TB, config transport.Config) *endpoint {
+	started := &endpoint{frames: make(chan receivedFrame), closing: make(chan struct{})}
+	config.Handler = started
+	started.Transport = transport.New(config)
+	started.stop = sync.OnceFunc(func() {
+		close(started.closing)
+		_ = started.Close()
+	})
+	t.Cleanup(started.stop)
+	return started
+}
+
 func (n *network) startEndpoints(t testing.TB) (first, second *endpoint) {
-	var endpoints [2]*endpoint
-	for index, config := range n.configs {
-		started := &endpoint{frames: make(chan receivedFrame), closing: make(chan struct{})}
-		config.Handler = started
-		started.Transport = transport.New(config)
-		t.Cleanup(func() {
-			close(started.closing)
-			_ = started.Close()
-		})
-		endpoints[index] = started
-	}
-	return endpoints[0], endpoints[1]
+	return startEndpoint(t, n.configs[0]), startEndpoint(t, n.configs[1])
 }
 
 // sendUntil sends frames to node 2 until condition holds.
