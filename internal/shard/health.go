@@ -17,6 +17,9 @@ import (
 // ready for a request: no direct peer goes two intervals without a frame.
 const keepaliveInterval = 10 * time.Second
 
+// ticksPerUnreachableFrame keeps a frame queued for each direct peer across a cut.
+const ticksPerUnreachableFrame = 3
+
 // checkHealth runs once per tick.
 func (e *Engine) checkHealth() {
 	e.health.Tick(e.now, func(node topology.NodeID, ping relay.Ping) {
@@ -26,6 +29,22 @@ func (e *Engine) checkHealth() {
 	e.unreachable = e.health.GetUnreachableRegions(e.now)
 	e.updateGateways()
 	e.sendKeepalives()
+	e.probeUnreachablePeers()
+}
+
+// probeUnreachablePeers makes the transport redial every direct peer of an
+// unreachable region. A connection with little traffic would otherwise stay open,
+// and be in TCP's backoff when the heal has made its region reachable.
+func (e *Engine) probeUnreachablePeers() {
+	if e.unreachable == 0 || e.keepaliveTickCount%ticksPerUnreachableFrame != 0 {
+		return
+	}
+	for _, to := range e.directPeers {
+		if e.unreachable.Contains(to.cell.Region) {
+			e.scheduleFrame(to, e.now)
+			e.appendPing(to, relay.Ping{})
+		}
+	}
 }
 
 // sendKeepalives visits a tick's share of the direct peers. The records wait for
@@ -87,7 +106,7 @@ func (e *Engine) OnConnectionReset(node topology.NodeID) {
 }
 
 // OnPathRestored reports that node has answered a connection attempt after it
-// left earlier ones unanswered. What is sent now follows the handshake, two round
+// left earlier ones unanswered. What is sent now uses the new connection, two round
 // trips before a ping and a probe could have shown that the path works.
 func (e *Engine) OnPathRestored(node topology.NodeID, class transport.Class) {
 	peer := e.peers[node]

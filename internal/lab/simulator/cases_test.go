@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/protocol"
 	"github.com/sulvane/sunreach/internal/shard"
 	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/transport"
 )
 
 func TestOutbidRefundArrivesAfterPartition(t *testing.T) {
@@ -38,8 +39,9 @@ func TestBidSurvivesPowerLossOfAllReplicas(t *testing.T) {
 func TestRedeliveryAfterCrashCreditsOnce(t *testing.T) {
 	runCase(t, func(s *script) {
 		// The credit arrives, but no acknowledgement comes back from another cell.
+		// The request must enter at the cell of the sender, which hears no other node.
 		heal := s.network.cutLinks(s.machines[3:], s.machines[:3], true)
-		s.beginWrite(s.sender, transferFormat, s.receiver, 100)
+		s.startWrite(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: s.machines[0]})
 		s.runFor(5 * time.Second)
 		if channels := s.findLeader(s.shard).process.engine.GetState(s.shard).Outbox(); s.getShard(s.receiver) != s.shard && channels.Len() != 1 {
 			s.failRun("the outbox has %d messages, expected the unacknowledged credit", channels.Len())
@@ -209,6 +211,28 @@ func TestIsolatedRegionRefusesRemoteWritesAndServesItsOwn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The transport replaces a silent connection only after four unanswered frames.
+func TestCutLeavesNoConnectionIdle(t *testing.T) {
+	const variantWithoutGateways = 0
+	reportFailures(t, runCaseVariant(variantWithoutGateways, func(s *script) {
+		heal := s.cutRegions()
+		s.runFor(2 * time.Second)
+		frameCounts := map[topology.NodeID]int{}
+		s.network.onFrame = func(from, to *machine, class transport.Class, _ []byte) {
+			if from == s.machines[6] && class == transport.ClassLive {
+				frameCounts[to.id]++
+			}
+		}
+		s.runFor(1500 * time.Millisecond)
+		for _, to := range s.machines[:6] {
+			if frameCounts[to.id] < 4 {
+				s.failRun("node %d was sent %d frames in 1.5 s of the cut, expected at least 4", to.id, frameCounts[to.id])
+			}
+		}
+		heal()
+	}))
 }
 
 // An error promises that the attempt was not executed. A node that has forwarded
