@@ -345,6 +345,21 @@ func TestLateResponseCompletesRetriedCall(t *testing.T) {
 	}
 }
 
+func TestRetriesAcrossACutBackOff(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3})
+	connected := connect(t, world, client.Options{})
+	world.SetScript(func(_ topology.NodeID, call *shard.Call) bool {
+		call.Result.Code = command.CodeRegionUnreachable
+		return true
+	})
+	call := &client.Call{Write: servertest.NewTransfer("europe:1", ""), Timeout: 3 * time.Second}
+	<-startCall(connected, call)
+	// At retry_after_ms alone there would be about 27.
+	if call.AttemptCount < 2 || call.AttemptCount > 15 {
+		t.Errorf("%d attempts in 3 s, expected 2 to 15", call.AttemptCount)
+	}
+}
+
 func TestRetriesStayWithinBudget(t *testing.T) {
 	const callCount = 20_000
 	for name, script := range map[string]servertest.Script{

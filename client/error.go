@@ -11,11 +11,12 @@ import (
 
 // The codes that the client itself produces or acts on. docs/errors.md lists all codes.
 const (
-	codeUnknown         = "unknown"
-	codeUnavailable     = "unavailable"
-	codeOverloaded      = "overloaded"
-	codeInvalidArgument = "invalid_argument"
-	codeUnauthenticated = "unauthenticated"
+	codeUnknown           = "unknown"
+	codeUnavailable       = "unavailable"
+	codeRegionUnreachable = "region_unreachable"
+	codeOverloaded        = "overloaded"
+	codeInvalidArgument   = "invalid_argument"
+	codeUnauthenticated   = "unauthenticated"
 )
 
 // Error describes a call that did not end with OUTCOME_OK.

@@ -17,6 +17,10 @@ const (
 	// maxBackoff is low because a failover takes a few hundred milliseconds. A
 	// server that needs a longer delay says so in retry_after_ms.
 	maxBackoff = 80 * time.Millisecond
+	// The backoff after region_unreachable grows by unreachableBackoffStep. A call's
+	// first retries find a link that has just healed, and a long cut draws few.
+	unreachableBackoffStep = 25 * time.Millisecond
+	maxUnreachableBackoff  = 500 * time.Millisecond
 	// maxBudgetBackoff bounds the interval at which a call polls an empty retry budget.
 	maxBudgetBackoff = time.Second
 	// attemptTimeoutFactor lengthens a call's attempts after each timeout, so that
@@ -111,10 +115,14 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	case sunreachv1.Outcome_OUTCOME_PENDING:
 		isRetryable, delay = call.waitsForPending, max(0, getBackoff(call.AttemptCount)-duration)
 	case sunreachv1.Outcome_OUTCOME_REFUSED:
-		if detail.GetCode() == codeUnavailable {
+		backoff := getBackoff(call.AttemptCount)
+		switch detail.GetCode() {
+		case codeUnavailable:
 			call.avoidedNode = source.node
+		case codeRegionUnreachable:
+			backoff = min(time.Duration(call.AttemptCount)*unreachableBackoffStep, maxUnreachableBackoff)
 		}
-		isRetryable, delay = true, addJitter(max(getRetryAfter(detail), getBackoff(call.AttemptCount)))
+		isRetryable, delay = true, addJitter(max(getRetryAfter(detail), backoff))
 	default:
 		call.avoidedNode, isRetryable = source.node, true
 		if duration >= call.attemptTimeout {

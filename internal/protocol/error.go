@@ -17,7 +17,7 @@ const maxQuotedSizeBytes = 160
 // retryAfterMilliseconds is the delay that each refusal suggests.
 var retryAfterMilliseconds = [command.CodeCount]uint32{
 	command.CodeOverloaded:        50,
-	command.CodeRegionUnreachable: 500,
+	command.CodeRegionUnreachable: 100,
 	command.CodeOutboxFull:        1000,
 	command.CodeRateLimited:       200,
 }

@@ -79,7 +79,7 @@ func TestWriteResponse(t *testing.T) {
 		`outcome: OUTCOME_REJECTED error {code: "insufficient_funds" asset: "gold" value: 4
 			message: "the player has too little of a currency: asset=gold available=4"}`: {
 			Code: command.CodeInsufficientFunds, Asset: 1, Value: 4},
-		`outcome: OUTCOME_REFUSED error {code: "region_unreachable" region: "oceania" retry_after_ms: 500
+		`outcome: OUTCOME_REFUSED error {code: "region_unreachable" region: "oceania" retry_after_ms: 100
 			message: "the region that must decide is unreachable: region=oceania"}`: {
 			Code: command.CodeRegionUnreachable, Operation: command.OperationBuy, Region: 1},
 	} {

@@ -7,6 +7,9 @@ import { type AttemptResult, describeFailure, type HttpCall, sleep, type Transpo
 
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 80;
+/** The backoff after `region_unreachable` grows by this step: first retries find a healed link, and a long cut draws few. */
+const UNREACHABLE_BACKOFF_STEP_MS = 25;
+const MAX_UNREACHABLE_BACKOFF_MS = 500;
 /** Bounds the interval at which a call polls an empty retry budget. */
 const MAX_BUDGET_BACKOFF_MS = 1000;
 /** Bounds the calls that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
@@ -62,7 +65,7 @@ export class Caller {
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
     let holdsToken = false;
-    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
+    for (let attemptCount = 1; ; attemptCount++) {
       const { outcome, detail, body } = await this.#runAttempt(execution);
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
@@ -82,7 +85,7 @@ export class Caller {
       }
       const isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
       holdsToken = isOverloaded;
-      const delayMs = Math.max(detail?.retryAfterMs ?? 0, backoffMs);
+      const delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
       this.#retryQueueLength += Number(isOverloaded);
       const isQueueFull = isOverloaded && this.#retryQueueLength > MAX_RETRY_QUEUE_LENGTH;
       const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, holdsToken));
@@ -129,6 +132,12 @@ export class Caller {
       }
     }
   }
+}
+
+function getBackoffMs(attemptCount: number, code: string | undefined): number {
+  return code === "region_unreachable"
+    ? Math.min(attemptCount * UNREACHABLE_BACKOFF_STEP_MS, MAX_UNREACHABLE_BACKOFF_MS)
+    : Math.min(MIN_BACKOFF_MS * 2 ** (attemptCount - 1), MAX_BACKOFF_MS);
 }
 
 function isFinal({ outcome }: AttemptResult): boolean {
