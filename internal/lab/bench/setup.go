@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/heap"
 	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/load"
@@ -116,6 +117,7 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	heap.PrefaultMarkBitmaps()
 	return r.shareFixtures(ctx, fixtures)
 }
 
