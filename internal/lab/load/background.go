@@ -77,7 +77,7 @@ func (p *plan) planBackground() {
 	), settings.WritesPerSecond)
 	for _, region := range p.regions {
 		if settings.UnfundedShare > 0 {
-			region.unfunded = p.addEmptyPlayers(region.id, unfundedPlayerCount)
+			region.unfunded = p.addAccountRange(region.id, unfundedPlayerCount, newCreatePlayer)
 		}
 		p.addBackgroundWrites(region, arrivals.multiply(region.share))
 		p.addBackgroundReads(region, arrivals.multiply(region.share*settings.ReadsPerWrite))

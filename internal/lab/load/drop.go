@@ -85,7 +85,7 @@ func (p *plan) planDrop(index int, drop scenario.Drop) error {
 		region, seed := p.regions[regionIndex], p.seeds.Uint64()
 		unfundedCount := roundShare(count, drop.UnfundedShare)
 		roamingCount := min(roundShare(count, drop.RoamingShare), count-unfundedCount)
-		addParticipants(region.id, unfundedCount, p.addEmptyPlayers(region.id, unfundedCount).getPlayer)
+		addParticipants(region.id, unfundedCount, p.addAccountRange(region.id, unfundedCount, newCreatePlayer).getPlayer)
 		addParticipants(p.regions[(regionIndex+1)%len(p.regions)].id, roamingCount, func(participant int) topology.PlayerID {
 			return region.getPlayer(participant, seed)
 		})

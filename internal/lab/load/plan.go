@@ -155,11 +155,11 @@ func (r accountRange) getPlayer(index int) topology.PlayerID {
 	return topology.PlayerID{Region: r.first.Region, Account: r.first.Account + uint64(index)}
 }
 
-// addEmptyPlayers plans the creation of count players that own nothing.
-func (p *plan) addEmptyPlayers(region topology.RegionID, count int) accountRange {
+// addAccountRange plans the creation of count consecutive players, each by one write from newGrant.
+func (p *plan) addAccountRange(region topology.RegionID, count int, newGrant func() *sunreachv1.WriteRequest) accountRange {
 	accounts := accountRange{topology.PlayerID{Region: region, Account: p.nextAccount}, count}
 	p.nextAccount += uint64(count)
-	p.addPlayers(region, count, accounts.getPlayer, newCreatePlayer)
+	p.addPlayers(region, count, accounts.getPlayer, newGrant)
 	return accounts
 }
 

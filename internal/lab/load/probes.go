@@ -61,19 +61,21 @@ func (p *plan) addShardProbe(shard topology.ShardID, playerCount int, rate float
 // addDeliveryProbe times transfers to accounts that are empty until their transfer arrives.
 func (p *plan) addDeliveryProbe(source, destination *regionPlan) {
 	arrivals := newConstantSchedule(0, p.scenario.Duration.Duration, p.scenario.Probes.DeliveriesPerSecond)
-	recipients, seed := p.addEmptyPlayers(destination.id, arrivals.getCount()), p.seeds.Uint64()
+	// Other traffic could freeze a sender of the population, whose transfer would then never arrive.
+	senders := p.addAccountRange(source.id, arrivals.getCount(), newProbeGrant)
+	recipients := p.addAccountRange(destination.id, arrivals.getCount(), newCreatePlayer)
 	p.addVisibilityProbe(visibilityProbe{
 		source: source.id, destinations: []topology.RegionID{destination.id}, arrivals: arrivals,
 		firstPollDelay: max(p.roundTrips[source.id][destination.id]-deliveryPollLead, 0),
 		pollInterval:   deliveryPollInterval, backsOff: true,
 		timeout: p.scenario.Client.Timeout.Duration,
 		newWrite: func(_ *worker, index int) *request {
-			return p.newProbeTransfer(source.getPlayer(index, seed), recipients.getPlayer(index))
+			return p.newProbeTransfer(senders.getPlayer(index), recipients.getPlayer(index))
 		},
 		newRead:   func(index int) *request { return p.newWalletPoll(recipients.getPlayer(index)) },
 		isVisible: hasBalance,
 		record: func(w *worker, index int, timing sample) {
-			timing.route.OwnerShard = p.layout.GetPlayerShard(source.getPlayer(index, seed))
+			timing.route.OwnerShard = p.layout.GetPlayerShard(senders.getPlayer(index))
 			w.recordExcess(measure.DeliveryExcess, source.id, timing)
 		},
 	})
