@@ -8,14 +8,23 @@ import (
 	"github.com/sulvane/sunreach/internal/kv"
 )
 
-// checkpointRound checkpoints the changed shards one after another, flushes
-// the store once, and then truncates the log.
+// A round flushes the store if CheckpointLogBytes/minFlushSizeDivisor are unflushed,
+// or after the last shard. A lightly loaded node would otherwise create many small files.
+const minFlushSizeDivisor = 64
+
+// checkpointRound checkpoints one shard, flushes the store, and then truncates
+// the log. The shards take turns at even intervals, so that their cost in CPU,
+// memory and disk writes is steady (journal/tails.md).
 type checkpointRound struct {
 	// The next round starts at startAt, or when counters.logBytes reaches startLogBytes.
 	startAt       time.Duration
 	startLogBytes uint64
 	// startedLogBytes is counters.logBytes at the start of the current round.
-	startedLogBytes      uint64
+	startedLogBytes uint64
+	// nextGroupIndex is the next round's shard, as an index of Host.groups.
+	nextGroupIndex int
+	// flushedBytes is counters.checkpointBytes at the start of the last flush.
+	flushedBytes         uint64
 	isActive, isFlushing bool
 	hasUnflushedWrites   bool
 }
@@ -31,22 +40,36 @@ func (d *replicaData) isEncodingCheckpoint() bool {
 	return d.checkpointJob != nil && !d.checkpointJob.isWriting
 }
 
+// getRoundLimits returns the most time and log between the starts of two rounds.
+func (h *Host) getRoundLimits() (interval time.Duration, logBytes int) {
+	tuning, groupCount := h.config.Tuning, max(1, len(h.groups))
+	return tuning.CheckpointInterval / time.Duration(groupCount), max(1, tuning.CheckpointLogBytes/groupCount)
+}
+
 // scheduleCheckpointRound varies the limits, so that the nodes of a cell do
 // not all checkpoint at the same time.
 func (h *Host) scheduleCheckpointRound() {
-	tuning, round := h.config.Tuning, &h.checkpoints
-	round.startAt = h.now + tuning.CheckpointInterval - h.drawDuration(tuning.CheckpointInterval/4)
-	round.startLogBytes = h.counters.logBytes + uint64(tuning.CheckpointLogBytes-h.config.Random.IntN(tuning.CheckpointLogBytes/4+1))
+	interval, logBytes := h.getRoundLimits()
+	h.checkpoints.startAt = h.now + interval - h.drawDuration(interval/4)
+	h.checkpoints.startLogBytes = h.counters.logBytes + uint64(logBytes-h.config.Random.IntN(logBytes/4+1))
+}
+
+func (h *Host) startCheckpointRound() {
+	round := &h.checkpoints
+	round.isActive, round.startedLogBytes = true, h.counters.logBytes
+	h.scheduleCheckpointRound()
+	if round.nextGroupIndex < len(h.groups) {
+		h.groups[round.nextGroupIndex].isCheckpointDue = true
+	}
+	if round.nextGroupIndex++; round.nextGroupIndex >= len(h.groups) {
+		round.nextGroupIndex = 0
+	}
 }
 
 func (h *Host) advanceCheckpoints() {
 	round := &h.checkpoints
 	if !round.isActive && (h.now >= round.startAt || h.counters.logBytes >= round.startLogBytes) {
-		round.isActive, round.startedLogBytes = true, h.counters.logBytes
-		h.scheduleCheckpointRound()
-		for _, group := range h.groups {
-			group.isCheckpointDue = true
-		}
+		h.startCheckpointRound()
 	}
 	if !slices.ContainsFunc(h.groups, func(group *group) bool { return group.data.checkpointJob != nil }) && !h.beginDueCheckpoint() &&
 		round.isActive && !round.isFlushing {
@@ -69,7 +92,8 @@ func (h *Host) getCheckpointStepCount() int {
 		return 1
 	}
 	writtenBytes := int(h.counters.logBytes - h.checkpoints.startedLogBytes)
-	return min(1+maxStepCount*writtenBytes/h.config.Tuning.CheckpointLogBytes, maxStepCount)
+	_, roundLogBytes := h.getRoundLimits()
+	return min(1+maxStepCount*writtenBytes/roundLogBytes, maxStepCount)
 }
 
 // beginDueCheckpoint reports whether it began one. It skips a shard that waits
@@ -127,11 +151,12 @@ func (j *checkpointJob) write(host *Host, prefix []byte, batch *kv.Batch) error 
 
 func (h *Host) flushCheckpoints() {
 	round := &h.checkpoints
-	if !round.hasUnflushedWrites {
+	isSmall := int(h.counters.checkpointBytes-round.flushedBytes) < h.config.Tuning.CheckpointLogBytes/minFlushSizeDivisor
+	if !round.hasUnflushedWrites || isSmall && round.nextGroupIndex != 0 {
 		h.finishCheckpointRound()
 		return
 	}
-	round.isFlushing, round.hasUnflushedWrites = true, false
+	round.isFlushing, round.hasUnflushedWrites, round.flushedBytes = true, false, h.counters.checkpointBytes
 	writtenIndexes := map[*replicaData]uint64{}
 	for _, group := range h.groups {
 		writtenIndexes[group.data] = group.data.checkpoint.applied.index
