@@ -15,7 +15,7 @@ type keySketch struct {
 	sampleCount, hotSampleCount int
 }
 
-func (k *keySketch) addSample(request requestSummary) {
+func (k *keySketch) addSample(hashes keyHashes) {
 	if k.sampleCount == maxSampleCount {
 		k.sampleCount, k.hotSampleCount = k.sampleCount/2, k.hotSampleCount/2
 		for index := range k.keyCounts {
@@ -23,18 +23,18 @@ func (k *keySketch) addSample(request requestSummary) {
 		}
 	}
 	k.sampleCount++
-	for _, hash := range request.keyHashes {
+	for _, hash := range hashes {
 		if hash != 0 {
 			k.keyCounts[hash%keyCounterCount]++
 		}
 	}
-	if k.hasHotKey(request) {
+	if k.hasHotKey(hashes) {
 		k.hotSampleCount++
 	}
 }
 
-func (k *keySketch) hasHotKey(request requestSummary) bool {
-	for _, hash := range request.keyHashes {
+func (k *keySketch) hasHotKey(hashes keyHashes) bool {
+	for _, hash := range hashes {
 		if hash != 0 && int(k.keyCounts[hash%keyCounterCount]) > max(k.sampleCount, minSampleCount)/hotKeyShareDivisor {
 			return true
 		}

@@ -33,16 +33,25 @@ func (r *refusedIDs) reset() {
 	}
 }
 
+func (s *Server) admitUnlessBusy(count int) (isAdmitted bool) {
+	return s.shedder.admitUnlessBusy(count, time.Since(s.startedAt), s.config.Backend.GetQueueDelay())
+}
+
 // shedLoad moves the requests that the node has no capacity for from batch to refused.
 func (s *Server) shedLoad(batch *grpccodec.Batch, refused *refusedIDs) {
-	s.shedder.filterBatch(batch, refused, time.Since(s.startedAt), s.config.Backend.GetQueueDelay())
+	if !s.admitUnlessBusy(batch.Len()) {
+		s.shedder.filterBatch(batch, refused)
+	}
 }
 
 // admitUnary is shedLoad for a single request. The caller finishes an admitted one.
 func (s *Server) admitUnary(kind grpccodec.Kind, request grpccodec.Message) (isAdmitted bool) {
+	if s.admitUnlessBusy(1) {
+		return true
+	}
 	var batch grpccodec.Batch
 	batch.IDs[kind], batch.Elements[kind] = []uint64{0}, [][]byte{grpccodec.AppendMessage(nil, request)}
-	s.shedLoad(&batch, new(refusedIDs))
+	s.shedder.filterBatch(&batch, new(refusedIDs))
 	return batch.Len() > 0
 }
 

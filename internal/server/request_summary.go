@@ -28,9 +28,20 @@ func getWriteField(name protoreflect.Name) protowire.Number {
 
 // requestSummary is what load shedding knows of a request.
 type requestSummary struct {
-	// keyHashes has zero for an absent key.
-	keyHashes  [2]uint64
+	keys       [2][]byte
 	isOperator bool
+}
+
+// keyHashes has zero for an absent key.
+type keyHashes [2]uint64
+
+func (s requestSummary) hashKeys() (hashes keyHashes) {
+	for index, key := range s.keys {
+		if key != nil {
+			hashes[index] = xxhash.Sum64(key)
+		}
+	}
+	return hashes
 }
 
 // peekRequest summarizes an encoded request without decoding it. It does not
@@ -42,10 +53,10 @@ func peekRequest(kind grpccodec.Kind, encoded []byte) (summary requestSummary) {
 		switch number, value, encoded = consumeField(encoded); {
 		case kind == grpccodec.KindRead, number == transferField, number == buyField, number == bidField, number == buyDropField:
 			if number, key, _ := consumeField(value); number == keyField {
-				summary.keyHashes[1] = xxhash.Sum64(key)
+				summary.keys[1] = key
 			}
 		case number == keyField:
-			summary.keyHashes[0] = xxhash.Sum64(value)
+			summary.keys[0] = value
 		case number >= firstOperatorField:
 			summary.isOperator = true
 		}

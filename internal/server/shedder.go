@@ -56,17 +56,26 @@ type loadShedder struct {
 	sampleIndex int
 }
 
-// filterBatch moves the IDs of the requests that it refuses from batch to refused.
-// The caller passes the others to finishRequests. queueDelay is that of the event loop.
-func (s *loadShedder) filterBatch(batch *grpccodec.Batch, refused *refusedIDs, now, queueDelay time.Duration) {
+// admitUnlessBusy admits count requests if the node is not busy. Otherwise the
+// caller passes them to filterBatch. queueDelay is that of the event loop.
+func (s *loadShedder) admitUnlessBusy(count int, now, queueDelay time.Duration) (isAdmitted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now-s.intervalStartedAt >= controlInterval {
 		s.adjustLimit(now, queueDelay)
 	}
 	if s.limit != 0 || s.busyIntervalCount > 0 {
-		s.sampleKeys(batch)
+		return false
 	}
+	s.runningCount.Add(int64(count))
+	return true
+}
+
+// filterBatch moves the IDs of the requests that it refuses from batch to refused, and admits the others.
+func (s *loadShedder) filterBatch(batch *grpccodec.Batch, refused *refusedIDs) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sampleKeys(batch)
 	if offeredCount := batch.Len(); s.limit != 0 {
 		if s.refuseExcess(batch, refused); batch.Len() < offeredCount {
 			s.quietIntervalCount = 0
@@ -79,7 +88,7 @@ func (s *loadShedder) filterBatch(batch *grpccodec.Batch, refused *refusedIDs, n
 func (s *loadShedder) sampleKeys(batch *grpccodec.Batch) {
 	for kind, elements := range batch.Elements {
 		for ; s.sampleIndex < len(elements); s.sampleIndex += keySamplePeriod {
-			s.keys.addSample(peekRequest(grpccodec.Kind(kind), elements[s.sampleIndex]))
+			s.keys.addSample(peekRequest(grpccodec.Kind(kind), elements[s.sampleIndex]).hashKeys())
 		}
 		s.sampleIndex -= len(elements)
 	}
@@ -95,7 +104,7 @@ func (s *loadShedder) refuseExcess(batch *grpccodec.Batch, refused *refusedIDs) 
 		for index, element := range elements {
 			if runningCount >= hotLimit {
 				request := peekRequest(grpccodec.Kind(kind), element)
-				if !request.isOperator && (runningCount >= otherLimit || s.keys.hasHotKey(request)) {
+				if !request.isOperator && (runningCount >= otherLimit || s.keys.hasHotKey(request.hashKeys())) {
 					refused[kind] = append(refused[kind], ids[index])
 					continue
 				}

@@ -37,7 +37,9 @@ func (m *nodeModel) run(duration time.Duration, groups ...[][]byte) modelResult 
 			var batch grpccodec.Batch
 			var refused refusedIDs
 			batch.IDs[grpccodec.KindWrite], batch.Elements[grpccodec.KindWrite] = make([]uint64, len(writes)), append([][]byte{}, writes...)
-			m.shedder.filterBatch(&batch, &refused, m.now, m.getQueueDelay())
+			if !m.shedder.admitUnlessBusy(batch.Len(), m.now, m.getQueueDelay()) {
+				m.shedder.filterBatch(&batch, &refused)
+			}
 			m.queuedCount += batch.Len()
 			result.refusedCounts[index] += refused.Len()
 		}
@@ -113,7 +115,7 @@ func TestShortStallCausesNoShedding(t *testing.T) {
 func TestPeekRequestAcceptsTruncatedInput(t *testing.T) {
 	write := encodeTransfers(1, hotPlayer, hotPlayer)[0]
 	for length := range write {
-		if summary := peekRequest(grpccodec.KindWrite, write[:length]); summary.keyHashes[1] != 0 || summary.isOperator {
+		if summary := peekRequest(grpccodec.KindWrite, write[:length]); summary.keys[1] != nil || summary.isOperator {
 			t.Errorf("summary of the first %d bytes = %+v, expected no recipient", length, summary)
 		}
 	}
