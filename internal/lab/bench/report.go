@@ -68,7 +68,9 @@ type Report struct {
 	LatencyLimit float64 `json:"latency_limit_ms"`
 	Steps        []Step  `json:"steps,omitempty"`
 	// SustainedWritesPerSecond is the highest rate of a sustained step.
-	SustainedWritesPerSecond *float64 `json:"sustained_writes_per_second,omitempty"`
+	SustainedWritesPerSecond *float64  `json:"sustained_writes_per_second,omitempty"`
+	Goodputs                 []Goodput `json:"goodputs,omitempty"`
+	OverloadGoodputShare     *float64  `json:"overload_goodput_share,omitempty"`
 
 	*DropReport
 	*HotReport

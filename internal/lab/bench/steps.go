@@ -56,6 +56,7 @@ func (f figures) addSteps() {
 		}
 		f.report.Steps, f.report.SustainedWritesPerSecond = append(f.report.Steps, step), &sustainedRate
 	}
+	f.report.addGoodput()
 }
 
 func (r *Report) writeSteps(output io.Writer) error {
@@ -71,5 +72,6 @@ func (r *Report) writeSteps(output io.Writer) error {
 			step.NodeCores, step.BusiestNode, step.BusiestNodeCores, step.IsSustained)
 	}
 	fmt.Fprintf(table, "Sustained %s writes/s with every window's p99 within %g ms\n", formatCount(*r.SustainedWritesPerSecond), r.LatencyLimit)
+	r.writeGoodput(table)
 	return table.Flush()
 }
