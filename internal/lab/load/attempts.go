@@ -12,14 +12,21 @@ import (
 // maxRefusalLatency is the latency limit of a request that its home region decides.
 const maxRefusalLatency = 150 * time.Millisecond
 
+// remotePurchase is what the client's goroutines may read of a buy or bid across a link.
+type remotePurchase struct {
+	route measure.Route
+	// deadline is the earliest time at which the client may abandon the call.
+	deadline time.Duration
+}
+
 func (w *worker) isRemotePurchase(r *request) bool {
 	return r.class == classBystander && r.player.Region == w.region && r.route.OwnerShard.Region() != w.region &&
 		(r.write.GetBuy() != nil || r.write.GetBid() != nil)
 }
 
 func (w *worker) trackRemotePurchase(first *call) {
-	if w.isRemotePurchase(first.request) {
-		w.remotePurchases.Store(&first.Call, first.request.route)
+	if r := first.request; w.isRemotePurchase(r) {
+		w.remotePurchases.Store(&first.Call, remotePurchase{r.route, r.scheduled + first.Timeout})
 	}
 }
 
@@ -34,18 +41,18 @@ func (w *worker) observeAttempt(c *client.Call, attempt client.Attempt) {
 	if c.Write.GetBuy() == nil && c.Write.GetBid() == nil {
 		return
 	}
-	if route, found := w.remotePurchases.Load(c); found {
+	if purchase, found := w.remotePurchases.Load(c); found {
 		// The later attempts of a request in flight wait for the heal.
 		if attempt.Outcome != sunreachv1.Outcome_OUTCOME_REFUSED {
 			w.remotePurchases.Delete(c)
 		}
-		w.timePurchaseAttempt(route.(measure.Route), attempt, w.clock.Now())
+		w.timePurchaseAttempt(purchase.(remotePurchase), attempt, w.clock.Now())
 	}
 }
 
 // timePurchaseAttempt relates an attempt that ended at now to the latest cut of its link.
-func (w *worker) timePurchaseAttempt(route measure.Route, attempt client.Attempt, now time.Duration) {
-	sentAt := now - attempt.Duration
+func (w *worker) timePurchaseAttempt(purchase remotePurchase, attempt client.Attempt, now time.Duration) {
+	route, sentAt := purchase.route, now-attempt.Duration
 	cut, found := w.timeline.FindLatestCut(route.HomeShard.Region(), route.OwnerShard.Region(), sentAt)
 	if !found {
 		return
@@ -53,7 +60,9 @@ func (w *worker) timePurchaseAttempt(route measure.Route, attempt client.Attempt
 	route.Node = topology.NodeID(attempt.Node)
 	countedLatency := now - w.timeline.GetCountedStart(route, sentAt, now)
 	isDeclined := attempt.Outcome == sunreachv1.Outcome_OUTCOME_REFUSED || attempt.Outcome == sunreachv1.Outcome_OUTCOME_REJECTED
-	isPrompt := countedLatency < 0 || isDeclined && countedLatency <= maxRefusalLatency
+	// A call's last attempt can start too close to its deadline for any answer.
+	isAbandoned := attempt.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN && now >= purchase.deadline
+	isPrompt := countedLatency < 0 || (isDeclined || isAbandoned) && countedLatency <= maxRefusalLatency
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {

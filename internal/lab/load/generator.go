@@ -78,7 +78,7 @@ type Generator struct {
 	// scheduleEnd is the time after which the current phase starts no new request.
 	scheduleEnd time.Duration
 	// remotePurchases maps the *client.Call of each remote buy or bid to its
-	// measure.Route, for as long as all of its attempts have been refused.
+	// remotePurchase, for as long as all of its attempts have been refused.
 	remotePurchases sync.Map
 }
 
