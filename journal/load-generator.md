@@ -43,6 +43,28 @@ For 600 nodes, three things grew with the world. A status carried every replica'
 second. Every health poll fetched and parsed the topology from every node. Each client dialled all nodes of its region for the
 routes, and again every second while one was down. Polls now omit the totals and reuse the topology, and a client knows six seeds.
 
+## Stalls in the first collections
+
+`backlog-leader-loss` and `backlog-slow-link` once had a worst bystander p99 of 274 and 238 ms, and `backlog-isolation` 116 ms. We suspected the failover, the
+bandwidth cap and the emulator's load of connection attempts. But the slow seconds came every 7 s, in the cut, with a send lag as high as the latency, and each had a collection of the
+generator. With `GODEBUG=gctrace=1`, the first three at the full heap size marked for 84 to 225 ms, with up to 4 CPU-seconds of assists. Later ones took 14 to 33 ms.
+
+`perf record -e page-faults -e cpu-clock` showed the marking threads waiting for the page table's lock, in faults of `greyobject`. The runtime maps fresh
+mark bitmaps untouched, a read maps the zero page, and the write that follows is a copy-on-write fault with a TLB shootdown. The host was taking 25% of the CPUs' time, and we
+infer that a shootdown waited for descheduled vCPUs. Bitmaps are reused after three collections, so the stalls end by themselves.
+
+| Option | Marking | Worst bystander p99 |
+| --- | --- | --- |
+| `GOGC=400`, three runs | 84 to 225 ms in the first cycles | 133 and 223 ms in whole scenarios; 197 ms in a short one |
+| `GOGC=100`, whose heap has its full size during the seeding | 13 to 35 ms, five times as often | 51 ms |
+| That with `GOMAXPROCS=8` | 15 to 46 ms | 72 ms |
+| `GOGC=400`, and `heap.PrefaultMarkBitmaps` after the seeding. Chosen | 22 to 26 ms | The slowest second's write p99 was 56 ms in the short scenario |
+
+The last three are one run each, the middle two at half the background load, and the last with the host taking 11%. A heap that grows well beyond its goal after the seeding can still fault. The nodes do not prefault; their
+heap is mostly large pointer-free objects, which need few bitmaps.
+
+With the host taking under 1%, the three scenarios then had 27, 21 and 38 ms, in valid runs. So the quiet host has a share in those figures.
+
 ## What went wrong
 
 - **The generator caused a collapse of its own.** A key with an unknown outcome must be repeated until it has a result,
@@ -50,6 +72,8 @@ routes, and again every second while one was down. Polls now omit the totals and
   cell's capacity, 1.6M of them kept the cell overloaded for good, and the run failed a minute later with 141,000
   still outstanding in one worker. Each worker now has at most 512 such calls. The nodes' part in it remains: they do not
   recover while clients keep several times their capacity outstanding.
+- **A delivery probe's sender could be frozen** by the background's `freeze`, in a few percent of the runs of the test with every kind of traffic. The probe then polled for a rejected
+  transfer, and the run reported a request without a result. The senders are now accounts of their own.
 - **Timings on a shared machine were useless.** With compilers running beside it, `drop` had a bystander p99 of 860 and
   1,600 ms; on a quiet machine `drop-burst` had 22 to 31 ms. The send lag flagged those runs as invalid, which is what
   it is for. Raising the benchmark's priority did not help.

@@ -50,8 +50,7 @@ frames also needed a probe and its answer.
 | After | 250 ms | 1 of 300 s | 0.82 s |
 | After | 80 ms | 10 of 8 to 9.5 s | 0.25 to 0.33 s |
 
-The excess is 2 R and at most 100 ms. A spare connection that stays idle through the cut has no backoff and would save the TLS round
-trip, at the price of twice the WAN connections, and a flapping link would use it up. Not built. A new connection also starts with a
+The excess was then 2 R and at most 100 ms; [below](#the-last-06-s), one R goes. A new connection also starts with a
 small congestion window, and the transfers of the 1.5 s before the cut was detected are in the live lane ahead of new ones; under a heavy
 load that adds round trips which neither this program nor the emulator shows.
 
@@ -69,8 +68,53 @@ and the first run's generator was late (a send lag of 13 ms at p99).
 | Before | 1,835 | 3.03 s |
 | After | 549 | 1.82 s |
 
-A run with 600,000 transfers and without the staging lanes gave 705 ms. `retry_after` stays at 500 ms, which is about the two round trips of the
-longest link; on a short link it is now most of a refused purchase's wait.
+A run with 600,000 transfers and without the staging lanes gave 705 ms.
+
+## The last 0.6 s
+
+We blamed the remaining 0.6 s on the TCP and TLS handshakes. That was half right. Two waits of the same length ran in parallel, so removing either alone gained
+little: the handshakes (2 R and up to 100 ms), and the `retry_after` of a purchase that was refused in the first round trip (500 ms, and up to 125 of jitter).
+
+The floor is one round trip. Until something has crossed the link both ways, a node must refuse, and the TCP handshake is that proof.
+
+| Option for the TLS round trip | Verdict |
+| --- | --- |
+| Count a region as reachable only once its connections are open | Rejected on paper. It turns a wait into a refusal and a retry |
+| Keep the old connection open | Rejected. The emulator would deliver its bytes at the heal, but real TCP is in backoff |
+| TLS resumption | It saves certificates, but no round trip: `crypto/tls` has early data only for QUIC |
+| A spare connection that stays idle through the cut | Not built. Firewalls forget an idle connection, and a keepalive during the cut puts it in backoff |
+| A spare TLS *session*: a handshake in advance, whose socket is closed and later replaced | Chosen. It needs no state on the path and no cryptography of our own. It costs two handshakes for each new live connection between regions |
+
+A peer that has restarted during the cut rejects the session, which costs 2 R more than a plain handshake, unless its own dial arrives first. One run that restarted
+a node at each end had an excess of 639 ms in the first second. The bulk connection has no spare session, which gives live traffic a head start.
+
+A flat `retry_after` of 100 ms would mean five times the attempts during a cut, each with a log entry. So the clients' delay grows by 25 ms an attempt, from
+100 to 500 ms. A call of 10 s makes 27 attempts instead of about 18. A client that obeys only `retry_after` makes 100.
+
+`backlog` at scale 0.03 with 500,000 transfers behind a cut of 8 s, and 40% buys and bids for more samples. Seeds 1 to 3 on a shared 32-vCPU machine; all builds but
+the third ran in turn. The generator's lag made two runs of the first build invalid, all of the second and one of the last. The last also redials idle peers and prefaults the generator's bitmaps.
+
+| | `healed_link_excess_p99_ms` | `healed_link_first_purchase_ms` | Drain, s | Duplicate attempts |
+| --- | --- | --- | --- | --- |
+| Before | 680, 647, 631 | 811, 803, 803 | 1.36, 1.33, 1.29 | 3,600 to 3,800 |
+| The spare session alone | 647, 631, 623 | 557, 573, 557 | 1.32, 1.25, 1.28 | 3,500 to 4,000 |
+| The shorter `retry_after` alone | 492, 479, 487 | 803, 778, 795 | 1.27, 1.28, 1.23 | 6,800 to 7,300 |
+| Both | 332, 279, 197 | 598, 549, 557 | 1.66, 1.23, 1.32 | 7,100 to 7,600 |
+
+On the kernel's TCP (`experiments/tcp-heal`, 250 ms, ten cuts), the first answer came after 0.77 to 0.80 s before, and 0.52 to 0.58 s with the spare session.
+
+**Idle connections.** The transport closes a connection after four unanswered frames. One to a direct peer that is no ping target and has no messages in
+flight could stay open with a lost keepalive, and be in TCP's backoff after the heal. We found that by reading; the emulator cannot show it, and we did not measure it. Each direct peer of an
+unreachable region now gets a frame every 300 ms.
+
+## Measuring the detection of a cut
+
+`cut_detection_max_ms` is the time from a cut to the last attempt across it that was not refused within 150 ms. It is 0.9 to 1.4 s, and less on longer links,
+because the 1.5 s count from the sending of the last answered ping. Restarting a leader at each end during the cut did not raise it. A node that starts presumes
+every region reachable for 1.5 s, so a whole cell that restarts during a cut should; we did not run that.
+
+- One run reported 21 s. The attempts behind such figures were the 27th or 28th of their calls, sent 5 ms before the call's timeout, which the client then ended as `unknown`. They are now left out.
+- One invalid run, whose generator lagged by 124 ms at p99, reported 3.2 s. A single refusal slower than 150 ms sets the figure.
 
 ## One kind of ping
 
