@@ -54,29 +54,33 @@ func (g *group) truncateLog() {
 	if g.data.durableIndex < firstIndex {
 		return
 	}
-	entries, err := g.log.Entries(firstIndex, g.data.durableIndex+1, math.MaxUint64)
-	mustSucceed(err)
-	droppedCount := countDroppable(entries, g.replicatedIndex, g.host.config.Tuning.RetainedLogBytes)
+	droppedIndex := g.findDroppableIndex(max(g.replicatedIndex, firstIndex-1), g.host.config.Tuning.RetainedLogBytes)
 	if g.leadership != nil {
 		for _, follower := range g.leadership.followers {
 			if follower.snapshotIndex != 0 {
-				droppedCount = min(droppedCount, countDroppable(entries, max(follower.snapshotIndex, follower.match), recoveryLogBytes))
+				droppedIndex = min(droppedIndex, g.findDroppableIndex(max(follower.snapshotIndex, follower.match, firstIndex-1), recoveryLogBytes))
 			}
 		}
 	}
-	if droppedCount > 0 {
-		mustSucceed(g.log.Compact(entries[droppedCount-1].GetIndex()))
+	if droppedIndex >= firstIndex {
+		mustSucceed(g.log.Compact(droppedIndex))
 	}
 }
 
-// countDroppable returns how many of the first entries can go if those after
-// index are kept, up to about limitBytes.
-func countDroppable(entries []*raftpb.Entry, index uint64, limitBytes int) int {
+// findDroppableIndex returns the last checkpointed entry that can go if those after
+// index are kept, up to about limitBytes. It reads only the entries after index,
+// because Raft computes the size of each, which takes milliseconds for a whole log.
+func (g *group) findDroppableIndex(index uint64, limitBytes int) uint64 {
+	if index >= g.data.durableIndex {
+		return g.data.durableIndex
+	}
+	entries, err := g.log.Entries(index+1, g.data.durableIndex+1, math.MaxUint64)
+	mustSucceed(err)
 	count := len(entries)
-	for ; count > 0 && entries[count-1].GetIndex() > index && limitBytes > 0; count-- {
+	for ; count > 0 && limitBytes > 0; count-- {
 		limitBytes -= len(entries[count-1].GetData()) + entryOverheadBytes
 	}
-	return count
+	return index + uint64(count)
 }
 
 // entryOverheadBytes is the memory that an entry takes besides its data.
