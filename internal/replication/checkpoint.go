@@ -163,7 +163,10 @@ func (h *Host) flushCheckpoints() {
 	}
 	h.runTask(executor.QueueBulk, h.config.Store.Flush, func() {
 		for _, group := range h.groups {
-			group.data.durableIndex = max(group.data.durableIndex, writtenIndexes[group.data])
+			if index := writtenIndexes[group.data]; index > group.data.durableIndex {
+				group.data.durableIndex = index
+				group.truncateLog()
+			}
 		}
 		h.finishCheckpointRound()
 	})
@@ -171,8 +174,5 @@ func (h *Host) flushCheckpoints() {
 
 func (h *Host) finishCheckpointRound() {
 	h.checkpoints.isActive, h.checkpoints.isFlushing = false, false
-	for _, group := range h.groups {
-		group.truncateLog()
-	}
 	h.recycleLog()
 }
