@@ -56,6 +56,7 @@ func checkRecord(recorded *record) *checker {
 		}
 	}
 	c.checkMarket()
+	c.checkFailedReads()
 	c.checkPlayers()
 	c.checkPartitions()
 	return c

@@ -27,6 +27,16 @@ func (c *checker) getTokenElement(text string, region int) int64 {
 	return parsed[region]
 }
 
+// checkFailedReads relies on the workload reading only IDs that a response has revealed, or zero.
+func (c *checker) checkFailedReads() {
+	for _, current := range c.failedReads {
+		request, code := current.request, current.response.GetError().GetCode()
+		if max(request.GetGetListing().GetListingId(), request.GetWatchListing().GetId(), request.GetGetDrop().GetDropId()) != 0 {
+			c.expect("G6 no read reports an acknowledged listing or drop as missing", code != "listing_not_found" && code != "drop_not_found", current, code)
+		}
+	}
+}
+
 // checkObjectReads checks the reads of listings, drops and trades, and the searches.
 func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
 	versions, sightings, byAsset := map[uint64][]observation{}, map[uint64][]sighting{}, map[string][]*listingModel{}

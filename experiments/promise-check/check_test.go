@@ -77,6 +77,9 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 			stale.response.GetPlayer().Version = 0
 			recorded.reads = append(recorded.reads, &stale)
 		},
+		"G6 no read reports": func(_ *testing.T, recorded *record) {
+			recorded.failedReads = []*read{{request: newGetListing(1), response: &sunreachv1.ReadResponse{Error: &sunreachv1.Error{Code: "listing_not_found"}}}}
+		},
 		"G6 a search includes": func(t *testing.T, recorded *record) {
 			created, result := findWrite(t, recorded, func(request *sunreachv1.WriteRequest) bool {
 				return request.GetCreateListing().GetDurationMs() > 3000 && request.GetCreateListing().GetAuction() != nil

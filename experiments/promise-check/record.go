@@ -75,7 +75,7 @@ func (w *write) String() string {
 	return text
 }
 
-// read is a successful read.
+// read is one attempt at a read.
 type read struct {
 	start, end int64
 	route      string
@@ -98,9 +98,11 @@ type episode struct {
 
 // record is everything that the clients have observed.
 type record struct {
-	writes   []*write
-	reads    []*read
-	episodes []episode
+	writes []*write
+	reads  []*read
+	// failedReads has the reads that were answered with an error.
+	failedReads []*read
+	episodes    []episode
 	// finalStart separates the reads of the final state from those of the load.
 	finalStart int64
 	// ledger is the export, and events is what the event streams delivered.

@@ -126,14 +126,17 @@ func (w *workload) retryWrite(ctx context.Context, target *write, maxAttemptCoun
 	}
 }
 
-// sendRead records a successful read, and otherwise returns nil.
+// sendRead records an answered read, and returns nil unless it succeeded.
 func (w *workload) sendRead(ctx context.Context, region int, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	result := w.nodes.sendRead(ctx, region, request)
-	if result.response.GetResult() == nil {
-		return nil
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if result.response.GetResult() == nil {
+		if result.response != nil {
+			w.record.failedReads = append(w.record.failedReads, result)
+		}
+		return nil
+	}
 	w.record.reads = append(w.record.reads, result)
 	if player := result.response.GetPlayer(); player != nil {
 		w.snapshots[player.Player] = player
