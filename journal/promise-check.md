@@ -33,7 +33,7 @@ and machine replacement. The simulator, the scenarios and the packages' tests ha
 
 ## Can it fail?
 
-Its test falsifies a real record in 11 ways, at least one per promise. It also ran once against builds with a planted defect:
+Its test falsifies a real record in 12 ways, at least one per promise. It also ran once against builds with a planted defect:
 
 | Defect | Result |
 | --- | --- |
@@ -149,3 +149,73 @@ feed's routes, the heap's sizing, and one kind of frame record fewer. The histor
 
 One answer was wrong: a bid on a drop's auction that overtook the drop's definition got a final `listing_not_found` (65 attempts with
 seed 202). We first only documented it; [unknown-drops.md](unknown-drops.md) has the fix.
+
+## Round 4: after the work on heals, unknown drops and checkpoints
+
+A language model that wrote none of `b058b83..7f5e89e` read those changes and repeated the check.
+
+| Change | Promises that it touches |
+| --- | --- |
+| One shard per checkpoint round, deferred flushes, log truncation | G1, G9; a bounded log |
+| Drop lookups, and the definition in a request | G2, G4, G5, G6, G8; "not found" only for an ID that does not exist |
+| Spare TLS sessions, redials, the clients' backoff | G7, G8; mutual TLS, no replay, no removed node |
+| The shedder's path for a node that is not busy | G4, G8, G9 |
+
+**The recorder discarded failed reads,** so it could not see a false `listing_not_found` or `drop_not_found` in one. It checks them from seed 304 on.
+It still sends no made-up ID; the simulator does.
+
+Each run had 3 minutes of faults. Two or three ran at once on 32 cores, at a load average of up to 200.
+
+| Seed | Commit | World | Keys | Fault episodes | Longest recovery |
+| --- | --- | --- | --- | --- | --- |
+| 301 | `085fc8a` | 12 nodes | 177,006 | 18 | 5.1 s |
+| 302 | `085fc8a` | 57 nodes, two regions of 27 | 190,597 | 19 | 5.3 s |
+| 303 | `085fc8a` | 12 nodes, a flood of 100,000 writes/s | 241,927 | 15 | 22.9 s |
+| 304 | `085fc8a` | 12 nodes with the race detector; cuts between regions, kills and wipes | 65,521 | 16 | 6.1 s |
+| 305 | `085fc8a` | 55 nodes in cells of five, a flood of 50,000 writes/s | 205,669 | 15 | 26.0 s |
+| 306 | `085fc8a` | 21 nodes; cuts between regions, restarts and wipes | 193,398 | 21 | 2.0 s |
+| 307 | `7f5e89e` | 12 nodes | 126,456 | 20 | 3.3 s |
+| 308 | `7f5e89e` | 15 nodes, a flood of 60,000 writes/s | 136,987 | 17 | 8.7 s |
+
+**G1 to G8 had no violation,** and no node crashed or had a data race. G9 was not checked. The runs had all 23 kinds of fault, 922,025 successful reads, and
+281,853 refused, 453,139 unknown and 121,037 pending attempts. Shards shed 3,493 of the refused ones, and nodes 350. None of the 29,016 keys with only
+refusals or errors had a record, and none of 9,833 failed reads of a listing or drop called it missing. In seeds 304 to 306, nodes logged 48 rejections of a
+spare session. The five recoveries above 10 s all had a flood, and a wiped disk or a shard move; their cause was not examined.
+
+**One defect, in latency,** was found by reading. Every checkpoint round truncated every shard's log, and a node with N shards now had N times the rounds.
+While a replica is down, a truncation reads the shard's whole retained log on the event loop. These are the entries read in 60 simulated seconds, in the
+`replication` tests' cell with one node down and a retention of 128 KiB:
+
+| Shards | `b058b83` | `085fc8a` | `7f5e89e`, which truncates only after a shard's own checkpoint |
+| --- | --- | --- | --- |
+| 6 | 161,784 | 542,737 | 155,209 |
+| 12 | 310,981 | 2,044,385 | 309,185 |
+
+In the same runs no shard went more than 9.1 s without a new durable checkpoint, at an interval of 10 s.
+
+**Read without a finding:** the log is dropped only up to a flushed checkpoint, and the last shard's round flushes whatever was deferred. Each end takes
+a spare session atomically and once, the certificate's name is checked again, and a removed node's sessions go with its peer. A drop lookup holds no funds, and
+a write's `region_unreachable` still follows the check of its key. The TypeScript client was only read.
+
+**Left as it is,** from reading and not reproduced: a call forwarded on a spare session that a restarted peer rejects is not recalled. It waits for a new leader's
+announcement or the forwarding timeout of 2 s.
+
+### Replaced tests
+
+| Test | Verdict |
+| --- | --- |
+| `TestRedeliveryAfterCrashCreditsOnce` | As strict. With a random entry node, one variant now fails its precondition, before any redelivery. With `no-inbox-deduplication` planted, the same two variants fail before and after the change |
+| `TestEveryKindOfTrafficIsSafeUnderFaults` | As strict, with one more required key. Its delivery probe no longer sends from accounts that other traffic uses |
+| The `overload` curve that rises and falls | A fair replacement for goodput. It no longer drops from its highest rate to its lowest, so it does not time a recovery |
+| `overload_goodput_share` at the first rate of twice the peak, instead of the lowest from there on | **Weaker,** and chosen after four runs had been seen. It does match "at twice a node's capacity" |
+
+The definition decides whether the target of 90% is met. These are committed writes/s of `taskset -c 6-31 sunreach bench overload` on `085fc8a`, alone on the machine:
+
+| Offered | 150,000 | 200,000 | 250,000 | 300,000 | 400,000 | 500,000 | Share | Share as first defined |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 311 | 121,566 | 131,454 | 137,636 | 132,805 | 118,393 | 114,094 | 96.5% | 82.9% |
+| Seed 313 | 138,876 | 143,323 | 129,989 | 134,604 | 120,677 | 122,680 | 93.9% | 84.2% |
+| Seed 312: a new world for each rate, constant for 16 s | 129,621 (invalid: send lag) | 142,775 | 158,223 | 148,326 | Not run | 143,523 | 90.7% | 90.7% |
+
+The constant runs all have the same age, and lose 6% at 1.9 times their peak and 9% at 3.2 times. That agrees with the reason for the new curve, but each ran once, and neighbouring
+rates differ by up to 10%. In 11 of the 12 steps at 150,000/s over 1% of the writes already failed, so on this machine the peak is itself that of an overloaded cell.
