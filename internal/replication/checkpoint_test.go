@@ -35,11 +35,7 @@ func TestSlowReplicaNeedsOnlyOneSnapshot(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 3)
 	c.tuning.CheckpointInterval, c.tuning.RetainedLogBytes = 20*time.Millisecond, 1
-	for _, n := range c.nodes {
-		n.kill()
-		n.start()
-	}
-	c.waitUntilHealthy()
+	c.restartNodes()
 	c.diskLatency = 30 * time.Millisecond
 	wiped := c.getNode(3)
 	wiped.kill()
@@ -95,6 +91,63 @@ func TestLogStaysBoundedWithIdleShard(t *testing.T) {
 	}
 	c.shards = c.world.Regions.ListShards()
 	c.waitUntilHealthy()
+}
+
+// restartNodes applies a change of c.tuning.
+func (c *cluster) restartNodes() {
+	for _, n := range c.nodes {
+		n.kill()
+		n.start()
+	}
+	c.waitUntilHealthy()
+}
+
+// measureCheckpoints runs for duration. It returns the most shards of node 1 whose durable
+// checkpoints advanced at the same instant, and the longest time for which one did not advance.
+func (c *cluster) measureCheckpoints(duration time.Duration) (maxShardCount int, longestGap time.Duration) {
+	indexes, advancedAt := map[topology.ShardID]uint64{}, map[topology.ShardID]time.Duration{}
+	for end := c.now + duration; c.now < end; c.runFor(c.events[0].at - c.now) {
+		shardCount := 0
+		for _, status := range c.getNode(1).process.host.GetStatus().Replicas {
+			if previous, isKnown := indexes[status.Shard]; !isKnown || status.CheckpointIndex > previous {
+				if indexes[status.Shard], advancedAt[status.Shard] = status.CheckpointIndex, c.now; isKnown {
+					shardCount++
+				}
+			}
+			longestGap = max(longestGap, c.now-advancedAt[status.Shard])
+		}
+		maxShardCount = max(maxShardCount, shardCount)
+	}
+	return maxShardCount, longestGap
+}
+
+func TestShardsCheckpointInTurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, 6, 3)
+	// These checkpoints are too small for a flush each, so they become durable together.
+	if _, gap := c.measureCheckpoints(5 * time.Second); gap > c.tuning.CheckpointInterval {
+		c.failf("a checkpoint did not advance for %v; expected at most CheckpointInterval=%v", gap, c.tuning.CheckpointInterval)
+	}
+	c.tuning.CheckpointLogBytes = 512
+	c.restartNodes()
+	if shardCount, gap := c.measureCheckpoints(5 * time.Second); shardCount != 1 || gap > c.tuning.CheckpointInterval/2 {
+		c.failf("%d checkpoints advanced at once, and one not for %v; expected 1, and at most %v", shardCount, gap, c.tuning.CheckpointInterval/2)
+	}
+}
+
+func TestRoundsDoNotReadRetainedLogOfUnchangedShard(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, 2, 3)
+	c.getNode(3).kill()
+	c.runFor(2 * time.Second)
+	host, idleShard := c.getNode(1).process.host, c.shards[1]
+	c.shards = c.shards[:1]
+	c.runFor(3 * c.tuning.CheckpointInterval)
+	initialCount := host.GetLogReadCount(idleShard)
+	c.runFor(10 * c.tuning.CheckpointInterval)
+	if count := host.GetLogReadCount(idleShard); initialCount == 0 || count != initialCount {
+		c.failf("the log read count of idle shard=%s went from %d to %d; expected a positive constant", idleShard, initialCount, count)
+	}
 }
 
 func TestCaptureStopsAtCutOnEveryReplica(t *testing.T) {

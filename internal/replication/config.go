@@ -78,10 +78,12 @@ type Config struct {
 // catch-up time. A zero field selects its default.
 type Tuning struct {
 	// CheckpointInterval is the longest time between checkpoints of a changed
-	// shard. The default is 10 s.
+	// shard. The shards take turns, so one is due every CheckpointInterval divided
+	// by the node's shard count. The default is 10 s.
 	CheckpointInterval time.Duration
-	// CheckpointLogBytes is the amount of new log, over all shards, that starts
-	// checkpoints earlier. The default is 256 MiB.
+	// CheckpointLogBytes is the amount of new log, over all shards, within which
+	// each shard has a turn: the next one is due early after CheckpointLogBytes
+	// divided by the node's shard count. The default is 256 MiB.
 	CheckpointLogBytes int
 	// RetainedLogBytes is how much checkpointed log a shard keeps in memory for
 	// a lagging replica before that needs a snapshot. The default is 32 MiB.
