@@ -33,7 +33,8 @@ type link struct {
 	cancelDial context.CancelFunc
 
 	// These belong to the writer.
-	spareQueue  [][]byte
+	// takenFrames is the last result of takeFrames, whose array becomes the next queue.
+	takenFrames [][]byte
 	dialedAt    time.Time
 	redialDelay time.Duration
 }
@@ -75,9 +76,9 @@ func (l *link) startWriter() {
 
 // takeFrames empties the queue. It requires the mutex.
 func (l *link) takeFrames() (frames [][]byte, sizeBytes int) {
-	clear(l.spareQueue)
+	clear(l.takenFrames)
 	frames, sizeBytes = l.queue, l.queueSizeBytes
-	l.queue, l.spareQueue, l.queueSizeBytes, l.needsKeepalive = l.spareQueue[:0], frames, 0, false
+	l.queue, l.takenFrames, l.queueSizeBytes, l.needsKeepalive = l.takenFrames[:0], frames, 0, false
 	l.transport.queuedBytes.Add(-int64(sizeBytes))
 	l.liveness.recordWrite()
 	return frames, sizeBytes
@@ -111,7 +112,7 @@ func (l *link) runWriter() {
 		current := l.getWritableConnection()
 		switch {
 		case len(l.queue) == 0 && !l.needsKeepalive:
-			clear(l.spareQueue)
+			clear(l.takenFrames)
 			l.hasWriter = false
 			l.mutex.Unlock()
 			return
