@@ -89,8 +89,9 @@ func prefetchCalls(calls []*Call, usesCommands bool) {
 
 // Receiver takes completed calls. Its dynamic type must be comparable.
 type Receiver interface {
-	// Complete runs on the event loop, at most once per cycle, and must not
-	// block. calls is valid only during the call; its elements are the Receiver's.
+	// Complete runs on the event loop and must not block. calls is valid only during
+	// the call; its elements are the Receiver's. A caller of Submit gets at most one
+	// call per cycle. The Engine's own dropLookup is called at once, by completeCall.
 	Complete(calls []*Call)
 }
 

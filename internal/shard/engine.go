@@ -96,7 +96,6 @@ type Engine struct {
 	// gateways is indexed by region, and is nil for the regions of directPeers.
 	gateways, directPeers []*peer
 	largeRegions          topology.RegionSet
-	keepaliveTickCount    int
 	// unroutedCalls and unroutedSegments wait for their shard to have a known leader.
 	unroutedCalls    []*Call
 	unroutedSegments []unroutedSegment
@@ -105,6 +104,7 @@ type Engine struct {
 	now                                    time.Duration
 	nextCommitAt, nextTickAt, nextSendAt   time.Duration
 	nextReportAt, nextInterRegionSendingAt time.Duration
+	tickCount                              int
 	unreachable                            topology.RegionSet
 
 	pacer        roundPacer
@@ -246,6 +246,7 @@ func (e *Engine) runCommitRound(isTick bool) {
 
 func (e *Engine) runTick() {
 	e.nextTickAt = e.now + e.host.GetDelayUntilMultiple(tickInterval)
+	e.tickCount++
 	e.checkHealth()
 	e.expireForwardedCalls()
 	e.hasRouteChange = true

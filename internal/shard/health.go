@@ -36,7 +36,7 @@ func (e *Engine) checkHealth() {
 // unreachable region. A connection with little traffic would otherwise stay open,
 // and be in TCP's backoff when the heal has made its region reachable.
 func (e *Engine) probeUnreachablePeers() {
-	if e.unreachable == 0 || e.keepaliveTickCount%ticksPerUnreachableFrame != 0 {
+	if e.unreachable == 0 || e.tickCount%ticksPerUnreachableFrame != 0 {
 		return
 	}
 	for _, to := range e.directPeers {
@@ -50,12 +50,11 @@ func (e *Engine) probeUnreachablePeers() {
 // sendKeepalives visits a tick's share of the direct peers. The records wait for
 // the next frame if the peer has had one lately.
 func (e *Engine) sendKeepalives() {
-	const tickCount = int(keepaliveInterval / tickInterval)
+	const phaseCount = int(keepaliveInterval / tickInterval)
 	peerCount := len(e.directPeers)
-	e.keepaliveTickCount++
 	// The offset keeps nodes that start together from all visiting the same peer.
-	phase := (e.keepaliveTickCount + int(e.self)) % tickCount
-	for _, to := range e.directPeers[peerCount*phase/tickCount : peerCount*(phase+1)/tickCount] {
+	phase := (e.tickCount + int(e.self)) % phaseCount
+	for _, to := range e.directPeers[peerCount*phase/phaseCount : peerCount*(phase+1)/phaseCount] {
 		if to.sentAt == 0 || e.now-to.sentAt >= keepaliveInterval {
 			e.scheduleFrame(to, e.now)
 		}

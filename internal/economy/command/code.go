@@ -97,7 +97,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeUnavailable:          {"unavailable", OutcomeRefused, "the shard has no leader, or has not received the drop yet"},
 	CodeRegionUnreachable:    {"region_unreachable", OutcomeRefused, "the region that must decide is unreachable"},
 	CodeOutboxFull:           {"outbox_full", OutcomeRefused, "too many transfers are queued for delivery"},
-	CodeNeedsLookup:          {"needs_lookup", OutcomeRefused, "the idempotency key needs a disk lookup"},
+	CodeNeedsLookup:          {"needs_lookup", OutcomeRefused, "the request needs a lookup of its idempotency key on disk, or of its drop at the creator"},
 	CodeRateLimited:          {"rate_limited", OutcomeRefused, "the token's request rate is exceeded"},
 	CodeInvalidArgument:      {"invalid_argument", OutcomeError, "a field is invalid"},
 	CodeUnauthenticated:      {"unauthenticated", OutcomeError, "the token is missing, expired or invalid"},
