@@ -30,7 +30,7 @@ const (
 	Outcome_OUTCOME_OK Outcome = 1
 	// Final for this key, with no net effect.
 	Outcome_OUTCOME_REJECTED Outcome = 2
-	// This attempt has no effect, now or later. Retry the same key after retry_after_ms.
+	// This attempt has no effect, now or later. Retry the same key after at least retry_after_ms.
 	Outcome_OUTCOME_REFUSED Outcome = 3
 	// Recorded, with funds held. Wait, poll, or retry the same key.
 	Outcome_OUTCOME_PENDING Outcome = 4
@@ -96,7 +96,8 @@ type Error struct {
 	// A stable code, such as "insufficient_funds".
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Positive for every refusal, of a read too.
+	// The minimum delay before a retry. Positive for every refusal, of a read too.
+	// Back off while refusals repeat: for "region_unreachable", from 100 ms to 500 ms.
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For "region_unreachable": the name of the region.
 	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`

@@ -31,7 +31,8 @@ export type Error = Message<"sunreach.v1.Error"> & {
   message: string;
 
   /**
-   * Positive for every refusal, of a read too.
+   * The minimum delay before a retry. Positive for every refusal, of a read too.
+   * Back off while refusals repeat: for "region_unreachable", from 100 ms to 500 ms.
    *
    * @generated from field: uint32 retry_after_ms = 3;
    */
@@ -133,7 +134,7 @@ export enum Outcome {
   REJECTED = 2,
 
   /**
-   * This attempt has no effect, now or later. Retry the same key after retry_after_ms.
+   * This attempt has no effect, now or later. Retry the same key after at least retry_after_ms.
    *
    * @generated from enum value: OUTCOME_REFUSED = 3;
    */
