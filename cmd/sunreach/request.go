@@ -13,6 +13,8 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/routing"
+	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // operatorSilenceTimeout allows for an operator on another continent.
@@ -30,18 +32,49 @@ func (f *connectionFlags) connectClient(ctx context.Context, region string) (*cl
 	return client.Connect(ctx, options)
 }
 
+// connectOwner connects to the region that executes a request, so that a cut between
+// other regions and that one does not affect it. --address overrides the choice.
+func (f *connectionFlags) connectOwner(ctx context.Context, findShard func(topology.Layout) (topology.ShardID, bool)) (*client.Client, error) {
+	if len(f.Addresses) > 0 {
+		return f.connectClient(ctx, "")
+	}
+	adminClient, world, err := f.connectAdmin(ctx)
+	if err != nil {
+		// The token may permit the request but not GetWorld. Any other failure recurs here.
+		return f.connectClient(ctx, "")
+	}
+	adminClient.Close()
+	shard, hasShard := findShard(world.Regions)
+	if !hasShard {
+		return f.connectClient(ctx, "")
+	}
+	economy, err := f.connectClient(ctx, world.Regions[shard.Region()].Name)
+	if err != nil {
+		return nil, fmt.Errorf("%w; to send the request through another region, pass --address with one of its nodes", err)
+	}
+	return economy, nil
+}
+
+// explainUnreachableRegion adds the operator's next step to a region_unreachable error.
+func explainUnreachableRegion(err error) error {
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && failure.Region != "" {
+		return fmt.Errorf("%w; repeat the command when `sunreach status` shows that region %s is reachable", err, failure.Region)
+	}
+	return err
+}
+
 // runRead prints the part of the response that selectResult returns.
 func runRead[Result proto.Message](ctx context.Context, flags *connectionFlags, request *sunreachv1.ReadRequest,
 	selectResult func(*sunreachv1.ReadResponse) Result,
 ) error {
-	economy, err := flags.connectClient(ctx, "")
+	economy, err := flags.connectOwner(ctx, routing.GetReadKey(request).FindShard)
 	if err != nil {
 		return err
 	}
 	defer economy.Close()
 	response, err := economy.Read(ctx, request)
 	if err != nil {
-		return err
+		return explainUnreachableRegion(err)
 	}
 	return printMessage(selectResult(response))
 }
@@ -53,7 +86,13 @@ type writeFlags struct {
 }
 
 func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequest) error {
-	economy, err := f.connectClient(ctx, "")
+	economy, err := f.connectOwner(ctx, func(layout topology.Layout) (topology.ShardID, bool) {
+		if request.GetPlayer() == "" {
+			// Account 0 of the first region executes it, even if it names a listing or a drop.
+			return layout.GetPlayerShard(topology.PlayerID{}), true
+		}
+		return routing.NewPlayerKey(request.GetPlayer()).FindShard(layout)
+	})
 	if err != nil {
 		return err
 	}
@@ -63,7 +102,7 @@ func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequ
 	if outcome := response.Outcome; outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN || outcome == sunreachv1.Outcome_OUTCOME_PENDING {
 		return fmt.Errorf("%w; the write may take effect, so repeat it only with --key=%s", err, request.IdempotencyKey)
 	}
-	return errors.Join(printMessage(response), err)
+	return errors.Join(printMessage(response), explainUnreachableRegion(err))
 }
 
 // parseAmounts parses arguments of the form ASSET=QUANTITY or ASSET#SERIAL.
