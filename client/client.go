@@ -38,6 +38,7 @@ type Client struct {
 	// retryQueueLength counts the calls that wait to retry an overloaded refusal.
 	retryQueueLength atomic.Int64
 	retryBudget      retryBudget
+	streamQueue      streamQueue
 	defaultSession   *Session
 }
 

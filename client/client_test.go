@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/metrics"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -261,6 +262,42 @@ func TestSilentNodeIsUsedAgainAfterRecovery(t *testing.T) {
 	servertest.WaitUntil(t, "the client avoids the silent node", func() bool { return writeToNode().FirstNode == 1 })
 	world.Nodes[1].Pause.Unlock()
 	servertest.WaitUntil(t, "the client uses the node again", func() bool { return writeToNode().FirstNode == 2 })
+}
+
+func TestCallsWaitForAStreamWithoutTimersOfTheirOwn(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	connected := connect(t, world, client.Options{SilenceTimeout: 100 * time.Millisecond})
+	world.Nodes[0].Pause.Lock()
+	resume := sync.OnceFunc(world.Nodes[0].Pause.Unlock)
+	t.Cleanup(resume)
+	isRefusedUnsent := func() bool {
+		call := &client.Call{Write: servertest.NewTransfer("europe:1", ""), Timeout: 300 * time.Millisecond}
+		<-startCall(connected, call)
+		return call.AttemptCount == 0 && call.WriteResponse.GetError().GetCode() == "unavailable"
+	}
+	servertest.WaitUntil(t, "the client has no stream", isRefusedUnsent)
+
+	const callCount = 1000
+	done := make(chan *client.Call, callCount)
+	for range callCount {
+		connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(call *client.Call) { done <- call }})
+	}
+	// Each timer that fires creates a goroutine.
+	goroutines := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}}
+	metrics.Read(goroutines)
+	previousCount := goroutines[0].Value.Uint64()
+	if !isRefusedUnsent() {
+		t.Error("a call with a short timeout was not refused among the waiting calls")
+	}
+	if metrics.Read(goroutines); goroutines[0].Value.Uint64()-previousCount >= callCount {
+		t.Errorf("%d waiting calls created %d goroutines, expected fewer", callCount, goroutines[0].Value.Uint64()-previousCount)
+	}
+	resume()
+	for range callCount {
+		if call := <-done; call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+			t.Fatalf("response = %v, expected OK once the node answers", &call.WriteResponse)
+		}
+	}
 }
 
 func TestRecoveredNodeIsNotAssumedToLead(t *testing.T) {

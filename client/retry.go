@@ -28,27 +28,35 @@ const (
 	attemptTimeoutFactor = 4
 )
 
-// startAttempt sends call, or schedules it again if no node can take it.
+// startAttempt sends call, or queues it if no node can take it.
 func (c *Client) startAttempt(call *Call, now time.Duration) {
 	table := c.routes.Load()
 	if target := table.selectStream(call); target != nil && now < call.deadline && call.enqueueOn(target, now) {
 		return
 	}
-	failure := table.findFailure(call.lane)
-	if status.Code(failure) == codes.Unauthenticated && table.findStream(call.lane, 0, nil) == nil {
+	switch failure := table.findFailure(call.lane); {
+	case status.Code(failure) == codes.Unauthenticated && table.findStream(call.lane, 0, nil) == nil:
 		call.setFailure(sunreachv1.Outcome_OUTCOME_ERROR, codeUnauthenticated, status.Convert(failure).Message())
 		c.completeCall(call)
-		return
+	case now+minRetryDelay >= call.deadline || c.isAbandoned(call):
+		c.failUnsentCall(call)
+	default:
+		c.queueForStream(call)
 	}
-	// Otherwise the previous attempt's response is the more informative.
+}
+
+// failUnsentCall completes a call whose next attempt no stream has taken. The
+// response to a previous attempt is the more informative, so it stays.
+func (c *Client) failUnsentCall(call *Call) {
 	if call.AttemptCount == 0 {
+		table := c.routes.Load()
 		message := fmt.Sprintf("no node of region %q accepted the request before its timeout", table.getRegionName())
-		if failure != nil {
+		if failure := table.findFailure(call.lane); failure != nil {
 			message += ": " + failure.Error()
 		}
 		call.setFailure(sunreachv1.Outcome_OUTCOME_REFUSED, codeUnavailable, message)
 	}
-	c.scheduleAttempt(call, now, minRetryDelay)
+	c.completeCall(call)
 }
 
 // enqueueOn reports whether call needs no other stream than target.

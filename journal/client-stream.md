@@ -69,3 +69,12 @@ constant timeout the world collapsed: once the latency passed 60 ms no attempt c
 followed, and throughput averaged 47,000 of 150,000 writes/s and was near zero when the load ended. With a timeout that
 quadruples after each one, the same scenario made 14M duplicates and kept 146,000 writes/s, although its latency stayed far
 above the limit. One run each. [overload.md](overload.md) continues from there.
+
+## Waiting for a stream
+
+After a power loss of all nodes on real machines, one generator completed nothing for 11 s after its cell had leaders again. Each call
+without a stream polled every 10 ms with a timer of its own and formatted an error message, which left no CPU time to reconnect.
+The calls now share one queue and one timer, and the message is built when a call fails.
+
+With one cell down for 2.4 s during a drop of 72,000 players, and the generator on four cores, the longest gap in writes was 12.8, 7.6 and 4.5 s
+before, and 3.6, 3.7 and 3.7 s after, in alternating runs on a shared machine. The generator lagged in all six: by 2 to 11 s before, and by 60 to 120 ms after.
