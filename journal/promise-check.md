@@ -219,3 +219,32 @@ The definition decides whether the target of 90% is met. These are committed wri
 
 The constant runs all have the same age, and lose 6% at 1.9 times their peak and 9% at 3.2 times. That agrees with the reason for the new curve, but each ran once, and neighbouring
 rates differ by up to 10%. In 11 of the 12 steps at 150,000/s over 1% of the writes already failed, so on this machine the peak is itself that of an overloaded cell.
+
+## Round 5: after the recall on a restored path and the client's stream queue
+
+A language model that wrote none of `7f5e89e..c9f301c` read those changes and repeated the check on `c9f301c`. Each run had 3 minutes of faults, and two ran at once on 32 cores.
+
+| Seed | World | Keys | Fault episodes | Longest recovery |
+| --- | --- | --- | --- | --- |
+| 401 | 12 nodes | 190,688 | 19 | 5.8 s |
+| 402 | 57 nodes, a flood of 30,000 writes/s | 197,333 | 17 | 3.4 s |
+| 403 | 12 nodes, a flood of 100,000 writes/s | 213,452 | 18 | 6.5 s |
+| 404 | 21 nodes, a flood of 10,000 writes/s | 194,798 | 18 | 3.7 s |
+| 405 | 18 nodes; cuts and kills only | 195,331 | 24 | 3.0 s |
+| 406 | 40 nodes in cells of five, a flood of 50,000 writes/s | 199,185 | 11 | 24.3 s |
+
+**G1 to G8 had no violation,** and no node crashed. No run used the race detector, and G9 was not checked. The runs had all 23 kinds of fault, 834,623 successful reads,
+and 274,197 refused, 317,429 unknown and 101,819 pending attempts. None of the 29,694 keys with only refusals or errors had a record. Nodes logged 62 rejections of a
+spare session. In the recovery of 24.3 s, a shard moved to another cell and back; the return took 18 s, for five snapshots, two at a time.
+
+`sunreach simulate --seed 300001 --seed-count 3000` had no failure, and its slowest recovery took 11.3 s. Each of the five demos ran once, alone, without a violation.
+
+**Read without a defect:**
+
+- **The recall** closes the gap that round 4 left. It marks a write as possibly effective, so a later refusal becomes unknown, and it empties the call's slot, so a late
+  result matches nothing. A recalled call that is older than the routing timeout of 1.5 s fails at once, a write as unknown. The commit adds no test for the shorter wait.
+- **The stream queue** gives each call one owner, and checks cancellation and the deadline before it sends. A temporary test with the race detector submitted 16,000 calls
+  during an outage, and then resumed the node, closed the client, or both. In 15 runs each call completed once, and none of 500 cancelled reads reached the server.
+  `Close` does not wait for a call's timer, now as before: `Done` ran up to 0.4 s after it had returned, on a busy machine.
+
+`TestCallsWaitForAStreamWithoutTimersOfTheirOwn` fails three times of three on the client of `6f1a1d4`, with 19,046 to 24,677 goroutines against a limit of 1,000, and passes three times of three on `c9f301c`.
