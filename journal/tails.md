@@ -50,3 +50,20 @@ not sleep between steps; spreading them out, or encoding off the loop, was not t
 12 to 20 ms, and released no memory to the system.
 
 Compactions are in [store-tuning.md](store-tuning.md#a-large-node-for-half-an-hour).
+
+## One shard at a time
+
+A node checkpointed all of its shards together, so a saturated cell's goodput rose and fell with the rounds. The shards now take turns.
+Three alternating runs each, on a quiet 32-vCPU machine, with one cell on three cores and a rate that rises to 500,000 writes/s:
+
+| | Together | In turn |
+| --- | --- | --- |
+| Committed per second in the last two steps, at 500,000 | 133,000 to 183,000 | 150,000 to 203,000 |
+| Write p99 in the last three seconds, after the overload | 92 to 182 ms | 33 to 79 ms |
+
+The goodput ranges overlap, so only the recovery is a proven gain. Flushing after every shard was not built: a lightly loaded node would create six times the blob files.
+
+Timing the event loop showed that log truncation held it for 3 to 8 ms, because Raft computes the size of every entry that it returns. Only retained entries
+are read now. Our first version truncated every shard's log in every round, which read 3.4 to 6.6 times as many entries with a replica down.
+
+Limiting each node to six or eight processors showed no gain that could be told from the host's steal time.
