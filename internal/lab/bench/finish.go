@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/lab/checker"
@@ -11,16 +12,22 @@ import (
 	"github.com/sulvane/sunreach/internal/lab/measure"
 )
 
+// maxClockStep is the step beyond which a machine's suspension would hide from the timings.
+const maxClockStep = 50 * time.Millisecond
+
 // partResult is what each part contributes to the report.
 type partResult struct {
 	Measurements *measure.Measurements
 	// Undecided describes the requests that have no final result, if there are any.
 	Undecided string
 	Cores     float64
+	// ClockStep is how far the part's wall clock had stepped by the end of the load.
+	ClockStep time.Duration
 }
 
 // finish merges the parts, and checks their history against the final state.
 func (r *run) finish(ctx context.Context) (*Report, error) {
+	clockStep := r.clock.GetWallClockStep()
 	r.printf("Waiting for the last deliveries")
 	var auctionWinCounts []uint64
 	if r.Part.Index == 0 {
@@ -30,7 +37,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.generator.Close()
-	results, err := collectValues(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided, r.cores})
+	results, err := collectValues(ctx, r.parts, partResult{r.generator.GetMeasurements(), r.undecided, r.cores, clockStep})
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +52,8 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		measurements.Merge(result.Measurements)
 	}
 	report := r.newReport(measurements, auctionWinCounts)
-	for _, result := range results {
-		report.GeneratorCores = append(report.GeneratorCores, result.Cores)
-		if result.Undecided != "" {
-			report.ViolationCount, report.Violations = report.ViolationCount+1, append(report.Violations, result.Undecided)
-		}
+	for index, result := range results {
+		report.addPart(index, result)
 	}
 	r.recordTimings(report)
 	report.IsCheckDeferred = r.DefersCheck || r.SkipsCheck
@@ -58,9 +62,23 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	}
 	if err != nil {
 		// The timings are still worth having, but nothing vouches for the answers.
-		report.Valid, report.InvalidReasons = false, append(report.InvalidReasons, err.Error())
+		report.invalidate(err.Error())
 	}
 	return report, err
+}
+
+func (r *Report) addPart(index int, result partResult) {
+	r.GeneratorCores = append(r.GeneratorCores, result.Cores)
+	if result.Undecided != "" {
+		r.ViolationCount, r.Violations = r.ViolationCount+1, append(r.Violations, result.Undecided)
+	}
+	if result.ClockStep.Abs() > maxClockStep {
+		r.invalidate(fmt.Sprintf("the wall clock of generator %d stepped by %v: its machine was suspended, or its clock was set", index, result.ClockStep.Round(time.Millisecond)))
+	}
+}
+
+func (r *Report) invalidate(reason string) {
+	r.Valid, r.InvalidReasons = false, append(r.InvalidReasons, reason)
 }
 
 // settleWorld waits until the drops' auctions have closed and no message is in transit.

@@ -50,6 +50,7 @@ type checker struct {
 	timelines    table[topology.PlayerID, timeline]
 	listings     table[uint64, listing]
 	offers       table[offerKey, []offer]
+	shardTimes   table[topology.ShardID, []shardTime]
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
 
@@ -116,7 +117,7 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 }
 
 func (c *checker) runPasses() error {
-	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
+	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.indexOffers, c.indexShardTimes, c.scanReads, c.settleObjects, c.compareAccounts} {
 		if err := pass(); err != nil {
 			return err
 		}
@@ -223,7 +224,7 @@ func (c *checker) scanReads() error {
 // settleObjects applies to the accounts what listings, drops and trades owe them.
 func (c *checker) settleObjects() error {
 	// Only the reads needed these.
-	c.repeatedKeys, c.offers = table[keyID, keyCalls]{}, table[offerKey, []offer]{}
+	c.repeatedKeys, c.offers, c.shardTimes = table[keyID, keyCalls]{}, table[offerKey, []offer]{}, table[topology.ShardID, []shardTime]{}
 	err := c.history.ScanObjects(history.PhaseFinal, c.workerCount, func(_ int, object *sunreachv1.ReadResponse) {
 		switch result := object.Result.(type) {
 		case *sunreachv1.ReadResponse_Listing:

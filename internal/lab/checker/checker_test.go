@@ -222,6 +222,32 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 	}
 }
 
+func TestSearchMayLackOnlyListingsWhoseEndItCovers(t *testing.T) {
+	// Listing 8 expires at 8,000,000 on its shard's clock, while the clients' clock stays below 10,000.
+	const text = `write 3000 3010 | player:"east:7" idempotency_key:"short" create_listing{item{asset:"ore" quantity:1} currency:"gold" unit_price:1 duration_ms:4000} | outcome:OUTCOME_OK version:4 timestamp:4000000 id:8
+read 3020 3030 | search_listings{assets:"ore" max_unit_price:1} | consistency_token:"%s" listing_page{watermarks:4000000}
+write 3040 3050 | player:"east:7" idempotency_key:"next" create_listing{item{asset:"ore" quantity:1} currency:"gold" unit_price:2 duration_ms:60000} | outcome:OUTCOME_OK version:6 timestamp:%d id:9
+initial player east:7 3 ore=2
+object | listing{listing_id:8 state:LISTING_STATE_EXPIRED item{quantity:1} closes_at:8000000}
+object | listing{listing_id:9 state:LISTING_STATE_OPEN item{quantity:1} closes_at:%d}
+player east:7 6 ore=1
+`
+	for _, testCase := range []struct {
+		name                   string
+		covered, nextTimestamp int64
+		expectedCount          int
+	}{
+		{"shard's clock has stepped past the expiry", 8_000_000, 8_000_001, 0},
+		{"token does not cover the expiry", 7_999_999, 8_000_001, 1},
+		{"later write precedes the expiry", 8_000_000, 7_999_999, 1},
+	} {
+		report := checkText(correctHistory + fmt.Sprintf(text, strconv.FormatInt(testCase.covered, 36), testCase.nextTimestamp, testCase.nextTimestamp+60_000_000))
+		if report.ViolationCount != testCase.expectedCount || testCase.expectedCount > 0 && !strings.Contains(report.Violations[0].Message, "but lacks {id:8") {
+			t.Errorf("%s: violations = %q, expected %d for listing 8", testCase.name, report.Violations, testCase.expectedCount)
+		}
+	}
+}
+
 func TestInitialStateIsSettledLikeTheHistory(t *testing.T) {
 	// An auction from before the run closes during it: 200 less the fee, plus the deposit of 10.
 	const text = `initial player east:7 3 gold=5

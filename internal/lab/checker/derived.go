@@ -18,8 +18,6 @@ const (
 	// recentListingCount is the number of an item type's newest listings in each
 	// region that a search is checked for. An index that lags misses those first.
 	recentListingCount = 32
-	// maxClockLead bounds how far a shard's time is ahead of a client's.
-	maxClockLead = time.Second
 	// maxLeaderboardLag is the promise of G7.
 	maxLeaderboardLag = time.Minute
 )
@@ -64,12 +62,12 @@ func (c *checker) indexOffers() error {
 	return nil
 }
 
-// addCachedViews records listings that came from an index, and returns the
-// time in each region up to which they must be current.
-func (c *checker) addCachedViews(read history.Read, requestToken string, listings []*sunreachv1.Listing) token.Token {
+// addCachedViews records listings that came from an index. It returns the times in
+// each region up to which they must be current, and up to which they may be.
+func (c *checker) addCachedViews(read history.Read, requestToken string, listings []*sunreachv1.Listing) (required, covered token.Token) {
 	// A malformed token gets an error response, which has no listing.
-	required, _ := token.Parse(requestToken)
-	covered, _ := token.Parse(read.Response.ConsistencyToken)
+	required, _ = token.Parse(requestToken)
+	covered, _ = token.Parse(read.Response.ConsistencyToken)
 	watermarks := read.Response.GetListingPage().GetWatermarks()
 	for region, watermark := range watermarks[:min(len(watermarks), len(required))] {
 		required[region] = max(required[region], watermark)
@@ -83,7 +81,7 @@ func (c *checker) addCachedViews(read history.Read, requestToken string, listing
 		view.Call = read.Call
 		c.listings.update(source.GetListingId(), func(target *listing) { target.addCachedView(view) })
 	}
-	return required
+	return required, covered
 }
 
 // addCachedView merges view into a recent one of the same state. Each check of a
@@ -122,7 +120,7 @@ func (c *checker) checkSearch(query *sunreachv1.SearchListingsRequest, read hist
 	if page == nil {
 		return
 	}
-	required := c.addCachedViews(read, query.GetConsistencyToken(), page.Listings)
+	required, covered := c.addCachedViews(read, query.GetConsistencyToken(), page.Listings)
 	if query.GetPageToken() != "" || query.GetName() != "" || query.GetCategory() != "" || query.GetType() == "auction" {
 		return
 	}
@@ -140,10 +138,16 @@ func (c *checker) checkSearch(query *sunreachv1.SearchListingsRequest, read hist
 		}
 		for _, asset := range query.GetAssets() {
 			for _, candidate := range c.listRecentOffers(offerKey{c.findAssetID(asset), topology.RegionID(region)}, hlc.Timestamp(required[region])) {
-				isExpected := candidate.changedAt > read.Completed.Add(maxClockLead) && candidate.unitPrice >= query.MinUnitPrice &&
-					candidate.unitPrice <= maxPrice && (query.Currency == "" || c.findAssetID(query.Currency) == candidate.currency)
-				if isExpected && !slices.ContainsFunc(page.Listings, func(shown *sunreachv1.Listing) bool { return shown.GetListingId() == candidate.id }) {
-					c.addViolation(MonotonicReads, "search {%v} completed=%d must be current to %d, but lacks %+v", query, read.Completed, required[region], candidate)
+				isMatch := candidate.unitPrice >= query.MinUnitPrice && candidate.unitPrice <= maxPrice &&
+					(query.Currency == "" || c.findAssetID(query.Currency) == candidate.currency)
+				if !isMatch || slices.ContainsFunc(page.Listings, func(shown *sunreachv1.Listing) bool { return shown.GetListingId() == candidate.id }) {
+					continue
+				}
+				// A change explains the absence only if the response's token covers it, and the shard could have made it by then.
+				visibleUntil := min(hlc.Timestamp(covered[region]), c.getMaxShardTime(topology.GetObjectShard(candidate.id), read.Call))
+				if candidate.changedAt > visibleUntil {
+					c.addViolation(MonotonicReads, "search {%v} completed=%d must be current to %d and shows no change after %d, but lacks %+v",
+						query, read.Completed, required[region], visibleUntil, candidate)
 				}
 			}
 		}

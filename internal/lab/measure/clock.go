@@ -32,6 +32,13 @@ func (c Clock) Now() time.Duration { return time.Since(c.origin) }
 // GetTimestamp converts a time since the origin to a wall time.
 func (c Clock) GetTimestamp(at time.Duration) hlc.Timestamp { return c.originTimestamp.Add(at) }
 
+// GetWallClockStep returns how far the wall clock has moved against the monotonic one
+// since NewClock. It moves when it is set, and when the machine is suspended.
+func (c Clock) GetWallClockStep() time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(c.origin.Round(0)) - now.Sub(c.origin)
+}
+
 // SleepUntil waits until at, and reports whether ctx is still live.
 func (c Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
 	select {
