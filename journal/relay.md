@@ -121,3 +121,24 @@ every region reachable for 1.5 s, so a whole cell that restarts during a cut sho
 Cell peers were pinged by the event loop every 100 ms and again by the region health, and each ping had a pong of its own. Now `relay.Health`
 has both jobs and one record, which asks, answers or does both. Answers wait for the next tick and state how long they waited. A node of a
 15-node world sends 60 of these frames a second instead of 140, all in one wake-up per tick.
+
+## Forwarded calls on a new route
+
+A call that was recalled from a peer was routed again under the routing timeout, 1.5 s from its arrival. The transport needs 1.5 s of silence to replace a connection, so the
+first calls that it lost were always too old: they failed at the moment when a route existed. So did a write that had waited 1.5 s for a pending result when its leader changed.
+
+| Option | Verdict |
+| --- | --- |
+| Document the failure | Safe, because a write is `unknown`. But a caller over HTTP has no client that retries, and its `wait_ms` has not passed |
+| Restart the routing timeout at each recall | Rejected on paper. A flapping path, or a cell that refuses connections, would hold a call for ever |
+| A longer routing timeout for every call | Rejected on paper. A shard without a leader would answer after 4 s instead of 1.5 s, beyond the clients' attempt timeout |
+| `wait_ms` and 2 s from arrival, only after a recall for a new leader, gateway or connection | **Chosen.** The first copy had as long for its result |
+
+Each of these defects fails its test in all three variants of the scripted world:
+
+| Defect | Test |
+| --- | --- |
+| No recall on a restored path | `TestForwardedCallsAreSentAgainOnRestoredPath` |
+| The routing timeout applies to a redirected call | The same, and `TestForwardedWriteFollowsTheNextLeaderAfterRoutingTimeout` |
+| A recalled write is not marked as possibly effective | `TestRefusalOnRestoredPathIsReportedAsUnknown` |
+| A redirected call has no deadline | `TestCallIsNotSentAgainIndefinitely` |

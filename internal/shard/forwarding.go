@@ -124,6 +124,17 @@ func (e *Engine) recallForwardedCalls(from *peer, matches func(*Call) bool) {
 	from.trimCalls()
 }
 
+// redirectForwardedCalls recalls the calls that match and sends them in this
+// cycle, because they have a new leader, gateway or connection.
+func (e *Engine) redirectForwardedCalls(from *peer, matches func(*Call) bool) {
+	firstIndex := len(e.unroutedCalls)
+	e.recallForwardedCalls(from, matches)
+	for _, call := range e.unroutedCalls[firstIndex:] {
+		call.isRedirected = true
+	}
+	e.hasRouteChange = true
+}
+
 func (e *Engine) expireForwardedCalls() {
 	e.forwardPeers = slices.DeleteFunc(e.forwardPeers, func(to *peer) bool {
 		isUnreachable := e.unreachable.Contains(to.cell.Region) || e.health.IsUnresponsive(to.id) || e.health.IsIsolated()

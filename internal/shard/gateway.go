@@ -49,8 +49,7 @@ func (e *Engine) updateGateways() {
 		if e.gateways[index] = e.peers[e.health.GetGateway(region)]; e.gateways[index] == previous {
 			continue
 		}
-		e.hasRouteChange = true
-		e.recallForwardedCalls(previous, func(*Call) bool { return true })
+		e.redirectForwardedCalls(previous, func(*Call) bool { return true })
 		e.rewindChannels(func(destination topology.ShardID, _ outbox.Lane) bool { return destination.Region() == region })
 	}
 }

@@ -119,8 +119,7 @@ func (e *Engine) OnPathRestored(node topology.NodeID, class transport.Class) {
 		e.scheduleFrame(peer, e.now)
 		e.appendKeepalive(peer)
 		// Earlier calls may have been lost with a silent connection or a rejected spare session.
-		e.recallForwardedCalls(peer, func(*Call) bool { return true })
-		e.hasRouteChange = true
+		e.redirectForwardedCalls(peer, func(*Call) bool { return true })
 	}
 	e.rewindChannels(func(destination topology.ShardID, lane outbox.Lane) bool {
 		return getLaneClass(lane) == class && e.getNextHop(destination, true) == peer

@@ -89,13 +89,23 @@ func (e *Engine) routeCall(call *Call) {
 		e.failCall(call, command.CodeUnavailable)
 	case e.unreachable.Contains(call.Shard.Region()):
 		e.failCall(call, command.CodeRegionUnreachable)
-	case e.now-call.submittedAt >= routingTimeout || call.hopCount >= maxHopCount:
+	case e.now >= call.getRoutingDeadline() || call.hopCount >= maxHopCount:
 		e.failCall(call, command.CodeUnavailable)
 	case nextHop == nil:
 		e.deferCall(call)
 	default:
 		e.forwardCall(call, nextHop)
 	}
+}
+
+// getRoutingDeadline returns the time from which call fails instead of being forwarded.
+// A redirected call may have spent routingTimeout on the previous route, so it gets
+// as long as its first copy had for a result. That also bounds the repeats on a flapping path.
+func (call *Call) getRoutingDeadline() time.Duration {
+	if call.isRedirected {
+		return call.submittedAt + call.Wait + forwardingTimeout
+	}
+	return call.submittedAt + routingTimeout
 }
 
 // deferCall routes call again after the next route change or tick.
@@ -142,7 +152,7 @@ func (e *Engine) learnLeader(shard topology.ShardID, node topology.NodeID, term 
 	e.hasRouteChange = true
 	for _, peer := range e.forwardPeers {
 		if peer.id != node && peer != e.gateways[shard.Region()] {
-			e.recallForwardedCalls(peer, func(call *Call) bool { return call.Shard == shard })
+			e.redirectForwardedCalls(peer, func(call *Call) bool { return call.Shard == shard })
 		}
 	}
 	route.term = term

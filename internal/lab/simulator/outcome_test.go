@@ -4,12 +4,14 @@ package simulator
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/transport"
 )
 
 const (
@@ -97,6 +99,98 @@ func TestForwardedWriteFollowsTheNextLeader(t *testing.T) {
 		s.requireOutcome(s.beginTransfer(cell[1]), outcomeOK, "")
 		// The paused node still has its copy of the call.
 		resume()
+		s.requireGold(s.sender, 900)
+	})
+}
+
+// cutForwardingPath cuts the link from the leader of the sender's shard to entry, a node of
+// another cell, and its reverse unless isOneWay. No ping uses that link, so only the
+// transport notices. heal discards the frames of the cut and
+// restores the path, as a new connection does.
+func (s *script) cutForwardingPath(isOneWay bool) (entry *machine, heal func()) {
+	s.awaitRecovery()
+	s.runFor(4 * time.Second) // Leaders are balanced after the start, and a new leader recalls the calls too.
+	cell := s.getCell()
+	entry = s.machines[slices.IndexFunc(s.machines, func(member *machine) bool { return !slices.Contains(cell, member) })]
+	healLinks := s.network.cutLinks(cell[:1], []*machine{entry}, isOneWay)
+	return entry, func() {
+		s.network.getLink(cell[0], entry).heldFrames, s.network.getLink(entry, cell[0]).heldFrames = nil, nil
+		healLinks()
+		s.network.restorePath(entry, cell[0])
+	}
+}
+
+func TestForwardedCallsAreSentAgainOnRestoredPath(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		ageAtHeal time.Duration
+		isOneWay  bool
+	}{
+		"lost call":                         {300 * time.Millisecond, false},
+		"lost call after routing timeout":   {1600 * time.Millisecond, false},
+		"lost result after routing timeout": {1600 * time.Millisecond, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCase(t, func(s *script) {
+				entry, heal := s.cutForwardingPath(testCase.isOneWay)
+				transfer := s.beginAttempt(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: entry, wait: 2 * time.Second})
+				var player *sunreachv1.Player
+				s.startRead(entry, newPlayerQuery(s.sender), func(response *sunreachv1.ReadResponse) { player = response.GetPlayer() })
+				s.runFor(testCase.ageAtHeal)
+				heal()
+				s.requireOutcome(transfer, outcomeOK, "")
+				s.requireLatency(transfer, testCase.ageAtHeal, testCase.ageAtHeal+500*time.Millisecond)
+				if s.runFor(500 * time.Millisecond); player == nil {
+					s.failRun("the read has no response after the heal, expected player=%s", s.sender)
+				}
+				s.requireGold(s.sender, 900)
+			})
+		})
+	}
+}
+
+// The first copy commits and its result is lost. The peer then loses its majority, and refuses the second.
+func TestRefusalOnRestoredPathIsReportedAsUnknown(t *testing.T) {
+	runCase(t, func(s *script) {
+		entry, heal := s.cutForwardingPath(true)
+		followers := slices.DeleteFunc(s.listShardMachines(s.shard), func(member *machine) bool { return member == s.findLeader(s.shard) })
+		transfer := s.beginAttempt(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: entry, wait: 2 * time.Second})
+		s.runFor(300 * time.Millisecond)
+		resumes := []func(){s.pauseNode(followers[0]), s.pauseNode(followers[1])}
+		s.runFor(time.Second)
+		heal()
+		s.requireOutcome(transfer, outcomeUnknown, "unknown")
+		for _, resume := range resumes {
+			resume()
+		}
+		s.requireGold(s.sender, 900)
+	})
+}
+
+func TestForwardedWriteFollowsTheNextLeaderAfterRoutingTimeout(t *testing.T) {
+	runCase(t, func(s *script) {
+		entry, heal := s.cutForwardingPath(false)
+		transfer := s.beginAttempt(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: entry, wait: 2 * time.Second})
+		s.runFor(1600 * time.Millisecond)
+		resume := s.pauseNode(s.findLeader(s.shard))
+		s.requireOutcome(transfer, outcomeOK, "")
+		heal()
+		resume()
+		s.requireGold(s.sender, 900)
+	})
+}
+
+// Each restored path restarts the forwarding timeout, so the call's age must end the repeats.
+func TestCallIsNotSentAgainIndefinitely(t *testing.T) {
+	runCase(t, func(s *script) {
+		entry, heal := s.cutForwardingPath(false)
+		leader := s.findLeader(s.shard)
+		transfer := s.beginAttempt(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: entry, wait: time.Millisecond})
+		for range 5 {
+			s.runFor(500 * time.Millisecond)
+			entry.process.post(func() { entry.process.engine.OnPathRestored(leader.id, transport.ClassLive) })
+		}
+		s.requireOutcome(transfer, outcomeUnknown, "unknown")
+		heal()
 		s.requireGold(s.sender, 900)
 	})
 }
