@@ -42,3 +42,9 @@ So the state machine gives that refusal, after the check of the key.
 
 A request that passes the player's shard grows by the definition, 58 bytes in the test, unless the decider is that shard or the creator. Losers that a fact
 rejects send nothing, as before. A made-up ID costs two commands in the log and one read.
+
+## Completing the read
+
+The read's result must not wait for `completions.deliver`, and every client's call at first paid for that with a type test of its receiver. Letting `deliver` accept completions
+while it runs was rejected on paper. It is the last step of a cycle, so the repeated command or the forwarded result would wait for another cycle, up to a tick of 100 ms; a stream
+could be woken twice in one cycle; and the read would count as a client's. The read now has its own node as its origin, a field that `completeCall` tests anyway. We did not time the change.

@@ -39,7 +39,8 @@ type attempt struct {
 	submittedAt time.Duration
 	// deadline ends the wait for a forwarded call's result.
 	deadline time.Duration
-	// origin is the node that forwarded the call here, with Tag as its ID.
+	// origin is the node that forwarded the call here, with Tag as its ID. It is
+	// zero for a submitted call, and this node for one that the Engine has started.
 	origin   topology.NodeID
 	hopCount uint8
 	// mayHaveEffect is set once a copy of the write was proposed or forwarded
@@ -93,7 +94,7 @@ func prefetchCalls(calls []*Call, usesCommands bool) {
 type Receiver interface {
 	// Complete runs on the event loop and must not block. calls is valid only during
 	// the call; its elements are the Receiver's. A caller of Submit gets at most one
-	// call per cycle. The Engine's own dropLookup is called at once, by completeCall.
+	// call per cycle.
 	Complete(calls []*Call)
 }
 

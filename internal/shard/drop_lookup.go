@@ -13,7 +13,7 @@ type dropLookup struct {
 }
 
 func (e *Engine) startDropLookup(original *Call, lookup *economy.DropLookup) {
-	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original}})
+	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original}, attempt: attempt{origin: e.self}})
 }
 
 // Complete repeats the original call if its target does not exist, and refuses it otherwise.

@@ -190,16 +190,16 @@ func (e *Engine) completeCall(call *Call) {
 	if call.mayHaveEffect && isTransient(call.Result.Code) {
 		call.Result = command.Result{Code: command.CodeUnknown, Region: call.Shard.Region()}
 	}
-	if call.origin != 0 {
+	switch call.origin {
+	case 0:
+		e.statistics.recordCall(call, e.now)
+		e.completions.add(call)
+	case e.self:
+		// The end of the cycle would be too late for what the Receiver routes or sends.
+		call.Receiver.Complete([]*Call{call})
+	default:
 		e.sendResult(call)
-		return
 	}
-	if lookup, isLookup := call.Receiver.(*dropLookup); isLookup {
-		lookup.Complete([]*Call{call}) // It may complete another call, which completions.deliver does not allow.
-		return
-	}
-	e.statistics.recordCall(call, e.now)
-	e.completions.add(call)
 }
 
 // Flush ends a cycle: it proposes, replicates, applies, answers and sends.
