@@ -27,9 +27,11 @@ type Client struct {
 	// startTime is the origin of the client's monotonic clock.
 	startTime time.Time
 	// lifetime is cancelled by Close.
-	lifetime   context.Context
-	cancel     context.CancelFunc
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// goroutines counts everything that can run a callback outside Submit, pending timers included.
 	goroutines sync.WaitGroup
+	timers     timerSet
 
 	routes atomic.Pointer[routeTable]
 	// refreshSignal asks the refresh goroutine to fetch the routes again.
@@ -79,13 +81,6 @@ func (c *Client) waitForStream(ctx context.Context, class lane) error {
 		}
 	}
 	return nil
-}
-
-// Close ends the client. Outstanding calls complete as if they had timed out.
-// It must not be called from a callback.
-func (c *Client) Close() {
-	c.cancel()
-	c.goroutines.Wait()
 }
 
 // Write is Session.Write on a session that the whole client shares.

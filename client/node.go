@@ -59,8 +59,9 @@ func newNode(client *Client, route *sunreachv1.NodeRoute) *node {
 // start begins connecting, unless it has been called before.
 func (n *node) start() {
 	n.startOnce.Do(func() {
-		for class := laneWrite; class < laneCount && n.client.lifetime.Err() == nil; class++ {
-			n.client.goroutines.Go(func() { n.maintainStream(n.client.lifetime, class) })
+		for class := range laneCount {
+			// Submit can get here during Close, when only startTimer may add a goroutine.
+			n.client.startTimer(0, func() { n.maintainStream(n.client.lifetime, class) })
 		}
 	})
 }

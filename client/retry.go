@@ -76,20 +76,15 @@ func (c *Client) scheduleAttempt(call *Call, now, delay time.Duration) {
 		c.completeCall(call)
 	case delay == 0:
 		c.startAttempt(call, now)
-	default:
-		time.AfterFunc(delay, func() { c.scheduleAttempt(call, c.getTime(), 0) })
+	case !c.startTimer(delay, func() { c.scheduleAttempt(call, c.getTime(), 0) }):
+		c.completeCall(call)
 	}
 }
 
 // scheduleBudgetedAttempt is scheduleAttempt for a retry that needs a token. It
 // doubles delay each time that the retry budget is empty.
 func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
-	if c.retryQueueLength.Add(1) > int64(c.options.MaxRetryQueueLength) || now+delay >= call.deadline || c.isAbandoned(call) {
-		c.retryQueueLength.Add(-1)
-		c.completeCall(call)
-		return
-	}
-	time.AfterFunc(delay, func() {
+	retryCall := func() {
 		c.retryQueueLength.Add(-1)
 		now := c.getTime()
 		if call.holdsRetryToken = c.retryBudget.take(now); call.holdsRetryToken {
@@ -97,7 +92,12 @@ func (c *Client) scheduleBudgetedAttempt(call *Call, now, delay time.Duration) {
 		} else {
 			c.scheduleBudgetedAttempt(call, now, addJitter(min(2*delay, maxBudgetBackoff)))
 		}
-	})
+	}
+	isQueueFull := c.retryQueueLength.Add(1) > int64(c.options.MaxRetryQueueLength)
+	if isQueueFull || now+delay >= call.deadline || c.isAbandoned(call) || !c.startTimer(delay, retryCall) {
+		c.retryQueueLength.Add(-1)
+		c.completeCall(call)
+	}
 }
 
 func (c *Client) isAbandoned(call *Call) bool {

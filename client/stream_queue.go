@@ -21,11 +21,25 @@ type streamQueue struct {
 func (c *Client) queueForStream(call *Call) {
 	queue := &c.streamQueue
 	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
 	queue.calls = append(queue.calls, call)
-	if !queue.isPolling {
-		queue.isPolling = true
-		time.AfterFunc(minRetryDelay, c.pollStreamQueue)
+	if queue.isPolling {
+		queue.mutex.Unlock()
+	} else {
+		c.schedulePollAndUnlock(minRetryDelay)
+	}
+}
+
+// schedulePollAndUnlock starts the timer if calls are queued, or fails them if the
+// client is closed. The caller holds the queue's mutex.
+func (c *Client) schedulePollAndUnlock(delay time.Duration) {
+	queue := &c.streamQueue
+	var unsentCalls []*Call
+	if queue.isPolling = len(queue.calls) > 0 && c.startTimer(delay, c.pollStreamQueue); !queue.isPolling {
+		unsentCalls, queue.calls = queue.calls, nil
+	}
+	queue.mutex.Unlock()
+	for _, call := range unsentCalls {
+		c.failUnsentCall(call)
 	}
 }
 
@@ -43,10 +57,5 @@ func (c *Client) pollStreamQueue() {
 		}
 	}
 	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if queue.isPolling = len(queue.calls) > 0; queue.isPolling {
-		time.AfterFunc(min(max(minRetryDelay, pollIdleFactor*(c.getTime()-startedAt)), maxBackoff), c.pollStreamQueue)
-	} else {
-		queue.calls = nil
-	}
+	c.schedulePollAndUnlock(min(max(minRetryDelay, pollIdleFactor*(c.getTime()-startedAt)), maxBackoff))
 }

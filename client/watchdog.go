@@ -61,6 +61,9 @@ func (s *stream) checkProgress() {
 		s.mutex.Unlock()
 		return
 	}
+	// The receiver has yet to lock s.mutex in retire, so Close is still waiting for it.
+	s.client.goroutines.Add(1)
+	defer s.client.goroutines.Done()
 	w.timer.Reset(watchdogInterval)
 	if !s.isDispatching.Load() {
 		w.silence += watchdogInterval

@@ -78,3 +78,17 @@ The calls now share one queue and one timer, and the message is built when a cal
 
 With one cell down for 2.4 s during a drop of 72,000 players, and the generator on four cores, the longest gap in writes was 12.8, 7.6 and 4.5 s
 before, and 3.6, 3.7 and 3.7 s after, in alternating runs on a shared machine. The generator lagged in all six: by 2 to 11 s before, and by 60 to 120 ms after.
+
+## Callbacks after Close
+
+`Close` waited for the streams' goroutines but not for timers, so `Done` ran up to 0.4 s after it had returned. Called from `Done`, it waited for its own goroutine.
+
+| Option | Verdict |
+| --- | --- |
+| Wait until the count of outstanding calls is zero | Rejected on paper. It lasts as long as the longest `retry_after_ms`, and goroutines that keep submitting prolong it |
+| A goroutine for each waiting call, which selects on the client's context | Rejected on paper. A stack for each of up to a million calls |
+| List the pending timers; `Close` fires them and waits | **Chosen.** A retry locks one more mutex twice. A call that needs no retry runs no new code |
+
+A `Close` inside a callback cannot wait for that callback. A flag in the client cannot tell it from a `Close` on another goroutine at the same moment, and a goroutine ID
+would have to be read for every callback. So `Close` looks for the callbacks' callers on its own stack, and does not wait if it finds one.
+The tests in `client/close_test.go` fail or deadlock on the earlier client.
