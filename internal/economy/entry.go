@@ -124,6 +124,7 @@ func (s *State) applyParts(encoded []byte) error {
 		case partMessages:
 			var batch outbox.Batch
 			batch.Decode(&decoder)
+			s.output.HasBacklogMessages = s.output.HasBacklogMessages || batch.Lane == outbox.LaneBacklog
 			s.inbox.Accept(batch, func(message []byte) { s.pushMessage(batch.Source, message) })
 		case partAcknowledgement:
 			lane, destination, sequence := outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint()), decoder.ReadUvarint()

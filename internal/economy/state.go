@@ -142,6 +142,8 @@ type Output struct {
 	ScoreChanges []ScoreChange
 	// PriceChanges has the hourly sale statistics that changed, in order.
 	PriceChanges []prices.Row
+	// HasBacklogMessages says that the entry has messages of the backlog lane.
+	HasBacklogMessages bool
 }
 
 // Completion is the final result of a request that was pending.
@@ -171,7 +173,7 @@ type ScoreChange struct {
 }
 
 func (o *Output) reset(timestamp hlc.Timestamp) {
-	o.Timestamp = timestamp
+	o.Timestamp, o.HasBacklogMessages = timestamp, false
 	o.Results, o.Completions = o.Results[:0], o.Completions[:0]
 	o.ListingChanges, o.ScoreChanges, o.PriceChanges = o.ListingChanges[:0], o.ScoreChanges[:0], o.PriceChanges[:0]
 }

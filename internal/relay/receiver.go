@@ -13,10 +13,13 @@ import (
 const (
 	// maxLiveMessageCount bounds each live lane's messages in one entry.
 	maxLiveMessageCount = 4096
-	// The backlog gets what live work leaves of targetEntryCost, and at least
-	// minBacklogMessageCount messages of every entry.
-	targetEntryCost        = 640
-	minBacklogMessageCount = 256
+	// Every node applies all shards of its cell, so the shards that drain a backlog
+	// share one budget per commit round. A shard's backlog gets what live work leaves
+	// of its part of targetRoundCost, and at least its part of minRoundBacklogCount.
+	targetRoundCost      = 3840
+	minRoundBacklogCount = 1536
+	// maxEntryBacklogCount bounds the time to apply one entry on its leader's event loop.
+	maxEntryBacklogCount = 1536
 	// minCongestedMessageCount is the least that an acknowledgement which reports
 	// congestion covers. Such a report is urgent, and a quieter channel has no hot key.
 	minCongestedMessageCount = 4
@@ -89,13 +92,15 @@ func (r *Receiver) HasMessages() bool {
 }
 
 // Dequeue passes one entry's messages to add. commandCount is the number of
-// client commands in that entry. If the entry is not appended to the log, the
-// Receiver must be replaced.
-func (r *Receiver) Dequeue(commandCount int, add func(outbox.Batch)) {
+// client commands in that entry, and drainingShardCount the number of the cell's
+// shards that share the backlog's budget, this one included. If the entry is not
+// appended to the log, the Receiver must be replaced.
+func (r *Receiver) Dequeue(commandCount, drainingShardCount int, add func(outbox.Batch)) {
 	liveCost := commandCount
 	liveCost += r.dequeueLane(outbox.LaneMarket, maxLiveMessageCount, add)
 	liveCost += r.dequeueLane(outbox.LaneTransfer, maxLiveMessageCount, add)
-	r.dequeueLane(outbox.LaneBacklog, max(minBacklogMessageCount, targetEntryCost-liveCost), add)
+	backlogCount := max(1, minRoundBacklogCount/drainingShardCount, targetRoundCost/drainingShardCount-liveCost)
+	r.dequeueLane(outbox.LaneBacklog, min(backlogCount, maxEntryBacklogCount), add)
 }
 
 func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.Batch)) (count int) {

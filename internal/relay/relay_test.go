@@ -27,12 +27,14 @@ type testLink struct {
 	appendedCounts   [outbox.LaneCount]uint64
 	appliedCounts    [outbox.LaneCount]uint64
 	sentMessageCount int
+	// commandCount and drainingShardCount are the arguments of Dequeue.
+	commandCount, drainingShardCount int
 }
 
 func newTestLink(t *testing.T, seed uint64) *testLink {
 	l := &testLink{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), outbox: outbox.New(testSource), inbox: outbox.NewInbox(),
-		deliveries: map[time.Duration][]func(){},
+		deliveries: map[time.Duration][]func(){}, drainingShardCount: 6,
 	}
 	l.sender, l.receiver = NewSender(testSource, l.outbox, l), NewReceiver(testDestination, l.inbox)
 	return l
@@ -79,7 +81,7 @@ func (l *testLink) runCycle() {
 		deliver()
 	}
 	delete(l.deliveries, l.now)
-	l.receiver.Dequeue(0, func(batch outbox.Batch) {
+	l.receiver.Dequeue(l.commandCount, l.drainingShardCount, func(batch outbox.Batch) {
 		l.inbox.Accept(batch, func(message []byte) {
 			l.appliedCounts[batch.Lane]++
 			if number := binary.LittleEndian.Uint64(message[16:]); number != l.appliedCounts[batch.Lane] {
@@ -147,6 +149,22 @@ func TestBacklogDelaysNoLiveMessageAndIsSentOnce(t *testing.T) {
 	link.runUntilDelivered(5 * time.Second)
 	if link.sentMessageCount != backlogCount+1 {
 		t.Errorf("sent %d messages, expected %d", link.sentMessageCount, backlogCount+1)
+	}
+}
+
+func TestDrainingShardsShareTheBudgetOfTheirCell(t *testing.T) {
+	for _, test := range []struct{ commandCount, drainingShardCount, expectedCount int }{
+		{0, 6, 640}, {100, 6, 540}, {2048, 6, 256}, {0, 3, 1280}, {0, 24, 160}, {0, 1, 1536}, {2048, 1, 1536},
+	} {
+		link := newTestLink(t, 1)
+		link.commandCount, link.drainingShardCount = test.commandCount, test.drainingShardCount
+		link.appendMessages(outbox.LaneBacklog, 10_000)
+		for link.appliedCounts[outbox.LaneBacklog] == 0 {
+			link.runCycle()
+		}
+		if count := int(link.appliedCounts[outbox.LaneBacklog]); count != test.expectedCount {
+			t.Errorf("the first entry has %d backlog messages, expected %+v", count, test)
+		}
 	}
 }
 

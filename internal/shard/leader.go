@@ -135,7 +135,7 @@ func (l *leader) propose(isTick bool) {
 		}
 	}
 	liveWorkCount := len(calls)
-	l.receiver.Dequeue(len(calls), func(batch outbox.Batch) {
+	l.receiver.Dequeue(len(calls), countDrainingShards(engine.replicas, l.replica, l.timestamp), func(batch outbox.Batch) {
 		builder.AddMessages(batch)
 		engine.pacer.workCount += batch.Count
 		if batch.Lane != outbox.LaneBacklog {

@@ -40,6 +40,7 @@ type replica struct {
 	// appliedCatalog is the State's, and may be read during a background apply.
 	appliedCatalog  atomic.Pointer[catalog.Catalog]
 	reportedCatalog *catalog.Catalog
+	drain           drainPeriod
 
 	// Every replica applies completions, so waiters outlive a loss of leadership.
 	waitersByKey map[command.KeyID]*waiter
@@ -68,6 +69,9 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 	}
 	r.State.Apply(index, data, &r.output)
 	r.appliedCatalog.Store(r.GetCatalog())
+	if r.output.HasBacklogMessages {
+		r.drain.recordEntry(r.output.Timestamp)
+	}
 	if r.leader != nil {
 		if calls, isOwn := r.leader.takeProposal(index, term); isOwn {
 			for callIndex, call := range IterateCalls(calls, false) {
