@@ -37,6 +37,29 @@ which each knows that the admissions sum to the stock, so more requests wait, an
 square of the bucket count. The default is 1. `buckets_per_region` remains for a stock so large that one
 shard's sequencer would limit the rate of sales; that case has not been measured.
 
+## Rejecting waiters early
+
+At first a waiter left only with a copy or after the last sale. If one region is short of buyers, that sale follows the grace period, so every
+other region's waitlist, of up to the whole stock, waited about 650 ms for a few copies. That is 640 requests whatever the drop's size: under
+1% of 400,000 participants, but over 1% of 40,000, or of one small region. The tables above are of that version.
+
+A bucket cannot just reject its waiters when it learns of enough others, because those may be rejected on the same grounds, and then copies stay unsold. So all
+buckets order the admitted requests alike, by their excess over their bucket's allocation. A waiter with as many known predecessors as the stock is rejected. Counts only grow,
+so the first requests of the final order are never rejected. The order matches the donations, which are divided evenly.
+
+| `BenchmarkDropBurst`, buckets per region | 1 | 2 | 6 |
+| --- | --- | --- | --- |
+| Slower than 150 ms, before and after | 640, 39 | 900, 39 | 1,075, 39 |
+| Slowest, in ms | 730, 670 | 730, 865 | 730, 1,120 |
+| WAN messages | 115, 254 | 361, 744 | 2,171, 6,083 |
+
+Of the 39, 30 win the donated copies, which wait for the grace period. With many buckets the slowest result is later, presumably because short waitlists make
+more donated copies take a second hop. In 400 random mixes in the same virtual time (3 to 3,000 copies, skewed weights and buyers, 1 to 6 buckets), both versions gave the same number of each result. The slowest
+took 1,110 ms before and 1,010 after, and 850 and 770 with one bucket.
+
+On real processes, with 40,000 participants of whom southeast-asia had 5, the results' p99 fell from 631 to 65 ms, and that of the worst region, oceania, from 680 to 150 ms. Each region won as many
+copies as before. That is one valid run each, with up to 5 cores of steal time.
+
 ## Other decisions
 
 - **Copies are minted when sold.** Minting the stock at creation would need a sink for unsold copies in every bucket, and

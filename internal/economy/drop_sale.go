@@ -167,6 +167,7 @@ func (s *State) serveWaitlist(target *drop) {
 		rejection.Code = command.CodeDropClosed
 	}
 	for _, waiter := range target.stock.PopLosers(target.phase == dropCancelled) {
+		target.hasUnsentReport = true
 		s.sendSettlement(&message{player: waiter.Player, holdID: waiter.HoldID, amounts: payment[:], result: rejection})
 	}
 	s.countWaitlistEscrow(target)

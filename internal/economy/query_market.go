@@ -190,7 +190,7 @@ func (s *State) buildDrop(source *drop) *sunreachv1.Drop {
 		response.Terms.RegionWeights = append(response.Terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: terms.RegionWeights[index]})
 	}
 	admittedCount, soldCount := source.stock.SumReports()
-	// Every term only grows, so a watch sees opening, waiting and sales as new versions.
+	// Every term only grows, so a watch sees opening, waiting, rejections and sales as new versions.
 	response.SoldCount, response.Version = soldCount, source.version+uint64(admittedCount)+uint64(soldCount)
 	if s.now >= terms.OpensAt {
 		response.Version++
@@ -198,11 +198,12 @@ func (s *State) buildDrop(source *drop) *sunreachv1.Drop {
 	isSoldOut := terms.StockCount > 0 && response.SoldCount == terms.StockCount
 	for index, bucket := range source.buckets {
 		report := source.stock.GetReport(index)
+		response.Version += uint64(report.RejectedCount)
 		built := &sunreachv1.DropBucket{
 			Region: s.layout[bucket.shard.Region()].Name, Shard: uint32(bucket.shard), AllocatedCount: bucket.allocatedCount, SoldCount: report.SoldCount,
 		}
 		if !isSoldOut && source.phase != dropCancelled {
-			built.AvailableCount, built.WaitingCount = report.AvailableCount, report.AdmittedCount-report.SoldCount
+			built.AvailableCount, built.WaitingCount = report.AvailableCount, report.CountWaiters()
 		}
 		response.Buckets = append(response.Buckets, built)
 	}

@@ -22,12 +22,12 @@ func readCounts(decoder *wire.Decoder, counts ...*uint32) {
 
 // Append appends the report's encoding to buffer.
 func (r Report) Append(buffer []byte) []byte {
-	return appendCounts(buffer, r.AdmittedCount, r.SoldCount, r.AvailableCount, r.ReceivedCount)
+	return appendCounts(buffer, r.AdmittedCount, r.SoldCount, r.RejectedCount, r.AvailableCount, r.ReceivedCount)
 }
 
 // Decode reads a value written by Append.
 func (r *Report) Decode(decoder *wire.Decoder) {
-	readCounts(decoder, &r.AdmittedCount, &r.SoldCount, &r.AvailableCount, &r.ReceivedCount)
+	readCounts(decoder, &r.AdmittedCount, &r.SoldCount, &r.RejectedCount, &r.AvailableCount, &r.ReceivedCount)
 }
 
 // Append appends everything that has changed since NewStock to buffer.

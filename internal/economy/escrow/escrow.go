@@ -6,9 +6,11 @@
 // can delay sales but cannot cause an oversell.
 //
 // A bucket admits a request if it has a copy, or if the admission counts that
-// it knows of sum to less than the stock. An admitted request leaves only with
-// a copy, when the last copy in the world is sold, or on cancellation. So once
-// the counts sum to the stock, every copy will be sold, and "sold out" is true.
+// it knows of sum to less than the stock. All buckets order the admitted requests
+// alike: by how far each exceeds its bucket's allocation, then by bucket. The first
+// of them, as many as the stock, leave only with a copy, when the last copy in the
+// world is sold, or on cancellation. So once the counts sum to the stock, every
+// copy will be sold, and "sold out" is true, for the later waiters too.
 //
 // The types are not safe for concurrent use; the owning shard serializes calls.
 package escrow
@@ -23,12 +25,17 @@ import (
 // NoBucket is the index of a shard that only observes the buckets' reports.
 const NoBucket = -1
 
-// Report is a bucket's progress. AdmittedCount and SoldCount never decrease.
+// Report is a bucket's progress. Only AvailableCount can decrease.
 type Report struct {
-	AdmittedCount, SoldCount, AvailableCount uint32
+	// An admitted request is waiting until it is sold a copy or rejected.
+	AdmittedCount, SoldCount, RejectedCount uint32
+	AvailableCount                          uint32
 	// ReceivedCount is the number of copies that came from the report's recipient.
 	ReceivedCount uint32
 }
+
+// CountWaiters returns the length of the bucket's waitlist.
+func (r Report) CountWaiters() uint32 { return r.AdmittedCount - r.SoldCount - r.RejectedCount }
 
 // Copies is a range of consecutive serials.
 type Copies struct {
@@ -45,6 +52,7 @@ type Waiter struct {
 // peer is what one shard knows about one bucket.
 type peer struct {
 	report                   Report
+	allocatedCount           uint32
 	sentCount, receivedCount uint32
 }
 
@@ -87,7 +95,7 @@ func NewStock(allocations []uint32, ownIndex int, firstSerial uint64) *Stock {
 		if index == ownIndex && count > 0 {
 			stock.available = []Copies{{firstSerial + uint64(stock.totalCount), count}}
 		}
-		stock.peers[index].report.AvailableCount = count
+		stock.peers[index] = peer{report: Report{AvailableCount: count}, allocatedCount: count}
 		stock.totalCount += count
 	}
 	return stock
@@ -161,15 +169,36 @@ func (s *Stock) PopSale() (waiter Waiter, serial uint64, isSold bool) {
 	return waiter, s.takeCopies(1).FirstSerial, true
 }
 
-// PopLosers empties and returns the waitlist if the drop is cancelled or its
-// last copy is sold.
+// PopLosers removes and returns the waiters that get no copy: all of them if the
+// drop is cancelled or its last copy is sold, and otherwise those that enough
+// other requests precede to claim the stock.
 func (s *Stock) PopLosers(isCancelled bool) []Waiter {
+	keptCount := 0
 	if _, soldCount := s.SumReports(); !isCancelled && soldCount < s.totalCount {
-		return nil
+		keptCount = len(s.waiters)
+		for keptCount > 0 && s.countPredecessors(keptCount-1) >= int64(s.totalCount) {
+			keptCount--
+		}
 	}
-	losers := s.waiters
-	s.waiters = nil
+	losers := slices.Clone(s.waiters[keptCount:])
+	s.waiters = s.waiters[:keptCount]
+	s.getOwnReport().RejectedCount += uint32(len(losers))
 	return losers
+}
+
+// countPredecessors returns a lower bound on the admitted requests that precede
+// a waiter. Only sold requests precede the waitlist in its own bucket, because
+// after a rejection a bucket admits a request only if it has a copy for it.
+func (s *Stock) countPredecessors(waiterIndex int) (count int64) {
+	excess := int64(s.getOwnReport().SoldCount) + int64(waiterIndex) - int64(s.peers[s.ownIndex].allocatedCount)
+	for index := range s.peers {
+		limit := int64(s.peers[index].allocatedCount) + excess
+		if index < s.ownIndex {
+			limit++
+		}
+		count += min(int64(s.peers[index].report.AdmittedCount), max(limit, 0))
+	}
+	return count
 }
 
 // takeCopies removes at most maxCount copies from the first available range.
@@ -188,7 +217,7 @@ func (s *Stock) takeCopies(maxCount uint32) Copies {
 // bucket is on its way to.
 func (s *Stock) getDemand(index int) uint32 {
 	peer := &s.peers[index]
-	waitingCount, inTransitCount := peer.report.AdmittedCount-peer.report.SoldCount, peer.sentCount-peer.report.ReceivedCount
+	waitingCount, inTransitCount := peer.report.CountWaiters(), peer.sentCount-peer.report.ReceivedCount
 	if index == s.ownIndex || waitingCount <= inTransitCount {
 		return 0
 	}

@@ -53,7 +53,7 @@ func (n *network) settleBucket(source int, hasChanged bool) {
 		}
 		n.soldSerials[serial] = true
 	}
-	stock.PopLosers(false)
+	hasChanged = len(stock.PopLosers(false)) > 0 || hasChanged
 	stock.Donate(func(int) bool { return true }, send)
 	for destination := range n.stocks {
 		if hasChanged && destination != source {
@@ -77,7 +77,11 @@ func TestBucketsSellExactlyTheLesserOfStockAndDemand(t *testing.T) {
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		bucketCount, stockCount, requestCount := 1+random.IntN(6), 1+random.IntN(30), random.IntN(60)
-		allocations := Allocate(uint32(stockCount), slices.Repeat([]uint32{1}, bucketCount))
+		weights := make([]uint32, bucketCount)
+		for range 1 + random.IntN(20) {
+			weights[random.IntN(bucketCount)]++
+		}
+		allocations := Allocate(uint32(stockCount), weights)
 		n := &network{t: t, channels: map[[2]int][]queuedReport{}, soldSerials: map[uint64]bool{}}
 		for index := range bucketCount {
 			n.stocks = append(n.stocks, NewStock(allocations, index, 1))
@@ -105,6 +109,26 @@ func TestBucketsSellExactlyTheLesserOfStockAndDemand(t *testing.T) {
 			if waiters := stock.ListWaiters(); len(waiters) > 0 {
 				t.Fatalf("seed=%d: bucket %d still has waiters %v", seed, index, waiters)
 			}
+		}
+	}
+}
+
+func TestWaitersBehindTheStockLoseBeforeItsLastSale(t *testing.T) {
+	allocations := []uint32{4, 2, 3}
+	// The third bucket has no buyers, so the first two wait for its three copies.
+	for ownIndex, expectedCount := range []int{2, 1} {
+		stock := NewStock(allocations, ownIndex, 1)
+		for !stock.IsSoldOut() {
+			stock.Admit(Waiter{})
+			stock.PopSale()
+		}
+		if losers := stock.PopLosers(false); len(losers) > 0 {
+			t.Errorf("bucket %d rejects %d waiters that no other bucket's requests precede", ownIndex, len(losers))
+		}
+		stock.ApplyReport(1-ownIndex, Report{AdmittedCount: 9, SoldCount: allocations[1-ownIndex]}, Copies{})
+		stock.PopLosers(false)
+		if count := len(stock.ListWaiters()); count != expectedCount || stock.GetReport(ownIndex).CountWaiters() != uint32(count) {
+			t.Errorf("bucket %d has %d waiters and reports %+v, expected %d", ownIndex, count, stock.GetReport(ownIndex), expectedCount)
 		}
 	}
 }
