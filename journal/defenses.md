@@ -50,6 +50,21 @@ A fixed share of 256 messages an entry drained 2M in 3.9 s, at scale 0.01 with a
 with the adaptive share under those settings. That is one run each and a small difference. We kept the adaptive share, which falls to the
 same 256 under load.
 
+## One budget for the cell
+
+The share above was per shard, although its reason is the cell's total. A backlog to one account therefore drained at a sixth of the rate, 123,000/s. Beside a hot key it
+would have fallen to 256 a round, which is 39 s for 2M and breaks G7. And a cell of 12 shards took twice the credits a round.
+
+| Option | Verdict |
+| --- | --- |
+| A share that grows with the age of the drain | Not built. A long drain on all shards would overrun the rounds |
+| A minimum rate per second instead of per entry | Not built. Slow rounds would get larger, on the machines that can least afford it |
+| One budget for the shards that a node leads | Not built. It depends on the balance of leaders, and gains only a factor of two |
+| One budget for the cell's draining shards, which every node sees by applying them | Chosen. Six draining shards get what they got before |
+
+2M transfers to one account behind a one-way cut, one run each on a host with up to 7 cores of steal time: 1.67M took 12.4 s before (the rest were
+[shed](hot-keys.md#hot-keys-behind-a-cut)), and 2.0M took 7.3 s after. An entry has at most 1,536 backlog messages, which is the limit in that run.
+
 ## Shrinking entries under overload
 
 `adaptive-entries.patch` adds two things. A transfer queues under its recipient if that gets 5,000 or more a second from the

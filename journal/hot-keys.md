@@ -62,6 +62,17 @@ ones. The answers/s were about 290,000 and 190,000. A second run with shrinking 
 - A sudden hot key counted as cold traffic until it was found, and so raised its own guarantee. Its count is now subtracted.
 - The cold senders of shed transfers flooded the counter, which then missed a fifth hot key of 40,000/s. Only requests without a hot key are sampled now.
 
+## Hot keys behind a cut
+
+Two mixes that combined a hot key with a cut got `overloaded` where G7 and G8 promise another answer. Each is one run on a host with steal time.
+
+- **2M transfers to one account in 19 s of a one-way cut.** 328,880 ended as `overloaded`, because the senders' shards committed in over 5 ms and held the
+  recipient to 60,000/s. That relieved nobody: the senders are spread over all shards, and the recipient's shard paces its backlog itself. A recipient in an unreachable
+  region now has no limit, and all 2M were accepted.
+- **15,000 bids/s across a cut of 6 s.** The retries after `region_unreachable` took the listing over its limit, and 61,445 bids ended as `overloaded`. The limit has
+  to stay, because a refusal within it costs a log entry. Its excess now gets `region_unreachable` too. That code is outside the clients' retry budget, so the
+  refusal has a `retry_after` of 2 s instead.
+
 ## A stale `pending`
 
 A shed retry got its key's recorded result from the leader's memory. That is right for a final result, which never changes. But a

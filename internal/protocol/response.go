@@ -118,5 +118,8 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	}
 	detail := BuildError(code, code.Message()+":"+string(parameters))
 	detail.Region, detail.Asset, detail.Value = region, asset, value
+	if code == command.CodeRegionUnreachable {
+		detail.RetryAfterMs = max(detail.RetryAfterMs, uint32(result.Value))
+	}
 	return detail
 }

@@ -12,6 +12,9 @@ import (
 // congestionReportLifetime spans several acknowledgements of a busy channel, whose commits may be slow.
 const congestionReportLifetime = 5 * reportInterval
 
+// unreachableHotKeyRetryDelay takes the place of the clients' retry budget, which does not cover region_unreachable.
+const unreachableHotKeyRetryDelay = 2 * time.Second
+
 // congestionReport is the latest congestion that another shard has reported.
 type congestionReport struct {
 	congestion admission.Congestion
@@ -41,6 +44,8 @@ type rateKey struct {
 func (l *leader) isWithinRateLimit(header *command.Header) bool {
 	actor := rateKey{id: header.Player.Account}
 	switch {
+	case header.Operation == command.OperationTransfer && l.engine.unreachable.Contains(header.Recipient.Region):
+		// It joins the backlog, which the recipient's shard applies at its own pace.
 	case header.Operation == command.OperationTransfer:
 		return l.limiter.Admit(l.engine.now, actor, rateKey{header.Recipient.Account, header.Recipient.Region, roleRecipient})
 	case header.Operation == command.OperationBuyDrop || economy.IsDropAuctionID(header.Target):
@@ -49,6 +54,19 @@ func (l *leader) isWithinRateLimit(header *command.Header) bool {
 		return l.limiter.Admit(l.engine.now, actor, rateKey{id: header.Target, role: roleListing})
 	}
 	return l.limiter.Admit(l.engine.now, actor)
+}
+
+// buildShedResult returns the refusal of a shed write. Retries multiply the rate of
+// a listing behind a cut until it is shed, but the cause to report is the cut.
+func (l *leader) buildShedResult(call *Call) command.Result {
+	if l.engine.unreachable != 0 {
+		header := command.Peek(call.Command)
+		isOnListing := header.Operation == command.OperationBuy || header.Operation == command.OperationBid
+		if region := topology.GetObjectShard(header.Target).Region(); isOnListing && l.engine.unreachable.Contains(region) {
+			return command.Result{Code: command.CodeRegionUnreachable, Region: region, Value: unreachableHotKeyRetryDelay.Milliseconds()}
+		}
+	}
+	return command.Result{Code: command.CodeOverloaded}
 }
 
 func (l *leader) getKeyStatus(key rateKey) admission.KeyStatus {

@@ -92,7 +92,7 @@ func (l *leader) answerDuplicate(call *Call) (isRecorded bool) {
 func (l *leader) shedCall(call *Call) {
 	if !l.answerDuplicate(call) {
 		l.shedCount++
-		l.completeWrite(call, command.Result{Code: command.CodeOverloaded})
+		l.completeWrite(call, l.buildShedResult(call))
 	}
 }
 

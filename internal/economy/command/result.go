@@ -24,7 +24,8 @@ type Result struct {
 	// offer_trade; or the serial that was bought or first minted.
 	Reference uint64
 	// Value is, with CodeOK, the price charged by buy, buy_drop or a buyout, or
-	// the deposit charged by create_listing.
+	// the deposit charged by create_listing. With CodeRegionUnreachable it is a
+	// retry delay in milliseconds, or zero for the default.
 	Value     int64
 	Asset     catalog.AssetID
 	Code      Code

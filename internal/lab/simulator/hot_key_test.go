@@ -9,6 +9,27 @@ import (
 	"github.com/sulvane/sunreach/client"
 )
 
+// twoRegionsVariant is the index of runCaseVariant that puts the receiver in another region.
+const twoRegionsVariant = 2
+
+func (s *script) createSenders(count uint64) (senders []string) {
+	for index := range count {
+		senders = append(senders, s.createPlayer(s.shard, 2000+100*index))
+	}
+	return senders
+}
+
+// cutCongestedShard slows the commits of the sender's shard, cuts the regions and waits for the detection.
+func (s *script) cutCongestedShard() (heal func()) {
+	for _, member := range s.listShardMachines(s.shard) {
+		member.maxSyncLatency = 20 * time.Millisecond
+	}
+	s.awaitRecovery()
+	heal = s.cutRegions()
+	s.runFor(2 * time.Second)
+	return heal
+}
+
 // sendTransfers has the senders, which share a shard, take turns in sending 1 gold. In each
 // millisecond hotCount go to the receiver and one to bystander. It returns how many were refused.
 func (s *script) sendTransfers(senders []string, bystander string, hotCount int, duration time.Duration) (refusedCount int) {
@@ -44,10 +65,7 @@ func (s *script) sendTransfers(senders []string, bystander string, hotCount int,
 func TestStatusListsHotRecipientButNotItsSenders(t *testing.T) {
 	runCase(t, func(s *script) {
 		const senderCount, hotCount = 23, 2
-		var senders []string
-		for index := range uint64(senderCount) {
-			senders = append(senders, s.createPlayer(s.shard, 2000+100*index))
-		}
+		senders := s.createSenders(senderCount)
 		bystander := s.createPlayer(s.shard, 100_000)
 		s.awaitRecovery()
 		s.runFor(2 * time.Second) // Leaders are balanced after the start, and a new leader has no counts.
@@ -69,10 +87,7 @@ func TestTransfersToHotRecipientAreShedOnlyWhileItsShardIsCongested(t *testing.T
 	runCase(t, func(s *script) {
 		// 48,000/s exceeds the 30,000/s that each of the region's two shards guarantees.
 		const senderCount, hotCount, durationMilliseconds = 101, 48, 800
-		var senders []string
-		for index := range uint64(senderCount) {
-			senders = append(senders, s.createPlayer(s.shard, 2000+100*index))
-		}
+		senders := s.createSenders(senderCount)
 		bystander := s.createPlayer(s.getShard(s.receiver), 100_000)
 		for _, member := range s.machines {
 			member.maxSyncLatency = 500 * time.Microsecond
@@ -91,4 +106,44 @@ func TestTransfersToHotRecipientAreShedOnlyWhileItsShardIsCongested(t *testing.T
 		}
 		s.requireGold(s.receiver, int64(1000+2*hotCount*durationMilliseconds-refusedCount))
 	})
+}
+
+func TestTransfersToHotRecipientAreQueuedDuringCut(t *testing.T) {
+	reportFailures(t, runCaseVariant(twoRegionsVariant, func(s *script) {
+		// 48,000/s exceeds the 30,000/s that each of the region's two shards guarantees.
+		const senderCount, hotCount, durationMilliseconds = 101, 48, 800
+		senders := s.createSenders(senderCount)
+		heal := s.cutCongestedShard()
+		if refusedCount := s.sendTransfers(senders, s.sender, hotCount, durationMilliseconds*time.Millisecond); refusedCount != 0 {
+			s.failRun("refused_count=%d during the cut, expected 0", refusedCount)
+		}
+		heal()
+		s.requireGold(s.receiver, 1000+hotCount*durationMilliseconds)
+	}))
+}
+
+func TestShedBidsAcrossCutNameTheUnreachableRegion(t *testing.T) {
+	reportFailures(t, runCaseVariant(twoRegionsVariant, func(s *script) {
+		const bidsPerMillisecond, durationMilliseconds = 48, 800
+		const auctionFormat = `create_listing{item{asset:"ore" quantity:1} currency:"gold" auction{starting_bid:10} duration_ms:3600000}`
+		listingID, bidders := s.requireWrite(s.receiver, auctionFormat).Id, s.createSenders(101)
+		defer s.cutCongestedShard()()
+		var bids []*firstAttempt
+		for range durationMilliseconds {
+			for range bidsPerMillisecond {
+				request := s.newRequest(bidders[len(bids)%len(bidders)], `bid{listing_id:%d currency:"gold" amount:10}`, listingID)
+				request.IdempotencyKey = client.DeriveKey(s.getWallTime().Time(), fmt.Sprint(len(bids)))
+				bids = append(bids, s.beginAttempt(write{request: request, entry: s.findLeader(s.shard), acceptsRefusal: true}))
+			}
+			s.runFor(time.Millisecond)
+		}
+		countsByDelay := map[uint32]int{}
+		for _, first := range bids {
+			s.requireOutcome(first, outcomeRefused, "region_unreachable")
+			countsByDelay[first.response.GetError().GetRetryAfterMs()]++
+		}
+		if len(countsByDelay) != 2 || countsByDelay[100] == 0 || countsByDelay[2000] == 0 {
+			s.failRun("refusals by retry_after_ms = %v, expected 100 within the rate limit and 2000 beyond it", countsByDelay)
+		}
+	}))
 }
