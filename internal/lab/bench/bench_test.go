@@ -51,6 +51,17 @@ func sumResults(report *bench.Report, operation string) (count uint64) {
 	return count
 }
 
+func TestReportCountsAuctionedCopiesAsTheCheckerDoes(t *testing.T) {
+	const drops = "drops=[{at='0s', participant_count=400, stock_count=5, auction_count=7, curve=[{duration='2s', relative_rate=1}]}]"
+	report, err := bench.Run(t.Context(), bench.Options{
+		Scenario: loadScenario(t, "testdata/small.toml", "duration=2s", drops), Local: cluster.Config{Executable: clustertest.BuildExecutable(t)},
+	})
+	requireSafe(t, report, err)
+	if report.DropSoldCount <= 5 || int64(report.DropSoldCount) != report.Coverage.DropSoldCount {
+		t.Errorf("drop_sold_count=%d, expected the checker's %d and more than the 5 fixed-price copies", report.DropSoldCount, report.Coverage.DropSoldCount)
+	}
+}
+
 func TestEveryKindOfTrafficIsSafeUnderFaults(t *testing.T) {
 	report, err := bench.Run(t.Context(), bench.Options{
 		Scenario: loadScenario(t, "testdata/everything.toml"), Local: cluster.Config{Executable: clustertest.BuildExecutable(t)},

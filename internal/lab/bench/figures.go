@@ -27,7 +27,7 @@ type figures struct {
 	measured measure.Windows
 }
 
-func (r *run) newReport(measurements *measure.Measurements, auctionWinCounts []uint64) *Report {
+func (r *run) newReport(measurements *measure.Measurements) *Report {
 	report := &Report{
 		FormatVersion: reportFormatVersion, Scenario: r.scenario.Name, Scale: r.Scenario.Scale, Seed: r.Seed,
 		LatencyLimit: roundMilliseconds(r.LatencyLimit), NodeCount: len(r.target.world.ListNodes()), InvalidReasons: r.faults.failures,
@@ -38,7 +38,7 @@ func (r *run) newReport(measurements *measure.Measurements, auctionWinCounts []u
 	f.addThroughput()
 	f.addLatencies()
 	f.addBystanders()
-	f.addDrops(auctionWinCounts)
+	f.addDrops()
 	f.addHotKeys()
 	f.addBacklogs()
 	f.addFaults()
@@ -126,7 +126,7 @@ func (f figures) describeSeries(worst measure.WindowP99) string {
 	}
 }
 
-func (f figures) addDrops(auctionWinCounts []uint64) {
+func (f figures) addDrops() {
 	if len(f.scenario.Drops) == 0 {
 		return
 	}
@@ -151,8 +151,9 @@ func (f figures) addDrops(auctionWinCounts []uint64) {
 		regionResults := f.GetSeries(measure.DropResult, index).Sum(measure.AllWindows)
 		regionReport := DropRegionReport{
 			RequestCount: regionResults.GetCount(), ResultP99: roundMilliseconds(regionResults.GetP99()),
-			WeightedStock: roundTo(weightedStocks[region.Name], 1),
-			WinCount:      f.GetCounts(measure.DropWins, index).Sum(measure.AllWindows), AuctionWinCount: auctionWinCounts[index],
+			WeightedStock:   roundTo(weightedStocks[region.Name], 1),
+			WinCount:        f.GetCounts(measure.DropWins, index).Sum(measure.AllWindows),
+			AuctionWinCount: f.GetCounts(measure.DropAuctionWins, index).Sum(measure.AllWindows),
 		}
 		report.DropSoldCount += regionReport.WinCount + regionReport.AuctionWinCount
 		report.DropRegions[region.Name] = regionReport

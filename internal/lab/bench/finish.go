@@ -29,10 +29,8 @@ type partResult struct {
 func (r *run) finish(ctx context.Context) (*Report, error) {
 	clockStep := r.clock.GetWallClockStep()
 	r.printf("Waiting for the last deliveries")
-	var auctionWinCounts []uint64
 	if r.Part.Index == 0 {
-		var err error
-		if auctionWinCounts, err = r.settleWorld(ctx); err != nil {
+		if err := r.settleWorld(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -51,7 +49,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	for _, result := range results {
 		measurements.Merge(result.Measurements)
 	}
-	report := r.newReport(measurements, auctionWinCounts)
+	report := r.newReport(measurements)
 	for index, result := range results {
 		report.addPart(index, result)
 	}
@@ -81,15 +79,12 @@ func (r *Report) invalidate(reason string) {
 	r.Valid, r.InvalidReasons = false, append(r.InvalidReasons, reason)
 }
 
-// settleWorld waits until the drops' auctions have closed and no message is in transit.
-func (r *run) settleWorld(ctx context.Context) (auctionWinCounts []uint64, err error) {
+// settleWorld waits until no message is in transit.
+func (r *run) settleWorld(ctx context.Context) error {
 	if err := r.target.waitUntilHealthy(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	if auctionWinCounts, err = r.generator.CountAuctionWins(ctx); err != nil {
-		return nil, fmt.Errorf("read the drops' auctions: %w", err)
-	}
-	return auctionWinCounts, r.target.waitForStatus(ctx, func(status *admin.WorldStatus) error {
+	return r.target.waitForStatus(ctx, func(status *admin.WorldStatus) error {
 		if count := countQueuedMessages(status); count > 0 {
 			return fmt.Errorf("%d messages are still undelivered", count)
 		}

@@ -46,7 +46,7 @@ func newWindow(measurements *measure.Measurements, index int) Window {
 		RemoteExcessP99:  getWorstP99(measure.RemoteExcess),
 		SendLagP99:       roundMilliseconds(measurements.SumLatencies(measure.SendLag, windows).GetP99()),
 		DropRequestCount: measurements.SumLatencies(measure.DropResult, windows).GetCount(),
-		DropWinCount:     measurements.SumCounts(measure.DropWins, windows),
+		DropWinCount:     measurements.SumCounts(measure.DropWins, windows) + measurements.SumCounts(measure.DropAuctionWins, windows),
 		HotAnswerCount:   measurements.SumCounts(measure.HotAnswers, windows),
 		DuplicateCount:   measurements.SumCounts(measure.DuplicateAttempts, windows),
 		UnansweredCount:  measurements.SumLatencies(measure.HomeWrite, windows).InfiniteCount,

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/admin"
 	"github.com/sulvane/sunreach/internal/catalog"
@@ -25,6 +23,8 @@ const (
 	dropOpeningLead = 50 * time.Millisecond
 	// dropAuctionGrace is how long a drop's auctions stay open after its last participant.
 	dropAuctionGrace = time.Second
+	// auctionPollInterval is the time between the reads of a drop's auction that is due to close.
+	auctionPollInterval = 200 * time.Millisecond
 	// dropBidSpread is the range of a bid above a floor that rises by 1 each millisecond.
 	dropBidSpread = 20_000
 	// repeatInterval is the time between a participant's repeated requests.
@@ -93,7 +93,30 @@ func (p *plan) planDrop(index int, drop scenario.Drop) error {
 			return region.getPlayer(roamingCount+participant, seed)
 		})
 	}
+	closes := newCountedSchedule(drop.At.Duration+getDropAuctionDuration(drop), auctionPollInterval, drop.AuctionCount)
+	p.addLoad(home.id, closes, func(w *worker, copyIndex int, _ time.Duration) {
+		w.pollAuctionWinner(w.fixtures.DropAuctions[index][copyIndex])
+	})
 	return nil
+}
+
+func getDropAuctionDuration(drop scenario.Drop) time.Duration {
+	return scenario.GetCurveDuration(drop.Curve) + dropAuctionGrace
+}
+
+// pollAuctionWinner reads an auction until it has closed, and counts its copy if that was sold.
+func (w *worker) pollAuctionWinner(listingID uint64) {
+	w.sendFirstCall(&request{class: classPoll, read: newGetListing(listingID), onRead: func(response *sunreachv1.ReadResponse) {
+		switch listing := response.GetListing(); {
+		case listing == nil || listing.GetState() == sunreachv1.ListingState_LISTING_STATE_OPEN:
+			w.lastFailure = fmt.Sprintf("{%v} for auction %d of a drop, expected it to be closed", response, listingID)
+			w.addTimer(w.lastCompleted+auctionPollInterval, func() { w.pollAuctionWinner(listingID) })
+		case listing.GetState() == sunreachv1.ListingState_LISTING_STATE_SOLD:
+			if winner, err := w.layout.ParsePlayer(listing.GetHighestBidder()); err == nil {
+				w.measurements.AddCount(measure.DropAuctionWins, int(winner.Region), w.lastCompleted, 1)
+			}
+		}
+	}})
 }
 
 func (w *worker) newCreateDrop(drop scenario.Drop) *sunreachv1.WriteRequest {
@@ -108,7 +131,7 @@ func (w *worker) newCreateDrop(drop scenario.Drop) *sunreachv1.WriteRequest {
 	}
 	if drop.AuctionCount > 0 {
 		terms.AuctionCount, terms.Auction = uint32(drop.AuctionCount), &sunreachv1.AuctionTerms{StartingBid: drop.Price}
-		terms.AuctionDurationMs = uint64((scenario.GetCurveDuration(drop.Curve) + dropAuctionGrace).Milliseconds())
+		terms.AuctionDurationMs = uint64(getDropAuctionDuration(drop).Milliseconds())
 	}
 	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}
 }
@@ -160,39 +183,6 @@ func (g *Generator) findDropAuctions(ctx context.Context, fixtures *Fixtures) er
 		}
 	}
 	return nil
-}
-
-// CountAuctionWins waits until the drops' auctions have closed, and returns the
-// number of copies that each region's players won in them.
-func (g *Generator) CountAuctionWins(ctx context.Context) ([]uint64, error) {
-	var listingIDs []uint64
-	for _, dropListingIDs := range g.fixtures.DropAuctions {
-		listingIDs = append(listingIDs, dropListingIDs...)
-	}
-	winners := make([]string, len(listingIDs))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(setupInFlightCount)
-	for index, listingID := range listingIDs {
-		reads.Go(func() error {
-			return g.pollRead(ctx, newGetListing(listingID), func(response *sunreachv1.ReadResponse) error {
-				switch listing := response.GetListing(); listing.GetState() {
-				case sunreachv1.ListingState_LISTING_STATE_OPEN:
-					return fmt.Errorf("auction %d is still open", listingID)
-				case sunreachv1.ListingState_LISTING_STATE_SOLD:
-					winners[index] = listing.GetHighestBidder()
-				}
-				return nil
-			})
-		})
-	}
-	err := reads.Wait()
-	winCounts := make([]uint64, len(g.regions))
-	for _, winner := range winners {
-		if player, parseError := g.layout.ParsePlayer(winner); parseError == nil {
-			winCounts[player.Region]++
-		}
-	}
-	return winCounts, err
 }
 
 // pollRead repeats a read until check accepts the response, for at most stallTimeout.

@@ -36,7 +36,7 @@ const (
 	classHot
 	// classLoad is counted, but is no bystander: a backlog's transfer or a replayed event.
 	classLoad
-	// classPoll is a read that a visibility probe times by itself.
+	// classPoll is a poll, which its onRead times or counts.
 	classPoll
 	// classSetup is sent until it has a final result, and is not measured.
 	classSetup

@@ -59,6 +59,8 @@ const (
 	DuplicateAttempts
 	// DropWins counts fixed-price copies sold, and is indexed by region.
 	DropWins
+	// DropAuctionWins is the same for auctioned copies.
+	DropAuctionWins
 	// HotAnswers counts ok and rejected requests, and is indexed as HotRequest is.
 	HotAnswers
 	// HotOwnerAnswers is the part of HotAnswers that the key's own sequencer decided.
