@@ -65,6 +65,35 @@ freezes); each step carries its rank by version, so a correct history never back
 Credits from other players are not calls on the key. Modelling them as operations with open intervals would bring the exponential
 search back, so a gap in the versions makes the balances unknown until the next read.
 
+## A suspended machine
+
+Two backlog runs on commit c9f301c reported 16,532 and 83,947 violations, and only the counts were kept. We suspected that week's changes to
+forwarding, checkpoints and the client. Pausing the generator, the nodes or random processes for up to 16 s reproduced nothing in three runs.
+
+Six more runs on the first kind of host printed the violations, and the difference between the wall clock and the monotonic one:
+
+| Step of the wall clock | 0 (three runs) | 0.5 s | 9.2 s | 79.6 s |
+| --- | --- | --- | --- | --- |
+| Violations | 0 | 0 | 12,394 | 28,941 |
+
+The host had suspended the virtual machine, whose wall clock then stepped forward. Listings expired at their time, and left the searches. But the generator's
+times are monotonic, so the checker took those expiries to be in the future and reported G6. The two first runs had taken about 20 and 85 s longer than usual, which fits;
+their histories are lost, so that is an inference.
+
+We then set the clock by hand, 20 s into a run at scale 0.02, and checked each history with both checkers:
+
+| Step | 0 | +9 s | +80 s | −9 s |
+| --- | --- | --- | --- | --- |
+| Violations, all G6, by the old checker | 0 | 7,163 | 30,867 | 0 |
+| By the first replacement below | 0 | 0 | 0 | 0 |
+
+| Replacement | Result |
+| --- | --- |
+| No clock: a listing may be absent if the response's token covers its end, and that precedes the shard's next creation of a listing | Rejected by an independent reviewer as weaker. With a planted jump of 4 s in the shards' time, the old check reported 268 violations and this one none |
+| The token's condition, and the old limit widened by the step that the generator records | Chosen. Without a step it reports whatever the old check did. The token's condition also found a planted removal 0.5 s early (18 violations against 0) |
+
+The reviewer also noticed that a partial sale excused a listing's absence; now only its end does. A run with a step is invalid.
+
 ## Wrong guesses
 
 - A message with no object ID was taken for a transfer. Settlements have none either, so an auction that closed during the dump

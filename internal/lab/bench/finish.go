@@ -21,13 +21,17 @@ type partResult struct {
 	// Undecided describes the requests that have no final result, if there are any.
 	Undecided string
 	Cores     float64
-	// ClockStep is how far the part's wall clock had stepped by the end of the load.
+	// ClockStep is how far the part's wall clock had stepped by the end of the load, if that is beyond maxClockStep.
 	ClockStep time.Duration
 }
 
 // finish merges the parts, and checks their history against the final state.
 func (r *run) finish(ctx context.Context) (*Report, error) {
-	clockStep := r.clock.GetWallClockStep()
+	var clockStep time.Duration
+	if step := r.clock.GetWallClockStep(); step.Abs() > maxClockStep {
+		clockStep = step
+		r.recorder.RecordClockStep(step)
+	}
 	r.printf("Waiting for the last deliveries")
 	if r.Part.Index == 0 {
 		if err := r.settleWorld(ctx); err != nil {
@@ -70,7 +74,7 @@ func (r *Report) addPart(index int, result partResult) {
 	if result.Undecided != "" {
 		r.ViolationCount, r.Violations = r.ViolationCount+1, append(r.Violations, result.Undecided)
 	}
-	if result.ClockStep.Abs() > maxClockStep {
+	if result.ClockStep != 0 {
 		r.invalidate(fmt.Sprintf("the wall clock of generator %d stepped by %v: its machine was suspended, or its clock was set", index, result.ClockStep.Round(time.Millisecond)))
 	}
 }

@@ -50,7 +50,6 @@ type checker struct {
 	timelines    table[topology.PlayerID, timeline]
 	listings     table[uint64, listing]
 	offers       table[offerKey, []offer]
-	shardTimes   table[topology.ShardID, []shardTime]
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
 
@@ -117,7 +116,7 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 }
 
 func (c *checker) runPasses() error {
-	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.indexOffers, c.indexShardTimes, c.scanReads, c.settleObjects, c.compareAccounts} {
+	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
 		if err := pass(); err != nil {
 			return err
 		}
@@ -150,6 +149,7 @@ func (c *checker) loadSetup() (err error) {
 	}
 	c.samplingInterval = 1 << bits.Len64(uint64(c.history.GetCallSizeBytes()/sampleSizeBytes))
 	c.coverage.SamplingInterval = int64(c.samplingInterval)
+	c.coverage.ClockStepMilliseconds = c.history.MaxClockStep.Milliseconds()
 	c.coverage.ReplicaCount = int64(c.final.ReplicaCount)
 	for _, dump := range c.history.Dumps {
 		for _, violation := range dump.AuditViolations {
@@ -224,7 +224,7 @@ func (c *checker) scanReads() error {
 // settleObjects applies to the accounts what listings, drops and trades owe them.
 func (c *checker) settleObjects() error {
 	// Only the reads needed these.
-	c.repeatedKeys, c.offers, c.shardTimes = table[keyID, keyCalls]{}, table[offerKey, []offer]{}, table[topology.ShardID, []shardTime]{}
+	c.repeatedKeys, c.offers = table[keyID, keyCalls]{}, table[offerKey, []offer]{}
 	err := c.history.ScanObjects(history.PhaseFinal, c.workerCount, func(_ int, object *sunreachv1.ReadResponse) {
 		switch result := object.Result.(type) {
 		case *sunreachv1.ReadResponse_Listing:

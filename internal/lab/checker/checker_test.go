@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -77,7 +78,7 @@ func parsePlayerState(words []string, assets *catalog.Catalog) *history.PlayerSt
 
 // checkText checks a history in the format of testdata/history.txt. Further
 // kinds of line are "initial", which precedes a player or object line, "audit
-// MESSAGE", "in_transit PLAYER GOLD" and "bystander_p99_ms VALUE".
+// MESSAGE", "in_transit PLAYER GOLD", "clock_step DURATION" and "bystander_p99_ms VALUE".
 func checkText(text string) *Report {
 	var output bytes.Buffer
 	recorder, assets := history.NewRecorder(&output), must(catalog.Parse([]byte(testCatalog)))
@@ -111,6 +112,8 @@ func checkText(text string) *Report {
 		case "in_transit":
 			stack := history.Stack{Asset: 1, Quantity: parseInteger(words[2])}
 			dump.InTransit = append(dump.InTransit, history.Delivery{Player: must(testLayout.ParsePlayer(words[1])), Stack: stack, IsTransfer: true})
+		case "clock_step":
+			recorder.RecordClockStep(must(time.ParseDuration(words[1])))
 		case "bystander_p99_ms":
 			recorder.RecordMeasurement(history.Measurement{Guarantee: "G9", Name: words[0], Value: float64(parseInteger(words[1])), Limit: 150})
 		}
@@ -222,26 +225,32 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 	}
 }
 
-func TestSearchMayLackOnlyListingsWhoseEndItCovers(t *testing.T) {
-	// Listing 8 expires at 8,000,000 on its shard's clock, while the clients' clock stays below 10,000.
-	const text = `write 3000 3010 | player:"east:7" idempotency_key:"short" create_listing{item{asset:"ore" quantity:1} currency:"gold" unit_price:1 duration_ms:4000} | outcome:OUTCOME_OK version:4 timestamp:4000000 id:8
-read 3020 3030 | search_listings{assets:"ore" max_unit_price:1} | consistency_token:"%s" listing_page{watermarks:4000000}
-write 3040 3050 | player:"east:7" idempotency_key:"next" create_listing{item{asset:"ore" quantity:1} currency:"gold" unit_price:2 duration_ms:60000} | outcome:OUTCOME_OK version:6 timestamp:%d id:9
-initial player east:7 3 ore=2
+func TestSearchMayLackOnlyListingsThatHaveEnded(t *testing.T) {
+	// Listing 8 is created at 4 s, is partly sold at 4.5 s, and expires at 8 s.
+	const text = `initial player east:7 3 ore=2
+initial player east:8 3 gold=1
+write 3999000 4001000 | player:"east:7" idempotency_key:"a" create_listing{item{asset:"ore" quantity:2} currency:"gold" unit_price:1 duration_ms:4000} | outcome:OUTCOME_OK version:4 timestamp:4000000 id:8
+write 4499000 4501000 | player:"east:8" idempotency_key:"b" buy{listing_id:8 quantity:1 currency:"gold" max_unit_price:1} | outcome:OUTCOME_OK version:4 timestamp:4500000 price:1
+read %[1]d %[1]d | search_listings{assets:"ore" max_unit_price:1} | consistency_token:"%[2]s" listing_page{watermarks:4000000}
+clock_step %[3]s
 object | listing{listing_id:8 state:LISTING_STATE_EXPIRED item{quantity:1} closes_at:8000000}
-object | listing{listing_id:9 state:LISTING_STATE_OPEN item{quantity:1} closes_at:%d}
-player east:7 6 ore=1
+player east:7 6 ore=1 gold=1
+player east:8 4 ore=1
 `
 	for _, testCase := range []struct {
-		name                   string
-		covered, nextTimestamp int64
-		expectedCount          int
+		name               string
+		completed, covered int64
+		clockStep          string
+		expectedCount      int
 	}{
-		{"shard's clock has stepped past the expiry", 8_000_000, 8_000_001, 0},
-		{"token does not cover the expiry", 7_999_999, 8_000_001, 1},
-		{"later write precedes the expiry", 8_000_000, 7_999_999, 1},
+		{"expired", 8_100_000, 8_000_000, "0s", 0},
+		{"token does not cover the expiry", 8_100_000, 7_999_999, "0s", 1},
+		{"expired early", 5_000_000, 8_000_000, "0s", 1},
+		{"expired early by more than the clock's step", 5_000_000, 8_000_000, "1900ms", 1},
+		{"expired during a suspension", 5_000_000, 8_000_000, "3s", 0},
+		{"token does not cover the expiry after a suspension", 5_000_000, 7_999_999, "3s", 1},
 	} {
-		report := checkText(correctHistory + fmt.Sprintf(text, strconv.FormatInt(testCase.covered, 36), testCase.nextTimestamp, testCase.nextTimestamp+60_000_000))
+		report := checkText(correctHistory + fmt.Sprintf(text, testCase.completed, strconv.FormatInt(testCase.covered, 36), testCase.clockStep))
 		if report.ViolationCount != testCase.expectedCount || testCase.expectedCount > 0 && !strings.Contains(report.Violations[0].Message, "but lacks {id:8") {
 			t.Errorf("%s: violations = %q, expected %d for listing 8", testCase.name, report.Violations, testCase.expectedCount)
 		}

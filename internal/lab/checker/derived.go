@@ -18,6 +18,8 @@ const (
 	// recentListingCount is the number of an item type's newest listings in each
 	// region that a search is checked for. An index that lags misses those first.
 	recentListingCount = 32
+	// maxClockLead bounds how far a shard's time is ahead of a client's, apart from a recorded step.
+	maxClockLead = time.Second
 	// maxLeaderboardLag is the promise of G7.
 	maxLeaderboardLag = time.Minute
 )
@@ -35,12 +37,12 @@ type offerKey struct {
 	region topology.RegionID
 }
 
-// offer is a fixed-price listing during the time in which nothing changed it.
+// offer is a fixed-price listing during the time in which it was open.
 type offer struct {
 	id                   uint64
 	currency             catalog.AssetID
 	unitPrice            int64
-	createdAt, changedAt hlc.Timestamp
+	createdAt, endedAt hlc.Timestamp
 }
 
 // indexOffers sorts the fixed-price listings of each item type and region by creation time.
@@ -51,8 +53,17 @@ func (c *checker) indexOffers() error {
 			return
 		}
 		added := offer{id, terms.currency, terms.unitPrice, terms.createdAt, terms.closesAt}
+		var soldQuantity int64
+		var lastSaleAt hlc.Timestamp
 		for _, request := range source.accepted {
-			added.changedAt = min(added.changedAt, request.timestamp)
+			if request.kind == requestBuy {
+				soldQuantity, lastSaleAt = soldQuantity+request.quantity, max(lastSaleAt, request.timestamp)
+			} else {
+				added.endedAt = min(added.endedAt, request.timestamp)
+			}
+		}
+		if soldQuantity >= terms.item.quantity {
+			added.endedAt = min(added.endedAt, lastSaleAt)
 		}
 		c.offers.update(offerKey{terms.item.asset, terms.seller.Region}, func(offers *[]offer) { *offers = append(*offers, added) })
 	})
@@ -143,9 +154,9 @@ func (c *checker) checkSearch(query *sunreachv1.SearchListingsRequest, read hist
 				if !isMatch || slices.ContainsFunc(page.Listings, func(shown *sunreachv1.Listing) bool { return shown.GetListingId() == candidate.id }) {
 					continue
 				}
-				// A change explains the absence only if the response's token covers it, and the shard could have made it by then.
-				visibleUntil := min(hlc.Timestamp(covered[region]), c.getMaxShardTime(topology.GetObjectShard(candidate.id), read.Call))
-				if candidate.changedAt > visibleUntil {
+				// The listing's end explains its absence only if the response's token covers it, and its time had come.
+				visibleUntil := min(hlc.Timestamp(covered[region]), read.Completed.Add(maxClockLead+c.history.MaxClockStep))
+				if candidate.endedAt > visibleUntil {
 					c.addViolation(MonotonicReads, "search {%v} completed=%d must be current to %d and shows no change after %d, but lacks %+v",
 						query, read.Completed, required[region], visibleUntil, candidate)
 				}
@@ -167,7 +178,7 @@ func (c *checker) checkLeaderboard(read history.Read) {
 	board := read.Response.GetLeaderboard()
 	isStale := map[string]bool{}
 	for _, region := range board.GetRegions() {
-		if isStale[region.GetRegion()] = region.GetStale(); !region.GetStale() && hlc.Timestamp(region.GetAsOf()).Add(maxLeaderboardLag) < read.Invoked {
+		if isStale[region.GetRegion()] = region.GetStale(); !region.GetStale() && hlc.Timestamp(region.GetAsOf()).Add(maxLeaderboardLag+c.history.MaxClockStep) < read.Invoked {
 			c.addViolation(Delivery, "a leaderboard invoked=%d does not mark {%v} as stale", read.Invoked, region)
 		}
 	}

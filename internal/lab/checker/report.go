@@ -85,6 +85,9 @@ type Coverage struct {
 	SamplingInterval int64 `json:"sampling_interval"`
 	// LinearizedCount counts the operations in players' linearizability checks.
 	LinearizedCount int64 `json:"linearized_count"`
+	// ClockStepMilliseconds is the step of a generator's wall clock, by which the checks
+	// that compare a server's time with a client's are widened.
+	ClockStepMilliseconds int64 `json:"clock_step_ms,omitempty"`
 }
 
 // violationList collects violations from several goroutines.
@@ -128,6 +131,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		r.WriteCount, r.OKCount, r.RefusedCount, r.RepeatCount, r.ReadCount, r.LinearizedCount, r.SamplingInterval)
 	fmt.Fprintf(table, "%d players (%d undetermined), %d listings, %d of %d drop copies sold, %d replicas compared\n",
 		r.PlayerCount, r.UndeterminedPlayerCount, r.ListingCount, r.DropSoldCount, r.DropStockCount, r.ReplicaCount)
+	if r.ClockStepMilliseconds > 0 {
+		fmt.Fprintf(table, "The wall clock stepped by %d ms; the limits on listings' ends and on leaderboards' age are that much wider\n", r.ClockStepMilliseconds)
+	}
 	if len(r.FaultCounts) > 0 {
 		fmt.Fprintln(table, "Faults:", strings.TrimPrefix(fmt.Sprint(r.FaultCounts), "map"))
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -20,6 +21,8 @@ type History struct {
 	Faults       []Fault
 	Measurements []Measurement
 	Dumps        []Dump
+	// MaxClockStep is the magnitude of the largest recorded step of a wall clock.
+	MaxClockStep time.Duration
 
 	source io.ReaderAt
 	blocks []block
@@ -53,6 +56,8 @@ func (h *History) addEvent(_ int, encoded []byte) error {
 		h.Measurements = append(h.Measurements, *record.Measurement)
 	case record.Dump != nil:
 		h.Dumps = append(h.Dumps, *record.Dump)
+	default:
+		h.MaxClockStep = max(h.MaxClockStep, record.ClockStep.Abs())
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -45,6 +46,9 @@ func (r *Recorder) RecordFault(fault Fault) { r.recordEvent(event{Fault: &fault}
 func (r *Recorder) RecordMeasurement(measurement Measurement) {
 	r.recordEvent(event{Measurement: &measurement})
 }
+
+// RecordClockStep records that the wall clock moved by step against the times of the calls.
+func (r *Recorder) RecordClockStep(step time.Duration) { r.recordEvent(event{ClockStep: step}) }
 
 // RecordDump marks the players and objects of dump.Phase as complete.
 func (r *Recorder) RecordDump(dump Dump) { r.recordEvent(event{Dump: &dump}) }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"hash/crc32"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/hlc"
@@ -68,6 +69,8 @@ type event struct {
 	Fault       *Fault       `json:"fault,omitempty"`
 	Measurement *Measurement `json:"measurement,omitempty"`
 	Dump        *Dump        `json:"dump,omitempty"`
+	// ClockStep is in nanoseconds.
+	ClockStep time.Duration `json:"clock_step,omitempty"`
 }
 
 // Phase says when a dump was taken.
