@@ -39,9 +39,9 @@ type offerKey struct {
 
 // offer is a fixed-price listing during the time in which it was open.
 type offer struct {
-	id                   uint64
-	currency             catalog.AssetID
-	unitPrice            int64
+	id                 uint64
+	currency           catalog.AssetID
+	unitPrice          int64
 	createdAt, endedAt hlc.Timestamp
 }
 
