@@ -95,3 +95,6 @@ So `overload` now rises and falls three times. It no longer times the recovery f
 The share was first defined as the lowest goodput at any rate of twice the peak or more. That gave 81% and 99%, and 88% and 90% with a minimum limit of 8,192.
 After those four runs we changed it to the goodput at the first such rate, which is the target's wording, and weaker. An independent reviewer, on a slower
 machine with a peak of about 140,000, measured 96.5% and 93.9% by the new definition, and 82.9% and 84.2% by the first.
+
+Separate runs avoid both the drift and the choice of a definition: each offers one constant rate to a new world for 20 s. [performance.md](../docs/performance.md#beyond-the-specified-load) has
+them. The seeds' runs followed each other, and the machine was about a tenth faster for the last seed than for the first, so only a row's figures compare.
