@@ -73,6 +73,18 @@ Two mixes that combined a hot key with a cut got `overloaded` where G7 and G8 pr
   to stay, because a refusal within it costs a log entry. Its excess now gets `region_unreachable` too. That code is outside the clients' retry budget, so the
   refusal has a `retry_after` of 2 s instead.
 
+## Counting a recipient twice
+
+A leader samples a transfer's recipient in the limiter, and again for `status`. We tried to list hot recipients from the limiter alone, with 2,000 and 1,000 transfers/s to two
+accounts (`TestStatusListsHotRecipientButNotItsSenders`, three worlds).
+
+| Source | Result |
+| --- | --- |
+| The limited keys | Neither account is listed. The limiter keeps a recipient from 15,000/s per source region, and knows only its admitted rate |
+| Those and the limiter's last window | 2,540 and 850/s in two worlds, which fails the test. One sample in 20 ms is 850/s, so a key with a single request can pass the threshold of 500/s |
+| The limiter also sums its windows over a second | Not built. It moves the second tracker into the limiter, and adds weighted counts |
+| A tracker of its own, over 1 s | **Kept.** An observation of distinct keys took 3.2 to 5.3 ns in three runs on a busy machine, and a transfer costs 9 µs |
+
 ## A stale `pending`
 
 A shed retry got its key's recorded result from the leader's memory. That is right for a final result, which never changes. But a

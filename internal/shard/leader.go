@@ -46,7 +46,9 @@ type leader struct {
 	// isServing is false during a leadership transfer.
 	isServing bool
 
-	queue         *admission.Queue[*Call]
+	queue *admission.Queue[*Call]
+	// hotKeys and hotRecipients are for status reports. The limiter's own counts
+	// are too short for the rates that those list; see journal/hot-keys.md.
 	hotKeys       admission.HotKeyTracker[trackedKey]
 	hotRecipients admission.HotKeyTracker[topology.PlayerID]
 	shedCount     uint64
