@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -60,7 +61,7 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 		err = checkRecord(original).printVerdicts()
 	}
 	if err != nil {
-		t.Fatal(err)
+		t.Fatal(errors.Join(err, checkClockStep(time.Now(), getTime())))
 	}
 	for rulePrefix, plant := range map[string]func(*testing.T, *record){
 		"G1 a recorded key":       appendAttempt(attemptStatus, &sunreachv1.WriteResponse{Outcome: outcomeError, Error: &sunreachv1.Error{Code: "key_not_found"}}),

@@ -61,7 +61,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	recorded, err := recordRun(ctx, parsed)
-	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(errors.Join(err, checkClockStep(time.Now(), getTime())))
 	recorded.printSummary()
 	parser.FatalIfErrorf(checkRecord(recorded).printVerdicts())
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
@@ -21,11 +20,6 @@ const (
 	// second is in the unit of all recorded times: microseconds since the Unix epoch.
 	second = int64(1e6)
 )
-
-var startTime = time.Now()
-
-// getTime is monotonic, and comparable with the timestamps of nodes on this machine.
-func getTime() int64 { return startTime.UnixMicro() + time.Since(startTime).Microseconds() }
 
 type attemptKind string
 
