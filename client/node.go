@@ -61,7 +61,7 @@ func (n *node) start() {
 	n.startOnce.Do(func() {
 		for class := range laneCount {
 			// Submit can get here during Close, when only startTimer may add a goroutine.
-			n.client.startTimer(0, func() { n.maintainStream(n.client.lifetime, class) })
+			n.client.startTimer(0, func() { n.client.goroutines.Go(func() { n.maintainStream(n.client.lifetime, class) }) })
 		}
 	})
 }
