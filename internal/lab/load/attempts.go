@@ -34,9 +34,9 @@ func (w *worker) trackRemotePurchase(first *call) {
 // on the client's goroutines.
 func (w *worker) observeAttempt(c *client.Call, attempt client.Attempt) {
 	if attempt.Code == "region_unreachable" {
-		w.mutex.Lock()
-		w.measurements.RecordLatency(measure.UnreachableRefusal, 0, w.clock.Now()-attempt.Duration, attempt.Duration)
-		w.mutex.Unlock()
+		w.attemptMutex.Lock()
+		w.attemptMeasurements.RecordLatency(measure.UnreachableRefusal, 0, w.clock.Now()-attempt.Duration, attempt.Duration)
+		w.attemptMutex.Unlock()
 	}
 	if c.Write.GetBuy() == nil && c.Write.GetBid() == nil {
 		return
@@ -63,12 +63,12 @@ func (w *worker) timePurchaseAttempt(purchase remotePurchase, attempt client.Att
 	// A call's last attempt can start too close to its deadline for any answer.
 	isAbandoned := attempt.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN && now >= purchase.deadline
 	isPrompt := countedLatency < 0 || (isDeclined || isAbandoned) && countedLatency <= maxRefusalLatency
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.attemptMutex.Lock()
+	defer w.attemptMutex.Unlock()
 	switch {
 	case sentAt < cut.End && !isPrompt:
-		w.measurements.RecordLatency(measure.CutDetection, 0, sentAt, sentAt-cut.Start)
+		w.attemptMeasurements.RecordLatency(measure.CutDetection, 0, sentAt, sentAt-cut.Start)
 	case sentAt >= cut.End && attempt.Outcome == sunreachv1.Outcome_OUTCOME_OK:
-		w.measurements.RecordLatency(measure.HealedLinkPurchase, 0, sentAt, now-cut.End)
+		w.attemptMeasurements.RecordLatency(measure.HealedLinkPurchase, 0, sentAt, now-cut.End)
 	}
 }

@@ -43,7 +43,7 @@ func TestPurchaseAttemptsAreTimedFromTheCutAndTheHeal(t *testing.T) {
 		"accepted after the heal":       {1, ok, 40_300, 300, 0, 600},
 		"on a link that is only slow":   {2, ok, 15_000, 900, 0, 0},
 	} {
-		w := &worker{Generator: &Generator{timeline: &timeline}, measurements: measure.NewMeasurements()}
+		w := &worker{Generator: &Generator{timeline: &timeline}, attemptMeasurements: measure.NewMeasurements()}
 		route := measure.Route{HomeShard: topology.NewShardID(0, 0), OwnerShard: topology.NewShardID(test.ownerRegion, 0)}
 		attempt := client.Attempt{Node: 1, Outcome: test.outcome, Duration: test.latency * time.Millisecond}
 		w.timePurchaseAttempt(remotePurchase{route, deadline}, attempt, (test.sentAt+test.latency)*time.Millisecond)
@@ -51,7 +51,7 @@ func TestPurchaseAttemptsAreTimedFromTheCutAndTheHeal(t *testing.T) {
 			measure.CutDetection: test.expectedDetection * time.Millisecond, measure.HealedLinkPurchase: test.expectedPurchase * time.Millisecond,
 		} {
 			// A quantile is the upper bound of its bucket.
-			if actual := w.measurements.SumLatencies(kind, measure.AllWindows).GetQuantile(1); actual < expected || actual > expected+expected/50 {
+			if actual := w.attemptMeasurements.SumLatencies(kind, measure.AllWindows).GetQuantile(1); actual < expected || actual > expected+expected/50 {
 				t.Errorf("%s: latency kind %d has %v, expected %v", name, kind, actual, expected)
 			}
 		}

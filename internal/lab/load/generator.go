@@ -110,6 +110,7 @@ func (g *Generator) addWorkers() {
 		for _, w := range workers {
 			if workerCount++; owner == g.config.PartIndex {
 				w.Generator, w.history, w.measurements = g, g.config.Recorder.NewWriter(), measure.NewMeasurements()
+				w.attemptMeasurements = measure.NewMeasurements()
 				w.random, w.groupSize = rand.New(rand.NewPCG(g.config.Seed, workerCount)), len(workers)
 			}
 		}
@@ -277,6 +278,9 @@ func (g *Generator) mergeMeasurements(merge func(sum, own *measure.Measurements)
 		w.mutex.Lock()
 		merge(sum, w.measurements)
 		w.mutex.Unlock()
+		w.attemptMutex.Lock()
+		merge(sum, w.attemptMeasurements)
+		w.attemptMutex.Unlock()
 	}
 	return sum
 }

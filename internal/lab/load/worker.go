@@ -52,6 +52,11 @@ type worker struct {
 	completedMutex sync.Mutex
 	completed      []*call
 
+	// The client's goroutines record single attempts apart from measurements.
+	// Waiting for mutex would delay the other responses of their streams.
+	attemptMutex        sync.Mutex
+	attemptMeasurements *measure.Measurements
+
 	// mutex guards the rest against the readers of measurements and progress.
 	mutex  sync.Mutex
 	random *rand.Rand
