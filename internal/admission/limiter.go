@@ -63,21 +63,21 @@ func NewLimiter[K comparable](regionShardCount int, getStatus func(K) KeyStatus)
 	return &Limiter[K]{regionShardCount: regionShardCount, getStatus: getStatus, tracker: HotKeyTracker[K]{Window: adjustmentPeriod}}
 }
 
-// Admit reports whether a request is within the limit of the first of its keys that is hot.
-func (l *Limiter[K]) Admit(now time.Duration, keys ...K) bool {
+// Admit reports whether a request is within the limit of the first of its keys that is hot, and whether one is.
+func (l *Limiter[K]) Admit(now time.Duration, keys ...K) (isAdmitted, hasHotKey bool) {
 	if now-l.adjustedAt >= adjustmentPeriod {
 		l.adjustLimits(now)
 	}
 	for _, key := range keys {
 		if limited := l.findKey(key); limited != nil {
-			return limited.takeToken(now)
+			return limited.takeToken(now), true
 		}
 	}
 	for _, key := range keys {
 		l.tracker.Observe(key, now)
 	}
 	l.coldCountDuringPeriod++
-	return true
+	return true, false
 }
 
 func (l *Limiter[K]) findKey(key K) *limitedKey[K] {

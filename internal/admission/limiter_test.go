@@ -42,14 +42,16 @@ func (r *limiterRun) offerLoad(duration time.Duration, coldRate int, hotRates ..
 		admittedCount := coldRate / roundsPerSecond
 		for key, rate := range hotRates {
 			for range rate / roundsPerSecond {
-				if r.lastColdKey++; r.limiter.Admit(r.now, r.lastColdKey, uint64(key)) {
+				r.lastColdKey++
+				if isAdmitted, _ := r.limiter.Admit(r.now, r.lastColdKey, uint64(key)); isAdmitted {
 					admittedCount++
 					admittedRates[key] += 1 / duration.Seconds()
 				}
 			}
 		}
 		for range coldRate / roundsPerSecond {
-			if r.lastColdKey++; !r.limiter.Admit(r.now, r.lastColdKey) {
+			r.lastColdKey++
+			if isAdmitted, hasHotKey := r.limiter.Admit(r.now, r.lastColdKey); !isAdmitted || hasHotKey {
 				r.Fatalf("cold key=%d was shed", r.lastColdKey)
 			}
 		}

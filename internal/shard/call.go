@@ -47,6 +47,7 @@ type attempt struct {
 	// with no answer. From then on a transient failure is reported as unknown.
 	mayHaveEffect bool
 	hasWaited     bool
+	hasHotKey     bool
 	// isRedirected is set once the call was recalled for a route that is known to be new.
 	isRedirected bool
 	// isTargetAbsent is set once a dropLookup has found that the target does not exist.

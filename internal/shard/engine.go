@@ -190,6 +190,9 @@ func (e *Engine) completeCall(call *Call) {
 	if call.mayHaveEffect && isTransient(call.Result.Code) {
 		call.Result = command.Result{Code: command.CodeUnknown, Region: call.Shard.Region()}
 	}
+	if call.hasHotKey && call.Result.Code == command.CodeRegionUnreachable {
+		call.Result.Value = unreachableHotKeyRetryDelay.Milliseconds()
+	}
 	switch call.origin {
 	case 0:
 		e.statistics.recordCall(call, e.now)

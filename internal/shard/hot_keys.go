@@ -12,7 +12,8 @@ import (
 // congestionReportLifetime spans several acknowledgements of a busy channel, whose commits may be slow.
 const congestionReportLifetime = 5 * reportInterval
 
-// unreachableHotKeyRetryDelay takes the place of the clients' retry budget, which does not cover region_unreachable.
+// unreachableHotKeyRetryDelay bounds the retries of a hot key behind a cut. The clients' retry budget does not
+// cover region_unreachable, and with the default delay a call of 10 s makes 27 attempts.
 const unreachableHotKeyRetryDelay = 2 * time.Second
 
 // congestionReport is the latest congestion that another shard has reported.
@@ -40,8 +41,8 @@ type rateKey struct {
 	role   keyRole
 }
 
-// isWithinRateLimit counts a write, and reports whether its hot key, if it has one, admits it.
-func (l *leader) isWithinRateLimit(header *command.Header) bool {
+// applyRateLimit counts a write, and reports whether its hot key, if it has one, admits it.
+func (l *leader) applyRateLimit(header *command.Header) (isAdmitted, hasHotKey bool) {
 	actor := rateKey{id: header.Player.Account}
 	switch {
 	case header.Operation == command.OperationTransfer && l.engine.unreachable.Contains(header.Recipient.Region):
@@ -63,7 +64,7 @@ func (l *leader) buildShedResult(call *Call) command.Result {
 		header := command.Peek(call.Command)
 		isOnListing := header.Operation == command.OperationBuy || header.Operation == command.OperationBid
 		if region := topology.GetObjectShard(header.Target).Region(); isOnListing && l.engine.unreachable.Contains(region) {
-			return command.Result{Code: command.CodeRegionUnreachable, Region: region, Value: unreachableHotKeyRetryDelay.Milliseconds()}
+			return command.Result{Code: command.CodeRegionUnreachable, Region: region}
 		}
 	}
 	return command.Result{Code: command.CodeOverloaded}

@@ -49,7 +49,9 @@ func (l *leader) acceptCall(call *Call) {
 	if run == nil && l.isLikelyDuplicate(call) && l.answerDuplicate(call) {
 		return
 	}
-	write := acceptedWrite{call: call, fairnessKey: header.FairnessKey, isOverLimit: !l.isWithinRateLimit(&header)}
+	isAdmitted, hasHotKey := l.applyRateLimit(&header)
+	call.hasHotKey = hasHotKey
+	write := acceptedWrite{call: call, fairnessKey: header.FairnessKey, isOverLimit: !isAdmitted}
 	switch {
 	case run == nil:
 		l.enqueueWrite(write)
