@@ -65,6 +65,27 @@ would have fallen to 256 a round, which is 39 s for 2M and breaks G7. And a cell
 2M transfers to one account behind a one-way cut, one run each on a host with up to 7 cores of steal time: 1.67M took 12.4 s before (the rest were
 [shed](hot-keys.md#hot-keys-behind-a-cut)), and 2.0M took 7.3 s after. An entry has at most 1,536 backlog messages, which is the limit in that run.
 
+### A backlog to four accounts
+
+`backlog-few-accounts` had drained in 4.5 to 8.3 s, depending on the seed. The share per shard was the cause. With it, the queue fell in steps of about 120,000/s, which is 640 credits in each
+5 ms round: seed 41 drained 350,000/s and then 115,000/s, and seed 43 drained 230,000/s and then 120,000/s. That fits accounts divided 2:1:1 and 3:1 among the shards; we did not look up their shards.
+
+These runs are of 5490a17 and 5a1faee on a 32-vCPU machine, with `--scale 0.03 --set backlogs.0.duration=14s --set faults.0.duration=15s --set duration=40s`. None had a violation.
+
+| Budget | Seed | Drain, s | Baseline p99, ms | Bystander p99 of the drain's median and worst second, ms | Steal time, cores | Valid |
+| --- | --- | --- | --- | --- | --- | --- |
+| Per shard | 41 | 8.4 | 59 | 64, 156 | 10.9 | No |
+| Per cell | 41 | 3.7 | 24 | 23, 33 | 1.5 | Yes |
+| Per shard | 42 | 3.7 | 20 | 24, 27 | 2.0 | Yes |
+| Per cell | 42 | 3.6 | 47 | 66, 83 | 10.6 | No |
+| Per shard | 43 | 12.0 | 77 | 72, 95 | 10.2 | No |
+| Per cell | 43 | 5.7 | 71 | 81, 114 | 9.1 | No |
+| Per cell | 43 | 4.4 | 32 | 36, 41 | 1.1 | No |
+| Per cell | 43 | 7.0 | 68 | 113, 150 | 6.3 | No |
+
+The generator lagged in the invalid runs, so their latencies mostly measure the host. In the two runs of the cell's budget with little steal time, the worst second was 9 ms above the baseline. That is the p99
+of a whole region: the scenario has no probe on a receiving shard, so we have not shown that its own players stay within 10 ms.
+
 ## Shrinking entries under overload
 
 `adaptive-entries.patch` adds two things. A transfer queues under its recipient if that gets 5,000 or more a second from the
