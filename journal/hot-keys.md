@@ -70,8 +70,25 @@ Two mixes that combined a hot key with a cut got `overloaded` where G7 and G8 pr
   recipient to 60,000/s. That relieved nobody: the senders are spread over all shards, and the recipient's shard paces its backlog itself. A recipient in an unreachable
   region now has no limit, and all 2M were accepted.
 - **15,000 bids/s across a cut of 6 s.** The retries after `region_unreachable` took the listing over its limit, and 61,445 bids ended as `overloaded`. The limit has
-  to stay, because a refusal within it costs a log entry. Its excess now gets `region_unreachable` too. That code is outside the clients' retry budget, so the
-  refusal has a `retry_after` of 2 s instead.
+  to stay, because a refusal within it costs a log entry. Its excess now gets `region_unreachable` too. With that, none ended as `overloaded`.
+
+### Retries across a cut
+
+`region_unreachable` is outside the clients' retry budget, and a call of 10 s makes 27 attempts. With 40,000 remote bids/s and their listing's region isolated for 10 s
+(`hot-auction-during-cut`), europe's bystander writes took seconds while its reads, which use other streams, took about 30 ms. One run each with 1M players. All were
+invalid, on a machine with other work, so only the counts and the latencies' order of magnitude mean anything.
+
+| Each row adds to the last | Steal | Duplicate attempts | Worst bystander write p99: the cut's last 3 s; the next second |
+| --- | --- | --- | --- |
+| The excess gets `region_unreachable` | 2.5 | 3.7M | 2,195; 1,933 ms |
+| `retry_after` is 2 s for that excess | 5.9 | 3.1M | 1,589; 1,720 ms |
+| It is 2 s for all requests of a hot key | 12.3 | 1.2M | 2,851; 2,654 ms |
+| The generator records refusals without its worker's mutex | 2.1 | 1.3M | 672; 2,654 ms |
+| The Go client's retries share one timer per millisecond | 7.8 | 1.3M | 291; 1,196 ms |
+
+We first blamed the nodes, but in the first row none used more than 1.6 cores. The queue was in front of the client's receiver goroutine. A third of its samples were page faults in the
+runtime's timers, one per retry, and it also waited for the generator's mutex on every refusal. Refusing a hot listing's requests without a log entry was not built, because the
+buyer's shard can still reject many of them on a fact. A generator that handles fewer completions while it is behind its schedule was tried once, on a saturated machine, and dropped as unproven.
 
 ## Counting a recipient twice
 
