@@ -52,7 +52,7 @@ type Call struct {
 	// forwards EncodedReadResponse: a page of listings takes 100 allocations to decode.
 	KeepsResultEncoded bool
 	// Done is called exactly once, on any goroutine, possibly before Submit
-	// returns. It must not block. It may call Submit and Close.
+	// returns. It must not block. It may call Submit.
 	Done func(*Call)
 
 	// Key is the idempotency key of a write: the request's, or a generated one.

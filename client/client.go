@@ -83,6 +83,15 @@ func (c *Client) waitForStream(ctx context.Context, class lane) error {
 	return nil
 }
 
+// Close ends the client. Outstanding calls complete as if they had timed out, and
+// Close waits for their callbacks, so it must not be called from one. Afterwards,
+// Call.Done runs only inside Submit, for the call that Submit refuses.
+func (c *Client) Close() {
+	c.cancel()
+	c.timers.expireTimers()
+	c.goroutines.Wait()
+}
+
 // Write is Session.Write on a session that the whole client shares.
 func (c *Client) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
 	return c.defaultSession.Write(ctx, request)

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,35 +63,5 @@ func TestCloseWaitsForCallbackOfTimedOutCall(t *testing.T) {
 	<-started
 	if connected.Close(); !isDone.Load() {
 		t.Error("Close returned before Done")
-	}
-}
-
-func TestCloseInsideCallbackDoesNotDeadlock(t *testing.T) {
-	for _, callbackName := range []string{"Done", "OnAttempt"} {
-		t.Run(callbackName, func(t *testing.T) {
-			const callCount = 100
-			var connected *client.Client
-			var doneCount atomic.Int64
-			var closeOnce sync.Once
-			closed := make(chan struct{})
-			closeIn := func(name string) {
-				if name == callbackName {
-					connected.Close()
-					closeOnce.Do(func() { close(closed) })
-				}
-			}
-			world := servertest.Start(t, servertest.Options{NodeCount: 1})
-			connected = connect(t, world, client.Options{OnAttempt: func(*client.Call, client.Attempt) { closeIn("OnAttempt") }})
-			for range callCount {
-				connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(*client.Call) {
-					closeIn("Done")
-					doneCount.Add(1)
-				}})
-			}
-			<-closed
-			if connected.Close(); doneCount.Load() != callCount {
-				t.Errorf("doneCount=%d after the second Close, expected %d", doneCount.Load(), callCount)
-			}
-		})
 	}
 }

@@ -89,6 +89,5 @@ before, and 3.6, 3.7 and 3.7 s after, in alternating runs on a shared machine. T
 | A goroutine for each waiting call, which selects on the client's context | Rejected on paper. A stack for each of up to a million calls |
 | List the pending timers; `Close` fires them and waits | **Chosen.** A retry locks one more mutex twice. A call that needs no retry runs no new code |
 
-A `Close` inside a callback cannot wait for that callback. A flag in the client cannot tell it from a `Close` on another goroutine at the same moment, and a goroutine ID
-would have to be read for every callback. So `Close` looks for the callbacks' callers on its own stack, and does not wait if it finds one.
-The tests in `client/close_test.go` fail or deadlock on the earlier client.
+A `Close` inside a callback cannot wait for that callback, and stays forbidden. We tried detecting the case on the caller's stack, and removed it as too fragile.
+The tests in `client/close_test.go` fail on the earlier client.
