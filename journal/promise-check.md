@@ -248,3 +248,60 @@ spare session. In the recovery of 24.3 s, a shard moved to another cell and back
   `Close` does not wait for a call's timer, now as before: `Done` ran up to 0.4 s after it had returned, on a busy machine.
 
 `TestCallsWaitForAStreamWithoutTimersOfTheirOwn` fails three times of three on the client of `6f1a1d4`, with 19,046 to 24,677 goroutines against a limit of 1,000, and passes three times of three on `c9f301c`.
+
+## Round 6: after early rejections in drops, redirected calls and hot keys behind a cut
+
+A language model that wrote none of the product changes in `bf4cf48..c7d6cfa` read them and repeated the check. Each run had 12 nodes and 2 minutes of faults.
+They ran one at a time on 32 shared cores, at a load average of up to about 150.
+
+| Seed | Commit | Flood | Keys | Fault episodes | Longest recovery |
+| --- | --- | --- | --- | --- | --- |
+| 501 | `95049aa` | | 131,155 | 13 | 3.1 s |
+| 502 | `3ffcc14` | | 132,359 | 13 | 5.9 s |
+| 503 | `d8722c3` | | 133,240 | 14 | 5.2 s |
+| 504 | `c7d6cfa` | 30,000 writes/s | 136,782 | 12 | 1.8 s |
+
+**G1 to G8 had no violation,** and no node crashed. No run used the race detector or gateways, and G9 was not checked. The runs had all 23 kinds of fault, 364,782 successful
+reads, and 128,485 refused, 185,493 unknown and 47,726 pending attempts. None of the 13,365 keys with only refusals or errors had a record.
+`sunreach simulate --seed 500001 --seed-count 500` on `c7d6cfa` had no failure, and its slowest recovery took 10.8 s.
+
+**This check had the history checker's defect:** it compares the nodes' timestamps with monotonic times, so a [suspended machine](history-check.md#a-suspended-machine) would give
+false violations. It now gives no verdict after a step of over 50 ms. It measures the step once, at the end, so two steps that cancel are missed.
+
+**Early rejections.** Admission counts only grow, so a request's known predecessors never exceed its final ones, and the first requests of the order, as many as the stock, are never rejected.
+A temporary randomized test on the `economy` tests' world tried to refute that. It varied 2 to 4 regions, 1 to 3 buckets in each, zero weights, player limits, unfunded buyers, reordered and
+repeated packets, detected and undetected cuts, restarts from checkpoints, pauses, closes and cancellations. After the first `sold_out`, and short of a cancellation, it required in every cycle that
+the buckets' own sales and waiters sum to at least the stock, and at the end that everything had sold.
+
+| Code | Seeds | Failures |
+| --- | --- | --- |
+| `d8722c3`; in 1,883 seeds a `sold_out` preceded the last sale | 5,000 | 0 |
+| Planted: one predecessor too few suffices | 278 | 104 |
+| Planted: every other bucket wins a tie | 278 | 12 |
+
+**Hot keys behind a cut.** In temporary simulator tests, 200 retries each of a decided and a pending bid got their recorded result while 96,000 bids/s were refused, with timed and with opaque keys.
+A hot sender to an unreachable region still had its limit: 11,733 of 72,000 transfers were shed. From reading, two of G4's documented refusals of a recorded key, by a shard that skips the
+lookup on disk and by a deposed leader, can now be `region_unreachable` instead of `overloaded`.
+
+**Read without a defect:** every recall marks a write as possibly effective before it is routed again, and a redirected call has a deadline. The count of draining shards includes the
+leader's own, so it is never zero. The client's `Close` and shared timers complete each call once.
+
+**One test had a data race:** `TestActionsShareTimersAndNeverRunEarly` of `5e3164f` read the timers' map without its mutex, and failed 1 of 200 runs with the race detector.
+
+### The replaced check of searches
+
+Without a recorded step, `18159cb` reports whatever `bf4cf48` did: a listing's end is never before its first change, and the token only lowers the time up to which an end excuses an absence.
+Both checkers read the same histories of `sunreach bench steady --scale 0.01 --set duration=15s`, one each. The generator lagged in all of them, so they give no latency.
+
+| Planted defect | Violations by `bf4cf48` | By `18159cb` |
+| --- | --- | --- |
+| None | 0 | 0 |
+| The shards' time jumps by 4 s | 573 | 580 |
+| Searches omit 1 listing in 50 | 1,887 | 2,103 |
+| Searches omit listings 3 s before their expiry | 37 | 84 |
+| The same, with a token 10 s ahead | 29 | 43 |
+| Searches omit listings 0.5 s before their expiry | 0 | 15 |
+
+On 14 handwritten histories without a recorded step, the two agree except for the omission 0.5 s early, which only `18159cb` reports. The three that are correct apart from a clock step pass once it is recorded.
+`all-operations` and `chaos`, at scale 0.01 for 40 s, had no false violation. A recorded step widens the limit for the whole history, so it can hide a jump of its own size; such a run is invalid.
+A step on a machine that runs only nodes is not recorded.
