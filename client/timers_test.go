@@ -33,7 +33,9 @@ func TestActionsShareTimersAndNeverRunEarly(t *testing.T) {
 				}
 			})
 		}
+		timed.timers.mutex.Lock()
 		groupCount := len(timed.timers.groups)
+		timed.timers.mutex.Unlock()
 		if timed.goroutines.Wait(); groupCount != 10 || punctualCount.Load() != actionCount {
 			t.Errorf("%d actions ran on time, on %d timers; expected %d on 10", punctualCount.Load(), groupCount, actionCount)
 		}
