@@ -88,7 +88,17 @@ invalid, on a machine with other work, so only the counts and the latencies' ord
 
 We first blamed the nodes, but in the first row none used more than 1.6 cores. The queue was in front of the client's receiver goroutine. A third of its samples were page faults in the
 runtime's timers, one per retry, and it also waited for the generator's mutex on every refusal. Refusing a hot listing's requests without a log entry was not built, because the
-buyer's shard can still reject many of them on a fact. A generator that handles fewer completions while it is behind its schedule was tried once, on a saturated machine, and dropped as unproven.
+buyer's shard can still reject many of them on a fact.
+
+At the heal, every waiting call returns within one delay. With 2 s that took europe's bids over their guaranteed rate. Alternating runs, seeds 107 and 108, and a third with 4 s:
+
+| `retry_after` | Duplicate attempts | Bids that ended as `overloaded` | Worst bystander p99 |
+| --- | --- | --- | --- |
+| 2 s | 1.3M | 30,810; 37,155 | 205, 87 ms |
+| 4 s, chosen | 0.9M | 35; 0; 281 | 229, 42, 110 ms |
+
+The cost is that a refused bidder returns up to 5 s after the heal. Only the run with 42 ms was valid. Both figures over 200 ms are of the heal's second, in which the generator's own send lag was
+also 200 ms; we did not find its cause. Bounding a worker's completions by time instead of by count did not remove that lag (95, 303 and 152 ms against 778, 199 and 52), and was dropped.
 
 ## Counting a recipient twice
 

@@ -14,7 +14,7 @@ const congestionReportLifetime = 5 * reportInterval
 
 // unreachableHotKeyRetryDelay bounds the retries of a hot key behind a cut. The clients' retry budget does not
 // cover region_unreachable, and with the default delay a call of 10 s makes 27 attempts.
-const unreachableHotKeyRetryDelay = 2 * time.Second
+const unreachableHotKeyRetryDelay = 4 * time.Second
 
 // congestionReport is the latest congestion that another shard has reported.
 type congestionReport struct {

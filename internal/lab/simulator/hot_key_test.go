@@ -142,8 +142,8 @@ func TestShedBidsAcrossCutNameTheUnreachableRegion(t *testing.T) {
 			s.requireOutcome(first, outcomeRefused, "region_unreachable")
 			countsByDelay[first.response.GetError().GetRetryAfterMs()]++
 		}
-		if len(countsByDelay) != 2 || countsByDelay[100] == 0 || countsByDelay[2000] < len(bids)*9/10 {
-			s.failRun("refusals by retry_after_ms = %v, expected 100 until the listing is found to be hot, and 2000 for nine tenths", countsByDelay)
+		if len(countsByDelay) != 2 || countsByDelay[100] == 0 || countsByDelay[4000] < len(bids)*9/10 {
+			s.failRun("refusals by retry_after_ms = %v, expected 100 until the listing is found to be hot, and 4000 for nine tenths", countsByDelay)
 		}
 	}))
 }
