@@ -305,3 +305,19 @@ Both checkers read the same histories of `sunreach bench steady --scale 0.01 --s
 On 14 handwritten histories without a recorded step, the two agree except for the omission 0.5 s early, which only `18159cb` reports. The three that are correct apart from a clock step pass once it is recorded.
 `all-operations` and `chaos`, at scale 0.01 for 40 s, had no false violation. A recorded step widens the limit for the whole history, so it can hide a jump of its own size; such a run is invalid.
 A step on a machine that runs only nodes is not recorded.
+
+### The round's final code
+
+The only product change in `c7d6cfa..8c16b27` raises `retry_after_ms` for a hot key behind a cut from 2 s to 4 s. It changes no outcome, and G7's 30 s do not depend on it, because it applies only to refused attempts.
+Each seed ran once on `8c16b27`, with 12 nodes and 3 minutes of faults, two at a time on 32 cores, at a load average of about 60.
+
+| Seed | Flood | Keys | Fault episodes | Longest recovery |
+| --- | --- | --- | --- | --- |
+| 601 | | 188,571 | 21 | 2.8 s |
+| 602 | 100,000 writes/s | 203,606 | 14 | 10.6 s |
+| 603 | | 191,334 | 21 | 5.3 s |
+| 604 | | 194,992 | 20 | 4.6 s |
+
+**G1 to G8 had no violation,** and no node crashed. The runs had all 23 kinds of fault, 530,743 successful reads, and 160,636 refused, 260,036 unknown and 66,432 pending attempts.
+None of the 18,132 keys with only refusals or errors had a record. No run used the race detector or gateways, and G9 was not checked. The check requires that a refusal has
+`retry_after_ms`, so it does not test the value of 4 s. The recovery of 10.6 s followed `node-outbound`, `flip-bit` and `pause` under the flood; its cause was not examined.
