@@ -4,7 +4,7 @@ GOLANGCI_LINT := go tool -modfile=tools/lint/go.mod golangci-lint
 PACKAGES ?= ./...
 GENERATED_FILES := find api -name '*.pb.go' -o -name '*.pb.gw.go' -o -name '*.swagger.json'
 VERSION ?=
-BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/version.release=$(VERSION)"
+BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/process/version.release=$(VERSION)"
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 
 .PHONY: build release test simulate lint lint-go lint-api generate
@@ -47,17 +47,17 @@ generate:
 # The console's checks need Node.js, and its browser tests need Chromium.
 .PHONY: lint-console test-console console-screenshot
 
-internal/console/node_modules: internal/console/package-lock.json
-	cd internal/console && npm ci
+internal/operator/console/node_modules: internal/operator/console/package-lock.json
+	cd internal/operator/console && npm ci
 
-lint-console: internal/console/node_modules
-	cd internal/console && npx biome ci --error-on-warnings
+lint-console: internal/operator/console/node_modules
+	cd internal/operator/console && npx biome ci --error-on-warnings
 
-test-console: build internal/console/node_modules
-	cd internal/console && node --test --test-timeout=600000 browser/console.test.js
+test-console: build internal/operator/console/node_modules
+	cd internal/operator/console && node --test --test-timeout=600000 browser/console.test.js
 
-console-screenshot: build internal/console/node_modules
-	node internal/console/browser/screenshot.js docs/images/console.png
+console-screenshot: build internal/operator/console/node_modules
+	node internal/operator/console/browser/screenshot.js docs/images/console.png
 
 # The TypeScript client also needs Node.js and npm, so it has targets of its own.
 .PHONY: generate-typescript lint-typescript test-typescript

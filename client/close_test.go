@@ -7,7 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/server/servertest"
+	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
 // callbackDuration keeps a callback running while a Close that does not wait for it returns.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 const (

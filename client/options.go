@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/sulvane/sunreach/internal/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 // Options configures a Client. Only Addresses is required.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/routing"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/routing"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"os"
 	"text/tabwriter"
 
-	"github.com/sulvane/sunreach/internal/admin"
-	"github.com/sulvane/sunreach/internal/audit"
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/operator/audit"
 )
 
 type auditCommand struct {

@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/backup"
-	"github.com/sulvane/sunreach/internal/node"
-	"github.com/sulvane/sunreach/internal/provision"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/backup"
+	"github.com/sulvane/sunreach/internal/operator/provision"
+	"github.com/sulvane/sunreach/internal/process/node"
 )
 
 type backupCommand struct {

@@ -10,11 +10,11 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/bench"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
-	"github.com/sulvane/sunreach/internal/profile"
-	"github.com/sulvane/sunreach/internal/provision"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 type benchCommand struct {

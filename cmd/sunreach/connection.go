@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/sulvane/sunreach/internal/admin"
-	"github.com/sulvane/sunreach/internal/profile"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/clients/profile"
 )
 
 // defaultWorldDirectory is where init and dev write a world.

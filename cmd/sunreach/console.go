@@ -8,9 +8,9 @@ import (
 	"os"
 	"sync"
 
-	"github.com/sulvane/sunreach/internal/console"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/playground"
+	"github.com/sulvane/sunreach/internal/operator/console"
 )
 
 // defaultConsolePort is just below the ports of a development world's nodes.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 type devCommand struct {

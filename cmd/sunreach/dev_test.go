@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 // curlRequest is a curl command of the banner.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/importer"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/importer"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/provision"
-	"github.com/sulvane/sunreach/internal/tomlfile"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/tomlfile"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 // directoryFlag is embedded by every command that uses a world directory.

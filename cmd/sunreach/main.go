@@ -9,7 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/sulvane/sunreach/internal/version"
+	"github.com/sulvane/sunreach/internal/process/version"
 )
 
 // commandLine lists the commands. Each is a struct of flags, in its own file,

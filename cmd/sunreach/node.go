@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/sulvane/sunreach/internal/heap"
-	"github.com/sulvane/sunreach/internal/node"
+	"github.com/sulvane/sunreach/internal/process/heap"
+	"github.com/sulvane/sunreach/internal/process/node"
 )
 
 type nodeCommand struct {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 func removeWhitespace(text string) string { return strings.Join(strings.Fields(text), "") }

@@ -13,8 +13,8 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/routing"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/routing"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // operatorSilenceTimeout allows for an operator on another continent.

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/profile"
+	"github.com/sulvane/sunreach/internal/clients/profile"
 )
 
 func TestCommandsConnectToOwnerRegionDuringCut(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 )
 
 type switchCommand struct {

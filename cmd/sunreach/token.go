@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/auth"
-	"github.com/sulvane/sunreach/internal/node"
+	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/auth"
 )
 
 type tokenCommand struct {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/sulvane/sunreach/internal/provision"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 type topologyCommand struct {

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
-	"github.com/sulvane/sunreach/internal/provision"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 // recoveryTimeout bounds the last episode, so that a world that stays unhealthy fails the run.

@@ -14,8 +14,8 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // attemptTimeout is shorter than most faults, so that requests outlive their callers.

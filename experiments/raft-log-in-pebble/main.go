@@ -19,8 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/sulvane/sunreach/internal/cputime"
-	"github.com/sulvane/sunreach/internal/storage/wal"
+	"github.com/sulvane/sunreach/internal/base/cputime"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
 const (

@@ -25,9 +25,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/sulvane/sunreach/internal/credentials"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/transport"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/credentials"
+	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
 const (

@@ -3,9 +3,9 @@ package economy
 import (
 	"encoding/binary"
 
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/kv"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // archiveMarkCount is the number of pruning steps per retention period.

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // pausedAuctionExtension is how far the close of a paused drop's auction moves

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/protocol"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // Tests write requests in the protobuf text format, and pass them through the

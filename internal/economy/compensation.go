@@ -3,11 +3,11 @@ package economy
 import (
 	"errors"
 
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/kv"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // The ledger is on disk, so the leader looks up whose entry a compensation

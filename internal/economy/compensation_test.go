@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const compensateFormat = "compensate {corrected_entry_id: %d reason: 'exploit' sink {asset: 'gold' quantity: 1}}"

@@ -1,9 +1,9 @@
 package economy
 
 import (
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
-	"github.com/sulvane/sunreach/internal/kv"
 )
 
 // A check returns passed, which has no code, or the result that ends the command.

@@ -3,10 +3,10 @@ package economy
 import (
 	"math"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 const (

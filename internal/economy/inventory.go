@@ -3,10 +3,10 @@ package economy
 import (
 	"math"
 
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // maxClaimCount bounds the stacks, and the unique items, that one claim moves.

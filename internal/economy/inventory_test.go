@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 func TestExchangeIsAtomic(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // The ledger reasons of the sinks and mints that the rules themselves make.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 func (w *world) getLastLedgerEntry() (last ledger.Entry) {

@@ -3,11 +3,11 @@ package economy
 import (
 	"encoding/binary"
 
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
-	"github.com/sulvane/sunreach/internal/prefetch"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // player is keyed by account number. Its row is 64 bytes, one cache line.

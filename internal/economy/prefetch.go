@@ -1,10 +1,10 @@
 package economy
 
 import (
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/prefetch"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // stepRecords are the records of this shard that a step is expected to use. A

@@ -3,9 +3,9 @@ package economy
 import (
 	"iter"
 
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/prices"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // expiredPriceRowCount is the number of expired rows that each new row removes.

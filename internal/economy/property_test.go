@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // workload generates writes of every kind. It knows objects and serials only

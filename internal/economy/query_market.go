@@ -2,10 +2,10 @@ package economy
 
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/protocol"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 var tradeStateNames = map[tradeState]string{tradeOpen: "open", tradeCommitted: "committed", tradeCancelled: "cancelled", tradeExpired: "expired"}

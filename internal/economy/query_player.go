@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
-	"github.com/sulvane/sunreach/internal/protocol"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (

@@ -2,7 +2,7 @@ package economy
 
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/prefetch"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 // PrefetchQueries loads into the processor's cache the players and listings that

@@ -3,7 +3,7 @@ package economy
 import (
 	"time"
 
-	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
 // The kinds of timer.

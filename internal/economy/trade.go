@@ -1,13 +1,13 @@
 package economy
 
 import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // tradeState is part of the stored format.

@@ -2,8 +2,8 @@ package economy
 
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // A client can have the ID of a drop or of its auction before the drop's

@@ -1,8 +1,8 @@
 package economy
 
 import (
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // windowLength is the number of steps whose records are prefetched together.

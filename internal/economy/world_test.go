@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/kv"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const testCatalog = `

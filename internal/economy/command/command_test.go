@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // newFullCommand sets every field, of which the operation encodes its own.

@@ -3,10 +3,10 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // Result is the answer to one command. For codes other than CodeOK, the list of

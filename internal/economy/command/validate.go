@@ -1,6 +1,6 @@
 package command
 
-import "github.com/sulvane/sunreach/internal/topology"
+import "github.com/sulvane/sunreach/internal/base/topology"
 
 // IsValid reports whether the command satisfies the limits that depend on
 // neither state nor catalog. The API explains violations to the client; this

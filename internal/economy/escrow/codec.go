@@ -3,8 +3,8 @@ package escrow
 import (
 	"encoding/binary"
 
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 func appendCounts(buffer []byte, counts ...uint32) []byte {

@@ -19,7 +19,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // NoBucket is the index of a shard that only observes the buckets' reports.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 func TestAllocate(t *testing.T) {

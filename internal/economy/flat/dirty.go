@@ -3,7 +3,7 @@ package flat
 import (
 	"math/bits"
 
-	"github.com/sulvane/sunreach/internal/prefetch"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 // DirtySet tracks which records of a Slab the next checkpoint must write, and

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/prefetch"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 const (

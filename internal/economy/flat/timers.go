@@ -1,8 +1,8 @@
 package flat
 
 import (
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/prefetch"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 // Timer is a deadline for the object that Kind and ID identify.

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/prefetch"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 const (

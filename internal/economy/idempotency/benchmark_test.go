@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/storage"
+	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
 func measureDirectoryBytes(b *testing.B, directory string) (sizeBytes int64) {

@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 const (

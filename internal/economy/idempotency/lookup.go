@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/kv"
 )
 
 // PrepareLookup returns nil if Check can answer for key without evidence.

@@ -1,9 +1,9 @@
 package idempotency
 
 import (
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
-	"github.com/sulvane/sunreach/internal/kv"
 )
 
 // pendingSet holds the keys that await another shard's decision.

@@ -26,10 +26,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/prefetch"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 const (

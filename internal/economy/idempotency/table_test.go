@@ -8,9 +8,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/kv"
 )
 
 const testStart hlc.Timestamp = 1_800_000_000_000_000

@@ -9,8 +9,8 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // Kind says why a holding changed. The values are part of the stored format.

@@ -4,8 +4,8 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/prefetch"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
 
 const (

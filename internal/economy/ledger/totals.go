@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/flat"
-	"github.com/sulvane/sunreach/internal/wire"
 )
 
 // AssetTotals sums the entries of one asset, modulo 2^64.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/kv"
+	"github.com/sulvane/sunreach/internal/base/kv"
 )
 
 // ErrPruned means that an entry is no longer retained.

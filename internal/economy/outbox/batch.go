@@ -14,8 +14,8 @@ import (
 	"iter"
 	"math"
 
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // Lane separates the traffic between two shards, to prevent head-of-line blocking.

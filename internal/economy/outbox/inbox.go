@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/kv"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // Inbox holds the high-water mark of each channel that ends at a shard.

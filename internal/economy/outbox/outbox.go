@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/kv"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // Outbox holds a shard's unacknowledged messages. Channels are created lazily.

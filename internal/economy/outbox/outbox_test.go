@@ -8,9 +8,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/sulvane/sunreach/internal/kv"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 const testSource topology.ShardID = 7

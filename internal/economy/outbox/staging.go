@@ -3,8 +3,8 @@ package outbox
 import (
 	"time"
 
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // A shard learns of a heal at least a round trip late, so the last transfers that

@@ -7,9 +7,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/wire"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // RetentionHourCount is the number of hours of history that is kept.

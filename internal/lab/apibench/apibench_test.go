@@ -7,7 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
-	"github.com/sulvane/sunreach/internal/protocol/protocoltest"
+	"github.com/sulvane/sunreach/internal/translation/protocol/protocoltest"
 )
 
 // TestEveryOperationSucceedsOnEveryInterface is also the end-to-end test of

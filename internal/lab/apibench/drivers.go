@@ -17,9 +17,9 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/cputime"
+	"github.com/sulvane/sunreach/internal/base/cputime"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // measurement is what a driver observed. Durations are in nanoseconds in JSON.

@@ -7,10 +7,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/server/servertest"
-	"github.com/sulvane/sunreach/internal/shard"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
 func TestDriversRetryOnlyUntilTheResultIsFinal(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/measure"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (

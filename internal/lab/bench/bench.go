@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sulvane/sunreach/internal/cputime"
+	"github.com/sulvane/sunreach/internal/base/cputime"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/load"
 	"github.com/sulvane/sunreach/internal/lab/measure"

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 var errNoFreeTarget = errors.New("every candidate has another fault")

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/checker"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"

@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/measure"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // statusTimeout leaves a node that does not answer out of a sample.

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/admin"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/checker"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/heap"
-	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/load"
+	"github.com/sulvane/sunreach/internal/process/heap"
 )
 
 const (

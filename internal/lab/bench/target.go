@@ -11,13 +11,13 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/admin"
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 	"github.com/sulvane/sunreach/internal/lab/wan"
-	"github.com/sulvane/sunreach/internal/profile"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // recoveryTimeout bounds the wait for a healthy world or cell.

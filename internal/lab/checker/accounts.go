@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/audit"
-	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/operator/audit"
 )
 
 // amount is a signed quantity of an asset, or of one unique item.

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 //go:embed testdata/history.txt

@@ -5,11 +5,11 @@ import (
 	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/audit"
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/kv"
 	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/operator/audit"
 )
 
 // NewDumpAuditor returns an Auditor that records the shards that it reads.

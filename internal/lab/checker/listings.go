@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
-	"github.com/sulvane/sunreach/internal/protocol"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // listing is everything that the history says about one listing.

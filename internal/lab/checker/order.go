@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
 

@@ -13,14 +13,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/admin"
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/wan"
-	"github.com/sulvane/sunreach/internal/node"
-	"github.com/sulvane/sunreach/internal/profile"
-	"github.com/sulvane/sunreach/internal/provision"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/transport"
+	"github.com/sulvane/sunreach/internal/operator/provision"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/process/node"
 )
 
 // readinessTimeout allows for the restart of a large world on a loaded machine.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 const maxTornSizeBytes = 4096

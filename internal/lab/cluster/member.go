@@ -12,8 +12,8 @@ import (
 
 	systemprocess "github.com/shirou/gopsutil/v4/process"
 
-	"github.com/sulvane/sunreach/internal/node"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/process/node"
 )
 
 // member is a node across its runs.

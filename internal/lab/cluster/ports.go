@@ -6,7 +6,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // Ports come from below the kernel's ephemeral range, which on some hosts starts

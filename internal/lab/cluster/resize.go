@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"github.com/sulvane/sunreach/internal/admin"
-	"github.com/sulvane/sunreach/internal/provision"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 func discardProgress(string) {}

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/hlc"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 var testSetup = Setup{Layout: topology.Layout{{Name: "europe", ShardCount: 1}}}

@@ -3,7 +3,7 @@ package history
 import (
 	"math/rand/v2"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // Stack is a quantity of one currency or item type, by its catalog ID.

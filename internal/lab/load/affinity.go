@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // With Config.HasPartAffinity, every part of a region goes through all arrivals

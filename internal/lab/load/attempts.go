@@ -5,8 +5,8 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/measure"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // maxRefusalLatency is the latency limit of a request that its home region decides.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 func (p *plan) planClosedLoop() {

@@ -3,7 +3,7 @@ package load
 import (
 	"maps"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // Fixtures are the IDs of the objects that the set-up phases create.

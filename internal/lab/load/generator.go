@@ -19,11 +19,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (

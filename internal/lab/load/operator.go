@@ -2,7 +2,7 @@ package load
 
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // switchedReason is a mint reason that only buildSwitch uses.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/catalog"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 func TestZipfMatchesItsDistribution(t *testing.T) {

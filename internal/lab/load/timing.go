@@ -3,8 +3,8 @@ package load
 import (
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/measure"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 // sample is the timing of one request or probe.

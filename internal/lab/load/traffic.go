@@ -3,7 +3,7 @@ package load
 import (
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // traffic is a sequence of requests that one region's workers divide by index.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/deque"
+	"github.com/sulvane/sunreach/internal/base/deque"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (

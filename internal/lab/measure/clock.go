@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
 // Clock measures monotonic time from an origin that all machines of a run share.

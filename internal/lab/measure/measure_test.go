@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 func checkNear(t *testing.T, name string, actual, expected time.Duration) {

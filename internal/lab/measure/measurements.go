@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // LatencyKind names a family of latency series. Each family has one series for

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/admin"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
-	"github.com/sulvane/sunreach/internal/provision"
+	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 func TestTopologyCommandUpdatesNodeThatGossipCannotReach(t *testing.T) {

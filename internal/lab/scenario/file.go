@@ -13,7 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/sulvane/sunreach/internal/tomlfile"
+	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/scenarios"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // The limits of a scenario, which are far above the full scale.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // faultKind injects one kind of fault at a machine. inject returns the function

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/transport"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
 var regionNodeCount = flag.Int("region-node-count", 9, "nodes in each of the five regions of TestPeerCountFollowsTheOwnRegion")

@@ -6,16 +6,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
-	"github.com/sulvane/sunreach/internal/executor"
-	"github.com/sulvane/sunreach/internal/kv"
-	"github.com/sulvane/sunreach/internal/replication"
-	"github.com/sulvane/sunreach/internal/shard"
-	"github.com/sulvane/sunreach/internal/storage"
-	"github.com/sulvane/sunreach/internal/storage/memory"
-	"github.com/sulvane/sunreach/internal/storage/wal"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/transport"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+	"github.com/sulvane/sunreach/internal/platform/storage/memory"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
 const (

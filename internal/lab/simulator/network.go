@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/transport"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
 // network delays, loses, duplicates and reorders the frames between machines.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // publishWorld gives the topology to one running node, which spreads it.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/transport"
+	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
 // captureLiveFrames returns real frames of transport.ClassLive: one for each

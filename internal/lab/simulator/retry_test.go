@@ -7,11 +7,11 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/lab/history"
-	"github.com/sulvane/sunreach/internal/protocol"
-	"github.com/sulvane/sunreach/internal/shard"
-	"github.com/sulvane/sunreach/internal/topology"
-	"github.com/sulvane/sunreach/internal/transport"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // The cut keeps the bid pending. It is not detected yet, so nodes still send into it.

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // script drives one simulated world by hand. After it, runScript waits for

@@ -23,11 +23,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/catalog"
-	"github.com/sulvane/sunreach/internal/hlc"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/lab/history"
-	"github.com/sulvane/sunreach/internal/replication"
-	"github.com/sulvane/sunreach/internal/topology"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/sulvane/sunreach/client"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // unknownAccount is never created, so transfers to it return.

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // Conditions describe the link between two regions. The zero value is a perfect link.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/topology"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // startEmulator returns the proxy of node 1, in region 0, and the listener of node 2, in region 1.

@@ -1,0 +1,62 @@
+// Package routing names the shard or the index nodes that answer a read. Servers
+// use it to forward reads, and clients to send them to the right node directly.
+package routing
+
+import (
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// Key is the request field whose value selects a shard. The zero Key means
+// that no one shard owns the request.
+type Key struct {
+	// Field is the name of the field, for error messages.
+	Field string
+	// Player is set if Field is FieldPlayer, and ObjectID otherwise.
+	Player   string
+	ObjectID uint64
+}
+
+// FieldPlayer is the Field of a Key that holds a player ID.
+const FieldPlayer = "player"
+
+// NewPlayerKey returns the key of a request that the shard of player answers.
+func NewPlayerKey(player string) Key { return Key{Field: FieldPlayer, Player: player} }
+
+// GetReadKey returns the routing key of request.
+func GetReadKey(request *sunreachv1.ReadRequest) Key {
+	switch query := request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_GetPlayer:
+		return NewPlayerKey(query.GetPlayer.GetPlayer())
+	case *sunreachv1.ReadRequest_GetRequestStatus:
+		return NewPlayerKey(query.GetRequestStatus.GetPlayer())
+	case *sunreachv1.ReadRequest_ListPlayerListings:
+		return NewPlayerKey(query.ListPlayerListings.GetPlayer())
+	case *sunreachv1.ReadRequest_ListPlayerBids:
+		return NewPlayerKey(query.ListPlayerBids.GetPlayer())
+	case *sunreachv1.ReadRequest_ListLedgerEntries:
+		return NewPlayerKey(query.ListLedgerEntries.GetPlayer())
+	case *sunreachv1.ReadRequest_GetListing:
+		return Key{Field: "listing_id", ObjectID: query.GetListing.GetListingId()}
+	case *sunreachv1.ReadRequest_GetDrop:
+		return Key{Field: "drop_id", ObjectID: query.GetDrop.GetDropId()}
+	case *sunreachv1.ReadRequest_GetTrade:
+		return Key{Field: "trade_id", ObjectID: query.GetTrade.GetTradeId()}
+	default:
+		return Key{}
+	}
+}
+
+// FindShard returns the shard that owns the key, and false if the key is zero
+// or its value is invalid.
+func (k Key) FindShard(layout topology.Layout) (topology.ShardID, bool) {
+	if k.Field == FieldPlayer {
+		player, err := layout.ParsePlayer(k.Player)
+		if err != nil {
+			return 0, false
+		}
+		return layout.GetPlayerShard(player), true
+	}
+	shard := topology.GetObjectShard(k.ObjectID)
+	return shard, k.ObjectID != 0 && layout.HasShard(shard)
+}

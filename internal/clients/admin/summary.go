@@ -1,0 +1,163 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// replicaReport is a replica's status and its node.
+type replicaReport struct {
+	*sunreachv1.ReplicaStatus
+	node *NodeReport
+}
+
+// SummarizeStatus derives the shards, links, hot keys and problems from the nodes' reports.
+func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
+	summary := summarizeShards(world, nodes, world.Regions.ListShards())
+	for _, link := range summary.Links {
+		if !link.Reachable {
+			summary.addProblem("region %s cannot reach region %s", link.From, link.To)
+		}
+	}
+	return summary
+}
+
+func summarizeShards(world *topology.World, nodes []NodeReport, shards []topology.ShardID) *WorldStatus {
+	summary := &WorldStatus{
+		World: world, Health: HealthOK, TopologyVersion: world.Version, Nodes: nodes,
+		Problems: []string{}, Links: []LinkReport{}, HotKeys: []HotKeyReport{},
+	}
+	replicas := map[topology.ShardID][]replicaReport{}
+	for index := range nodes {
+		summary.addNode(&nodes[index])
+		for _, replica := range nodes[index].Status.GetReplicas() {
+			shard := topology.ShardID(replica.Shard)
+			replicas[shard] = append(replicas[shard], replicaReport{ReplicaStatus: replica, node: &nodes[index]})
+		}
+	}
+	for _, shard := range shards {
+		summary.addShard(shard, replicas[shard])
+	}
+	slices.SortStableFunc(summary.HotKeys, func(a, b HotKeyReport) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
+	return summary
+}
+
+func (s *WorldStatus) addProblem(format string, arguments ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
+	if s.Health == HealthOK {
+		s.Health = HealthDegraded
+	}
+}
+
+// FindLink returns one direction between two regions, or nil if no node reported it.
+func (s *WorldStatus) FindLink(from, to string) *LinkReport {
+	for index := range s.Links {
+		if s.Links[index].From == from && s.Links[index].To == to {
+			return &s.Links[index]
+		}
+	}
+	return nil
+}
+
+func (s *WorldStatus) addNode(node *NodeReport) {
+	switch {
+	case node.Status == nil:
+		s.addProblem("node %s does not answer: %s", node.Name, node.Error)
+	case node.Status.Draining:
+		s.addProblem("node %s is shutting down", node.Name)
+	case node.Status.DiskStalled:
+		s.addProblem("node %s has a stalled disk", node.Name)
+	case node.Status.ClockSkewed:
+		s.addProblem("node %s has a clock %.0f ms off its cell's", node.Name, node.Status.ClockOffsetMs)
+	case node.Status.TopologyVersion != s.TopologyVersion:
+		s.addProblem("node %s has topology version %d, expected %d; if that lasts, any `sunreach topology` change sends it again", node.Name, node.Status.TopologyVersion, s.TopologyVersion)
+	}
+	for _, link := range node.Status.GetLinks() {
+		if s.FindLink(node.Status.Region, link.Region) == nil {
+			s.Links = append(s.Links, LinkReport{From: node.Status.Region, To: link.Region, Reachable: true})
+		}
+		report := s.FindLink(node.Status.Region, link.Region)
+		report.Reachable = report.Reachable && link.Reachable
+		report.RoundTripMilliseconds = max(report.RoundTripMilliseconds, link.RoundTripMs)
+	}
+}
+
+func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport) {
+	cell := s.World.FindShardCell(shard)
+	report := ShardReport{ID: shard, Name: s.World.Regions.FormatShard(shard), Cell: cell.Name}
+	previousProblemCount := len(s.Problems)
+	var leader *replicaReport
+	for index := range replicas {
+		replica := &replicas[index]
+		if assets := ListUnbalancedAssets(replica.ReplicaStatus); len(assets) > 0 {
+			s.addProblem("shard %s on node %s violates conservation of %v; run `sunreach audit`", report.Name, replica.node.Name, assets)
+		}
+		switch {
+		case replica.BlockedReason != "":
+			s.addProblem("shard %s is blocked on node %s: %s. If the missing replicas are lost for good, run "+
+				"`sunreach override --node %[2]s --shard %[1]s --accept-data-loss`",
+				report.Name, replica.node.Name, replica.BlockedReason)
+		case !replica.Ready:
+			s.addProblem("shard %s on node %s is not ready: state %s, leader %d",
+				report.Name, replica.node.Name, replica.State, replica.LeaderNodeId)
+		}
+		if replica.State == StateLeader && (leader == nil || replica.Term > leader.Term) {
+			leader = replica
+		}
+	}
+	if leader == nil {
+		s.addProblem("shard %s has no leader", report.Name)
+		s.Health = HealthUnavailable
+	} else {
+		s.addLeader(&report, leader)
+		s.checkPlacement(report.Name, cell, leader, replicas)
+	}
+	report.HasProblem = len(s.Problems) > previousProblemCount
+	s.Shards = append(s.Shards, report)
+}
+
+func (s *WorldStatus) addLeader(report *ShardReport, leader *replicaReport) {
+	report.Leader, report.LeaderID = leader.node.Name, leader.node.ID
+	report.Term, report.AppliedIndex = leader.Term, leader.AppliedIndex
+	for _, outbox := range leader.Outbox {
+		messageCount := outbox.MarketCount + outbox.TransferCount + outbox.BacklogCount
+		report.UnacknowledgedCount += messageCount
+		if link := s.FindLink(leader.node.Status.Region, outbox.Region); link != nil {
+			link.UnacknowledgedCount += messageCount
+			link.BacklogCount += outbox.BacklogCount
+		}
+	}
+	for _, hotKey := range leader.HotKeys {
+		s.addHotKey(hotKey)
+	}
+}
+
+func (s *WorldStatus) addHotKey(added *sunreachv1.HotKey) {
+	index := slices.IndexFunc(s.HotKeys, func(report HotKeyReport) bool {
+		return report.Key == added.Key && report.IsRecipient == added.Recipient
+	})
+	if index < 0 {
+		index, s.HotKeys = len(s.HotKeys), append(s.HotKeys, HotKeyReport{Key: added.Key, IsRecipient: added.Recipient})
+	}
+	s.HotKeys[index].RequestsPerSecond += added.RequestsPerSecond
+}
+
+// checkPlacement reports a shard whose voters are not exactly the nodes of its cell.
+func (s *WorldStatus) checkPlacement(name string, cell *topology.Cell, leader *replicaReport, replicas []replicaReport) {
+	for _, node := range cell.Nodes {
+		hasReplica := slices.ContainsFunc(replicas, func(replica replicaReport) bool { return replica.node.ID == node.ID })
+		hasAnswered := slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
+			return report.ID == node.ID && report.Status != nil
+		})
+		if hasAnswered && !hasReplica {
+			s.addProblem("shard %s has no replica on node %s yet", name, node.Name)
+		}
+	}
+	if !leader.Placed {
+		s.addProblem("shard %s has voters %v and is moving to the nodes of cell %s", name, leader.VoterNodeIds, cell.Name)
+	}
+}

@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// createHealthyReports returns a world of two regions with one shard each.
+func createHealthyReports(t *testing.T) (*topology.World, []NodeReport) {
+	world, err := topology.BuildWorld([]topology.RegionSpecification{
+		{Name: "east", ShardCount: 1, Machines: []topology.Machine{{Host: "a"}, {Host: "b"}, {Host: "c"}}},
+		{Name: "west", ShardCount: 1, Machines: []topology.Machine{{Host: "d"}, {Host: "e"}, {Host: "f"}}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var reports []NodeReport
+	for _, cell := range world.Cells {
+		firstID, otherRegion := uint32(cell.Nodes[0].ID), world.Regions[1-cell.Region].Name
+		for index, node := range cell.Nodes {
+			replica := &sunreachv1.ReplicaStatus{
+				Shard: uint32(cell.Shards[0]), State: "follower", Ready: true, Placed: true, LeaderNodeId: firstID, Term: 2,
+				VoterNodeIds: []uint32{firstID, firstID + 1, firstID + 2},
+				Outbox:       []*sunreachv1.OutboxStatus{{Region: otherRegion, TransferCount: 1, BacklogCount: 4}},
+				Totals:       []*sunreachv1.AssetTotals{{Asset: "gold", Minted: "18446744073709551626", Sunk: "18446744073709551616", Sent: "3", Received: "1", Held: "8"}},
+			}
+			if index == 0 {
+				replica.State = StateLeader
+			}
+			reports = append(reports, NodeReport{Node: node, Status: &sunreachv1.NodeStatus{
+				Region: world.Regions[cell.Region].Name, TopologyVersion: 1, Replicas: []*sunreachv1.ReplicaStatus{replica},
+				Links: []*sunreachv1.LinkStatus{{Region: otherRegion, Reachable: true}},
+			}})
+		}
+	}
+	return world, reports
+}
+
+func TestHealthyWorldCountsOnlyLeadersOutboxes(t *testing.T) {
+	status := SummarizeStatus(createHealthyReports(t))
+	link := status.FindLink("east", "west")
+	if status.Health != HealthOK || status.CheckHealth() != nil || link.UnacknowledgedCount != 5 || link.BacklogCount != 4 {
+		t.Errorf("health = %s, problems = %q, link = %+v", status.Health, status.Problems, link)
+	}
+}
+
+func TestHotKeysAreSummedOverShardsByRole(t *testing.T) {
+	world, reports := createHealthyReports(t)
+	reports[0].Status.Replicas[0].HotKeys = []*sunreachv1.HotKey{{Key: "east:7", RequestsPerSecond: 900}, {Key: "east:7", RequestsPerSecond: 600, Recipient: true}}
+	reports[3].Status.Replicas[0].HotKeys = []*sunreachv1.HotKey{{Key: "east:7", RequestsPerSecond: 700, Recipient: true}}
+	expected := []HotKeyReport{{"east:7", true, 1300}, {"east:7", false, 900}}
+	if actual := SummarizeStatus(world, reports).HotKeys; !slices.Equal(actual, expected) {
+		t.Errorf("hot keys = %v, expected %v", actual, expected)
+	}
+}
+
+func TestSummaryNamesEachProblem(t *testing.T) {
+	for _, test := range []struct {
+		health  Health
+		problem string
+		change  func([]NodeReport)
+	}{
+		{HealthDegraded, "node east-1-b does not answer", func(n []NodeReport) { n[1].Status = nil }},
+		{HealthUnavailable, "shard east/0 has no leader", func(n []NodeReport) { n[0].Status = nil }},
+		{HealthDegraded, "region west cannot reach region east", func(n []NodeReport) { n[4].Status.Links[0].Reachable = false }},
+		{HealthDegraded, "topology version 2", func(n []NodeReport) { n[1].Status.TopologyVersion = 2 }},
+		{HealthDegraded, "stalled disk", func(n []NodeReport) { n[1].Status.DiskStalled = true }},
+		{HealthDegraded, "on node east-1-b is not ready", func(n []NodeReport) { n[1].Status.Replicas[0].Ready = false }},
+		{HealthDegraded, "no replica on node east-1-c", func(n []NodeReport) { n[2].Status.Replicas = nil }},
+		{HealthDegraded, "has voters [1 2 3] and is moving", func(n []NodeReport) { n[0].Status.Replicas[0].Placed = false }},
+		{HealthDegraded, "violates conservation of [gold]", func(n []NodeReport) { n[5].Status.Replicas[0].Totals[0].Held = "9" }},
+		{HealthDegraded, "sunreach override --node west-1-b --shard west/0", func(n []NodeReport) { n[4].Status.Replicas[0].BlockedReason = "waiting" }},
+	} {
+		world, reports := createHealthyReports(t)
+		test.change(reports)
+		status := SummarizeStatus(world, reports)
+		if status.Health != test.health || !strings.Contains(strings.Join(status.Problems, "\n"), test.problem) {
+			t.Errorf("health = %s with %q, expected %s with %q", status.Health, status.Problems, test.health, test.problem)
+		}
+	}
+}

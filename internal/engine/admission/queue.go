@@ -1,0 +1,178 @@
+// Package admission decides which requests enter a shard's next log entry, so
+// that one hot key cannot delay the other keys of its shard.
+//
+// Keys are served by deficit round robin, new keys first. A request is shed
+// when it has waited too long, which under round robin happens only to the
+// keys that exceed their share, or to all keys when the shard is overloaded.
+// In front of the queue, a Limiter sheds a hot key that slows commits down.
+package admission
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/deque"
+)
+
+// quantum is the cost that one key may dequeue per round.
+const quantum = 16
+
+// Limits bounds a Queue.
+type Limits struct {
+	// MaxDelay is the longest that a request waits before it is shed.
+	MaxDelay time.Duration
+	// MaxKeyLength bounds the waiting requests of one key.
+	MaxKeyLength int
+	// MaxLength bounds all waiting requests.
+	MaxLength int
+}
+
+type request[T any] struct {
+	value      T
+	key        uint64
+	cost       int
+	enqueuedAt time.Duration
+}
+
+type keyQueue[T any] struct {
+	requests deque.Deque[request[T]]
+	key      uint64
+	deficit  int
+}
+
+// Queue is a set of per-key queues. The requests of one key stay in order.
+type Queue[T any] struct {
+	limits Limits
+	shed   func(T)
+
+	// arrivals are not sorted by key until they exceed one batch, so a shard
+	// that keeps up pays no map operation per request.
+	arrivals    []request[T]
+	arrivalCost int
+
+	keyQueues map[uint64]*keyQueue[T]
+	// Each keyQueue is non-empty and in exactly one of these lists.
+	newKeys, oldKeys deque.Deque[*keyQueue[T]]
+	freeKeyQueues    []*keyQueue[T]
+	sortedLength     int
+}
+
+// NewQueue returns an empty Queue that passes each request it drops to shed.
+func NewQueue[T any](limits Limits, shed func(T)) *Queue[T] {
+	return &Queue[T]{limits: limits, shed: shed, keyQueues: map[uint64]*keyQueue[T]{}}
+}
+
+// Len returns the number of waiting requests.
+func (q *Queue[T]) Len() int { return len(q.arrivals) + q.sortedLength }
+
+// Enqueue adds a request with a positive cost, or sheds it if a limit is reached.
+func (q *Queue[T]) Enqueue(value T, key uint64, cost int, now time.Duration) {
+	q.arrivals = append(q.arrivals, request[T]{value, key, cost, now})
+	q.arrivalCost += cost
+	if len(q.arrivals) >= q.limits.MaxKeyLength {
+		q.sortArrivals()
+	}
+}
+
+// Dequeue passes requests to admit until their total cost reaches budget. It
+// sheds the requests that it finds older than Limits.MaxDelay.
+func (q *Queue[T]) Dequeue(budget int, now time.Duration, admit func(T)) {
+	if q.sortedLength == 0 && q.arrivalCost <= budget {
+		q.drainArrivals(func(arrival request[T]) { admit(arrival.value) })
+		return
+	}
+	q.sortArrivals()
+	// New keys go first but cannot take the whole budget: a flood of distinct
+	// keys must not starve a key with two requests.
+	oldKeyBudget := 0
+	if q.oldKeys.Len() > 0 {
+		oldKeyBudget = budget / 4
+	}
+	for budget > 0 && q.sortedLength > 0 {
+		keys := &q.oldKeys
+		if q.newKeys.Len() > 0 && (budget > oldKeyBudget || q.oldKeys.Len() == 0) {
+			keys = &q.newKeys
+		}
+		budget -= q.serveKey(keys.PopFront(), now, admit)
+	}
+}
+
+// Drain removes every request, without regard to limits.
+func (q *Queue[T]) Drain(visit func(T)) {
+	for _, keys := range []*deque.Deque[*keyQueue[T]]{&q.oldKeys, &q.newKeys} {
+		for keys.Len() > 0 {
+			for queue := keys.PopFront(); queue.requests.Len() > 0; {
+				visit(queue.requests.PopFront().value)
+			}
+		}
+	}
+	clear(q.keyQueues)
+	q.sortedLength = 0
+	q.drainArrivals(func(arrival request[T]) { visit(arrival.value) })
+}
+
+// serveKey gives queue one round and returns the cost that it admitted.
+func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(T)) int {
+	queue.deficit += quantum
+	admittedCost := 0
+	for queue.requests.Len() > 0 && queue.deficit > 0 {
+		next := queue.requests.PopFront()
+		q.sortedLength--
+		if now-next.enqueuedAt > q.limits.MaxDelay {
+			q.shed(next.value)
+			continue
+		}
+		queue.deficit -= next.cost
+		admittedCost += next.cost
+		admit(next.value)
+	}
+	if queue.requests.Len() > 0 {
+		q.oldKeys.PushBack(queue)
+		return admittedCost
+	}
+	delete(q.keyQueues, queue.key)
+	const maxFreeKeyQueueCount = 8192
+	if len(q.freeKeyQueues) < maxFreeKeyQueueCount {
+		q.freeKeyQueues = append(q.freeKeyQueues, queue)
+	}
+	return admittedCost
+}
+
+func (q *Queue[T]) sortArrivals() { q.drainArrivals(q.sortArrival) }
+
+func (q *Queue[T]) sortArrival(arrival request[T]) {
+	queue := q.keyQueues[arrival.key]
+	// Keys with a backlog stop at half of MaxLength, which keeps the other half
+	// for the remaining keys however many hot keys there are.
+	hasBacklog := queue != nil && queue.requests.Len() >= quantum
+	if q.sortedLength >= q.limits.MaxLength ||
+		hasBacklog && (queue.requests.Len() >= q.limits.MaxKeyLength || q.sortedLength >= q.limits.MaxLength/2) {
+		q.shed(arrival.value)
+		return
+	}
+	if queue == nil {
+		queue = q.addKey(arrival.key)
+	}
+	queue.requests.PushBack(arrival)
+	q.sortedLength++
+}
+
+func (q *Queue[T]) addKey(key uint64) *keyQueue[T] {
+	var queue *keyQueue[T]
+	if last := len(q.freeKeyQueues) - 1; last >= 0 {
+		queue, q.freeKeyQueues = q.freeKeyQueues[last], q.freeKeyQueues[:last]
+	} else {
+		queue = new(keyQueue[T])
+	}
+	queue.key, queue.deficit = key, 0
+	q.keyQueues[key] = queue
+	q.newKeys.PushBack(queue)
+	return queue
+}
+
+func (q *Queue[T]) drainArrivals(visit func(request[T])) {
+	for _, arrival := range q.arrivals {
+		visit(arrival)
+	}
+	clear(q.arrivals)
+	q.arrivals, q.arrivalCost = q.arrivals[:0], 0
+}

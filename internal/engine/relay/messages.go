@@ -1,0 +1,106 @@
+// Package relay moves committed outbox messages between shard leaders, and
+// measures which regions are reachable.
+//
+// Exactly-once delivery rests on the replicated outbox and inbox alone. The
+// state here is volatile and belongs to one leadership term: losing it, or any
+// frame, causes a retransmission and nothing else.
+package relay
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/admission"
+)
+
+// Segment carries consecutive messages of one channel. A segment without
+// messages is a probe: it asks whether everything before FirstSequence arrived.
+type Segment struct {
+	outbox.Batch
+	// Origin is the node that leads the source shard.
+	Origin topology.NodeID
+	// Generation counts the sender's rewinds of this channel.
+	Generation uint64
+	// Timestamp is not before that of any entry that created a message.
+	Timestamp hlc.Timestamp
+}
+
+// Append appends the segment's encoding to buffer.
+func (s *Segment) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(s.Origin)), s.Generation)
+	return s.Batch.Append(binary.LittleEndian.AppendUint64(buffer, uint64(s.Timestamp)))
+}
+
+// Decode reads a value written by Append.
+func (s *Segment) Decode(decoder *wire.Decoder) {
+	s.Origin, s.Generation = topology.NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()
+	s.Timestamp = hlc.Timestamp(decoder.ReadUint64())
+	if s.Batch.Decode(decoder); s.Lane.IsStaging() {
+		decoder.Fail()
+	}
+}
+
+// Acknowledgement reports a channel's committed high-water mark.
+type Acknowledgement struct {
+	Source, Destination topology.ShardID
+	Lane                outbox.Lane
+	// Origin and Generation are those of the channel's latest segment.
+	Origin     topology.NodeID
+	Generation uint64
+	Sequence   uint64
+	// ResumeSequence, if not zero, is the first message of a gap.
+	ResumeSequence uint64
+	// Timestamp is not before that of the entry that applied Sequence.
+	Timestamp hlc.Timestamp
+	// Congestion limits the writes that the source admits to the destination's hot keys.
+	Congestion admission.Congestion
+}
+
+// Append appends the acknowledgement's encoding to buffer.
+func (a *Acknowledgement) Append(buffer []byte) []byte {
+	for _, field := range [...]uint64{uint64(a.Source), uint64(a.Destination), uint64(a.Lane), uint64(a.Origin), a.Generation, a.Sequence, a.ResumeSequence} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	return binary.LittleEndian.AppendUint64(append(buffer, byte(a.Congestion)), uint64(a.Timestamp))
+}
+
+// Decode reads a value written by Append.
+func (a *Acknowledgement) Decode(decoder *wire.Decoder) {
+	a.Source, a.Destination = topology.ShardID(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint())
+	a.Lane, a.Origin = outbox.Lane(decoder.ReadUvarint()), topology.NodeID(decoder.ReadUvarint())
+	a.Generation, a.Sequence, a.ResumeSequence = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
+	a.Congestion, a.Timestamp = admission.Congestion(decoder.ReadUint8()), hlc.Timestamp(decoder.ReadUint64())
+}
+
+// Ping asks for an answer, answers the receiver's latest ping, or does both.
+type Ping struct {
+	// SentAt is the sender's monotonic time, or zero if it expects no answer.
+	SentAt time.Duration
+	// EchoedSentAt, if not zero, is the SentAt of a ping that arrived EchoDelay ago.
+	EchoedSentAt, EchoDelay time.Duration
+}
+
+// Append appends the ping's encoding to buffer.
+func (p *Ping) Append(buffer []byte) []byte {
+	for _, field := range [...]time.Duration{p.SentAt, p.EchoedSentAt, p.EchoDelay} {
+		buffer = binary.AppendUvarint(buffer, uint64(field))
+	}
+	return buffer
+}
+
+// Decode reads a value written by Append.
+func (p *Ping) Decode(decoder *wire.Decoder) {
+	for _, field := range [...]*time.Duration{&p.SentAt, &p.EchoedSentAt, &p.EchoDelay} {
+		*field = time.Duration(decoder.ReadUvarint())
+	}
+}
+
+// channelKey identifies a channel at one of its ends.
+type channelKey struct {
+	remote topology.ShardID
+	lane   outbox.Lane
+}

@@ -1,0 +1,162 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/deque"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/admission"
+)
+
+const (
+	// maxLiveMessageCount bounds each live lane's messages in one entry.
+	maxLiveMessageCount = 4096
+	// Every node applies all shards of its cell, so the shards that drain a backlog
+	// share one budget per commit round. A shard's backlog gets what live work leaves
+	// of its part of targetRoundCost, and at least its part of minRoundBacklogCount.
+	targetRoundCost      = 3840
+	minRoundBacklogCount = 1536
+	// maxEntryBacklogCount bounds the time to apply one entry on its leader's event loop.
+	maxEntryBacklogCount = 1536
+	// minCongestedMessageCount is the least that an acknowledgement which reports
+	// congestion covers. Such a report is urgent, and a quieter channel has no hot key.
+	minCongestedMessageCount = 4
+)
+
+type inboundChannel struct {
+	channelKey
+	// queuedSequence is the last message that is applied, proposed or queued.
+	queuedSequence uint64
+	// reportedSequence is the high-water mark in the last acknowledgement.
+	reportedSequence uint64
+	// The latest segment's fields, and the node that it arrived from.
+	origin, previousHop topology.NodeID
+	generation          uint64
+	// timestamp is the greatest of the channel's segments.
+	timestamp hlc.Timestamp
+	// needsReply asks for an acknowledgement even if the mark has not advanced.
+	needsReply, hasGap bool
+	isUnreported       bool
+}
+
+// Receiver queues incoming messages, in channel order, for one shard's log.
+type Receiver struct {
+	destination topology.ShardID
+	inbox       *outbox.Inbox
+	channels    map[channelKey]*inboundChannel
+	// The senders' windows bound the queues.
+	queues     [outbox.LaneCount]deque.Deque[outbox.Batch]
+	unreported []*inboundChannel
+	congestion admission.Congestion
+}
+
+// NewReceiver returns a Receiver that continues from inbox's high-water marks.
+func NewReceiver(destination topology.ShardID, inbox *outbox.Inbox) *Receiver {
+	return &Receiver{destination: destination, inbox: inbox, channels: map[channelKey]*inboundChannel{}}
+}
+
+// Receive queues the messages of segment that continue their channel.
+func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
+	key := channelKey{segment.Source, segment.Lane}
+	channel := r.channels[key]
+	if channel == nil {
+		channel = &inboundChannel{channelKey: key, queuedSequence: r.inbox.GetHighWaterMark(key.remote, key.lane)}
+		r.channels[key] = channel
+	}
+	channel.origin, channel.previousHop, channel.generation = segment.Origin, previousHop, segment.Generation
+	channel.timestamp = max(channel.timestamp, segment.Timestamp)
+	addOnce(&r.unreported, channel, &channel.isUnreported)
+	channel.hasGap = segment.FirstSequence > channel.queuedSequence+1
+	if channel.hasGap || segment.GetLastSequence() <= channel.queuedSequence {
+		channel.needsReply = true
+		return
+	}
+	batch := segment.Batch
+	if duplicateCount := int(channel.queuedSequence + 1 - batch.FirstSequence); duplicateCount > 0 {
+		_, batch = batch.Split(duplicateCount)
+	}
+	channel.queuedSequence = batch.GetLastSequence()
+	r.queues[key.lane].PushBack(batch)
+}
+
+// HasMessages reports whether Dequeue would return anything.
+func (r *Receiver) HasMessages() bool {
+	for lane := range r.queues {
+		if r.queues[lane].Len() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Dequeue passes one entry's messages to add. commandCount is the number of
+// client commands in that entry, and drainingShardCount the number of the cell's
+// shards that share the backlog's budget, this one included. If the entry is not
+// appended to the log, the Receiver must be replaced.
+func (r *Receiver) Dequeue(commandCount, drainingShardCount int, add func(outbox.Batch)) {
+	liveCost := commandCount
+	liveCost += r.dequeueLane(outbox.LaneMarket, maxLiveMessageCount, add)
+	liveCost += r.dequeueLane(outbox.LaneTransfer, maxLiveMessageCount, add)
+	backlogCount := max(1, minRoundBacklogCount/drainingShardCount, targetRoundCost/drainingShardCount-liveCost)
+	r.dequeueLane(outbox.LaneBacklog, min(backlogCount, maxEntryBacklogCount), add)
+}
+
+func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.Batch)) (count int) {
+	const maxSizeBytes = 512 << 10
+	queue := &r.queues[lane]
+	for sizeBytes := 0; queue.Len() > 0 && count < maxCount && sizeBytes < maxSizeBytes; {
+		var batch outbox.Batch
+		if front := queue.At(0); front.Count > maxCount-count {
+			batch, *front = front.Split(maxCount - count)
+		} else {
+			batch = queue.PopFront()
+		}
+		count += batch.Count
+		sizeBytes += len(batch.Data)
+		add(batch)
+	}
+	return count
+}
+
+// Drain removes the queued messages, for the shard's next leader.
+func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID)) {
+	for lane := range r.queues {
+		for queue := &r.queues[lane]; queue.Len() > 0; {
+			batch := queue.PopFront()
+			channel := r.channels[channelKey{batch.Source, batch.Lane}]
+			visit(Segment{batch, channel.origin, channel.generation, channel.timestamp}, channel.previousHop)
+		}
+	}
+}
+
+// SetCongestion sets what later acknowledgements say about the shard.
+func (r *Receiver) SetCongestion(congestion admission.Congestion) { r.congestion = congestion }
+
+// NeedsReport reports whether any channel may need an acknowledgement.
+func (r *Receiver) NeedsReport() bool { return len(r.unreported) > 0 }
+
+// Report sends an acknowledgement for each channel whose high-water mark has
+// advanced or that needs a reply. timestamp is the shard's current one.
+func (r *Receiver) Report(timestamp hlc.Timestamp, send func(nextHop topology.NodeID, acknowledgement Acknowledgement)) {
+	r.unreported = slices.DeleteFunc(r.unreported, func(channel *inboundChannel) bool {
+		mark := r.inbox.GetHighWaterMark(channel.remote, channel.lane)
+		if mark > channel.reportedSequence || channel.needsReply {
+			acknowledgement := Acknowledgement{
+				Source: channel.remote, Destination: r.destination, Lane: channel.lane,
+				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp,
+			}
+			if mark >= channel.reportedSequence+minCongestedMessageCount {
+				acknowledgement.Congestion = r.congestion
+			}
+			if channel.hasGap {
+				acknowledgement.ResumeSequence = channel.queuedSequence + 1
+			}
+			channel.reportedSequence, channel.needsReply, channel.hasGap = mark, false, false
+			send(channel.previousHop, acknowledgement)
+		}
+		channel.isUnreported = mark < channel.queuedSequence
+		return !channel.isUnreported
+	})
+}

@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// unreachableTimeout counts from when the last answered ping was sent, so a
+	// cut in either direction is detected within it, whatever the round trip.
+	unreachableTimeout = 1500 * time.Millisecond
+	// answeringTimeout covers a ping interval with one target down, a 250 ms round
+	// trip and the answer's wait for a tick.
+	answeringTimeout = 800 * time.Millisecond
+	// A node pings a constant number of nodes per region, in turn, whatever the
+	// world's size. Two keep the region reachable while one of them is replaced.
+	pingTargetCount = 2
+	ticksPerPing    = 2
+	// targetTimeout leaves time for a TLS handshake over a 250 ms link.
+	targetTimeout = 2 * time.Second
+	// maxGatewayLag is exceeded when the first target has missed a ping and the second has not.
+	maxGatewayLag = 500 * time.Millisecond
+	// ticksPerReturnAttempt is how often a replaced target's preferred node is
+	// pinged. Without a return, the nodes that start first would be all gateways.
+	ticksPerReturnAttempt = 50
+)
+
+type pingTarget struct {
+	// Both are indexes of regionHealth.nodes.
+	current, preferred int
+	// confirmedAt is the send time of the latest ping that the current node answered.
+	confirmedAt, expiresAt time.Duration
+}
+
+// regionHealth is what a node knows about the path to one other region.
+type regionHealth struct {
+	nodes   []topology.NodeID
+	targets []pingTarget
+	// confirmedAt is the send time of the latest ping that any node answered.
+	confirmedAt, roundTrip time.Duration
+}
+
+// setNodes chooses targets far apart, so that they are in different cells.
+func (r *regionHealth) setNodes(nodes []topology.Node, offset int, now time.Duration) {
+	r.nodes, r.targets = nil, make([]pingTarget, min(pingTargetCount, len(nodes)))
+	for _, node := range nodes {
+		r.nodes = append(r.nodes, node.ID)
+	}
+	for index := range r.targets {
+		preferred := (offset + index*len(nodes)/len(r.targets)) % len(nodes)
+		r.targets[index] = pingTarget{current: preferred, preferred: preferred, confirmedAt: r.confirmedAt, expiresAt: now + targetTimeout}
+	}
+}
+
+func (r *regionHealth) runTick(tickCount int, now time.Duration, requestAnswer func(topology.NodeID)) {
+	for index := range r.targets {
+		target := &r.targets[index]
+		// While the whole region is silent the first target stays, so that a dial
+		// is in progress at the moment of the heal.
+		if now >= target.expiresAt && (index > 0 || now-r.confirmedAt <= unreachableTimeout) {
+			r.replaceTarget(target, now)
+		}
+		if tickCount%(ticksPerPing*len(r.targets)) == ticksPerPing*index {
+			requestAnswer(r.nodes[target.current])
+		}
+		if target.current != target.preferred && tickCount%ticksPerReturnAttempt == 0 {
+			requestAnswer(r.nodes[target.preferred])
+		}
+	}
+}
+
+// replaceTarget moves target to the next node that no target has or prefers.
+func (r *regionHealth) replaceTarget(target *pingTarget, now time.Duration) {
+	target.expiresAt = now + targetTimeout
+	for step := 1; step < len(r.nodes); step++ {
+		candidate := (target.current + step) % len(r.nodes)
+		if !slices.ContainsFunc(r.targets, func(other pingTarget) bool {
+			return other.preferred != target.preferred && (other.current == candidate || other.preferred == candidate)
+		}) {
+			target.current, target.confirmedAt = candidate, 0
+			return
+		}
+	}
+}
+
+func (r *regionHealth) confirmNode(node topology.NodeID, sentAt, now time.Duration) {
+	r.confirmedAt = max(r.confirmedAt, sentAt)
+	for index := range r.targets {
+		target := &r.targets[index]
+		if r.nodes[target.preferred] == node {
+			target.current = target.preferred
+		}
+		if r.nodes[target.current] == node {
+			target.confirmedAt, target.expiresAt = max(target.confirmedAt, sentAt), now+targetTimeout
+		}
+	}
+}
+
+func (r *regionHealth) expireNode(node topology.NodeID, now time.Duration) {
+	for index := range r.targets {
+		if target := &r.targets[index]; r.nodes[target.current] == node {
+			target.confirmedAt, target.expiresAt = 0, now
+		}
+	}
+}
+
+func (r *regionHealth) getGateway() topology.NodeID {
+	gateway := &r.targets[0]
+	for index := range r.targets {
+		if r.targets[index].confirmedAt > gateway.confirmedAt+maxGatewayLag {
+			gateway = &r.targets[index]
+		}
+	}
+	return r.nodes[gateway.current]
+}

@@ -1,0 +1,208 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/deque"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+)
+
+const (
+	maxSegmentSizeBytes = 32 << 10
+	// A channel's unapplied bytes are bounded by its window, so the receiver
+	// grants credit by applying. At a 250 ms round trip a live window carries
+	// about 100,000 messages/s. The backlog's is smaller because every channel
+	// between two regions fills it at once, ahead of live traffic on the link.
+	liveWindowSizeBytes    = 1 << 20
+	backlogWindowSizeBytes = 512 << 10
+	// probeInterval is how long a channel goes without progress before it
+	// probes. A timeout never retransmits: on a slow link that adds to the delay.
+	probeInterval = 300 * time.Millisecond
+	// maxUnansweredProbeCount is the number of probes before another node is tried.
+	maxUnansweredProbeCount = 3
+)
+
+// Network is a Sender's path to other shards.
+type Network interface {
+	// SendSegment sends segment towards the leader of its destination.
+	SendSegment(segment Segment)
+	// GetAcknowledgementDelay returns how long destination may hold back the
+	// acknowledgement of messages. It answers a probe at once.
+	GetAcknowledgementDelay(destination topology.ShardID) time.Duration
+	// ReportUnresponsive says that the presumed leader of destination does not answer.
+	ReportUnresponsive(destination topology.ShardID)
+}
+
+type sentSegment struct {
+	lastSequence uint64
+	sizeBytes    int
+}
+
+type outboundChannel struct {
+	channelKey
+	generation uint64
+	// acknowledged may be ahead of the outbox, until it is logged.
+	acknowledged, nextSequence uint64
+	inFlight                   deque.Deque[sentSegment]
+	inFlightBytes              int
+	probeAt                    time.Duration
+	unansweredProbeCount       int
+	// Whether the channel is in the Sender's list of that name.
+	isReady, isActive, isUnlogged bool
+}
+
+// Sender transmits one shard's outbox, with a window per channel.
+type Sender struct {
+	source   topology.ShardID
+	outbox   *outbox.Outbox
+	network  Network
+	channels map[channelKey]*outboundChannel
+	// ready channels may have something to send, active ones have messages in
+	// flight, and unlogged ones an acknowledgement that the log lacks.
+	ready, active, unlogged []*outboundChannel
+}
+
+// NewSender returns a Sender that starts with all of the unacknowledged messages.
+func NewSender(source topology.ShardID, messages *outbox.Outbox, network Network) *Sender {
+	s := &Sender{source: source, outbox: messages, network: network, channels: map[channelKey]*outboundChannel{}}
+	for channel := range messages.NonEmptyChannels() {
+		if !channel.Lane.IsStaging() {
+			s.markChanged(channel.Destination, channel.Lane)
+		}
+	}
+	return s
+}
+
+func (s *Sender) markChanged(destination topology.ShardID, lane outbox.Lane) {
+	key := channelKey{destination, lane}
+	channel := s.channels[key]
+	if channel == nil {
+		acknowledged, _ := s.outbox.GetRange(destination, lane)
+		channel = &outboundChannel{channelKey: key, acknowledged: acknowledged, nextSequence: acknowledged + 1}
+		s.channels[key] = channel
+	}
+	addOnce(&s.ready, channel, &channel.isReady)
+}
+
+// Transmit sends what the windows allow. timestamp is the shard's current one.
+func (s *Sender) Transmit(now time.Duration, timestamp hlc.Timestamp) {
+	s.outbox.DrainChanged(s.markChanged)
+	// A local receiver can acknowledge during SendSegment and so extend the list.
+	for index := 0; index < len(s.ready); index++ {
+		s.ready[index].isReady = false
+		s.fillWindow(s.ready[index], now, timestamp)
+	}
+	s.ready = s.ready[:0]
+}
+
+func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timestamp hlc.Timestamp) {
+	windowSizeBytes := liveWindowSizeBytes
+	if channel.lane == outbox.LaneBacklog {
+		windowSizeBytes = backlogWindowSizeBytes
+	}
+	_, last := s.outbox.GetRange(channel.remote, channel.lane)
+	for channel.nextSequence <= last && channel.inFlightBytes < windowSizeBytes {
+		batch := s.outbox.Read(channel.remote, channel.lane, channel.nextSequence, maxSegmentSizeBytes)
+		if channel.inFlight.Len() == 0 {
+			s.postponeProbe(channel, now)
+		}
+		channel.nextSequence = batch.GetLastSequence() + 1
+		channel.inFlight.PushBack(sentSegment{batch.GetLastSequence(), len(batch.Data)})
+		channel.inFlightBytes += len(batch.Data)
+		addOnce(&s.active, channel, &channel.isActive)
+		s.network.SendSegment(Segment{Batch: batch, Generation: channel.generation, Timestamp: timestamp})
+	}
+}
+
+func (s *Sender) postponeProbe(channel *outboundChannel, now time.Duration) {
+	channel.probeAt = now + probeInterval + s.network.GetAcknowledgementDelay(channel.remote)
+}
+
+// Probe sends a probe on each channel that has stopped making progress.
+func (s *Sender) Probe(now time.Duration) {
+	s.active = slices.DeleteFunc(s.active, func(channel *outboundChannel) bool {
+		channel.isActive = channel.acknowledged+1 < channel.nextSequence
+		return !channel.isActive
+	})
+	for _, channel := range s.active {
+		if now < channel.probeAt {
+			continue
+		}
+		channel.probeAt = now + probeInterval
+		if channel.unansweredProbeCount++; channel.unansweredProbeCount > maxUnansweredProbeCount {
+			channel.unansweredProbeCount = 1
+			s.network.ReportUnresponsive(channel.remote)
+		}
+		probe := outbox.Batch{Source: s.source, Destination: channel.remote, Lane: channel.lane, FirstSequence: channel.nextSequence}
+		s.network.SendSegment(Segment{Batch: probe, Generation: channel.generation})
+	}
+}
+
+// Acknowledge opens a channel's window, and rewinds it if there is a gap.
+func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration) {
+	channel := s.channels[channelKey{acknowledgement.Destination, acknowledgement.Lane}]
+	if channel == nil {
+		return
+	}
+	channel.unansweredProbeCount = 0
+	if acknowledgement.Sequence > channel.acknowledged {
+		channel.acknowledged = acknowledgement.Sequence
+		channel.nextSequence = max(channel.nextSequence, channel.acknowledged+1)
+		s.postponeProbe(channel, now)
+		for channel.inFlight.Len() > 0 && channel.inFlight.At(0).lastSequence <= channel.acknowledged {
+			channel.inFlightBytes -= channel.inFlight.PopFront().sizeBytes
+		}
+		addOnce(&s.unlogged, channel, &channel.isUnlogged)
+		addOnce(&s.ready, channel, &channel.isReady)
+	}
+	// Every segment behind a gap reports it; only the first report rewinds.
+	if acknowledgement.ResumeSequence != 0 && acknowledgement.Generation == channel.generation {
+		s.rewindChannel(channel, acknowledgement.ResumeSequence)
+	}
+}
+
+// Rewind retransmits everything unacknowledged to destination, which has a new leader.
+func (s *Sender) Rewind(destination topology.ShardID) {
+	for lane := range outbox.LaneCount {
+		if channel := s.channels[channelKey{destination, lane}]; channel != nil {
+			s.rewindChannel(channel, 0)
+		}
+	}
+}
+
+// RewindMatching retransmits everything unacknowledged on the channels that match.
+func (s *Sender) RewindMatching(matches func(destination topology.ShardID, lane outbox.Lane) bool) {
+	for _, channel := range s.active {
+		if matches(channel.remote, channel.lane) {
+			s.rewindChannel(channel, 0)
+		}
+	}
+}
+
+func (s *Sender) rewindChannel(channel *outboundChannel, resumeSequence uint64) {
+	channel.generation, channel.unansweredProbeCount = channel.generation+1, 0
+	channel.nextSequence = max(min(resumeSequence, channel.nextSequence), channel.acknowledged+1)
+	channel.inFlight, channel.inFlightBytes = deque.Deque[sentSegment]{}, 0
+	addOnce(&s.ready, channel, &channel.isReady)
+}
+
+// DrainAcknowledgements visits the acknowledgements that have advanced since
+// the previous call. The caller logs them, which trims the outbox.
+func (s *Sender) DrainAcknowledgements(visit func(destination topology.ShardID, lane outbox.Lane, sequence uint64)) {
+	for _, channel := range s.unlogged {
+		channel.isUnlogged = false
+		visit(channel.remote, channel.lane, channel.acknowledged)
+	}
+	s.unlogged = s.unlogged[:0]
+}
+
+// addOnce appends element to list unless isMember says that it is there.
+func addOnce[T any](list *[]T, element T, isMember *bool) {
+	if !*isMember {
+		*isMember = true
+		*list = append(*list, element)
+	}
+}

@@ -1,0 +1,178 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/kv"
+)
+
+// A round flushes the store if CheckpointLogBytes/minFlushSizeDivisor are unflushed,
+// or after the last shard. A lightly loaded node would otherwise create many small files.
+const minFlushSizeDivisor = 64
+
+// checkpointRound checkpoints one shard, flushes the store, and then truncates
+// the log. The shards take turns at even intervals, so that their cost in CPU,
+// memory and disk writes is steady (journal/tails.md).
+type checkpointRound struct {
+	// The next round starts at startAt, or when counters.logBytes reaches startLogBytes.
+	startAt       time.Duration
+	startLogBytes uint64
+	// startedLogBytes is counters.logBytes at the start of the current round.
+	startedLogBytes uint64
+	// nextGroupIndex is the next round's shard, as an index of Host.groups.
+	nextGroupIndex int
+	// flushedBytes is counters.checkpointBytes at the start of the last flush.
+	flushedBytes         uint64
+	isActive, isFlushing bool
+	hasUnflushedWrites   bool
+}
+
+// checkpointJob is one machine's checkpoint in progress.
+type checkpointJob struct {
+	metadata  checkpointMetadata
+	captures  []*capture
+	isWriting bool
+}
+
+func (d *replicaData) isEncodingCheckpoint() bool {
+	return d.checkpointJob != nil && !d.checkpointJob.isWriting
+}
+
+// getRoundLimits returns the most time and log between the starts of two rounds.
+func (h *Host) getRoundLimits() (interval time.Duration, logBytes int) {
+	tuning, groupCount := h.config.Tuning, max(1, len(h.groups))
+	return tuning.CheckpointInterval / time.Duration(groupCount), max(1, tuning.CheckpointLogBytes/groupCount)
+}
+
+// scheduleCheckpointRound varies the limits, so that the nodes of a cell do
+// not all checkpoint at the same time.
+func (h *Host) scheduleCheckpointRound() {
+	interval, logBytes := h.getRoundLimits()
+	h.checkpoints.startAt = h.now + interval - h.drawDuration(interval/4)
+	h.checkpoints.startLogBytes = h.counters.logBytes + uint64(logBytes-h.config.Random.IntN(logBytes/4+1))
+}
+
+func (h *Host) startCheckpointRound() {
+	round := &h.checkpoints
+	round.isActive, round.startedLogBytes = true, h.counters.logBytes
+	h.scheduleCheckpointRound()
+	if round.nextGroupIndex < len(h.groups) {
+		h.groups[round.nextGroupIndex].isCheckpointDue = true
+	}
+	if round.nextGroupIndex++; round.nextGroupIndex >= len(h.groups) {
+		round.nextGroupIndex = 0
+	}
+}
+
+func (h *Host) advanceCheckpoints() {
+	round := &h.checkpoints
+	if !round.isActive && (h.now >= round.startAt || h.counters.logBytes >= round.startLogBytes) {
+		h.startCheckpointRound()
+	}
+	if !slices.ContainsFunc(h.groups, func(group *group) bool { return group.data.checkpointJob != nil }) && !h.beginDueCheckpoint() &&
+		round.isActive && !round.isFlushing {
+		h.flushCheckpoints()
+	}
+	stepCount := h.getCheckpointStepCount()
+	for _, group := range h.groups {
+		for ; stepCount > 0 && group.data.isEncodingCheckpoint(); stepCount-- {
+			group.continueCheckpoint()
+		}
+	}
+}
+
+// getCheckpointStepCount returns how many encoding steps this cycle takes. It
+// grows with the log written since the round began, because a saturated node
+// has few cycles, and its rounds would otherwise fall further and further behind.
+func (h *Host) getCheckpointStepCount() int {
+	const maxStepCount = 8
+	if !h.checkpoints.isActive {
+		return 1
+	}
+	writtenBytes := int(h.counters.logBytes - h.checkpoints.startedLogBytes)
+	_, roundLogBytes := h.getRoundLimits()
+	return min(1+maxStepCount*writtenBytes/roundLogBytes, maxStepCount)
+}
+
+// beginDueCheckpoint reports whether it began one. It skips a shard that waits
+// for a capture, whose apply a checkpoint in progress would hold up.
+func (h *Host) beginDueCheckpoint() bool {
+	for _, group := range h.groups {
+		if !group.isCheckpointDue {
+			continue
+		}
+		group.isCheckpointDue = false
+		if data := group.data; data.applied != data.checkpoint.applied && len(group.captures) == 0 {
+			group.beginCheckpoint(nil)
+			return true
+		}
+	}
+	return false
+}
+
+func (g *group) beginCheckpoint(captures []*capture) {
+	g.finishBackgroundApply()
+	g.data.checkpointJob = &checkpointJob{metadata: g.data.checkpointMetadata, captures: captures}
+	g.data.machine.BeginCheckpoint()
+}
+
+func (g *group) continueCheckpoint() {
+	host, data, job := g.host, g.data, g.data.checkpointJob
+	batch := data.machine.ContinueCheckpoint()
+	if batch == nil {
+		return
+	}
+	job.isWriting = true
+	host.counters.checkpointBytes += uint64(batch.SizeBytes())
+	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.prefix, batch) }, func() {
+		data.checkpointJob, data.checkpoint = nil, job.metadata
+		host.checkpoints.hasUnflushedWrites = true
+		if !data.isRetired() {
+			data.machine.FinishCheckpoint()
+		}
+		for _, capture := range job.captures {
+			capture.done(capture.snapshot, job.metadata.applied.index, nil)
+		}
+	})
+}
+
+// write runs off the event loop.
+func (j *checkpointJob) write(host *Host, prefix []byte, batch *kv.Batch) error {
+	if err := host.config.Store.Write(prefix, batch, j.metadata.toBatch()); err != nil {
+		return err
+	}
+	for _, capture := range j.captures {
+		capture.snapshot = newPrefixSnapshot(host.config.Store, prefix)
+	}
+	return nil
+}
+
+func (h *Host) flushCheckpoints() {
+	round := &h.checkpoints
+	isSmall := int(h.counters.checkpointBytes-round.flushedBytes) < h.config.Tuning.CheckpointLogBytes/minFlushSizeDivisor
+	if !round.hasUnflushedWrites || isSmall && round.nextGroupIndex != 0 {
+		h.finishCheckpointRound()
+		return
+	}
+	round.isFlushing, round.hasUnflushedWrites, round.flushedBytes = true, false, h.counters.checkpointBytes
+	writtenIndexes := map[*replicaData]uint64{}
+	for _, group := range h.groups {
+		writtenIndexes[group.data] = group.data.checkpoint.applied.index
+	}
+	h.runTask(executor.QueueBulk, h.config.Store.Flush, func() {
+		for _, group := range h.groups {
+			if index := writtenIndexes[group.data]; index > group.data.durableIndex {
+				group.data.durableIndex = index
+				group.truncateLog()
+			}
+		}
+		h.finishCheckpointRound()
+	})
+}
+
+func (h *Host) finishCheckpointRound() {
+	h.checkpoints.isActive, h.checkpoints.isFlushing = false, false
+	h.recycleLog()
+}

@@ -1,0 +1,107 @@
+// Package replication runs all of a node's Raft groups, one per shard, on the
+// node's event loop.
+//
+// A Host performs no I/O, starts no goroutine and reads no clock. Frames and
+// time are passed in, blocking work goes through an executor, and every random
+// choice comes from Config.Random, so a seeded run is reproducible. Frames may
+// be lost, duplicated or reordered.
+//
+// Raft's own timers are never ticked, because they draw from an unseeded
+// source and cannot tell a stalled event loop from a silent peer. The Host
+// decides when to send heartbeats, campaign and step down.
+//
+// docs/replication.md describes the protocols that surround Raft: quarantine,
+// membership reconciliation, checkpoints and snapshot transfer.
+package replication
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+// Machine is one shard's replicated state machine. Its store keys must not
+// start with a zero byte.
+type Machine interface {
+	// Apply receives every committed entry in order. data is nil for Raft's own
+	// entries, and otherwise stays valid and immutable. Machines of different
+	// shards may be called concurrently, so Apply must not call the Host.
+	Apply(index, term uint64, data []byte)
+	// CanApplyInBackground reports whether Apply may now run concurrently with the
+	// event loop, which must call Host.AcquireMachine before it accesses the state
+	// of a shard that it does not serve.
+	CanApplyInBackground() bool
+	// BeginCheckpoint starts a checkpoint of the current state.
+	BeginCheckpoint()
+	// ContinueCheckpoint does a bounded amount of work; Apply calls may come in
+	// between. It returns nil until the checkpoint is complete, and then the
+	// changes from the previous checkpoint to the state as of BeginCheckpoint.
+	ContinueCheckpoint() *kv.Batch
+	// FinishCheckpoint reports that the batch is readable in the store.
+	FinishCheckpoint()
+}
+
+// Config holds a Host's dependencies. Callbacks run on the event loop unless
+// stated otherwise.
+type Config struct {
+	Node     topology.NodeID
+	World    *topology.World
+	Log      *wal.Log
+	Store    storage.Store
+	Executor executor.Executor
+	// Random must be seeded differently at each start of the node.
+	Random *rand.Rand
+	Logger *slog.Logger
+	Tuning Tuning
+
+	// Send takes ownership of frame. isBulk marks snapshot data, which must not
+	// delay other frames. It is also called off the event loop, after a log write.
+	Send func(to topology.NodeID, isBulk bool, frame []byte)
+	// LoadMachine builds a machine from a checkpoint, off the event loop. The
+	// machine may be discarded without a call to OnMachine.
+	LoadMachine func(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (Machine, error)
+	// OnMachine announces the machine that receives a shard's entries from now
+	// on. It is nil when the previous one is removed or about to be replaced.
+	OnMachine func(shard topology.ShardID, machine Machine)
+	// Fatal reports a storage failure. The Host does nothing afterwards.
+	Fatal func(error)
+}
+
+// Tuning holds the sizes and intervals that trade memory against restart and
+// catch-up time. A zero field selects its default.
+type Tuning struct {
+	// CheckpointInterval is the longest time between checkpoints of a changed
+	// shard. The shards take turns, so one is due every CheckpointInterval divided
+	// by the node's shard count. The default is 10 s.
+	CheckpointInterval time.Duration
+	// CheckpointLogBytes is the amount of new log, over all shards, within which
+	// each shard has a turn: the next one is due early after CheckpointLogBytes
+	// divided by the node's shard count. The default is 256 MiB.
+	CheckpointLogBytes int
+	// RetainedLogBytes is how much checkpointed log a shard keeps in memory for
+	// a lagging replica before that needs a snapshot. The default is 32 MiB.
+	RetainedLogBytes int
+	// SnapshotChunkBytes is the size of a snapshot frame. The default is 64 KiB.
+	SnapshotChunkBytes int
+	// BackgroundApplyBytes is the size of a cycle's entries for followers from
+	// which they are applied off the event loop. Less is not worth two wake-ups.
+	// The default is 2 KiB.
+	BackgroundApplyBytes int
+}
+
+func (t Tuning) withDefaults() Tuning {
+	return Tuning{
+		CheckpointInterval:   cmp.Or(t.CheckpointInterval, 10*time.Second),
+		CheckpointLogBytes:   cmp.Or(t.CheckpointLogBytes, 256<<20),
+		RetainedLogBytes:     cmp.Or(t.RetainedLogBytes, 32<<20),
+		BackgroundApplyBytes: cmp.Or(t.BackgroundApplyBytes, 2<<10),
+		SnapshotChunkBytes:   cmp.Or(t.SnapshotChunkBytes, 64<<10),
+	}
+}

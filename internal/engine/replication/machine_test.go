@@ -1,0 +1,76 @@
+package replication_test
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const registerCount = 64
+
+// registerMachine mixes each entry into one of its registers, so its digest
+// depends on every entry and on every checkpointed record.
+type registerMachine struct {
+	cluster      *cluster
+	shard        topology.ShardID
+	appliedIndex uint64
+	registers    [registerCount]uint64
+	checkpointed [registerCount]uint64
+
+	pendingBatch       *kv.Batch
+	remainingStepCount int
+}
+
+func loadRegisters(reader kv.Reader) (registers [registerCount]uint64, err error) {
+	err = reader.Scan(nil, nil, func(key, value []byte) bool {
+		registers[key[1]] = binary.LittleEndian.Uint64(value)
+		return true
+	})
+	return registers, err
+}
+
+func computeDigest(registers [registerCount]uint64) uint64 {
+	digest := uint64(0)
+	for _, register := range registers {
+		digest = digest*1_000_003 + register
+	}
+	return digest
+}
+
+func (m *registerMachine) Apply(index, term uint64, data []byte) {
+	if index != m.appliedIndex+1 {
+		m.cluster.failf("shard=%s applied index=%d after index=%d", m.shard, index, m.appliedIndex)
+	}
+	m.appliedIndex = index
+	hash := fnv.New64a()
+	hash.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.registers[index%registerCount]), term))
+	hash.Write(data)
+	m.registers[index%registerCount] = hash.Sum64()
+	m.cluster.recordApply(m.shard, index, computeDigest(m.registers), data != nil)
+}
+
+func (*registerMachine) CanApplyInBackground() bool { return true }
+
+func (m *registerMachine) BeginCheckpoint() {
+	if m.pendingBatch != nil {
+		m.cluster.failf("shard=%s began a checkpoint during another", m.shard)
+	}
+	m.pendingBatch, m.remainingStepCount = &kv.Batch{}, 3
+	for index, register := range m.registers {
+		if register != m.checkpointed[index] {
+			m.pendingBatch.Set([]byte{kv.SpaceState, byte(index)}, binary.LittleEndian.AppendUint64(nil, register))
+		}
+	}
+	m.checkpointed = m.registers
+}
+
+func (m *registerMachine) ContinueCheckpoint() *kv.Batch {
+	if m.remainingStepCount--; m.remainingStepCount > 0 {
+		return nil
+	}
+	return m.pendingBatch
+}
+
+func (m *registerMachine) FinishCheckpoint() { m.pendingBatch = nil }

@@ -1,0 +1,91 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// requireSmoothChange waits for the placement to be reached, and checks that
+// no shard stopped writing for longer than a handover takes.
+func (c *cluster) requireSmoothChange() {
+	c.t.Helper()
+	c.measureWriteGap(0)
+	c.waitUntilHealthy()
+	for shard, h := range c.histories {
+		if h.longestGap > 50*time.Millisecond {
+			c.failf("shard=%s stopped writing for %v", shard, h.longestGap)
+		}
+	}
+}
+
+func (n *node) countStoredRecords() (count int) {
+	n.cluster.requireNoError(n.disk.store.Scan(nil, nil, func(_, _ []byte) bool {
+		count++
+		return true
+	}))
+	return count
+}
+
+func TestShardMovesToAnotherCellAndBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 5)
+	for _, cellIndex := range []int{1, 0} {
+		c.runFor(time.Second)
+		c.moveShard(c.shards[0], cellIndex)
+		c.requireSmoothChange()
+		c.runFor(time.Second)
+		for _, member := range c.world.Cells[1-cellIndex].Nodes {
+			if count := c.getNode(member.ID).countStoredRecords(); count != 1 {
+				c.failf("node=%d stores %d records after the shard left; expected only its identity", member.ID, count)
+			}
+		}
+	}
+}
+
+func TestDeadNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newBalancedCluster(t, 1)
+	c.getNode(2).kill()
+	c.runFor(time.Second)
+	replacement := c.addNode()
+	c.changeWorld(func(world *topology.World) { world.Cells[0].Nodes[1].ID = replacement.id })
+	replacement.world = c.world
+	replacement.start()
+	c.requireSmoothChange()
+	c.waitUntilBalanced()
+}
+
+func TestCellGrowsToFiveAndShrinks(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	added := []*node{c.addNode(), c.addNode()}
+	c.changeWorld(func(world *topology.World) {
+		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: added[0].id}, topology.Node{ID: added[1].id})
+	})
+	for _, n := range added {
+		n.start()
+	}
+	c.requireSmoothChange()
+	c.changeWorld(func(world *topology.World) { world.Cells[0].Nodes = world.Cells[0].Nodes[2:] })
+	c.requireSmoothChange()
+}
+
+func TestLeaderWithOldTopologyDoesNotUndoMove(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	oldWorld := c.world
+	c.moveShard(c.shards[0], 1)
+	c.waitUntilHealthy()
+	for _, n := range c.nodes {
+		n.kill()
+		n.world = oldWorld
+		n.start()
+	}
+	c.runFor(5 * time.Second)
+	c.waitUntilWritable()
+	if leader := c.findLeader(c.shards[0]); leader.id <= 3 || len(leader.getReplicaStatus().Learners) > 0 {
+		c.failf("node=%d acted on topology version=%d", leader.id, oldWorld.Version)
+	}
+}

@@ -1,0 +1,191 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// frameSizeBytes is the size at which a frame is closed and another begins.
+	frameSizeBytes = 1 << 20
+	// decodeWarningInterval limits the log lines about one peer's invalid frames.
+	decodeWarningInterval = 10 * time.Second
+)
+
+// peer is the session with another node.
+//
+// Quarantine needs a fence: once a node has answered a restarted peer, it must
+// ignore that peer's earlier run, whose frames may still be in the network.
+// Incarnations are random and so have no order. Instead, a node accepts a new
+// incarnation only from a frame that echoes its current challenge, and then
+// draws another challenge, which no earlier run can have seen.
+type peer struct {
+	node topology.NodeID
+	// incarnation is the peer's accepted run, or zero before the handshake.
+	incarnation                uint64
+	challenge, echoedChallenge uint64
+
+	// outgoing is emptied at the latest on the next tick.
+	outgoing          []message
+	outgoingDataBytes int
+	isFrameDue        bool
+	// A read acknowledgement leaves with the responses of the cycle's log batch,
+	// or at the end of the cycle if there are none.
+	hasReadAcknowledgement bool
+
+	clock peerClock
+	path  peerPath
+	// avoidsLeadingAt is the last time that the peer was recovering or slow.
+	avoidsLeadingAt time.Duration
+	lastWarningAt   time.Duration
+}
+
+func (h *Host) getPeer(node topology.NodeID) *peer {
+	existing := h.peersByNode[node]
+	if existing == nil {
+		existing = &peer{node: node, challenge: h.config.Random.Uint64() | 1}
+		h.peersByNode[node] = existing
+		h.peers = append(h.peers, existing)
+	}
+	return existing
+}
+
+// send queues a message for the current cycle's frame.
+func (p *peer) send(outgoing message) {
+	p.sendLater(outgoing)
+	p.isFrameDue = true
+}
+
+// sendLater queues a message for the next frame, whatever causes that.
+func (p *peer) sendLater(outgoing message) {
+	p.outgoing = append(p.outgoing, outgoing)
+	if raft, isRaft := outgoing.(raftMessage); isRaft {
+		p.outgoingDataBytes += sumDataBytes(raft.GetEntries())
+	}
+}
+
+func (p *peer) clearOutgoing() {
+	clear(p.outgoing)
+	p.outgoing, p.outgoingDataBytes, p.hasReadAcknowledgement = p.outgoing[:0], 0, false
+}
+
+// tickPeers sends the messages that were deferred, and a clock sample to each
+// node of the cell. While a shard moves, it also keeps the sessions between
+// the two cells current, because a handshake would cost an election its votes.
+func (h *Host) tickPeers() {
+	for _, peer := range h.peers {
+		peer.isFrameDue = peer.isFrameDue || len(peer.outgoing) > 0
+	}
+	for _, peer := range h.cellPeers {
+		peer.isFrameDue = true
+	}
+	for _, group := range h.groups {
+		if current := group.data.configuration; current.isJoint() || len(current.learners) > 0 {
+			for _, node := range listNodes(current.listMembers()) {
+				if node != h.config.Node {
+					h.getPeer(node).isFrameDue = true
+				}
+			}
+		}
+	}
+}
+
+func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
+	return frameHeader{
+		senderIncarnation:   h.incarnation,
+		receiverIncarnation: to.incarnation,
+		challenge:           to.challenge,
+		echoedChallenge:     to.echoedChallenge,
+		wall:                h.clock.localWall,
+		avoidsLeading:       h.isRecovering() || h.isSlow(),
+	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
+}
+
+func (h *Host) sendFrames() {
+	for _, peer := range h.peers {
+		if peer.isFrameDue || peer.hasReadAcknowledgement {
+			h.sendOutgoing(peer)
+		}
+	}
+}
+
+func (h *Host) sendOutgoing(to *peer) {
+	h.encodeOutgoing(to, func(frame []byte) { h.config.Send(to.node, false, frame) })
+}
+
+// encodeOutgoing empties the peer's queue into at least one frame.
+func (h *Host) encodeOutgoing(to *peer, onFrame func([]byte)) {
+	if to.incarnation == 0 {
+		to.clearOutgoing()
+	}
+	capacityBytes := min(to.outgoingDataBytes, 2*frameSizeBytes) + len(to.outgoing)*messageOverheadBytes
+	to.path.sentBytes += to.outgoingDataBytes
+	frame := h.newFrame(to, capacityBytes)
+	for _, outgoing := range to.outgoing {
+		if len(frame) >= frameSizeBytes {
+			onFrame(frame)
+			frame = h.newFrame(to, capacityBytes)
+		}
+		frame = outgoing.appendTo(frame)
+	}
+	onFrame(frame)
+	to.clearOutgoing()
+	to.isFrameDue = false
+}
+
+// Receive takes ownership of a frame that another Host passed to Send.
+func (h *Host) Receive(from topology.NodeID, frame []byte) {
+	if h.hasFailed || from == h.config.Node {
+		return
+	}
+	peer := h.getPeer(from)
+	header, messages, err := decodeFrame(frame)
+	if err != nil {
+		if h.now-peer.lastWarningAt >= decodeWarningInterval {
+			peer.lastWarningAt = h.now
+			h.logger.Warn("dropping an invalid replication frame", "peer", from, "error", err)
+		}
+		return
+	}
+	if !h.acceptHeader(peer, header) {
+		return
+	}
+	peer.clock.addSample(header.wall)
+	peer.path.addReceivedFrame(time.Duration(h.clock.localWall-header.wall)*time.Microsecond, len(frame))
+	if header.avoidsLeading {
+		peer.avoidsLeadingAt = h.now
+	}
+	for _, received := range messages {
+		received.deliver(h, peer)
+	}
+}
+
+// acceptHeader advances the handshake, and reports whether the frame is from
+// the peer's current run to this one.
+func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
+	from.echoedChallenge = header.challenge
+	if header.senderIncarnation != from.incarnation {
+		from.isFrameDue = true
+		if header.echoedChallenge != from.challenge {
+			return false
+		}
+		from.incarnation, from.challenge = header.senderIncarnation, h.config.Random.Uint64()|1
+		from.clearOutgoing()
+		for _, group := range h.groups {
+			group.onPeerRestart(from.node)
+		}
+	}
+	isForThisRun := header.receiverIncarnation == h.incarnation
+	from.isFrameDue = from.isFrameDue || !isForThisRun
+	return isForThisRun
+}
+
+// OnConnectionReset reports that the connection to node was reset or refused.
+// That usually means that its process has ended, so the election for the
+// shards that it led starts without a timeout.
+func (h *Host) OnConnectionReset(node topology.NodeID) {
+	for _, group := range h.groups {
+		group.onPeerLoss(node)
+	}
+}

@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+// recoveredLog is one shard's part of the shared log.
+type recoveredLog struct {
+	state   durableState
+	entries []*raftpb.Entry
+	usage   logUsage
+}
+
+func (l *recoveredLog) addRecord(record *logRecord, segment uint64) {
+	l.state = record.durableState
+	l.usage.addRecord(record, segment)
+	if record.isReset {
+		l.entries = nil
+	}
+	if len(record.entries) == 0 {
+		return
+	}
+	keptCount := uint64(0)
+	if len(l.entries) > 0 {
+		keptCount = record.entries[0].GetIndex() - l.entries[0].GetIndex()
+	}
+	if keptCount > uint64(len(l.entries)) {
+		keptCount = 0 // The record starts before the first recovered entry.
+	}
+	l.entries = append(l.entries[:keptCount], record.entries...)
+}
+
+func replayLog(batches []wal.Batch) (map[topology.ShardID]*recoveredLog, error) {
+	logs := map[topology.ShardID]*recoveredLog{}
+	for _, batch := range batches {
+		records, err := decodeLogBatch(batch.Payload)
+		if err != nil {
+			return nil, fmt.Errorf("segment=%d: %w", batch.Segment, err)
+		}
+		for index := range records {
+			record := &records[index]
+			if logs[record.shard] == nil {
+				logs[record.shard] = &recoveredLog{}
+			}
+			logs[record.shard].addRecord(record, batch.Segment)
+		}
+	}
+	return logs, nil
+}
+
+// recoverGroups creates a group for each replica whose log and checkpoint fit
+// together, and deletes everything else from the store.
+func (h *Host) recoverGroups() error {
+	if err := claimStore(h.config.Store, h.config.Node, h.world); err != nil {
+		return err
+	}
+	batches := h.config.Log.TakeRecovered()
+	logs, err := replayLog(batches)
+	if err != nil {
+		return err
+	}
+	if len(batches) > 0 {
+		h.logWriter.segment = batches[len(batches)-1].Segment
+	}
+	for _, shard := range slices.Sorted(maps.Keys(logs)) {
+		// A log record must never name a generation that is in use for other data.
+		h.lastGeneration = max(h.lastGeneration, uint64(logs[shard].state.generation))
+		if err := h.recoverGroup(logs[shard]); err != nil {
+			return fmt.Errorf("recover shard=%s: %w", shard, err)
+		}
+	}
+	if err := h.deleteUnusedGenerations(); err != nil {
+		return err
+	}
+	for _, group := range h.groups {
+		h.loadMachine(group.shard, group.data, func() { h.config.OnMachine(group.shard, group.data.machine) })
+	}
+	h.rewriteOldStates()
+	h.recycleLog()
+	return nil
+}
+
+func (h *Host) recoverGroup(log *recoveredLog) error {
+	state, entries := log.state, log.entries
+	if state.generation == 0 {
+		return nil
+	}
+	data := h.newReplicaData(state.shard, state.generation)
+	metadata, err := loadCheckpointMetadata(data.reader)
+	if errors.Is(err, ErrNoReplica) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	data.setStoredCheckpoint(metadata)
+
+	// The log continues from start, which is the checkpoint or an earlier entry.
+	start, mustResetLog := metadata.applied, false
+	if len(entries) > 0 && entries[0].GetIndex() <= start.index {
+		if offset := start.index - entries[0].GetIndex(); offset < uint64(len(entries)) && getPosition(entries[offset]) == start {
+			start, entries = getPosition(entries[0]), entries[1:]
+		} else {
+			entries, mustResetLog = nil, true // The log is older than the store.
+		}
+	}
+	if len(entries) > 0 && entries[0].GetIndex() != start.index+1 || state.commit > start.index+uint64(len(entries)) {
+		h.logger.Error("discarding a replica whose store is older than its log",
+			"shard", state.shard.String(), "checkpoint_index", metadata.applied.index, "commit_index", state.commit)
+		return nil
+	}
+	state.commit = max(state.commit, metadata.applied.index)
+	if state.term < metadata.applied.term {
+		state.term, state.vote = metadata.applied.term, 0
+	}
+	group := newGroup(h, state, data, start, entries)
+	group.logUsage, group.mustResetLog = log.usage, mustResetLog
+	group.quarantine.begin(h.now)
+	h.addGroup(group)
+	return nil
+}
+
+func (h *Host) deleteUnusedGenerations() error {
+	lower := kv.GetPrefixEnd(identityPrefix)
+	for _, group := range h.groups {
+		if err := deleteRange(h.config.Store, lower, group.data.reader.prefix); err != nil {
+			return err
+		}
+		lower = kv.GetPrefixEnd(group.data.reader.prefix)
+	}
+	return deleteRange(h.config.Store, lower, getPrefix(math.MaxUint16, math.MaxUint16))
+}

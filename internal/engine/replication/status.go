@@ -1,0 +1,171 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// GroupStatus is what the request path needs to know about a shard, as of the
+// last Flush. It is the zero value if the node holds no replica.
+type GroupStatus struct {
+	// Leader is zero if no leader is known.
+	Leader topology.NodeID
+	Term   uint64
+	// IsServing means that this node leads, has applied an entry of its own term
+	// and is not handing the leadership over.
+	IsServing           bool
+	AppliedIndex        uint64
+	ConfirmedReadTicket uint64
+}
+
+// GetGroupStatus returns the status of the shard. It is cheap.
+func (h *Host) GetGroupStatus(shard topology.ShardID) GroupStatus {
+	group := h.groupsByShard[shard]
+	if group == nil {
+		return GroupStatus{}
+	}
+	return GroupStatus{
+		Leader:              group.leader.getNode(),
+		Term:                group.term,
+		IsServing:           group.isServing(),
+		AppliedIndex:        group.data.applied.index,
+		ConfirmedReadTicket: group.confirmedReadTicket,
+	}
+}
+
+// ReplicaState names what a replica is doing.
+type ReplicaState string
+
+// The replica states.
+const (
+	// StateJoining is a new replica that waits for its first snapshot.
+	StateJoining ReplicaState = "joining"
+	// StateQuarantined is a restarted replica that waits for its peers' reports.
+	StateQuarantined ReplicaState = "quarantined"
+	// StateCatchingUp is a replica that is loading or behind the leader.
+	StateCatchingUp ReplicaState = "catching_up"
+	StateLearner    ReplicaState = "learner"
+	StateFollower   ReplicaState = "follower"
+	// StateLeaderless is a voter that knows no leader.
+	StateLeaderless ReplicaState = "leaderless"
+	StateLeader     ReplicaState = "leader"
+)
+
+// blockedDelay is how long a wait for peers lasts before status reports it.
+const blockedDelay = 5 * time.Second
+
+// ReplicaStatus describes one replica for operators.
+type ReplicaStatus struct {
+	GroupStatus
+	Shard   topology.ShardID
+	Replica uint64
+	State   ReplicaState
+	// IsReady means that the replica is a caught-up voter with a leader, so
+	// that another node of the cell may be stopped.
+	IsReady bool
+	// IsPlaced means that the membership equals the world's placement.
+	IsPlaced bool
+	// IsBlocked means that safety has kept the replica from voting for several
+	// seconds, and will until WaitingFor return or OverrideQuarantine is called.
+	IsBlocked  bool
+	WaitingFor []topology.NodeID
+
+	CommitIndex, LastIndex, CheckpointIndex uint64
+	Voters, Learners                        []topology.NodeID
+	// Followers is set on the leader.
+	Followers []FollowerStatus
+}
+
+// FollowerStatus is the leader's view of another replica.
+type FollowerStatus struct {
+	Node                topology.NodeID
+	MatchIndex          uint64
+	IsResponsive        bool
+	IsReceivingSnapshot bool
+}
+
+// Status describes a Host for operators and metrics.
+type Status struct {
+	Replicas []ReplicaStatus
+	// ClockOffset is this node's wall clock minus the cell majority's.
+	ClockOffset                                      time.Duration
+	IsClockSkewed, IsDiskStalled, IsSlow, IsDraining bool
+	// The counters start at zero when the node starts.
+	LogWriteCount, LogBytes, CheckpointBytes, ElectionCount, SnapshotCount uint64
+}
+
+// GetStatus returns a detailed status that the caller owns.
+func (h *Host) GetStatus() Status {
+	status := Status{
+		ClockOffset:     h.clock.offset,
+		IsClockSkewed:   h.clock.isSkewed(),
+		IsDiskStalled:   h.getLogWriteAge() >= stalledDiskTimeout,
+		IsSlow:          h.isSlow(),
+		IsDraining:      h.isDraining,
+		LogWriteCount:   h.counters.logWriteCount,
+		LogBytes:        h.counters.logBytes,
+		CheckpointBytes: h.counters.checkpointBytes,
+		ElectionCount:   h.counters.electionCount,
+		SnapshotCount:   h.counters.snapshotCount,
+	}
+	for _, group := range h.groups {
+		status.Replicas = append(status.Replicas, group.getStatus())
+	}
+	return status
+}
+
+// counters counts events since the start: elections are those that this node
+// won, and snapshots those that it installed.
+type counters struct {
+	logWriteCount, logBytes, checkpointBytes, electionCount, snapshotCount uint64
+}
+
+func (g *group) getStatus() ReplicaStatus {
+	configuration := g.data.configuration
+	status := ReplicaStatus{
+		GroupStatus:     g.host.GetGroupStatus(g.shard),
+		Shard:           g.shard,
+		Replica:         uint64(g.replica),
+		State:           g.getState(),
+		IsPlaced:        configuration.matchesPlacement(g.placement),
+		WaitingFor:      g.listAwaitedNodes(),
+		CommitIndex:     g.commit,
+		LastIndex:       g.last.index,
+		CheckpointIndex: g.data.durableIndex,
+		Voters:          listNodes(configuration.voters, configuration.outgoing),
+		Learners:        listNodes(configuration.learners),
+	}
+	status.IsReady = status.State == StateLeader || status.State == StateFollower
+	status.IsBlocked = len(status.WaitingFor) > 0 && g.host.now-g.leaderContactAt >= blockedDelay
+	if g.leadership != nil {
+		for _, follower := range g.leadership.followers {
+			status.Followers = append(status.Followers, FollowerStatus{
+				Node:                follower.replica.getNode(),
+				MatchIndex:          follower.match,
+				IsResponsive:        g.isResponsive(follower.replica),
+				IsReceivingSnapshot: follower.snapshotSender != nil,
+			})
+		}
+	}
+	return status
+}
+
+func (g *group) getState() ReplicaState {
+	switch {
+	case g.isEmpty():
+		return StateJoining
+	case g.quarantine.isActive:
+		return StateQuarantined
+	case g.leadership != nil:
+		return StateLeader
+	case !g.data.configuration.isVoter(g.replica):
+		return StateLearner
+	case !g.isCaughtUp():
+		return StateCatchingUp
+	case g.leader == 0:
+		return StateLeaderless
+	default:
+		return StateFollower
+	}
+}

@@ -1,0 +1,154 @@
+package replication
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/storage/memory"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+// scriptedNode is node 1 of three, with the test in the role of its peers. It
+// covers the interleavings that are too narrow for random faults to hit.
+type scriptedNode struct {
+	t     *testing.T
+	host  *Host
+	tasks []func()
+	sent  []raftpb.MessageType
+}
+
+type idleMachine struct{ Machine }
+
+func (idleMachine) Apply(uint64, uint64, []byte) {}
+func (idleMachine) CanApplyInBackground() bool   { return false }
+
+func (n *scriptedNode) Run(_ executor.Queue, work, done func()) {
+	n.tasks = append(n.tasks, work, done)
+}
+
+func (n *scriptedNode) RunParallel(int, func(int)) { n.t.Fatal("one shard needs no parallel apply") }
+
+func (n *scriptedNode) recordFrame(_ topology.NodeID, _ bool, frame []byte) {
+	_, messages, err := decodeFrame(frame)
+	mustSucceed(err)
+	for _, sent := range messages {
+		if raft, isRaft := sent.(raftMessage); isRaft {
+			n.sent = append(n.sent, raft.GetType())
+		}
+	}
+}
+
+// newScriptedNode returns a node whose quarantine has ended with reportedTerm.
+// Each peer's incarnation equals its ID.
+func newScriptedNode(t *testing.T, reportedTerm uint64) *scriptedNode {
+	world := &topology.World{Cells: []topology.Cell{{Shards: []topology.ShardID{0}, Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}}}}
+	fileSystem, store := vfs.NewMem(), memory.NewStore()
+	openLog := func() *wal.Log {
+		log, err := wal.Open(fileSystem, "log", wal.Options{SegmentSizeBytes: 4096})
+		mustSucceed(err)
+		return log
+	}
+	mustSucceed(Bootstrap(openLog(), store, 1, world, func(topology.ShardID, func(*kv.Batch) error) (uint64, error) { return 0, nil }))
+	n := &scriptedNode{t: t}
+	var err error
+	n.host, err = NewHost(Config{
+		Node: 1, World: world, Log: openLog(), Store: store, Executor: n, Random: rand.New(rand.NewPCG(1, 1)), Send: n.recordFrame,
+		LoadMachine: func(topology.ShardID, kv.Reader, uint64) (Machine, error) { return idleMachine{}, nil },
+		OnMachine:   func(topology.ShardID, Machine) {},
+	})
+	mustSucceed(err)
+	for _, node := range []topology.NodeID{2, 3} {
+		n.deliver(node, uint64(node), n.host.getPeer(node).challenge, &report{recipient: 1, replica: replicaID(node), term: reportedTerm, last: position{1, 1}})
+	}
+	n.finishTasks()
+	return n
+}
+
+func (n *scriptedNode) finishTasks() {
+	for ; len(n.tasks) > 0; n.host.Flush() {
+		task := n.tasks[0]
+		n.tasks = n.tasks[1:]
+		task()
+	}
+}
+
+func (n *scriptedNode) deliver(from topology.NodeID, incarnation, echoedChallenge uint64, messages ...message) {
+	header := frameHeader{senderIncarnation: incarnation, receiverIncarnation: n.host.incarnation, echoedChallenge: echoedChallenge}
+	n.host.Receive(from, encodeFrame(header, messages))
+	n.host.Flush()
+}
+
+func newMessageFromNode2(messageType raftpb.MessageType, term uint64) raftMessage {
+	one := new(uint64(1))
+	return raftMessage{0, &raftpb.Message{Type: &messageType, From: new(uint64(2)), To: one, Term: &term, LogTerm: one, Index: one}}
+}
+
+func (n *scriptedNode) requireSent(messageType raftpb.MessageType, isExpected bool, situation string) {
+	n.t.Helper()
+	if slices.Contains(n.sent, messageType) != isExpected {
+		n.t.Fatalf("%s the node has sent %v; expected %v among them: %v", situation, n.sent, messageType, isExpected)
+	}
+}
+
+func TestVoteRequestWaitsForDurableTerm(t *testing.T) {
+	n := newScriptedNode(t, 1)
+	n.host.Advance(time.Millisecond, 1)
+	n.deliver(2, 2, 0, newMessageFromNode2(raftpb.MsgPreVoteResp, 2))
+	n.requireSent(raftpb.MsgVote, false, "before the log write")
+	n.finishTasks()
+	n.requireSent(raftpb.MsgVote, true, "after the log write")
+}
+
+func TestNoVoteInTermFromBeforeRestart(t *testing.T) {
+	n := newScriptedNode(t, 5)
+	for _, term := range []uint64{5, 6} {
+		n.deliver(2, 2, 0, newMessageFromNode2(raftpb.MsgVote, term))
+		n.finishTasks()
+		n.requireSent(raftpb.MsgVoteResp, term == 6, "after a vote request")
+	}
+}
+
+func TestEarlierRunOfPeerIsFenced(t *testing.T) {
+	n := newScriptedNode(t, 1)
+	const earlierRun, laterRun = 2, 20
+	challenge := n.host.getPeer(2).challenge
+	n.deliver(2, laterRun, challenge)
+	n.deliver(2, earlierRun, challenge, newMessageFromNode2(raftpb.MsgPreVote, 2))
+	n.requireSent(raftpb.MsgPreVoteResp, false, "after a request from the earlier run")
+	n.deliver(2, laterRun, 0, newMessageFromNode2(raftpb.MsgPreVote, 2))
+	n.requireSent(raftpb.MsgPreVoteResp, true, "after a request from the later run")
+}
+
+// A learner with the longest log would otherwise never campaign.
+func TestReportCommitsMembershipChange(t *testing.T) {
+	n := newScriptedNode(t, 1)
+	appended := newMessageFromNode2(raftpb.MsgApp, 2)
+	appended.Entries = []*raftpb.Entry{{Term: new(uint64(2))}}
+	n.deliver(2, 2, 0, appended)
+	n.finishTasks()
+	n.host.OnConnectionReset(2)
+	n.deliver(3, 3, 0, &report{recipient: 1, replica: 3, configuration: configuration{position: position{2, 2}, voters: []replicaID{1, 2, 3}}})
+	if status := n.host.GetGroupStatus(0); status.AppliedIndex != 2 || status.Leader != 0 {
+		t.Errorf("the status is %+v; expected index 2 to be applied, and no leader", status)
+	}
+}
+
+// Raft reports only net changes of the leader, and this cycle has none.
+func TestLeaderMessageAfterSuspicionInOneCycle(t *testing.T) {
+	n := newScriptedNode(t, 1)
+	heartbeat := newMessageFromNode2(raftpb.MsgHeartbeat, 2)
+	n.deliver(2, 2, 0, heartbeat)
+	n.host.OnConnectionReset(2)
+	n.deliver(2, 2, 0, heartbeat)
+	if leader := n.host.GetGroupStatus(0).Leader; leader != 2 {
+		t.Errorf("leader=%d; expected 2, or the replica would never time that leader out", leader)
+	}
+}

@@ -1,0 +1,32 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+)
+
+// NewGenesisSource returns the initial records of the shards of a new world.
+func NewGenesisSource(layout topology.Layout, initialCatalog *catalog.Catalog) replication.ShardSource {
+	return func(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
+		return 0, write(economy.NewGenesis(shard, layout, initialCatalog))
+	}
+}
+
+// CaptureShard calls done once, with the local replica's records after exactly
+// the entries whose timestamps are at most cut. done owns the snapshot.
+func (e *Engine) CaptureShard(shard topology.ShardID, cut hlc.Timestamp, done func(snapshot kv.Snapshot, index uint64, err error)) {
+	switch state := e.GetState(shard); {
+	case state == nil:
+		done(nil, 0, fmt.Errorf("shard=%v: %w", shard, replication.ErrNoReplica))
+	case state.GetTimestamp() > cut:
+		done(nil, 0, fmt.Errorf("shard=%v is at timestamp=%d, already past cut_timestamp=%d", shard, state.GetTimestamp(), cut))
+	default:
+		e.host.CaptureBefore(shard, func(entry []byte) bool { return economy.GetEntryTimestamp(entry) > cut }, done)
+	}
+}

@@ -1,0 +1,199 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/admission"
+	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+)
+
+const (
+	// reportInterval coalesces acknowledgements, which no client waits for.
+	reportInterval = 20 * time.Millisecond
+	// acknowledgementDelay is how long an acknowledgement of a large region waits
+	// for another frame to its peer. There most segments have a single message,
+	// and a frame for each acknowledgement would double their cost.
+	acknowledgementDelay = time.Second
+	// A segment of busySegmentSizeBytes per commit round could fill its channel's
+	// window within that delay.
+	busySegmentSizeBytes = 1 << 10
+	// maxUnroutedSegmentCount bounds the segments that wait for an election.
+	maxUnroutedSegmentCount = 4096
+)
+
+// unroutedSegment is a segment on its way to the leader of its destination.
+type unroutedSegment struct {
+	relay.Segment
+	previousHop topology.NodeID
+	receivedAt  time.Duration
+}
+
+// deferSegment keeps segment through a change of leader, which saves its sender
+// a round trip. Dropping it is always safe.
+func (e *Engine) deferSegment(segment unroutedSegment) {
+	if e.now-segment.receivedAt < routingTimeout && len(e.unroutedSegments) < maxUnroutedSegmentCount {
+		e.unroutedSegments = append(e.unroutedSegments, segment)
+	}
+}
+
+// relayMessages sends the acknowledgements and outbox messages of led shards.
+func (e *Engine) relayMessages() {
+	if e.now >= e.nextReportAt {
+		e.nextReportAt = e.now + reportInterval
+		for _, replica := range e.replicas {
+			if replica.leader != nil {
+				replica.leader.receiver.Report(replica.GetTimestamp(), e.routeAcknowledgement)
+			}
+		}
+	}
+	for _, replica := range e.replicas {
+		if replica.leader != nil {
+			replica.leader.sender.Transmit(e.now, replica.GetTimestamp())
+			replica.leader.startLookups()
+		}
+	}
+}
+
+// routeSegment delivers segment to the local leader, or sends it on.
+func (e *Engine) routeSegment(segment unroutedSegment) {
+	if leader := e.getLocalLeader(segment.Destination); leader != nil {
+		leader.observeTimestamp(segment.Timestamp)
+		leader.receiver.Receive(segment.Segment, segment.previousHop)
+		return
+	}
+	to := e.getNextHop(segment.Destination, segment.Origin == e.self)
+	switch {
+	case to == nil:
+		e.deferSegment(segment)
+	case !e.mayForward(segment, to):
+	case getLaneClass(segment.Lane) == transport.ClassBulk:
+		e.scheduleFrame(to, e.now)
+		to.bulk = segment.Append(append(to.bulk, byte(recordSegment)))
+	default:
+		to.live = segment.Append(e.beginRecord(to, recordSegment))
+	}
+}
+
+// mayForward keeps stale hints from forming a loop. The node after the origin
+// forwards a segment anywhere, and a later one only from outside a cell into it.
+func (e *Engine) mayForward(segment unroutedSegment, to *peer) bool {
+	if segment.previousHop == segment.Origin {
+		return true
+	}
+	previous := e.peers[segment.previousHop]
+	return to.cell == e.cell && previous != nil && previous.cell != e.cell
+}
+
+func getLaneClass(lane outbox.Lane) transport.Class {
+	if lane == outbox.LaneBacklog {
+		return transport.ClassBulk
+	}
+	return transport.ClassLive
+}
+
+func (e *Engine) rewindChannels(matches func(destination topology.ShardID, lane outbox.Lane) bool) {
+	for _, replica := range e.replicas {
+		if replica.leader != nil {
+			replica.leader.sender.RewindMatching(matches)
+		}
+	}
+}
+
+func (e *Engine) receiveSegment(from *peer, decoder *wire.Decoder) {
+	var segment relay.Segment
+	segment.Decode(decoder)
+	e.checkShard(segment.Source, decoder)
+	e.checkShard(segment.Destination, decoder)
+	if decoder.Err() != nil {
+		return
+	}
+	if segment.Count == 0 || len(segment.Data) >= busySegmentSizeBytes {
+		from.needsAcknowledgementsUntil = e.now + acknowledgementDelay
+	}
+	received := unroutedSegment{segment, from.id, e.now}
+	if from.cell.Region != e.region && e.getLocalLeader(segment.Destination) == nil {
+		e.trackRelayedSegment(received)
+	}
+	e.routeSegment(received)
+}
+
+// routeAcknowledgement sends acknowledgement back along its segment's path.
+func (e *Engine) routeAcknowledgement(nextHop topology.NodeID, acknowledgement relay.Acknowledgement) {
+	if nextHop == e.self {
+		e.acceptAcknowledgement(acknowledgement)
+	} else {
+		e.sendAcknowledgement(nextHop, acknowledgement)
+	}
+}
+
+func (e *Engine) sendAcknowledgement(nextHop topology.NodeID, acknowledgement relay.Acknowledgement) {
+	to := e.peers[nextHop]
+	if to == nil {
+		return
+	}
+	sendAt := e.now
+	isUrgent := acknowledgement.ResumeSequence != 0 || acknowledgement.Congestion != admission.NoCongestion || e.now < to.needsAcknowledgementsUntil
+	if !isUrgent && e.largeRegions.Contains(acknowledgement.Destination.Region()) {
+		sendAt += acknowledgementDelay
+	}
+	e.scheduleFrame(to, sendAt)
+	to.live = acknowledgement.Append(append(to.live, byte(recordAcknowledgement)))
+}
+
+func (e *Engine) receiveAcknowledgement(decoder *wire.Decoder) {
+	var acknowledgement relay.Acknowledgement
+	acknowledgement.Decode(decoder)
+	e.checkShard(acknowledgement.Source, decoder)
+	e.checkShard(acknowledgement.Destination, decoder)
+	switch {
+	case decoder.Err() != nil:
+	case acknowledgement.Origin != e.self:
+		e.getRoute(acknowledgement.Destination).probedAt = 0
+		e.sendAcknowledgement(e.getReturnHop(acknowledgement.Origin), acknowledgement)
+	default:
+		e.acceptAcknowledgement(acknowledgement)
+	}
+}
+
+func (e *Engine) acceptAcknowledgement(acknowledgement relay.Acknowledgement) {
+	if leader := e.getLocalLeader(acknowledgement.Source); leader != nil {
+		// The entry that trims the outbox must follow the one that applied the
+		// messages, or a cut between them would lose the messages.
+		leader.observeTimestamp(acknowledgement.Timestamp)
+		leader.sender.Acknowledge(acknowledgement, e.now)
+		leader.recordCongestion(acknowledgement.Destination, acknowledgement.Congestion)
+	}
+}
+
+// relayNetwork is the Engine as its senders see it.
+type relayNetwork Engine
+
+// SendSegment implements relay.Network.
+func (n *relayNetwork) SendSegment(segment relay.Segment) {
+	segment.Origin = n.self
+	(*Engine)(n).routeSegment(unroutedSegment{segment, n.self, n.now})
+}
+
+// GetAcknowledgementDelay implements relay.Network. At a gateway an
+// acknowledgement waits again, for the answer to a ping at the latest.
+func (n *relayNetwork) GetAcknowledgementDelay(destination topology.ShardID) time.Duration {
+	switch region := destination.Region(); {
+	case !n.largeRegions.Contains(region):
+		return 0
+	case region == n.region:
+		return acknowledgementDelay
+	}
+	return 3 * acknowledgementDelay / 2
+}
+
+// ReportUnresponsive implements relay.Network. A cut leaves the hints as they
+// are, because they are likely to be right after the heal.
+func (n *relayNetwork) ReportUnresponsive(destination topology.ShardID) {
+	if engine := (*Engine)(n); engine.health.IsAnswering(destination.Region(), engine.now) {
+		engine.rotateLeader(destination, engine.getRoute(destination).leader)
+	}
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+)
+
+// keepaliveInterval is how often each direct peer is told this node's topology
+// rank and the shards that it leads. That repairs lost announcements, and it
+// keeps the connection, and the state of tunnels and firewalls on its path,
+// ready for a request: no direct peer goes two intervals without a frame.
+const keepaliveInterval = 10 * time.Second
+
+// ticksPerUnreachableFrame keeps a frame queued for each direct peer across a cut.
+const ticksPerUnreachableFrame = 3
+
+// checkHealth runs once per tick.
+func (e *Engine) checkHealth() {
+	e.health.Tick(e.now, func(node topology.NodeID, ping relay.Ping) {
+		e.scheduleFrame(e.peers[node], e.now)
+		e.appendPing(e.peers[node], ping)
+	})
+	e.unreachable = e.health.GetUnreachableRegions(e.now)
+	e.updateGateways()
+	e.sendKeepalives()
+	e.probeUnreachablePeers()
+}
+
+// probeUnreachablePeers makes the transport redial every direct peer of an
+// unreachable region. A connection with little traffic would otherwise stay open,
+// and be in TCP's backoff when the heal has made its region reachable.
+func (e *Engine) probeUnreachablePeers() {
+	if e.unreachable == 0 || e.tickCount%ticksPerUnreachableFrame != 0 {
+		return
+	}
+	for _, to := range e.directPeers {
+		if e.unreachable.Contains(to.cell.Region) {
+			e.scheduleFrame(to, e.now)
+			e.appendPing(to, relay.Ping{})
+		}
+	}
+}
+
+// sendKeepalives visits a tick's share of the direct peers. The records wait for
+// the next frame if the peer has had one lately.
+func (e *Engine) sendKeepalives() {
+	const phaseCount = int(keepaliveInterval / tickInterval)
+	peerCount := len(e.directPeers)
+	// The offset keeps nodes that start together from all visiting the same peer.
+	phase := (e.tickCount + int(e.self)) % phaseCount
+	for _, to := range e.directPeers[peerCount*phase/phaseCount : peerCount*(phase+1)/phaseCount] {
+		if to.sentAt == 0 || e.now-to.sentAt >= keepaliveInterval {
+			e.scheduleFrame(to, e.now)
+		}
+		e.appendKeepalive(to)
+	}
+}
+
+func (e *Engine) appendKeepalive(to *peer) {
+	e.appendPing(to, relay.Ping{})
+	for _, replica := range e.replicas {
+		if replica.leader != nil {
+			to.appendLeader(replica.shard, e.self, replica.leader.term)
+		}
+	}
+}
+
+func (e *Engine) appendPing(to *peer, ping relay.Ping) {
+	to.live = binary.AppendUvarint(ping.Append(append(to.live, byte(recordPing))), e.worldRank)
+}
+
+func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
+	var ping relay.Ping
+	ping.Decode(decoder)
+	worldRank := decoder.ReadUvarint()
+	if decoder.Err() != nil {
+		return
+	}
+	if worldRank < e.worldRank {
+		e.sendWorld(from, e.encodedWorld)
+	}
+	e.health.ReceivePing(from.id, from.cell.Region, ping, e.now)
+	e.unreachable &= e.health.GetUnreachableRegions(e.now)
+}
+
+// OnConnectionReset reports that node refused a connection.
+func (e *Engine) OnConnectionReset(node topology.NodeID) {
+	e.host.OnConnectionReset(node)
+	peer := e.peers[node]
+	if peer == nil {
+		return
+	}
+	for _, shard := range peer.cell.Shards {
+		e.rotateLeader(shard, node)
+	}
+	e.health.ReportRefusal(node, peer.cell.Region, e.now)
+	e.updateGateways()
+	e.recallForwardedCalls(peer, func(*Call) bool { return true })
+}
+
+// OnPathRestored reports that node has answered a connection attempt after it
+// left earlier ones unanswered. What is sent now uses the new connection, two round
+// trips before a ping and a probe could have shown that the path works.
+func (e *Engine) OnPathRestored(node topology.NodeID, class transport.Class) {
+	peer := e.peers[node]
+	if peer == nil || class == transport.ClassRaft {
+		return
+	}
+	if class == transport.ClassLive {
+		e.health.ConfirmPath(node, peer.cell.Region, e.now, e.now)
+		e.unreachable &= e.health.GetUnreachableRegions(e.now)
+		e.updateGateways()
+		e.scheduleFrame(peer, e.now)
+		e.appendKeepalive(peer)
+		// Earlier calls may have been lost with a silent connection or a rejected spare session.
+		e.redirectForwardedCalls(peer, func(*Call) bool { return true })
+	}
+	e.rewindChannels(func(destination topology.ShardID, lane outbox.Lane) bool {
+		return getLaneClass(lane) == class && e.getNextHop(destination, true) == peer
+	})
+}

@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+const maxDuration = time.Duration(math.MaxInt64)
+
+// waiter is a call whose key is pending. call is nil once it is answered.
+type waiter struct {
+	call     *Call
+	deadline time.Duration
+	// The waiters for one key form a list.
+	previous, next *waiter
+}
+
+// replica is the local copy of one shard, and its replication.Machine. Replicas
+// may apply concurrently, so Apply touches nothing of the Engine and leaves its
+// effects in completedCalls and repeatedCalls.
+type replica struct {
+	*economy.State
+	shard            topology.ShardID
+	observers        []Observer
+	installCallbacks []func()
+	output           economy.Output
+	// leader is nil unless this node leads the shard.
+	leader      *leader
+	knownLeader topology.NodeID
+	// detourAt ends the wait for an election while knownLeader is zero.
+	detourAt time.Duration
+	// appliedCatalog is the State's, and may be read during a background apply.
+	appliedCatalog  atomic.Pointer[catalog.Catalog]
+	reportedCatalog *catalog.Catalog
+	drain           drainPeriod
+
+	// Every replica applies completions, so waiters outlive a loss of leadership.
+	waitersByKey map[command.KeyID]*waiter
+	waiters      []*waiter
+
+	completedCalls, repeatedCalls []*Call
+}
+
+func loadReplica(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, observers []Observer) (*replica, error) {
+	state, err := economy.Load(shard, reader)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &replica{State: state, shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}
+	loaded.appliedCatalog.Store(state.GetCatalog())
+	for _, observer := range observers {
+		loaded.installCallbacks = append(loaded.installCallbacks, observer.OnLoad(shard, appliedIndex, state))
+	}
+	return loaded, nil
+}
+
+// Apply implements replication.Machine.
+func (r *replica) Apply(index, term uint64, data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	r.State.Apply(index, data, &r.output)
+	r.appliedCatalog.Store(r.GetCatalog())
+	if r.output.HasBacklogMessages {
+		r.drain.recordEntry(r.output.Timestamp)
+	}
+	if r.leader != nil {
+		if calls, isOwn := r.leader.takeProposal(index, term); isOwn {
+			for callIndex, call := range IterateCalls(calls, false) {
+				call.Result = r.output.Results[callIndex]
+				r.resolveCall(call)
+			}
+			r.leader.recycleCalls(calls)
+		}
+	}
+	for _, completion := range r.output.Completions {
+		r.completeWaiters(completion.KeyID, completion.Result)
+	}
+	for _, observer := range r.observers {
+		observer.OnApply(r.shard, index, &r.output)
+	}
+}
+
+// CanApplyInBackground implements replication.Machine. Without a leader and
+// waiters, Apply changes only the State, which Engine.GetState then acquires.
+func (r *replica) CanApplyInBackground() bool { return r.leader == nil && len(r.waitersByKey) == 0 }
+
+// resolveCall acts on the Result that the state gave to call.
+func (r *replica) resolveCall(call *Call) {
+	switch {
+	case call.Result.Code == command.CodeNeedsLookup:
+		r.repeatedCalls = append(r.repeatedCalls, call)
+	case call.Result.Code == command.CodePending && call.Wait > 0:
+		call.hasWaited = true
+		added := &waiter{call: call, deadline: call.submittedAt + call.Wait, next: r.waitersByKey[call.key]}
+		if added.next != nil {
+			added.next.previous = added
+		}
+		r.waitersByKey[call.key] = added
+		r.waiters = append(r.waiters, added)
+	default:
+		r.completedCalls = append(r.completedCalls, call)
+	}
+}
+
+func (r *replica) completeWaiters(key command.KeyID, result command.Result) {
+	for current := r.waitersByKey[key]; current != nil; current = current.next {
+		current.call.Result = result
+		r.completedCalls = append(r.completedCalls, current.call)
+		current.call = nil
+	}
+	delete(r.waitersByKey, key)
+}
+
+// expireWaiters answers pending to the calls whose wait has ended.
+func (r *replica) expireWaiters(now time.Duration) {
+	r.waiters = slices.DeleteFunc(r.waiters, func(current *waiter) bool {
+		if current.call != nil && now >= current.deadline {
+			r.unlinkWaiter(current)
+			r.completedCalls = append(r.completedCalls, current.call)
+			current.call = nil
+		}
+		return current.call == nil
+	})
+}
+
+func (r *replica) unlinkWaiter(removed *waiter) {
+	if removed.next != nil {
+		removed.next.previous = removed.previous
+	}
+	switch key := removed.call.key; {
+	case removed.previous != nil:
+		removed.previous.next = removed.next
+	case removed.next != nil:
+		r.waitersByKey[key] = removed.next
+	default:
+		delete(r.waitersByKey, key)
+	}
+}

@@ -1,0 +1,182 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+)
+
+// latencyBucketCount covers 2^24 µs, with four buckets per power of two.
+const latencyBucketCount = 97
+
+// statistics counts what clients of this node have been told.
+type statistics struct {
+	writeCounts                           [command.CodeCount]uint64
+	writeLatencyBuckets                   [latencyBucketCount]uint64
+	readCount, forwardedCount, cycleCount uint64
+	// Calls complete in runs with one latency, so the last bucket is cached.
+	lastLatency time.Duration
+	lastBucket  int
+}
+
+func (s *statistics) recordCall(call *Call, now time.Duration) {
+	if call.Command == nil {
+		s.readCount++
+		return
+	}
+	s.writeCounts[call.Result.Code%command.CodeCount]++
+	if call.hasWaited {
+		return
+	}
+	if latency := now - call.submittedAt; latency != s.lastLatency {
+		bucket := int(4*math.Log2(float64(max(1, latency.Microseconds())))) + 1
+		s.lastLatency, s.lastBucket = latency, min(bucket, latencyBucketCount-1)
+	}
+	s.writeLatencyBuckets[s.lastBucket]++
+}
+
+// GetState returns the local replica's state, or nil. It is for reading only.
+func (e *Engine) GetState(shard topology.ShardID) *economy.State {
+	if !e.world.Regions.HasShard(shard) || e.getRoute(shard).replica == nil {
+		return nil
+	}
+	e.host.AcquireMachine(shard)
+	return e.getRoute(shard).replica.State
+}
+
+// GetUnreachableRegions returns the regions that this node cannot reach.
+func (e *Engine) GetUnreachableRegions() topology.RegionSet { return e.unreachable }
+
+// GetStatus describes the node, except for its process's resource usage.
+func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
+	hostStatus := e.host.GetStatus()
+	status := &sunreachv1.NodeStatus{
+		NodeId:              uint32(e.self),
+		Region:              e.world.Regions[e.region].Name,
+		TopologyVersion:     e.world.Version,
+		Timestamp:           int64(e.host.GetWallTime()),
+		ReadCount:           e.statistics.readCount,
+		ForwardedCount:      e.statistics.forwardedCount,
+		WriteLatencyBuckets: slices.Clone(e.statistics.writeLatencyBuckets[:]),
+		CycleCount:          e.statistics.cycleCount,
+		OpenCallCount:       uint64(e.callCount),
+		Draining:            hostStatus.IsDraining,
+		ClockOffsetMs:       toMilliseconds(hostStatus.ClockOffset),
+		ClockSkewed:         hostStatus.IsClockSkewed,
+		DiskStalled:         hostStatus.IsDiskStalled,
+		Slow:                hostStatus.IsSlow,
+		LogWriteCount:       hostStatus.LogWriteCount,
+		LogBytes:            hostStatus.LogBytes,
+		CheckpointBytes:     hostStatus.CheckpointBytes,
+		ElectionCount:       hostStatus.ElectionCount,
+		SnapshotCount:       hostStatus.SnapshotCount,
+	}
+	if node, cell := e.world.FindNode(e.self); node != nil {
+		status.Name, status.Cell = node.Name, cell.Name
+	}
+	for code, count := range e.statistics.writeCounts {
+		if count > 0 {
+			status.WriteCounts = append(status.WriteCounts, &sunreachv1.CodeCount{Code: command.Code(code).String(), Count: count})
+		}
+	}
+	for index, region := range e.world.Regions {
+		if id := topology.RegionID(index); id != e.region {
+			status.Links = append(status.Links, &sunreachv1.LinkStatus{
+				Region: region.Name, Reachable: !e.unreachable.Contains(id), RoundTripMs: toMilliseconds(e.health.GetRoundTrip(id)),
+			})
+		}
+	}
+	for _, replicaStatus := range hostStatus.Replicas {
+		status.Replicas = append(status.Replicas, e.describeReplica(replicaStatus))
+	}
+	return status
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+
+func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.ReplicaStatus {
+	status := &sunreachv1.ReplicaStatus{
+		Shard:           uint32(source.Shard),
+		State:           string(source.State),
+		LeaderNodeId:    uint32(source.Leader),
+		Term:            source.Term,
+		CommitIndex:     source.CommitIndex,
+		AppliedIndex:    source.AppliedIndex,
+		CheckpointIndex: source.CheckpointIndex,
+		Ready:           source.IsReady,
+		Placed:          source.IsPlaced,
+	}
+	for _, voter := range source.Voters {
+		status.VoterNodeIds = append(status.VoterNodeIds, uint32(voter))
+	}
+	if source.IsBlocked {
+		status.BlockedReason = fmt.Sprintf("the restarted replica cannot vote until nodes %v answer", source.WaitingFor)
+	}
+	if state := e.GetState(source.Shard); state != nil {
+		status.Outbox, status.Totals = e.describeOutbox(state.Outbox()), describeTotals(state)
+		dropID, opensAt := state.FindLatestDrop(state.GetTimestamp().Add(time.Minute))
+		status.LatestDropId, status.LatestDropOpensAt = dropID, int64(opensAt)
+	}
+	if leader := e.getLocalLeader(source.Shard); leader != nil {
+		status.QueuedCommandCount, status.ShedCount = uint64(leader.queue.Len()), leader.shedCount
+		status.HotKeys = e.describeHotKeys(leader)
+	}
+	return status
+}
+
+func (e *Engine) describeHotKeys(source *leader) (described []*sunreachv1.HotKey) {
+	layout := e.world.Regions
+	for _, hotKey := range source.hotKeys.ListHotKeys(e.now) {
+		name := strconv.FormatUint(hotKey.Key.value, 10)
+		if !hotKey.Key.isTarget {
+			name = layout.FormatPlayer(topology.PlayerID{Region: e.region, Account: hotKey.Key.value})
+		}
+		described = append(described, &sunreachv1.HotKey{Key: name, RequestsPerSecond: hotKey.RequestsPerSecond})
+	}
+	for _, hotKey := range source.hotRecipients.ListHotKeys(e.now) {
+		if int(hotKey.Key.Region) < len(layout) { // Commands are counted before they are validated.
+			described = append(described, &sunreachv1.HotKey{Key: layout.FormatPlayer(hotKey.Key), RequestsPerSecond: hotKey.RequestsPerSecond, Recipient: true})
+		}
+	}
+	return described
+}
+
+func (e *Engine) describeOutbox(messages *outbox.Outbox) []*sunreachv1.OutboxStatus {
+	var counts [topology.MaxRegionCount][outbox.LaneCount]uint64
+	for channel := range messages.NonEmptyChannels() {
+		if channel.Lane.IsStaging() {
+			channel.Lane = outbox.LaneBacklog
+		}
+		counts[channel.Destination.Region()][channel.Lane] += channel.Last - channel.Acknowledged
+	}
+	var statuses []*sunreachv1.OutboxStatus
+	for index, region := range e.world.Regions {
+		if lanes := counts[index]; lanes != [outbox.LaneCount]uint64{} {
+			statuses = append(statuses, &sunreachv1.OutboxStatus{
+				Region: region.Name, MarketCount: lanes[outbox.LaneMarket],
+				TransferCount: lanes[outbox.LaneTransfer], BacklogCount: lanes[outbox.LaneBacklog],
+			})
+		}
+	}
+	return statuses
+}
+
+func describeTotals(state *economy.State) []*sunreachv1.AssetTotals {
+	var described []*sunreachv1.AssetTotals
+	for _, totals := range state.GetTotals() {
+		described = append(described, &sunreachv1.AssetTotals{
+			Asset: state.GetCatalog().GetAssetName(totals.Asset), Minted: totals.Minted.String(), Sunk: totals.Sunk.String(),
+			Sent: totals.Sent.String(), Received: totals.Received.String(), Held: totals.GetHeld().String(),
+		})
+	}
+	return described
+}

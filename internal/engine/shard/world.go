@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"encoding/json"
+	"hash/crc32"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+)
+
+// The topology spreads by gossip on the pings that measure link health. A ping
+// carries the sender's world rank, and a receiver with a higher one sends its world.
+
+// encodeWorld returns world's encoding and rank. The checksum in the rank's low
+// bits makes all nodes agree if two operators publish the same version.
+func encodeWorld(world *topology.World) (encoded []byte, rank uint64) {
+	encoded, err := json.Marshal(world)
+	if err != nil {
+		panic(err) // A World has only strings, integers and slices.
+	}
+	return encoded, world.Version<<32 | uint64(crc32.ChecksumIEEE(encoded))
+}
+
+// GetWorld returns the current topology.
+func (e *Engine) GetWorld() *topology.World { return e.world }
+
+// PublishWorld adopts a valid successor of the topology. It sends it to the direct
+// peers, and to the nodes that it removes, which nobody will ping again.
+func (e *Engine) PublishWorld(world *topology.World) {
+	encoded, _ := encodeWorld(world)
+	e.visitPeers(func(to *peer) {
+		if remaining, _ := world.FindNode(to.id); remaining == nil || e.gateways[to.cell.Region] == nil {
+			e.sendWorld(to, encoded)
+		}
+	})
+	e.sendFrames()
+	e.adoptWorld(world)
+}
+
+func (e *Engine) adoptWorld(world *topology.World) {
+	if _, rank := encodeWorld(world); rank <= e.worldRank {
+		return
+	}
+	e.logger.Info("adopted a topology", "version", world.Version)
+	e.health.SetWorld(world, e.now)
+	e.installWorld(world)
+	e.host.SetWorld(world)
+	if e.config.OnWorld != nil {
+		e.config.OnWorld(world)
+	}
+}
+
+// installWorld rebuilds the peers and routes, and keeps what they have learned.
+func (e *Engine) installWorld(world *topology.World) {
+	if e.routes == nil {
+		for _, region := range world.Regions {
+			e.routes = append(e.routes, make([]route, region.ShardCount))
+		}
+	}
+	previousPeers := e.peers
+	e.world, e.peers = world, map[topology.NodeID]*peer{}
+	_, e.cell = world.FindNode(e.self)
+	e.encodedWorld, e.worldRank = encodeWorld(world)
+	for cellIndex := range world.Cells {
+		cell := &world.Cells[cellIndex]
+		var candidates []topology.NodeID
+		for _, node := range cell.Nodes {
+			if node.ID == e.self {
+				continue
+			}
+			candidates = append(candidates, node.ID)
+			if e.peers[node.ID] = previousPeers[node.ID]; e.peers[node.ID] == nil {
+				e.peers[node.ID] = &peer{id: node.ID, firstCallID: e.random.Uint64()}
+			}
+			e.peers[node.ID].cell = cell
+		}
+		for _, shard := range cell.Shards {
+			e.getRoute(shard).candidates = candidates
+		}
+	}
+	e.installGateways()
+}
+
+// visitPeers visits the peers in the topology's order.
+func (e *Engine) visitPeers(visit func(*peer)) {
+	for _, cell := range e.world.Cells {
+		for _, node := range cell.Nodes {
+			if node.ID != e.self {
+				visit(e.peers[node.ID])
+			}
+		}
+	}
+}
+
+func (e *Engine) sendWorld(to *peer, encoded []byte) {
+	to.live = wire.AppendBytes(e.beginRecord(to, recordWorld), encoded)
+}
+
+func (e *Engine) receiveWorld(decoder *wire.Decoder) {
+	world := new(topology.World)
+	if json.Unmarshal(decoder.ReadBytes(), world) != nil || world.Validate() != nil ||
+		world.Epoch != e.world.Epoch || !slices.Equal(world.Regions, e.world.Regions) {
+		decoder.Fail()
+		return
+	}
+	e.adoptWorld(world)
+}

@@ -1,0 +1,134 @@
+package search
+
+import (
+	"bytes"
+	"iter"
+	"sync"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+)
+
+// book holds the listings of one item type, currency and listing type.
+type book struct {
+	currency           catalog.AssetID
+	isAuction          bool
+	byPrice, byClosing sortedList
+}
+
+type storedListing struct {
+	location
+	// generation is that of the last snapshot that contained the listing.
+	generation uint16
+}
+
+type shardContents struct {
+	listings   flat.Map[uint64, storedListing]
+	arena      arena
+	prices     priceTable
+	generation uint16
+}
+
+// Index is safe for concurrent use, if its feed.View methods are called as that
+// interface specifies.
+type Index struct {
+	layout topology.Layout
+
+	// Writers and wide searches, which take milliseconds, take wideMutex before
+	// mutex. A writer that waited for one on mutex would block all other searches.
+	wideMutex, mutex sync.RWMutex
+	// shards is indexed by region, then by shard index.
+	shards [][]shardContents
+	books  map[catalog.AssetID][]*book
+	// allBooks has the elements of books.
+	allBooks []*book
+	prices   priceTable
+	// edits is empty unless a writer holds mutex.
+	edits editBatch
+}
+
+// NewIndex returns an empty Index.
+func NewIndex(layout topology.Layout) *Index {
+	index := &Index{layout: layout, books: map[catalog.AssetID][]*book{}, prices: priceTable{}}
+	for _, region := range layout {
+		shards := make([]shardContents, region.ShardCount)
+		for shardIndex := range shards {
+			shards[shardIndex].prices = priceTable{}
+		}
+		index.shards = append(index.shards, shards)
+	}
+	return index
+}
+
+func (x *Index) getShard(shard topology.ShardID) *shardContents {
+	return &x.shards[shard.Region()][shard.Index()]
+}
+
+// ApplyChanges implements feed.View.
+func (x *Index) ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error {
+	write := x.beginWrite()
+	for shard, payload := range changes {
+		write.queuePayload(shard, payload)
+	}
+	return write.finishWrite()
+}
+
+// ApplySnapshot implements feed.View. It applies the difference in place, so
+// the shard's listings stay searchable, and each only moves forward.
+func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
+	write, contents := x.beginWrite(), x.getShard(shard)
+	hadListings := contents.listings.Len() > 0
+	contents.generation++
+	write.queuePayload(shard, snapshot)
+	if write.applyItems(); hadListings && len(write.failures) == 0 {
+		var removals []byte
+		for body := range contents.arena.iterateStrings() {
+			if stored, _ := contents.listings.Get(getListingID(body)); stored.generation != contents.generation {
+				removals = AppendRemoval(removals, getListingID(body))
+			}
+		}
+		write.queuePayload(shard, removals)
+	}
+	return write.finishWrite()[shard]
+}
+
+// EncodeSnapshot implements feed.View. It takes no lock, because it reads only
+// the shard's own contents, which nothing modifies during the call.
+func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
+	contents := x.getShard(shard)
+	snapshot := make([]byte, 0, contents.listings.Len()*128)
+	for body := range contents.arena.iterateStrings() {
+		header, bodyOffset := beginItem(snapshot, itemListing)
+		snapshot = finishItem(append(header, body...), bodyOffset)
+	}
+	return contents.prices.appendRows(snapshot)
+}
+
+// FindDocument returns a copy of the document of an open listing, or false.
+func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
+	shard := topology.GetObjectShard(listingID)
+	if !x.layout.HasShard(shard) {
+		return nil, false
+	}
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	stored, exists := x.getShard(shard).listings.Get(listingID)
+	if !exists {
+		return nil, false
+	}
+	return bytes.Clone(getDocument(x.getShard(shard).arena.get(stored.location))), true
+}
+
+// CountListings returns the number of open listings.
+func (x *Index) CountListings() int {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	count := 0
+	for _, shards := range x.shards {
+		for index := range shards {
+			count += shards[index].listings.Len()
+		}
+	}
+	return count
+}

@@ -1,0 +1,228 @@
+package search
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/prices"
+)
+
+var testLayout = topology.Layout{{Name: "east", ShardCount: 2}, {Name: "west", ShardCount: 2}}
+
+func newTestIndex() *Index { return NewIndex(testLayout) }
+
+func applyChanges(t testing.TB, index *Index, shard topology.ShardID, payload []byte) {
+	t.Helper()
+	if err := index.ApplyChanges(maps.All(map[topology.ShardID][]byte{shard: payload}))[shard]; err != nil {
+		t.Fatal(err)
+	}
+}
+
+// generateListing returns a listing whose document has a typical size and is unique.
+func generateListing(random *rand.Rand, listingID uint64, asset catalog.AssetID, priceCount int64) Listing {
+	return Listing{
+		ID: listingID, Asset: asset, Currency: 1 + catalog.AssetID(random.IntN(10)/9), IsAuction: random.IntN(3) == 0,
+		UnitPrice: 1 + random.Int64N(priceCount), ClosesAt: hlc.Timestamp(1_800_000_000_000_000 + random.Int64N(priceCount)),
+		Document: binary.LittleEndian.AppendUint64(make([]byte, 72, 80), random.Uint64()),
+	}
+}
+
+func searchPage(index *Index, query *Query) (page []Result, next *Key) {
+	next = index.Search(query, func(results []Result) {
+		for _, result := range results {
+			page = append(page, Result{result.ListingID, bytes.Clone(result.Document)})
+		}
+	})
+	return page, next
+}
+
+// searchByFullScan is the reference implementation, without pagination.
+func searchByFullScan(listings map[uint64]Listing, query *Query) (results []Result) {
+	matches := slices.DeleteFunc(slices.Collect(maps.Values(listings)), func(l Listing) bool {
+		return !query.MatchesAllAssets && !slices.Contains(query.Assets, l.Asset) ||
+			query.Currency != 0 && query.Currency != l.Currency ||
+			l.IsAuction && query.ExcludesAuctions || !l.IsAuction && query.ExcludesFixedPrice ||
+			l.UnitPrice < query.MinPrice || l.UnitPrice > query.MaxPrice ||
+			query.IsShardExcluded != nil && query.IsShardExcluded(topology.GetObjectShard(l.ID))
+	})
+	slices.SortFunc(matches, func(a, b Listing) int {
+		if query.IsSortedByClosing {
+			return cmp.Or(cmp.Compare(a.ClosesAt, b.ClosesAt), cmp.Compare(a.ID, b.ID))
+		}
+		return cmp.Or(cmp.Compare(a.UnitPrice, b.UnitPrice), cmp.Compare(a.ID, b.ID))
+	})
+	if query.IsDescending {
+		slices.Reverse(matches)
+	}
+	for _, match := range matches {
+		results = append(results, Result{match.ID, match.Document})
+	}
+	return results
+}
+
+func generateQuery(random *rand.Rand) *Query {
+	query := &Query{
+		Assets: []catalog.AssetID{1, 2, 3, 4}[random.IntN(3):][:1+random.IntN(2)], MatchesAllAssets: random.IntN(4) == 0,
+		Currency: catalog.AssetID(random.IntN(3)), ExcludesAuctions: random.IntN(4) == 0, ExcludesFixedPrice: random.IntN(4) == 0,
+		MaxPrice: math.MaxInt64, IsSortedByClosing: random.IntN(2) == 0, IsDescending: random.IntN(2) == 0, Limit: 1 + random.IntN(150),
+	}
+	if random.IntN(2) == 0 {
+		query.MinPrice = random.Int64N(300)
+		query.MaxPrice = query.MinPrice + random.Int64N(1<<random.IntN(9))
+	}
+	if random.IntN(4) == 0 {
+		query.IsShardExcluded = func(shard topology.ShardID) bool { return shard.Index() == 1 }
+	}
+	return query
+}
+
+func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings map[uint64]Listing) {
+	t.Helper()
+	for range 25 {
+		query := generateQuery(random)
+		var actual []Result
+		for {
+			page, next := searchPage(index, query)
+			if next != nil && len(page) != query.Limit {
+				t.Fatalf("query %+v returned %d listings and a next page", query, len(page))
+			}
+			if actual, query.Start = append(actual, page...), next; next == nil {
+				break
+			}
+		}
+		if expected := searchByFullScan(listings, query); len(actual)+len(expected) > 0 && !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("query %+v returned %d listings that differ from the %d expected", query, len(actual), len(expected))
+		}
+	}
+}
+
+func TestSearchMatchesFullScan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	shards := testLayout.ListShards()
+	index, lagging, listings := newTestIndex(), newTestIndex(), map[uint64]Listing{}
+	// The index grows, churns, shrinks until leaves merge, and grows again.
+	for _, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
+		payloads := map[topology.ShardID][]byte{}
+		for range 8000 {
+			shard := shards[random.IntN(len(shards))]
+			listingID := topology.NewObjectID(shard, 1+random.Uint64N(1200))
+			if random.IntN(100) < removalPercent {
+				delete(listings, listingID)
+				payloads[shard] = AppendRemoval(payloads[shard], listingID)
+				continue
+			}
+			listing := generateListing(random, listingID, catalog.AssetID(1+random.IntN(1+random.IntN(4))), 400)
+			if random.IntN(20) == 0 {
+				// These make more books than one group holds.
+				listing.Asset = catalog.AssetID(5 + random.IntN(bookGroupSize))
+			}
+			if random.IntN(10) == 0 {
+				listing.Document = append(listing.Document, make([]byte, random.IntN(1500))...)
+			}
+			listings[listingID] = listing
+			payloads[shard] = AppendListing(payloads[shard], &listing)
+		}
+		if failures := index.ApplyChanges(maps.All(payloads)); len(failures) > 0 {
+			t.Fatal(failures)
+		}
+		checkRandomQueries(t, random, index, listings)
+		for _, shard := range shards {
+			if err := lagging.ApplySnapshot(shard, index.EncodeSnapshot(shard)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		checkRandomQueries(t, random, lagging, listings)
+	}
+}
+
+func TestPriceHistorySumsShardsOnce(t *testing.T) {
+	index, market := newTestIndex(), prices.Market{Asset: 100, Currency: 1}
+	put := func(shard topology.ShardID, hour prices.Hour, statistics prices.Statistics) {
+		applyChanges(t, index, shard, AppendPriceRow(nil, &prices.Row{Hour: hour, Market: market, Statistics: statistics}))
+	}
+	twoSales := prices.NewSale(2, 20)
+	put(0, 240, twoSales)
+	twoSales.Add(prices.NewSale(1, 4))
+	put(0, 240, twoSales)
+	put(1, 240, prices.NewSale(1, 30))
+	put(1, 241, prices.NewSale(5, 5))
+	if err := index.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil {
+		t.Fatal(err)
+	}
+	expected := prices.Statistics{SaleCount: 4, Quantity: 9, Turnover: 59, MinUnitPrice: 1, MaxUnitPrice: 30}
+	if rows := index.GetPriceHistory(market, 0, 24); len(rows) != 1 || rows[0].Hour != 240 || rows[0].Statistics != expected {
+		t.Errorf("daily rows = %+v, expected %+v in hour 240", rows, expected)
+	}
+	put(1, 240+prices.RetentionHourCount, prices.NewSale(1, 1))
+	if rows := index.GetPriceHistory(market, 0, 1); len(rows) != 2 || rows[0].Hour != 241 {
+		t.Errorf("hourly rows = %+v, expected hour 240 to have expired", rows)
+	}
+}
+
+func TestMalformedChangesFailOnlyTheirShard(t *testing.T) {
+	index := newTestIndex()
+	listing := generateListing(rand.New(rand.NewPCG(1, 1)), topology.NewObjectID(1, 1), 1, 100)
+	failures := index.ApplyChanges(maps.All(map[topology.ShardID][]byte{0: {itemRemoval, 1, 0, 7}, 1: AppendListing(nil, &listing)}))
+	if len(failures) != 1 || failures[0] == nil || index.CountListings() != 1 {
+		t.Errorf("failures = %v with %d listings, expected a failure of shard 0 and the listing of shard 1", failures, index.CountListings())
+	}
+}
+
+func FuzzApplySnapshot(f *testing.F) {
+	listing := generateListing(rand.New(rand.NewPCG(1, 1)), 1, 1, 100)
+	f.Add(AppendPriceRow(AppendRemoval(AppendListing(nil, &listing), 2), &prices.Row{Statistics: prices.NewSale(1, 1)}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		index := newTestIndex()
+		if index.ApplySnapshot(0, payload) != nil {
+			return
+		}
+		searchPage(index, &Query{MatchesAllAssets: true, MaxPrice: math.MaxInt64, Limit: 10})
+		restored := newTestIndex()
+		if err := restored.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil || restored.CountListings() != index.CountListings() {
+			t.Fatalf("snapshot of %d listings restored %d: err=%v", index.CountListings(), restored.CountListings(), err)
+		}
+	})
+}
+
+func TestSearchesRunDuringSnapshots(t *testing.T) {
+	random, index := rand.New(rand.NewPCG(7, 8)), newTestIndex()
+	// The two snapshots share half of their listings, which every search must find.
+	const listingCount = 2 * wideLockedItemCount
+	var snapshots [2][]byte
+	for sequence := range uint64(listingCount) {
+		listing := generateListing(random, 1+sequence, catalog.AssetID(1+sequence%2), 400)
+		for parity := range snapshots {
+			if listing.Asset == 1 || int(sequence/2%2) == parity {
+				snapshots[parity] = AppendListing(snapshots[parity], &listing)
+			}
+		}
+	}
+	applySnapshots := func(count int) {
+		for round := range count {
+			if err := index.ApplySnapshot(0, snapshots[round%2]); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	applySnapshots(1)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { applySnapshots(10) })
+	for round := range 20 {
+		listings, _ := searchPage(index, &Query{Assets: []catalog.AssetID{1}, MatchesAllAssets: round%2 == 0, MaxPrice: math.MaxInt64, Limit: listingCount})
+		if count := len(slices.DeleteFunc(listings, func(r Result) bool { return r.ListingID%2 == 0 })); count != listingCount/2 {
+			t.Errorf("search found %d of the %d listings that are in both snapshots", count, listingCount/2)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+// Package backup writes a consistent copy of a running world to a directory,
+// and turns such a copy into the initial state of a new world.
+//
+//	manifest.toml  the cut, and each shard's index, record count and checksum
+//	world.toml     the topology at the time of the backup
+//	REGION.INDEX.zst  one shard's records
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sulvane/sunreach/internal/base/tomlfile"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+const (
+	// formatVersion covers the manifest and the framing of the shard files.
+	formatVersion = 1
+	manifestName  = "manifest.toml"
+	worldName     = "world.toml"
+	// partialSuffix marks the directory of a backup in progress.
+	partialSuffix = ".partial"
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	FormatVersion int `toml:"format_version"`
+	// Cut is the time of the world's state that the backup holds.
+	Cut    time.Time   `toml:"cut"`
+	Shards []ShardFile `toml:"shards"`
+}
+
+// ShardFile describes the file of one shard.
+type ShardFile struct {
+	Shard topology.ShardID `toml:"shard"`
+	// DataFormatVersion is the version of the records' encoding.
+	DataFormatVersion uint32 `toml:"data_format_version"`
+	AppliedIndex      uint64 `toml:"applied_index"`
+	RecordCount       int64  `toml:"record_count"`
+	SizeBytes         int64  `toml:"size_bytes"`
+	SHA256            string `toml:"sha256"`
+}
+
+// Backup is a complete backup directory.
+type Backup struct {
+	Manifest
+	World     *topology.World
+	directory string
+}
+
+// GetSizeBytes returns the total size of the shard files.
+func (m *Manifest) GetSizeBytes() (sizeBytes int64) {
+	for _, file := range m.Shards {
+		sizeBytes += file.SizeBytes
+	}
+	return sizeBytes
+}
+
+func getShardPath(directory string, shard topology.ShardID) string {
+	return filepath.Join(directory, shard.String()+".zst")
+}
+
+// Create backs the running world up to directory, which must not exist. The
+// directory appears only when the backup is complete and durable. Create calls
+// reportShard, one call at a time, for each file that it has written.
+func Create(ctx context.Context, client *admin.Client, world *topology.World, directory string, reportShard func(ShardFile)) (*Backup, error) {
+	directory = filepath.Clean(directory)
+	if _, err := os.Lstat(directory); err == nil {
+		return nil, fmt.Errorf("directory %q exists; a backup needs a new directory", directory)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := wal.CreateDirectory(vfs.Default, filepath.Dir(directory)); err != nil {
+		return nil, err
+	}
+	partial, err := os.MkdirTemp(filepath.Dir(directory), filepath.Base(directory)+partialSuffix)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := writeContents(ctx, client, world, partial, reportShard)
+	if err == nil {
+		err = os.Rename(partial, directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(partial))
+	}
+	return &Backup{Manifest: manifest, World: world, directory: directory}, wal.SyncDirectory(vfs.Default, filepath.Dir(directory))
+}
+
+func writeContents(ctx context.Context, client *admin.Client, world *topology.World, directory string, reportShard func(ShardFile)) (Manifest, error) {
+	manifest := Manifest{FormatVersion: formatVersion}
+	var mutex sync.Mutex
+	cut, err := client.ExportWorld(ctx, world, admin.ExportOptions{IncludeHistory: true}, func(export *admin.ShardExport) error {
+		file := ShardFile{Shard: export.Shard, DataFormatVersion: export.FormatVersion, AppliedIndex: export.AppliedIndex}
+		if err := file.write(directory, export.ReadRecords); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		manifest.Shards = append(manifest.Shards, file)
+		reportShard(file)
+		return nil
+	})
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest.Cut = cut.Time().UTC()
+	slices.SortFunc(manifest.Shards, func(a, b ShardFile) int { return cmp.Compare(a.Shard, b.Shard) })
+	return manifest, saveDescription(directory, manifest, world)
+}
+
+func saveDescription(directory string, manifest Manifest, world *topology.World) error {
+	return errors.Join(
+		topology.SaveWorld(filepath.Join(directory, worldName), world),
+		tomlfile.Save(filepath.Join(directory, manifestName), manifest, 0o600),
+		wal.SyncDirectory(vfs.Default, directory))
+}
+
+// Open reads the description of the backup in directory. Each shard file is
+// checked when it is read.
+func Open(directory string) (*Backup, error) {
+	opened := &Backup{directory: directory}
+	err := tomlfile.LoadVersioned(filepath.Join(directory, manifestName), formatVersion, &opened.Manifest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%q is not a complete backup: %w", directory, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if opened.World, err = topology.LoadWorld(filepath.Join(directory, worldName)); err != nil {
+		return nil, err
+	}
+	expected := opened.World.Regions.ListShards()
+	if !slices.EqualFunc(opened.Shards, expected, func(file ShardFile, shard topology.ShardID) bool { return file.Shard == shard }) {
+		return nil, fmt.Errorf("backup %q: the %d shards of %s are not the %d shards of %s", directory, len(opened.Shards), manifestName, len(expected), worldName)
+	}
+	for _, file := range opened.Shards {
+		if file.DataFormatVersion > wal.FormatVersion {
+			return nil, fmt.Errorf("backup %q has data_format_version=%d, but this binary reads up to version %d; run a newer binary",
+				directory, file.DataFormatVersion, wal.FormatVersion)
+		}
+	}
+	return opened, nil
+}

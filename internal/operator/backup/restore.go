@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/audit"
+	"github.com/sulvane/sunreach/internal/process/node"
+)
+
+// restoreBatchSizeBytes bounds the memory that restoring one shard takes.
+const restoreBatchSizeBytes = 8 << 20
+
+// Audit compares every shard file with its checksum, and runs the conservation
+// audit on their contents.
+func (b *Backup) Audit() (*audit.Report, error) {
+	auditor := &audit.Auditor{}
+	for _, file := range b.Shards {
+		err := auditor.AddReplica(audit.Replica{
+			Shard: file.Shard, Index: file.AppliedIndex,
+			ReadRecords: func(visit func(key, value []byte) error) error { return file.read(b.directory, visit) },
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return auditor.Finish(b.World.Regions, hlc.FromTime(b.Cut))
+}
+
+// NewWorld returns the backup's topology under a new epoch, so that its nodes
+// cannot exchange messages with those of the original world.
+func (b *Backup) NewWorld() *topology.World {
+	world := b.World.Clone()
+	world.Epoch, world.Version = topology.NewEpoch(), 1
+	return world
+}
+
+// CheckWorld returns an error unless the backup can be restored into world.
+// Cells and machines may differ, but every ID names a region and a shard.
+func (b *Backup) CheckWorld(world *topology.World) error {
+	if !slices.Equal(world.Regions, b.World.Regions) {
+		return fmt.Errorf("the regions and shard counts are %v, but must be those of the backup, in order: %v", world.Regions, b.World.Regions)
+	}
+	if world.Epoch == b.World.Epoch {
+		return fmt.Errorf("epoch=%d is that of the original world", world.Epoch)
+	}
+	return nil
+}
+
+// BootstrapNode writes the data directory of one node of the restored world.
+// It fits provision.Options.
+func (b *Backup) BootstrapNode(config node.Config) error {
+	world, err := config.LoadWorld()
+	if err != nil {
+		return err
+	}
+	if err := b.CheckWorld(world); err != nil {
+		return err
+	}
+	return node.BootstrapFrom(config, world, b.readShard)
+}
+
+// readShard is a replication.ShardSource.
+func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
+	file := b.Shards[slices.IndexFunc(b.Shards, func(file ShardFile) bool { return file.Shard == shard })]
+	batch := &kv.Batch{}
+	err := file.read(b.directory, func(key, value []byte) error {
+		if batch.Set(key, value); batch.SizeBytes() < restoreBatchSizeBytes {
+			return nil
+		}
+		full := batch
+		batch = &kv.Batch{}
+		return write(full)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return file.AppliedIndex, write(batch)
+}

@@ -1,0 +1,151 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// nodeTimeout keeps a paused node from freezing the page.
+const nodeTimeout = 1500 * time.Millisecond
+
+// upstream is a node that has accepted the request's token.
+type upstream struct {
+	connection *grpc.ClientConn
+	world      *topology.World
+}
+
+// listAddresses returns the nodes that last answered, those of region first, and then the profile's.
+func (c *console) listAddresses(region string) []string {
+	var inRegion, elsewhere []string
+	if latest := c.latestStatus.Load(); latest != nil {
+		for _, node := range latest.Nodes {
+			if node.Status != nil && node.Status.GetRegion() == region {
+				inRegion = append(inRegion, node.GRPCAddress)
+			} else if node.Status != nil {
+				elsewhere = append(elsewhere, node.GRPCAddress)
+			}
+		}
+	}
+	return slices.Concat(inRegion, elsewhere, c.Profile.Addresses)
+}
+
+// selectUpstream prefers a node of region, which can serve the region's players during a partition.
+func (c *console) selectUpstream(ctx context.Context, region string) (node *upstream, err error) {
+	for _, address := range c.listAddresses(region) {
+		node, err = c.connectUpstream(ctx, address)
+		if code := status.Code(err); code == codes.OK || code == codes.Unauthenticated || code == codes.PermissionDenied {
+			return node, err
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "no node answers: %s", status.Convert(err).Message())
+}
+
+func (c *console) connectUpstream(ctx context.Context, address string) (*upstream, error) {
+	connection, err := c.admin.GetConnection(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	document, err := sunreachv1.NewAdminServiceClient(connection).GetWorld(ctx, &sunreachv1.GetWorldRequest{})
+	if err != nil {
+		return nil, err
+	}
+	world, err := topology.ParseWorld([]byte(document.GetWorldToml()))
+	return &upstream{connection, world}, err
+}
+
+func (u *upstream) getCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	response, err := sunreachv1.NewAdminServiceClient(u.connection).GetCatalog(ctx, &sunreachv1.GetCatalogRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return catalog.Decode(response.GetCatalog())
+}
+
+type assetDescription struct {
+	Name        string `json:"name"`
+	DisplayName string `json:"display_name"`
+	Category    string `json:"category"`
+	Kind        string `json:"kind"`
+}
+
+func listAssets(r *http.Request, node *upstream) (any, error) {
+	assets, err := node.getCatalog(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	var descriptions []assetDescription
+	for _, asset := range assets.ListAssets() {
+		descriptions = append(descriptions, assetDescription{asset.Name, asset.DisplayName, asset.Category, asset.Kind.String()})
+	}
+	return descriptions, nil
+}
+
+func decodeMessage(r *http.Request, message proto.Message) error {
+	body, err := io.ReadAll(r.Body)
+	if err == nil {
+		err = protojson.Unmarshal(body, message)
+	}
+	return convertInputError(err)
+}
+
+func convertInputError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Error(codes.InvalidArgument, err.Error())
+}
+
+func encodeMessage(message proto.Message) (json.RawMessage, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+}
+
+func forwardWrite(r *http.Request, node *upstream) (any, error) {
+	request := &sunreachv1.WriteRequest{}
+	if err := decodeMessage(r, request); err != nil {
+		return nil, err
+	}
+	response, err := sunreachv1.NewEconomyServiceClient(node.connection).Write(r.Context(), request)
+	if err != nil {
+		return nil, err
+	}
+	return encodeMessage(response)
+}
+
+// forwardRead uses the batch stream, the one method that accepts every query.
+func forwardRead(r *http.Request, node *upstream) (any, error) {
+	request := &sunreachv1.ReadRequest{}
+	if err := decodeMessage(r, request); err != nil {
+		return nil, err
+	}
+	stream, err := sunreachv1.NewEconomyServiceClient(node.connection).Batch(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	// Recv reports the cause of a failed Send.
+	_ = stream.Send(&sunreachv1.BatchRequest{ReadIds: []uint64{1}, Reads: []*sunreachv1.ReadRequest{request}})
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		if reads := response.GetReads(); len(reads) > 0 {
+			return encodeMessage(reads[0])
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package importer
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+const (
+	columnPlayer = iota
+	columnAsset
+	columnQuantity
+	columnAttributes // Optional.
+	columnCount
+)
+
+var columnNames = [columnCount]string{"player", "asset", "quantity", "attributes"}
+
+// row is one valid line of the file, without its player.
+type row struct {
+	asset      *catalog.Asset
+	quantity   int64
+	attributes string
+}
+
+// fileFormat is what the header says about the rows. Goroutines share it.
+type fileFormat struct {
+	layout    topology.Layout
+	assets    *catalog.Catalog
+	separator rune
+	// columns maps a field's index to its column, or to -1 if its heading is empty.
+	columns []int
+}
+
+type rowReader struct {
+	*fileFormat
+	records *csv.Reader
+	// lineOffset is the number of lines in the file before those of records.
+	lineOffset int
+	// player is that of the last parsed row, and usually of the next one too.
+	player     topology.PlayerID
+	playerText string
+}
+
+func (f *fileFormat) newRowReader(text []byte, firstLine int) *rowReader {
+	records := csv.NewReader(bytes.NewReader(text))
+	records.Comma, records.FieldsPerRecord, records.ReuseRecord = f.separator, -1, true
+	return &rowReader{fileFormat: f, records: records, lineOffset: firstLine - 1}
+}
+
+// parseHeader takes the start of a file, and returns the offset of its first row.
+func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int, err error) {
+	format = &fileFormat{layout: i.Layout, assets: i.Catalog, separator: ','}
+	// No heading contains a separator, so the first one in the file is the file's.
+	if index := bytes.IndexAny(prefix, ",;\t"); index >= 0 {
+		format.separator = rune(prefix[index])
+	}
+	reader := format.newRowReader(prefix, 1)
+	header, line, err := reader.readRecord()
+	if errors.Is(err, io.EOF) {
+		return nil, 0, errors.New("the file is empty; expected the header player,asset,quantity")
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, heading := range header {
+		column := slices.Index(columnNames[:], strings.ToLower(strings.TrimSpace(heading)))
+		if column < 0 && !isBlank(heading) || column >= 0 && slices.Contains(format.columns, column) {
+			return nil, 0, fmt.Errorf("line %d: heading %.80q is unknown or repeated; expected %s",
+				line, heading, strings.Join(columnNames[:], ", "))
+		}
+		format.columns = append(format.columns, column)
+	}
+	for column, name := range columnNames[:columnAttributes] {
+		if !slices.Contains(format.columns, column) {
+			return nil, 0, fmt.Errorf("line %d: the header has no column %q", line, name)
+		}
+	}
+	return format, int(reader.records.InputOffset()), nil
+}
+
+// parseRows groups the rows of text by player, up to the first invalid one.
+func (f *fileFormat) parseRows(text []byte, firstLine int) ([]inventory, error) {
+	reader := f.newRowReader(text, firstLine)
+	var inventories []inventory
+	// The inventories share one array, which has an element for each line.
+	unusedRows := make([]row, bytes.Count(text, []byte{'\n'})+1)
+	for {
+		record, line, err := reader.readRecord()
+		if errors.Is(err, io.EOF) {
+			return inventories, nil
+		} else if err != nil {
+			return inventories, err
+		}
+		next, err := reader.parseRecord(record)
+		if err != nil {
+			return inventories, fmt.Errorf("line %d: %w", line, err)
+		}
+		if len(inventories) == 0 || inventories[len(inventories)-1].player != reader.player {
+			inventories = append(inventories, inventory{player: reader.player, firstLine: line, rows: unusedRows[:0]})
+		}
+		current := &inventories[len(inventories)-1]
+		if current.rowCount++; next.quantity > 0 {
+			current.rows, unusedRows = append(current.rows, next), unusedRows[1:]
+		}
+	}
+}
+
+func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
+
+// readRecord skips records whose fields are all blank.
+func (r *rowReader) readRecord() (record []string, line int, err error) {
+	for {
+		if record, err = r.records.Read(); err != nil {
+			if syntaxError, found := errors.AsType[*csv.ParseError](err); found {
+				syntaxError.StartLine += r.lineOffset
+				syntaxError.Line += r.lineOffset
+			}
+			return nil, 0, err
+		}
+		if slices.ContainsFunc(record, func(field string) bool { return !isBlank(field) }) {
+			line, _ = r.records.FieldPos(0)
+			return record, r.lineOffset + line, nil
+		}
+	}
+}
+
+func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
+	var fields [columnCount]string
+	for index, field := range record {
+		if index < len(r.columns) && r.columns[index] >= 0 {
+			fields[r.columns[index]] = strings.TrimSpace(field)
+		} else if !isBlank(field) {
+			return row{}, fmt.Errorf("field %d has the value %.80q but no heading", index+1, field)
+		}
+	}
+	if text := fields[columnPlayer]; text != r.playerText || text == "" {
+		if r.player, err = r.layout.ParsePlayer(strings.ToLower(text)); err != nil {
+			return row{}, fmt.Errorf("player %w", err)
+		}
+		r.playerText = text
+	}
+	if parsed.asset = r.assets.FindAsset(strings.ToLower(fields[columnAsset])); parsed.asset == nil {
+		return row{}, fmt.Errorf("asset %.80q is not in the catalog", fields[columnAsset])
+	}
+	maxQuantity := parsed.asset.BalanceLimit
+	if parsed.asset.Kind == catalog.KindUnique {
+		maxQuantity = min(maxQuantity, command.MaxUniqueMintCount)
+	}
+	quantity, err := strconv.ParseInt(fields[columnQuantity], 10, 64)
+	if err != nil || quantity < 0 || quantity > maxQuantity {
+		return row{}, fmt.Errorf("quantity %.80q must be an integer from 0 to %d, without separators or decimals",
+			fields[columnQuantity], maxQuantity)
+	}
+	attributes := fields[columnAttributes]
+	if attributes != "" && parsed.asset.Kind != catalog.KindUnique {
+		return row{}, fmt.Errorf("asset %q is not a unique item, so it cannot have attributes %.80q", parsed.asset.Name, attributes)
+	}
+	if len(attributes) > command.MaxAttributesSizeBytes || !utf8.ValidString(attributes) {
+		return row{}, fmt.Errorf("attributes %.80q must be UTF-8 text of at most %d bytes", attributes, command.MaxAttributesSizeBytes)
+	}
+	parsed.quantity, parsed.attributes = quantity, attributes
+	return parsed, nil
+}

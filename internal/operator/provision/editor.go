@@ -1,0 +1,259 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/clients/profile"
+)
+
+// Editor changes the topology of a running world. Every method may be
+// interrupted and repeated.
+//
+// Nodes keep the highest version that they see, so two different topologies
+// must never have one version. The world directory is therefore the single
+// writer: an Editor locks it, records each version there before it publishes
+// it, and first publishes a version that an interrupted run recorded.
+type Editor struct {
+	directory      Directory
+	options        Options
+	reportProgress func(string)
+	lock           io.Closer
+	client         *admin.Client
+	world          *topology.World
+}
+
+// OpenEditor locks the directory and reconciles it with the running world.
+func (d Directory) OpenEditor(ctx context.Context, options Options, reportProgress func(string)) (*Editor, error) {
+	clientProfile, err := profile.Load(d.GetProfilePath())
+	if err != nil {
+		return nil, err
+	}
+	lock, err := d.lock()
+	if err != nil {
+		return nil, err
+	}
+	editor := &Editor{directory: d, options: options, reportProgress: reportProgress, lock: lock, client: admin.NewClient(clientProfile)}
+	if err := editor.reconcileWorld(ctx); err != nil {
+		return nil, errors.Join(err, editor.Close())
+	}
+	return editor, nil
+}
+
+func (d Directory) lock() (io.Closer, error) {
+	lock, err := vfs.Default.Lock(filepath.Join(string(d), "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("another command is changing directory %q: %w", d, err)
+	}
+	return lock, nil
+}
+
+// Close releases the directory.
+func (e *Editor) Close() error {
+	e.client.Close()
+	return e.lock.Close()
+}
+
+// GetWorld returns the current topology.
+func (e *Editor) GetWorld() *topology.World { return e.world }
+
+func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
+	if e.world, err = topology.LoadWorld(e.directory.GetWorldPath()); err != nil {
+		return err
+	}
+	running, err := e.client.GetWorld(ctx)
+	switch {
+	case err != nil:
+		return err
+	case running.Epoch != e.world.Epoch:
+		return fmt.Errorf("directory %q has epoch %d, but the running world has epoch %d", e.directory, e.world.Epoch, running.Epoch)
+	case running.Version < e.world.Version:
+		return e.client.PublishWorld(ctx, e.world, running.ListNodes())
+	case running.Version > e.world.Version:
+		e.world = running
+		if err := e.directory.updateWorld(running); err != nil {
+			return err
+		}
+	}
+	e.updateOutdatedNodes(ctx)
+	return nil
+}
+
+// updateOutdatedNodes reaches the nodes that gossip cannot: a node accepts only
+// the peers of its own topology, and may know none that has the current one.
+func (e *Editor) updateOutdatedNodes(ctx context.Context) {
+	var outdated []topology.Node
+	for _, node := range e.client.GetStatus(ctx, e.world).Nodes {
+		if node.Status != nil && node.Status.TopologyVersion < e.world.Version {
+			outdated = append(outdated, node.Node)
+		}
+	}
+	if len(outdated) == 0 {
+		return
+	}
+	// A node that has learned the version by gossip meanwhile refuses it.
+	if err := e.client.PublishWorld(ctx, e.world, outdated); err != nil {
+		e.reportProgress(err.Error())
+	}
+}
+
+// commitWorld writes the directories of next's new nodes, then records and publishes next.
+func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
+	addedNodes := slices.DeleteFunc(next.ListNodes(), func(node topology.Node) bool { return node.ID <= e.world.LastNodeID })
+	for _, node := range addedNodes {
+		// The name may be that of a removed node, whose data must not be reused.
+		if err := os.RemoveAll(e.directory.GetNodePath(node.Name)); err != nil {
+			return err
+		}
+	}
+	if err := e.directory.writeNodes(next, addedNodes, e.options); err != nil {
+		return err
+	}
+	if err := e.directory.updateWorld(next); err != nil {
+		return err
+	}
+	previous := e.world
+	e.world = next
+	return e.client.PublishWorld(ctx, next, previous.ListNodes())
+}
+
+func (e *Editor) findMachine(machine topology.Machine) (*topology.Node, *topology.Cell) {
+	for _, node := range e.world.ListNodes() {
+		if node.PeerAddress == machine.GetPeerAddress() {
+			return e.world.FindNode(node.ID)
+		}
+	}
+	return nil, nil
+}
+
+// AddCell adds a cell without shards and returns it. The caller starts its nodes.
+func (e *Editor) AddCell(ctx context.Context, regionName string, machines []topology.Machine) (*topology.Cell, error) {
+	region, err := e.world.Regions.ResolveRegion(regionName)
+	if err != nil {
+		return nil, err
+	}
+	for index, cell := range e.world.Cells {
+		if cell.Region == region && slices.EqualFunc(cell.Nodes, machines, func(node topology.Node, machine topology.Machine) bool {
+			return node.PeerAddress == machine.GetPeerAddress()
+		}) {
+			return &e.world.Cells[index], nil
+		}
+	}
+	next, err := e.world.AddCell(region, machines)
+	if err != nil {
+		return nil, err
+	}
+	return &next.Cells[len(next.Cells)-1], e.commitWorld(ctx, next)
+}
+
+// ReplaceNode replaces a node with a new one and returns it. The caller starts it.
+func (e *Editor) ReplaceNode(ctx context.Context, name string, machine topology.Machine) (*topology.Node, error) {
+	if previous, _ := e.world.FindNodeByName(name); previous == nil {
+		if replacement, _ := e.findMachine(machine); replacement != nil && e.wasRemoved(name) {
+			return replacement, nil
+		}
+	}
+	next, err := e.world.ReplaceNode(name, machine)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.checkQuorumWithout(ctx, name); err != nil {
+		return nil, err
+	}
+	replacement, _ := next.FindNode(next.LastNodeID)
+	return replacement, e.commitWorld(ctx, next)
+}
+
+// checkQuorumWithout requires a ready majority of each shard on the node's
+// peers. A removed node can never connect again, so a shard that needed its
+// vote could not recover.
+func (e *Editor) checkQuorumWithout(ctx context.Context, nodeName string) error {
+	_, cell := e.world.FindNodeByName(nodeName)
+	status := e.client.GetRegionStatus(ctx, e.world, cell.Region)
+	for _, shard := range cell.Shards {
+		readyCount := 0
+		for _, node := range status.Nodes {
+			if node.Name != nodeName && slices.ContainsFunc(node.Status.GetReplicas(), func(replica *sunreachv1.ReplicaStatus) bool {
+				return topology.ShardID(replica.Shard) == shard && replica.Ready
+			}) {
+				readyCount++
+			}
+		}
+		if readyCount <= len(cell.Nodes)/2 {
+			return fmt.Errorf("without node %s, shard %s has %d of %d replicas ready, which is not a majority; see `sunreach status`",
+				nodeName, e.world.Regions.FormatShard(shard), readyCount, len(cell.Nodes))
+		}
+	}
+	return nil
+}
+
+// wasRemoved tells a repeated command from a mistyped name: a removed node keeps its directory.
+func (e *Editor) wasRemoved(nodeName string) bool {
+	_, err := os.Stat(e.directory.GetConfigPath(nodeName))
+	return err == nil
+}
+
+// Rebalance evens out the shard counts of a region's cells.
+func (e *Editor) Rebalance(ctx context.Context, regionName string) error {
+	region, err := e.world.Regions.ResolveRegion(regionName)
+	if err != nil {
+		return err
+	}
+	return e.moveShards(ctx, region, func() (*topology.Move, error) { return e.world.PlanRebalance(region), nil })
+}
+
+// DrainCell moves all of a cell's shards to the other cells of its region.
+func (e *Editor) DrainCell(ctx context.Context, name string) error {
+	cell, err := e.world.ResolveCell(name)
+	if err != nil {
+		return err
+	}
+	return e.moveShards(ctx, cell.Region, func() (*topology.Move, error) { return e.world.PlanDrain(name) })
+}
+
+// RemoveCell drains a cell and removes it. The caller then stops its nodes.
+func (e *Editor) RemoveCell(ctx context.Context, name string) error {
+	if e.world.FindCellByName(name) == nil && e.wasRemoved(name+"-a") {
+		return nil
+	}
+	if err := e.DrainCell(ctx, name); err != nil {
+		return err
+	}
+	next, err := e.world.RemoveCell(name)
+	if err != nil {
+		return err
+	}
+	return e.commitWorld(ctx, next)
+}
+
+// moveShards moves one shard at a time, which bounds the snapshot traffic, and
+// only while the region has no problem.
+func (e *Editor) moveShards(ctx context.Context, region topology.RegionID, planMove func() (*topology.Move, error)) error {
+	for {
+		move, err := planMove()
+		if err != nil {
+			return err
+		}
+		if err := e.client.WaitForRegion(ctx, e.world, region, e.reportProgress); err != nil || move == nil {
+			return err
+		}
+		next, err := e.world.MoveShard(*move)
+		if err != nil {
+			return err
+		}
+		e.reportProgress(fmt.Sprintf("moving shard %s to cell %s", e.world.Regions.FormatShard(move.Shard), move.Cell))
+		if err := e.commitWorld(ctx, next); err != nil {
+			return err
+		}
+	}
+}

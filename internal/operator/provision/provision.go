@@ -1,0 +1,199 @@
+// Package provision writes a world directory: one self-contained directory per
+// node, and a client profile.
+//
+//	world.toml            the topology as of the last command run on this directory
+//	client.toml           the operator's client profile
+//	authority/            the certificate authority and the token keys
+//	nodes/NAME/node.toml  with the node's topology, credentials and data directory
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/tomlfile"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/profile"
+	"github.com/sulvane/sunreach/internal/platform/credentials"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/auth"
+)
+
+const (
+	maxConcurrentNodeCount = 8
+	// maxSeedCellCount lets a client reach its region while one cell is down.
+	maxSeedCellCount = 2
+)
+
+// Directory is the path of a world directory.
+type Directory string
+
+// GetWorldPath returns the path of the topology file.
+func (d Directory) GetWorldPath() string { return filepath.Join(string(d), "world.toml") }
+
+// GetProfilePath returns the path of the operator's client profile.
+func (d Directory) GetProfilePath() string { return filepath.Join(string(d), "client.toml") }
+
+// GetNodePath returns the directory of the node with the given name.
+func (d Directory) GetNodePath(name string) string { return filepath.Join(string(d), "nodes", name) }
+
+// GetConfigPath returns the path of a node's configuration file.
+func (d Directory) GetConfigPath(name string) string {
+	return filepath.Join(d.GetNodePath(name), "node.toml")
+}
+
+// Options adapt the nodes' directories.
+type Options struct {
+	// ConfigureNode, if not nil, changes a node's configuration before it is written.
+	ConfigureNode func(topology.Node, *node.Config)
+	// BootstrapNode writes a node's initial data directory. If it is nil, the
+	// node starts empty and copies its shards from their replicas.
+	BootstrapNode func(node.Config) error
+}
+
+// Initialize creates the directory, which must be absent or empty. On an error it is unchanged.
+func (d Directory) Initialize(world *topology.World, options Options) error {
+	if err := world.Validate(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(string(d))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("directory %q is not empty; a new world needs an empty directory", d)
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	if err := d.writeWorld(world, options); err != nil {
+		entries, _ = os.ReadDir(string(d))
+		for _, entry := range entries {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), entry.Name())))
+		}
+		return err
+	}
+	return nil
+}
+
+func (d Directory) writeWorld(world *topology.World, options Options) error {
+	authority, err := credentials.CreateAuthority(d.getAuthorityPath())
+	if err != nil {
+		return err
+	}
+	if err := auth.NewKeyRing().Save(d.getKeyRingPath()); err != nil {
+		return err
+	}
+	if err := d.writeNodes(world, world.ListNodes(), options); err != nil {
+		return err
+	}
+	token, err := d.issueProfileToken()
+	if err != nil {
+		return err
+	}
+	return d.saveWorld(world, &profile.Profile{Token: token, AuthorityCertificate: string(authority.GetCertificatePEM())})
+}
+
+// updateWorld records a new version of the topology, and its addresses in the profile.
+func (d Directory) updateWorld(world *topology.World) error {
+	clientProfile, err := profile.Load(d.GetProfilePath())
+	if err != nil {
+		return err
+	}
+	return d.saveWorld(world, clientProfile)
+}
+
+// saveWorld writes the topology file last, so its presence marks a complete directory.
+func (d Directory) saveWorld(world *topology.World, clientProfile *profile.Profile) error {
+	clientProfile.Addresses = listSeedAddresses(world)
+	if err := clientProfile.Save(d.GetProfilePath()); err != nil {
+		return err
+	}
+	return topology.SaveWorld(d.GetWorldPath(), world)
+}
+
+// listSeedAddresses returns the addresses of each region's first cells. A client
+// dials all of a profile's addresses at once, and learns the other nodes from one.
+func listSeedAddresses(world *topology.World) (addresses []string) {
+	var cellCounts [topology.MaxRegionCount]int
+	for _, cell := range world.Cells {
+		if cellCounts[cell.Region]++; cellCounts[cell.Region] > maxSeedCellCount {
+			continue
+		}
+		for _, member := range cell.Nodes {
+			addresses = append(addresses, member.GRPCAddress)
+		}
+	}
+	return addresses
+}
+
+// writeNodes writes the directories of the given nodes of world.
+func (d Directory) writeNodes(world *topology.World, nodes []topology.Node, options Options) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentNodeCount)
+	for _, member := range nodes {
+		group.Go(func() error {
+			if err := d.writeNode(world, member, options); err != nil {
+				return fmt.Errorf("node %s: %w", member.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d Directory) writeNode(world *topology.World, member topology.Node, options Options) error {
+	if err := os.MkdirAll(d.GetNodePath(member.Name), 0o700); err != nil {
+		return err
+	}
+	config := node.NewConfig(member.ID)
+	config.Listen.MonitoringAddress = net.JoinHostPort("127.0.0.1", strconv.Itoa(member.GetFirstPort()+topology.PortsPerNode-1))
+	if options.ConfigureNode != nil {
+		options.ConfigureNode(member, &config)
+	}
+	if err := tomlfile.Save(d.GetConfigPath(member.Name), config, 0o644); err != nil {
+		return err
+	}
+	config, err := node.LoadConfig(d.GetConfigPath(member.Name))
+	if err != nil {
+		return err
+	}
+	if err := d.writeCredentials(member, config); err != nil {
+		return err
+	}
+	if err := topology.SaveWorld(config.WorldFile, world); err != nil || options.BootstrapNode == nil {
+		return err
+	}
+	return options.BootstrapNode(config)
+}
+
+func (d Directory) writeCredentials(member topology.Node, config node.Config) error {
+	authority, err := credentials.LoadAuthority(d.getAuthorityPath())
+	if err != nil {
+		return err
+	}
+	ring, err := auth.LoadKeyRing(d.getKeyRingPath())
+	if err != nil {
+		return err
+	}
+	// Loopback names let a tool on the node's own machine, or behind a tunnel, verify it.
+	hosts := []string{"localhost", "127.0.0.1", "::1", member.GetHost()}
+	if err := authority.IssueNodeFiles(config.TLS, transport.GetCertificateName(member.ID), hosts); err != nil {
+		return err
+	}
+	return ring.Save(config.Auth.TokenKeysFile)
+}
+
+// BootstrapEmpty returns the Options.BootstrapNode of a world without players.
+func BootstrapEmpty(world *topology.World, assets *catalog.Catalog) func(node.Config) error {
+	return func(config node.Config) error { return node.Bootstrap(config, world, assets) }
+}

@@ -1,0 +1,100 @@
+package provision
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/profile"
+	"github.com/sulvane/sunreach/internal/process/node"
+	"github.com/sulvane/sunreach/internal/service/auth"
+)
+
+const profileTokenLifetime = 90 * 24 * time.Hour
+
+func (d Directory) getAuthorityPath() string { return filepath.Join(string(d), "authority") }
+
+func (d Directory) getKeyRingPath() string {
+	return filepath.Join(d.getAuthorityPath(), node.TokenKeysFileName)
+}
+
+// IssueToken signs a token with the world's active key.
+func (d Directory) IssueToken(claims auth.Claims, lifetime time.Duration) (string, error) {
+	ring, err := auth.LoadKeyRing(d.getKeyRingPath())
+	if err != nil {
+		return "", err
+	}
+	if claims.Role == auth.RolePlayer {
+		world, err := topology.LoadWorld(d.GetWorldPath())
+		if err != nil {
+			return "", err
+		}
+		if _, err := world.Regions.ParsePlayer(claims.Subject); err != nil {
+			return "", err
+		}
+	}
+	return ring.Issue(claims, lifetime)
+}
+
+func (d Directory) issueProfileToken() (string, error) {
+	return d.IssueToken(auth.Claims{Role: auth.RoleOperator, Subject: "operator"}, profileTokenLifetime)
+}
+
+// RenewProfile replaces the operator token in the client profile.
+func (d Directory) RenewProfile() error {
+	clientProfile, err := profile.Load(d.GetProfilePath())
+	if err != nil {
+		return err
+	}
+	if clientProfile.Token, err = d.issueProfileToken(); err != nil {
+		return err
+	}
+	return clientProfile.Save(d.GetProfilePath())
+}
+
+// RotateTokenKey adds a key that signs from now on. Earlier tokens stay valid.
+func (d Directory) RotateTokenKey() error {
+	return d.changeKeyRing(func(ring *auth.KeyRing) error { return ring.Activate(ring.Add()) })
+}
+
+// RetireTokenKeys removes all keys but the active one, which revokes their
+// tokens, and renews the client profile.
+func (d Directory) RetireTokenKeys() error {
+	return d.changeKeyRing(func(ring *auth.KeyRing) error {
+		ring.Keys = slices.DeleteFunc(ring.Keys, func(key auth.Key) bool { return key.ID != ring.ActiveKeyID })
+		return d.RenewProfile()
+	})
+}
+
+// changeKeyRing writes the changed ring to the authority and to every node's directory.
+func (d Directory) changeKeyRing(change func(*auth.KeyRing) error) (err error) {
+	world, err := topology.LoadWorld(d.GetWorldPath())
+	if err != nil {
+		return err
+	}
+	lock, err := d.lock()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	ring, err := auth.LoadKeyRing(d.getKeyRingPath())
+	if err != nil {
+		return err
+	}
+	if err := change(ring); err != nil {
+		return err
+	}
+	for _, member := range world.ListNodes() {
+		// The operator may have moved the node's directory to its machine.
+		if err := os.MkdirAll(d.GetNodePath(member.Name), 0o700); err != nil {
+			return err
+		}
+		if err := ring.Save(filepath.Join(d.GetNodePath(member.Name), node.TokenKeysFileName)); err != nil {
+			return err
+		}
+	}
+	return ring.Save(d.getKeyRingPath())
+}

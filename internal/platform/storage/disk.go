@@ -1,0 +1,164 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+// The layout of a data directory. The log and the store share a parent, so
+// that one rename sets both aside.
+const (
+	lockName             = "LOCK"
+	replicasName         = "replicas"
+	setAsideNameFormat   = "corrupt-%d"
+	logName              = "log"
+	storeName            = "store"
+	corruptionMarkerName = "CORRUPT"
+)
+
+// Options configures Open. The zero value selects the defaults.
+type Options struct {
+	// FileSystem defaults to the operating system's.
+	FileSystem vfs.FS
+	Log        wal.Options
+	Logger     *slog.Logger
+	// OnFailure is called at most once, on any goroutine, when the store finds
+	// corruption or cannot write in the background. The node must then stop.
+	// After ErrCorrupt it can call Open again at once.
+	OnFailure func(error)
+}
+
+// Disk is an open data directory.
+type Disk struct {
+	Log   *wal.Log
+	Store Store
+
+	options   Options
+	directory string
+	lock      io.Closer
+	store     *pebbleStore
+}
+
+// Open locks and opens directory, creating it if needed. If its contents are
+// corrupt, Open moves them to a "corrupt-N" subdirectory and returns an empty
+// Disk. It changes nothing on ErrNewerFormat or an I/O error.
+func Open(directory string, options Options) (*Disk, error) {
+	if options.FileSystem == nil {
+		options.FileSystem = vfs.Default
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := wal.CreateDirectory(options.FileSystem, directory); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", directory, err)
+	}
+	lock, err := options.FileSystem.Lock(options.FileSystem.PathJoin(directory, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", directory, err)
+	}
+	disk := &Disk{options: options, directory: directory, lock: lock}
+	if err = disk.openContents(); errors.Is(err, ErrCorrupt) {
+		if err = disk.setContentsAside(err); err == nil {
+			err = disk.openContents()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return disk, nil
+}
+
+func (d *Disk) getPath(name string) string {
+	return d.options.FileSystem.PathJoin(d.directory, replicasName, name)
+}
+
+func (d *Disk) openContents() error {
+	fileSystem := d.options.FileSystem
+	if _, err := fileSystem.Stat(d.getPath(corruptionMarkerName)); err == nil {
+		return fmt.Errorf("%w: the previous run found a damaged store file", ErrCorrupt)
+	}
+	log, err := wal.Open(fileSystem, d.getPath(logName), d.options.Log)
+	if err != nil {
+		return err
+	}
+	store, err := openPebble(fileSystem, d.getPath(storeName), d.options.Logger, &failure{disk: d, occurred: make(chan struct{})})
+	if err != nil {
+		// Pebble does not mark every consequence of a damaged manifest or
+		// options file as corruption, so only an I/O error is exempt.
+		if errno, isErrno := errors.AsType[syscall.Errno](err); !isErrno || errno == syscall.ENOENT {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return errors.Join(fmt.Errorf("open store in %s: %w", d.getPath(storeName), err), log.Close())
+	}
+	d.Log, d.Store, d.store = log, store, store
+	return nil
+}
+
+func (d *Disk) setContentsAside(cause error) error {
+	fileSystem := d.options.FileSystem
+	for number := 1; ; number++ {
+		target := fileSystem.PathJoin(d.directory, fmt.Sprintf(setAsideNameFormat, number))
+		if _, err := fileSystem.Stat(target); err == nil {
+			continue
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		d.options.Logger.Error("setting corrupt data aside; replicas will be rebuilt from peers", "target", target, "error", cause)
+		if err := fileSystem.Rename(fileSystem.PathJoin(d.directory, replicasName), target); err != nil {
+			return err
+		}
+		return wal.SyncDirectory(fileSystem, d.directory)
+	}
+}
+
+func (d *Disk) markCorrupt() error {
+	file, err := d.options.FileSystem.Create(d.getPath(corruptionMarkerName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), wal.SyncDirectory(d.options.FileSystem, d.getPath("")))
+}
+
+// Close releases the directory. No call on Log or Store may be in progress.
+func (d *Disk) Close() error {
+	return errors.Join(d.store.Close(), d.Log.Close(), d.lock.Close())
+}
+
+// failure records the first error that makes a store unusable.
+type failure struct {
+	disk     *Disk
+	once     sync.Once
+	occurred chan struct{}
+	err      error
+}
+
+func (f *failure) report(err error) {
+	f.once.Do(func() {
+		if errors.Is(err, ErrCorrupt) {
+			err = errors.Join(err, f.disk.markCorrupt())
+		}
+		f.err = err
+		close(f.occurred)
+		if f.disk.options.OnFailure != nil {
+			f.disk.options.OnFailure(err)
+		}
+	})
+}
+
+func (f *failure) getError() error {
+	select {
+	case <-f.occurred:
+		return f.err
+	default:
+		return nil
+	}
+}

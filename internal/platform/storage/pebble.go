@@ -1,0 +1,229 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+)
+
+const (
+	// Pebble counts its memtables, of which it keeps two or three, against the
+	// cache. Only reads fill the rest.
+	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
+	memTableSizeBytes = 16 << 20
+	// Deleting many files at once discards their blocks and frees their page cache,
+	// which can stall a virtual machine. Pebble exceeds this rate to keep up, and
+	// when the disk has less than unpacedFreeSpaceBytes free.
+	deletionBytesPerSecond = 16 << 20
+	unpacedFreeSpaceBytes  = 1 << 30
+	// backgroundRetryDelay keeps Pebble from retrying a failed flush or
+	// compaction in a busy loop while the node shuts down.
+	backgroundRetryDelay = 10 * time.Millisecond
+)
+
+// pebbleStore is the Store of a real node.
+type pebbleStore struct {
+	pebbleReader
+	database      *pebble.DB
+	readerOptions sstable.ReaderOptions
+}
+
+// openPebble tunes for what checkpoints write: mostly history pages of several
+// KiB that never change, and many small player records that do. The pages go to
+// blob files, which compactions do not rewrite. They are packed already, and
+// compressing them saves a fifth of the disk for a quarter more CPU.
+// journal/store-tuning.md has the measurements.
+func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) (*pebbleStore, error) {
+	options := &pebble.Options{
+		FS:                          fileSystem,
+		Logger:                      pebbleLogger{logger},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   cacheSizeBytes,
+		MemTableSize:                memTableSizeBytes,
+		MemTableStopWritesThreshold: 16,
+		L0CompactionThreshold:       16,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
+		TargetByteDeletionRate:      deletionBytesPerSecond,
+		FreeSpaceThresholdBytes:     unpacedFreeSpaceBytes,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				failure.report(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					failure.report(classifyPebbleError(err))
+					time.Sleep(backgroundRetryDelay)
+				}
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].BlockSize = 16 << 10
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		// A compaction beyond the reference depth rewrites its values to restore
+		// their order. Pages are written in key order, so that would gain nothing.
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.3,
+		}
+	}
+	options.Experimental.SpanPolicyFunc = getSpanPolicy
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	options.EnsureDefaults()
+	return &pebbleStore{pebbleReader: pebbleReader{database, failure}, database: database, readerOptions: options.MakeReaderOptions()}, nil
+}
+
+// getSpanPolicy gives a replica's state, and each kind of its history, tables of
+// their own. New history then overlaps no older table, and moves down the levels
+// without a rewrite of the players next to it.
+func getSpanPolicy(key []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	const spaceEnd, kindEnd = kv.ReplicaPrefixSizeBytes + 1, kv.ReplicaPrefixSizeBytes + 2
+	switch {
+	case len(key) == kv.ReplicaPrefixSizeBytes:
+		end = append(bytes.Clone(key), 0) // The store's identity record.
+	case len(key) >= kindEnd && key[spaceEnd-1] == kv.SpaceHistory:
+		end = kv.GetPrefixEnd(key[:kindEnd])
+	case len(key) >= spaceEnd && key[spaceEnd-1] <= kv.SpaceState:
+		// State is overwritten in random order, and read in key order at start.
+		policy.ValueStoragePolicy, end = pebble.ValueStorageLowReadLatency, kv.GetPrefixEnd(key[:spaceEnd])
+	}
+	return policy, end, nil
+}
+
+func classifyPebbleError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// Write implements Store.
+func (s *pebbleStore) Write(prefix []byte, batches ...*kv.Batch) error {
+	sizeBytes := 0
+	for _, batch := range batches {
+		sizeBytes += batch.SizeBytes()
+	}
+	target := s.database.NewBatchWithSize(sizeBytes + sizeBytes/4)
+	key, end := bytes.Clone(prefix), bytes.Clone(prefix)
+	for _, batch := range batches {
+		for mutation := range batch.All() {
+			var err error
+			key = append(key[:len(prefix)], mutation.Key...)
+			switch mutation.Kind {
+			case kv.MutationSet:
+				err = target.Set(key, mutation.Value, nil)
+			case kv.MutationDelete:
+				err = target.Delete(key, nil)
+			case kv.MutationDeleteRange:
+				end = append(end[:len(prefix)], mutation.Value...)
+				err = target.DeleteRange(key, end, nil)
+			}
+			if err != nil {
+				return errors.Join(err, target.Close())
+			}
+		}
+	}
+	return errors.Join(target.Commit(pebble.NoSync), target.Close())
+}
+
+// Flush implements Store. Pebble retries a failed flush forever, so Flush also
+// returns on the first background error.
+func (s *pebbleStore) Flush() error {
+	flushed, err := s.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-s.failure.occurred:
+	}
+	return s.failure.getError()
+}
+
+// NewSnapshot implements Store.
+func (s *pebbleStore) NewSnapshot() kv.Snapshot {
+	return pebbleReader{s.database.NewSnapshot(), s.failure}
+}
+
+// pebbleReader adapts a database or one of its snapshots.
+type pebbleReader struct {
+	reader  pebble.Reader
+	failure *failure
+}
+
+// checkError reports corruption, whoever the caller is and whatever it does with the result.
+func (r pebbleReader) checkError(err error) error {
+	if err = classifyPebbleError(err); errors.Is(err, ErrCorrupt) {
+		r.failure.report(err)
+	}
+	return err
+}
+
+// Get implements kv.Reader. Most calls are for a new idempotency key, which is
+// absent. Pebble's own Get skips the last level's Bloom filters, and would read
+// a data block for each; an iterator can use them.
+func (r pebbleReader) Get(key []byte) ([]byte, error) {
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, r.checkError(err)
+	}
+	var value []byte
+	// With the default comparer, a key's prefix is the whole key.
+	if iterator.SeekPrefixGE(key) {
+		value = bytes.Clone(iterator.Value())
+	}
+	if err := iterator.Close(); err != nil {
+		return nil, r.checkError(err)
+	}
+	return value, nil
+}
+
+// Scan implements kv.Reader.
+func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return r.checkError(err)
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			break // Close returns the iterator's error.
+		}
+	}
+	return r.checkError(iterator.Close())
+}
+
+// Close implements kv.Snapshot.
+func (r pebbleReader) Close() error { return r.reader.Close() }
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("store event", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("store error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when a manifest write has failed.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("store failed: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	protocolMagic = 0x43524e53 // "SNRC"
+	// protocolVersion covers the framing and the content of all frames.
+	protocolVersion = 1
+)
+
+// errIncompatiblePeer prefixes handshake failures that need an operator.
+var errIncompatiblePeer = errors.New("incompatible peer")
+
+// GetCertificateName returns the DNS name that a node's certificate must contain.
+func GetCertificateName(node topology.NodeID) string {
+	return fmt.Sprintf("node-%d.sunreach.internal", node)
+}
+
+// hello is the first message in each direction. The acceptor sends its own
+// even if it rejects the dialer's, so that both sides can log the mismatch.
+type hello struct {
+	Magic   uint32
+	Version uint16
+	Epoch   int64
+	From    topology.NodeID
+	To      topology.NodeID
+	Class   Class
+}
+
+func (t *Transport) writeHello(writer io.Writer, to topology.NodeID, class Class) error {
+	return binary.Write(writer, binary.LittleEndian, hello{
+		Magic: protocolMagic, Version: protocolVersion, Epoch: t.epoch,
+		From: t.config.Node, To: to, Class: class,
+	})
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var message hello
+	err := binary.Read(reader, binary.LittleEndian, &message)
+	return message, err
+}
+
+func (t *Transport) validateHello(message hello) error {
+	switch {
+	case message.Magic != protocolMagic:
+		return fmt.Errorf("%w: magic=%#x is not the Sunreach peer protocol", errIncompatiblePeer, message.Magic)
+	case message.Version != protocolVersion:
+		return fmt.Errorf("%w: protocol version %d is not supported; this binary uses version %d",
+			errIncompatiblePeer, message.Version, protocolVersion)
+	case message.Epoch != t.epoch:
+		return fmt.Errorf("%w: epoch=%d differs from this world's epoch %d",
+			errIncompatiblePeer, message.Epoch, t.epoch)
+	case message.To != t.config.Node:
+		return fmt.Errorf("%w: destination node %d is not this node %d", errIncompatiblePeer, message.To, t.config.Node)
+	case message.Class > classSpare:
+		return fmt.Errorf("%w: class=%d is unknown", errIncompatiblePeer, message.Class)
+	}
+	return nil
+}
+
+// startHandshake sends the hello, or closes dialed. It does not wait for the
+// reply, so the first frames save a round trip. The handshake deadline stays set.
+// ctx has no effect on the hello, because the peer may write once it has that.
+func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remote *peer, class Class) error {
+	stopAbort := context.AfterFunc(ctx, dialed.abort)
+	err := dialed.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err == nil && t.config.TLS != nil && !dialed.hasSpareSession {
+		err = dialed.startClientTLS(t.config.TLS, GetCertificateName(remote.id))
+	}
+	if !stopAbort() {
+		err = ctx.Err()
+	}
+	if err == nil {
+		err = t.writeHello(dialed, remote.id, class)
+	}
+	if err != nil {
+		dialed.abort()
+	}
+	return err
+}
+
+// dialConnection makes one connection attempt, and waits for the end of the handshake.
+func (t *Transport) dialConnection(ctx context.Context, remote *peer, class Class) (*connection, error) {
+	dialed, err := t.connectSocket(ctx, remote)
+	if err == nil {
+		err = t.startHandshake(ctx, dialed, remote, class)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("dial node %d: %w", remote.id, err)
+	}
+	defer context.AfterFunc(ctx, dialed.abort)()
+	if err := t.readHelloReply(dialed, remote); err != nil {
+		dialed.abort()
+		return nil, fmt.Errorf("handshake with node %d: %w", remote.id, err)
+	}
+	return dialed, nil
+}
+
+// readHelloReply completes the dialer's side of the handshake.
+func (t *Transport) readHelloReply(current *connection, remote *peer) error {
+	message, err := readHello(current)
+	if err != nil {
+		return err
+	}
+	if message.From != remote.id {
+		return fmt.Errorf("%w: address %s belongs to node %d, expected node %d",
+			errIncompatiblePeer, remote.address, message.From, remote.id)
+	}
+	if err := t.validateHello(message); err != nil {
+		return err
+	}
+	current.isEstablished.Store(true)
+	return current.SetDeadline(time.Time{})
+}
+
+// acceptHandshake authenticates an accepted connection.
+func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
+	if err := current.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, 0, err
+	}
+	if t.config.TLS != nil {
+		if err := t.acceptSession(current); err != nil {
+			return nil, 0, err
+		}
+	}
+	message, err := readHello(current)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := t.validateHello(message); err != nil {
+		return nil, 0, errors.Join(err, t.writeHello(current, message.From, message.Class))
+	}
+	if err := current.verifyPeerName(GetCertificateName(message.From)); err != nil {
+		return nil, 0, fmt.Errorf("%w: %w", errIncompatiblePeer, err)
+	}
+	remote := t.findPeer(message.From)
+	if remote == nil {
+		return nil, 0, fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From)
+	}
+	if err := t.writeHello(current, message.From, message.Class); err != nil {
+		return nil, 0, err
+	}
+	current.isEstablished.Store(true)
+	return remote, message.Class, current.SetDeadline(time.Time{})
+}

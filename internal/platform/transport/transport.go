@@ -1,0 +1,227 @@
+// Package transport carries frames between nodes over TCP.
+//
+// Delivery is best effort: a frame may be dropped, and frames sent around a
+// redial may be reordered. Two nodes share one connection per class, which the
+// first to send dials. Frames flow both ways on it, so that TCP's acknowledgements
+// ride on the answers. An idle connection sends nothing.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// Class selects a connection, so that one kind of traffic does not queue behind another.
+type Class uint8
+
+const (
+	// ClassRaft carries replication traffic.
+	ClassRaft Class = iota
+	// ClassLive carries forwarded requests and latency-sensitive outbox lanes.
+	ClassLive
+	// ClassBulk carries snapshots and backlog.
+	ClassBulk
+
+	frameClassCount = 3
+	// classStream marks a connection opened by DialStream.
+	classStream Class = frameClassCount
+	// classSpare marks a connection that only prepares a spare session.
+	classSpare = classStream + 1
+)
+
+const (
+	// MaxFrameSizeBytes is the largest frame. Send drops a larger one.
+	MaxFrameSizeBytes = 64 << 20
+	// maxQueueSizeBytes bounds the unsent frames of one connection.
+	maxQueueSizeBytes = 64 << 20
+
+	// The intervals between the attempts of an unanswered dial. The one between
+	// regions bounds how long a healed link goes unnoticed.
+	localConnectInterval       = time.Second
+	interRegionConnectInterval = 100 * time.Millisecond
+
+	connectTimeout   = 1500 * time.Millisecond
+	handshakeTimeout = 3 * time.Second
+	minRedialDelay   = 20 * time.Millisecond
+	maxRedialDelay   = time.Second
+	// warningInterval limits the log lines of a failure that repeats on each redial.
+	warningInterval = 10 * time.Second
+)
+
+// Handler receives a Transport's events, concurrently from several goroutines.
+type Handler interface {
+	// OnFrame takes ownership of frame. It may block for backpressure, but it
+	// must return for Close to complete.
+	OnFrame(from topology.NodeID, class Class, frame []byte)
+	// OnConnectionReset reports that node refused a connection, which is tried at
+	// once when an established one closes. A timeout is not reported.
+	OnConnectionReset(node topology.NodeID)
+	// OnPathRestored reports that node has answered a connection attempt after it
+	// left an earlier one unanswered. Frames sent from now on use the new connection.
+	OnPathRestored(node topology.NodeID, class Class)
+}
+
+// Config configures a Transport.
+type Config struct {
+	Node  topology.NodeID
+	World *topology.World
+	// Listener accepts connections from peers. The Transport closes it.
+	Listener net.Listener
+	Proxy    Proxy
+	// TLS has this node's certificate and the world's authority, in both
+	// RootCAs and ClientCAs. Nil means plaintext.
+	TLS     *tls.Config
+	Handler Handler
+	Logger  *slog.Logger
+}
+
+// Statistics are counters since the Transport started, and the current queue size.
+type Statistics struct {
+	SentBytes         uint64
+	ReceivedBytes     uint64
+	DroppedFrameCount uint64
+	QueuedBytes       int64
+}
+
+// Transport is one node's endpoint. It is safe for concurrent use.
+type Transport struct {
+	config     Config
+	epoch      int64
+	context    context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	streams    *streamListener
+
+	handshakeWarnings rate.Sometimes
+
+	// peers is replaced, never changed, so that Send takes no shared lock.
+	peers atomic.Pointer[map[topology.NodeID]*peer]
+	// mutex orders SetWorld, Close and the start of goroutines.
+	mutex sync.Mutex
+
+	sentBytes         atomic.Uint64
+	receivedBytes     atomic.Uint64
+	droppedFrameCount atomic.Uint64
+	queuedBytes       atomic.Int64
+}
+
+// peer is the state for one remote node at one address.
+type peer struct {
+	id                topology.NodeID
+	address           string
+	hasProxy          bool
+	keepsSpareSession bool
+	connectInterval   time.Duration
+	// context ends when the node leaves the world or the Transport closes.
+	context context.Context
+	cancel  context.CancelFunc
+	links   [frameClassCount]link
+	spares  spareSessions
+}
+
+// New returns a Transport that is accepting connections.
+func New(config Config) *Transport {
+	t := &Transport{config: config, epoch: config.World.Epoch, streams: newStreamListener(config.Listener.Addr())}
+	t.handshakeWarnings.Interval = warningInterval
+	t.context, t.cancel = context.WithCancel(context.Background())
+	t.peers.Store(&map[topology.NodeID]*peer{})
+	t.SetWorld(config.World)
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.monitorLinks)
+	return t
+}
+
+// SetWorld replaces the set of peers. Connections with removed nodes are closed.
+func (t *Transport) SetWorld(world *topology.World) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previousPeers := *t.peers.Load()
+	peers := map[topology.NodeID]*peer{}
+	_, ownCell := world.FindNode(t.config.Node)
+	for _, cell := range world.Cells {
+		isRemoteRegion := ownCell == nil || cell.Region != ownCell.Region
+		for _, node := range cell.Nodes {
+			if previous := previousPeers[node.ID]; previous != nil && previous.address == node.PeerAddress {
+				peers[node.ID] = previous
+			} else {
+				peers[node.ID] = t.newPeer(node, isRemoteRegion)
+			}
+		}
+	}
+	t.peers.Store(&peers)
+	for id, previous := range previousPeers {
+		if peers[id] != previous {
+			previous.cancel()
+		}
+	}
+}
+
+func (t *Transport) newPeer(node topology.Node, isRemoteRegion bool) *peer {
+	proxy := t.config.Proxy
+	remote := &peer{
+		id: node.ID, address: node.PeerAddress, connectInterval: localConnectInterval,
+		hasProxy: proxy.Address != "" && (isRemoteRegion || proxy.IncludeOwnRegion),
+	}
+	if isRemoteRegion {
+		remote.connectInterval, remote.keepsSpareSession = interRegionConnectInterval, t.config.TLS != nil
+	}
+	remote.context, remote.cancel = context.WithCancel(t.context)
+	for class := range remote.links {
+		remote.links[class].initialize(t, remote, Class(class))
+	}
+	return remote
+}
+
+func (t *Transport) findPeer(id topology.NodeID) *peer { return (*t.peers.Load())[id] }
+
+// Send queues frame, which the caller must not change afterwards. It never
+// blocks. It drops the frame if the node is unknown or the queue is full.
+func (t *Transport) Send(to topology.NodeID, class Class, frame []byte) {
+	remote := t.findPeer(to)
+	if len(frame) > MaxFrameSizeBytes {
+		t.config.Logger.Error("frame exceeds the size limit", "peer", to, "size_bytes", len(frame))
+	} else if remote != nil && remote.links[class].enqueueFrame(frame) {
+		return
+	}
+	t.droppedFrameCount.Add(1)
+}
+
+// GetStatistics returns the current counters.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{
+		SentBytes: t.sentBytes.Load(), ReceivedBytes: t.receivedBytes.Load(),
+		DroppedFrameCount: t.droppedFrameCount.Load(), QueuedBytes: t.queuedBytes.Load(),
+	}
+}
+
+// startGoroutine runs function unless the Transport is closed.
+func (t *Transport) startGoroutine(function func()) (isStarted bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isStarted = t.context.Err() == nil; isStarted {
+		t.goroutines.Go(function)
+	}
+	return isStarted
+}
+
+// Close closes the listener and all frame connections, and waits for running
+// Handler calls. Queued frames are dropped. Streams belong to their users.
+func (t *Transport) Close() error {
+	// The listener closes first, so that a peer's redial is refused.
+	err := t.config.Listener.Close()
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	_ = t.streams.Close()
+	t.goroutines.Wait()
+	return err
+}

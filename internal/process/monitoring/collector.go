@@ -1,0 +1,161 @@
+package monitoring
+
+import (
+	"context"
+	"maps"
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+)
+
+// NodeStatus has four latency buckets per power of two microseconds. The
+// metric keeps every second bound from 0.26 ms to 4.2 s.
+const (
+	bucketsPerOctave = 4
+	firstBucketIndex = 8 * bucketsPerOctave
+	lastBucketIndex  = 22 * bucketsPerOctave
+	bucketIndexStep  = 2
+)
+
+// collector's labels are regions, lanes, result codes and the node's own
+// shards. A player, listing or asset is never a label.
+type collector struct{ source Source }
+
+// Describe sends nothing, which makes the collector unchecked: its series change when shards move.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	status, err := getStatus(context.Background(), c.source)
+	if err != nil {
+		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	metrics := metricWriter{output: output}
+	metrics.writeNode(status)
+	layout := c.source.GetWorld().Regions
+	for _, replica := range status.Replicas {
+		metrics.withLabel("shard", layout.FormatShard(topology.ShardID(replica.Shard))).writeReplica(replica)
+	}
+}
+
+type metricWriter struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (w metricWriter) withLabel(name, value string) metricWriter {
+	labels := prometheus.Labels{name: value}
+	maps.Copy(labels, w.labels)
+	return metricWriter{output: w.output, labels: labels}
+}
+
+func (w metricWriter) describeMetric(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("sunreach_"+name, help, nil, w.labels)
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64) {
+	w.output <- prometheus.MustNewConstMetric(w.describeMetric(name, help), prometheus.GaugeValue, value)
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value)
+}
+
+func (w metricWriter) writeCounter(name, help string, value uint64) {
+	w.output <- prometheus.MustNewConstMetric(w.describeMetric(name, help), prometheus.CounterValue, float64(value))
+}
+
+func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
+	w.withLabel("node", status.Name).withLabel("region", status.Region).withLabel("cell", status.Cell).
+		withLabel("version", status.Version).writeGauge("node_info", "The node's identity.", 1)
+	w.writeGauge("topology_version", "The version of the node's topology.", float64(status.TopologyVersion))
+	w.writeFlag("draining", "1 while the node shuts down.", status.Draining)
+	w.writeCounter("reads_total", "Reads received from clients.", status.ReadCount)
+	w.writeCounter("forwarded_total", "Requests forwarded to another node.", status.ForwardedCount)
+	w.writeCounter("node_shed_total", "Requests refused before decoding, because the node was over capacity.", status.ShedRequestCount)
+	w.writeGauge("queue_delay_seconds", "How long requests have recently waited for the event loop.", status.QueueDelayMs/1e3)
+	w.writeCounter("cycles_total", "Cycles of the event loop.", status.CycleCount)
+	w.writeGauge("open_requests", "Requests accepted and not yet answered.", float64(status.OpenCallCount))
+	w.writeGauge("clock_offset_seconds", "The node's wall clock minus that of its cell's majority.", status.ClockOffsetMs/1e3)
+	w.writeFlag("clock_skewed", "1 while the node's clock keeps it from leading.", status.ClockSkewed)
+	w.writeFlag("disk_stalled", "1 while the node's disk keeps it from leading.", status.DiskStalled)
+	w.writeFlag("node_slow", "1 while the node is slower than its cell, which keeps it from leading.", status.Slow)
+	w.writeCounter("log_writes_total", "Writes to the Raft log.", status.LogWriteCount)
+	w.writeCounter("log_bytes_total", "Bytes written to the Raft log.", status.LogBytes)
+	w.writeCounter("checkpoint_bytes_total", "Bytes written by checkpoints.", status.CheckpointBytes)
+	w.writeCounter("elections_total", "Elections on this node.", status.ElectionCount)
+	w.writeCounter("snapshots_total", "Snapshot transfers on this node.", status.SnapshotCount)
+	w.writeCounter("peer_sent_bytes_total", "Frame bytes sent to other nodes.", status.PeerSentBytes)
+	w.writeCounter("peer_received_bytes_total", "Frame bytes received from other nodes.", status.PeerReceivedBytes)
+	w.writeGauge("peer_queued_bytes", "Frame bytes in send queues.", float64(status.PeerQueuedBytes))
+	w.writeCounter("peer_dropped_frames_total", "Frames dropped from a send queue.", status.DroppedFrameCount)
+	for _, count := range status.WriteCounts {
+		w.withLabel("code", count.Code).writeCounter("writes_total", "Writes received from clients, by result code.", count.Count)
+	}
+	for _, link := range status.Links {
+		labeled := w.withLabel("destination", link.Region)
+		labeled.writeFlag("link_reachable", "1 if the destination region is reachable in both directions.", link.Reachable)
+		labeled.writeGauge("link_round_trip_seconds", "The round trip to the destination region.", link.RoundTripMs/1e3)
+	}
+	w.writeGauge("indexed_listings", "Open listings in the node's search index.", float64(status.IndexedListingCount))
+	for _, feed := range status.Feeds {
+		labeled := w.withLabel("source", feed.Region)
+		labeled.writeFlag("feed_loaded", "1 if the search index has all shards of the source region.", feed.Loaded)
+		labeled.writeGauge("feed_lag_seconds", "The age of the search index's data from the source region.", feed.LagMs/1e3)
+	}
+	w.writeLatency(status.WriteLatencyBuckets)
+}
+
+func (w metricWriter) writeLatency(counts []uint64) {
+	var totalCount uint64
+	var sumSeconds float64
+	buckets := map[float64]uint64{}
+	for index := range max(len(counts), lastBucketIndex+1) {
+		boundSeconds := math.Exp2(float64(index)/bucketsPerOctave) / 1e6
+		if index < len(counts) {
+			totalCount += counts[index]
+			sumSeconds += float64(counts[index]) * boundSeconds
+		}
+		if index >= firstBucketIndex && index <= lastBucketIndex && index%bucketIndexStep == 0 {
+			buckets[boundSeconds] = totalCount
+		}
+	}
+	description := w.describeMetric("write_duration_seconds",
+		"Latency of writes that did not wait for another shard. The sum is an upper bound, within 19%.")
+	w.output <- prometheus.MustNewConstHistogram(description, totalCount, sumSeconds, buckets)
+}
+
+func (w metricWriter) writeReplica(replica *sunreachv1.ReplicaStatus) {
+	w.writeFlag("replica_leader", "1 if this replica leads its shard.", replica.State == admin.StateLeader)
+	w.writeFlag("replica_ready", "1 if this replica is a caught-up voter with a leader.", replica.Ready)
+	w.writeFlag("replica_blocked", "1 if safety keeps this replica from voting.", replica.BlockedReason != "")
+	w.writeGauge("replica_term", "The Raft term.", float64(replica.Term))
+	w.writeGauge("replica_commit_index", "The last committed log index.", float64(replica.CommitIndex))
+	w.writeGauge("replica_applied_index", "The last applied log index.", float64(replica.AppliedIndex))
+	w.writeGauge("replica_checkpoint_index", "The log index of the last checkpoint.", float64(replica.CheckpointIndex))
+	w.writeGauge("queued_commands", "Commands that wait for admission.", float64(replica.QueuedCommandCount))
+	w.writeCounter("shed_total", "Commands refused as overloaded.", replica.ShedCount)
+	w.writeGauge("unbalanced_assets", "Assets whose running totals violate conservation.", float64(len(admin.ListUnbalancedAssets(replica))))
+	hottestRate := 0.0
+	for _, key := range replica.HotKeys {
+		hottestRate = max(hottestRate, key.RequestsPerSecond)
+	}
+	w.writeGauge("hottest_key_requests_per_second", "The request rate of the shard's busiest key.", hottestRate)
+	if replica.State != admin.StateLeader {
+		return
+	}
+	for _, outbox := range replica.Outbox {
+		for lane, count := range map[string]uint64{"market": outbox.MarketCount, "transfer": outbox.TransferCount, "backlog": outbox.BacklogCount} {
+			w.withLabel("destination", outbox.Region).withLabel("lane", lane).
+				writeGauge("outbox_messages", "Unacknowledged messages, reported by the shard's leader.", float64(count))
+		}
+	}
+}

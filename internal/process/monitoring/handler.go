@@ -1,0 +1,98 @@
+// Package monitoring serves a node's Prometheus metrics, health checks and
+// profiles. The metrics derive from the node's status at scrape time, so they
+// add no work to the request path.
+package monitoring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	statusTimeout            = 5 * time.Second
+	maxConcurrentScrapeCount = 4
+)
+
+// Source is the node.
+type Source interface {
+	// GetStatus fails if the node's event loop does not answer before ctx ends.
+	GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error)
+	GetWorld() *topology.World
+}
+
+// StartServer serves newHandler on address until the server is closed.
+func StartServer(address string, source Source) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen.monitoring_address: %w", err)
+	}
+	server := &http.Server{Handler: newHandler(source), ReadHeaderTimeout: statusTimeout, IdleTimeout: 5 * time.Minute}
+	go func() { _ = server.Serve(listener) }() // Serve retries failed accepts and returns on Close.
+	return server, nil
+}
+
+// newHandler returns the handler of /metrics, /healthz, /readyz and /debug/pprof/.
+func newHandler(source Source) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{source}, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapeCount}))
+	mux.Handle("GET /healthz", newCheckHandler(source, func(*sunreachv1.NodeStatus) error { return nil }))
+	mux.Handle("GET /readyz", newCheckHandler(source, func(status *sunreachv1.NodeStatus) error {
+		return checkReadiness(source.GetWorld(), status)
+	}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func getStatus(ctx context.Context, source Source) (*sunreachv1.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return source.GetStatus(ctx)
+}
+
+func newCheckHandler(source Source, check func(*sunreachv1.NodeStatus) error) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		status, err := getStatus(request.Context(), source)
+		if err == nil {
+			err = check(status)
+		}
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	}
+}
+
+// checkReadiness ignores links, because an isolated region keeps serving its own players.
+func checkReadiness(world *topology.World, status *sunreachv1.NodeStatus) error {
+	if status.Draining {
+		return errors.New("the node is shutting down")
+	}
+	if self, _ := world.FindNode(topology.NodeID(status.NodeId)); self == nil {
+		return fmt.Errorf("node %d is not in topology version %d", status.NodeId, world.Version)
+	}
+	for _, replica := range status.Replicas {
+		if !replica.Ready {
+			return fmt.Errorf("shard %s is in state %s with leader %d",
+				world.Regions.FormatShard(topology.ShardID(replica.Shard)), replica.State, replica.LeaderNodeId)
+		}
+	}
+	return nil
+}

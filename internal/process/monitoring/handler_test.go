@@ -1,0 +1,113 @@
+package monitoring
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// fixedSource is a node whose event loop is stalled if status is nil.
+type fixedSource struct{ status *sunreachv1.NodeStatus }
+
+func (s fixedSource) GetStatus(context.Context) (*sunreachv1.NodeStatus, error) {
+	if s.status == nil {
+		return nil, context.DeadlineExceeded
+	}
+	return s.status, nil
+}
+
+func (fixedSource) GetWorld() *topology.World {
+	return &topology.World{
+		Regions: topology.Layout{{Name: "europe", ShardCount: 2}},
+		Cells:   []topology.Cell{{Nodes: []topology.Node{{ID: 1}}}},
+	}
+}
+
+func createStatus() *sunreachv1.NodeStatus {
+	latencyCounts := make([]uint64, 100)
+	latencyCounts[40], latencyCounts[41], latencyCounts[99] = 5, 2, 1
+	return &sunreachv1.NodeStatus{
+		NodeId: 1, Slow: true, WriteLatencyBuckets: latencyCounts,
+		WriteCounts: []*sunreachv1.CodeCount{{Code: "ok", Count: 8}},
+		Links:       []*sunreachv1.LinkStatus{{Region: "oceania"}},
+		Replicas: []*sunreachv1.ReplicaStatus{{
+			Shard: 1, State: "leader", Ready: true, Outbox: []*sunreachv1.OutboxStatus{{Region: "oceania", BacklogCount: 7}},
+			Totals: []*sunreachv1.AssetTotals{{Asset: "gold", Minted: "5", Sunk: "0", Sent: "0", Received: "0", Held: "6"}},
+		}},
+	}
+}
+
+func sendRequest(status *sunreachv1.NodeStatus, path string) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	newHandler(fixedSource{status}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+	return response
+}
+
+func TestMetricsReflectStatus(t *testing.T) {
+	metrics := sendRequest(createStatus(), "/metrics").Body.String()
+	for _, line := range []string{
+		`sunreach_writes_total{code="ok"} 8`,
+		`sunreach_node_slow 1`,
+		`sunreach_link_reachable{destination="oceania"} 0`,
+		`sunreach_outbox_messages{destination="oceania",lane="backlog",shard="europe/1"} 7`,
+		`sunreach_unbalanced_assets{shard="europe/1"} 1`,
+		`sunreach_write_duration_seconds_bucket{le="0.001024"} 5`,
+		`sunreach_write_duration_seconds_bucket{le="4.194304"} 7`,
+		`sunreach_write_duration_seconds_count 8`,
+	} {
+		if !strings.Contains(metrics, line+"\n") {
+			t.Errorf("the metrics lack %s", line)
+		}
+	}
+}
+
+func TestHealthAndReadiness(t *testing.T) {
+	quarantined, draining, removed := createStatus(), createStatus(), createStatus()
+	quarantined.Replicas[0].Ready, draining.Draining, removed.NodeId = false, true, 2
+	for name, test := range map[string]struct {
+		status            *sunreachv1.NodeStatus
+		health, readiness int
+	}{
+		"isolated region": {createStatus(), 200, 200}, "quarantined": {quarantined, 200, 503},
+		"draining": {draining, 200, 503}, "removed": {removed, 200, 503}, "stalled": {nil, 503, 503},
+	} {
+		health, readiness := sendRequest(test.status, "/healthz").Code, sendRequest(test.status, "/readyz").Code
+		if health != test.health || readiness != test.readiness {
+			t.Errorf("%s: health = %d, readiness = %d, expected %d and %d", name, health, readiness, test.health, test.readiness)
+		}
+	}
+}
+
+func readRepositoryFile(t *testing.T, path string) string {
+	content, err := os.ReadFile("../../../" + path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func TestAlertsUseExistingMetricsAndHaveRunbooks(t *testing.T) {
+	rules, manual := readRepositoryFile(t, "deploy/alerts.yml"), readRepositoryFile(t, "docs/operations.md")
+	metrics := sendRequest(createStatus(), "/metrics").Body.String()
+	for _, name := range regexp.MustCompile(`sunreach_\w+`).FindAllString(rules+manual, -1) {
+		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `\b`).MatchString(metrics) {
+			t.Errorf("metric %s does not exist", name)
+		}
+	}
+	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1)
+	for _, alert := range alerts {
+		if !strings.Contains(manual, "### "+alert[1]+"\n") {
+			t.Errorf("alert %s has no runbook", alert[1])
+		}
+	}
+	if len(alerts) == 0 {
+		t.Error("no alert was found")
+	}
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/process/version"
+)
+
+// Submit starts calls. It does not retain the slice.
+func (n *Node) Submit(calls []*shard.Call) { n.loop.submit(calls) }
+
+// GetQueueDelay returns how long inputs have recently waited for the event loop.
+func (n *Node) GetQueueDelay() time.Duration { return time.Duration(n.loop.queueDelay.Load()) }
+
+// GetWorld returns the current topology.
+func (n *Node) GetWorld() *topology.World { return n.world.Load() }
+
+// GetCatalog returns the latest catalog of the local replicas, or nil if none is loaded.
+func (n *Node) GetCatalog() *catalog.Catalog { return n.catalog.Load() }
+
+// GetLeader returns the presumed leader of a shard, or zero.
+func (n *Node) GetLeader(id topology.ShardID) topology.NodeID {
+	return topology.NodeID(n.leaders[id.Region()][id.Index()].Load())
+}
+
+// GetStatus describes the node.
+func (n *Node) GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error) {
+	var status *sunreachv1.NodeStatus
+	if err := n.loop.execute(ctx, func() { status = n.loop.engine.GetStatus() }); err != nil {
+		return nil, err
+	}
+	status.Version, status.StartedAt = version.Get(), n.startedAt.UnixMicro()
+	for _, replica := range status.Replicas {
+		replica.Ready = replica.Ready && n.isStoreTrusted.Load()
+	}
+	statistics := n.transport.GetStatistics()
+	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
+	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)
+	status.ShedRequestCount, status.QueueDelayMs = n.apiServer.GetShedCount(), n.GetQueueDelay().Seconds()*1000
+	n.derived.AddStatus(status)
+	return status, addProcessUsage(status)
+}
+
+// InspectShard calls inspect on the event loop with the local replica's state,
+// which it must not change or retain, and the index of its last entry.
+func (n *Node) InspectShard(ctx context.Context, id topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error {
+	return n.executeWithError(ctx, func() error {
+		state := n.loop.engine.GetState(id)
+		if state == nil {
+			return fmt.Errorf("shard=%v: %w", id, replication.ErrNoReplica)
+		}
+		inspect(state, n.loop.engine.Host().GetGroupStatus(id).AppliedIndex)
+		return nil
+	})
+}
+
+// CaptureShard returns the local replica's records and applied index at cut.
+func (n *Node) CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error) {
+	type capture struct {
+		snapshot kv.Snapshot
+		index    uint64
+		err      error
+	}
+	captured := make(chan capture)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.loop.post(func() {
+		n.loop.engine.CaptureShard(id, cut, func(snapshot kv.Snapshot, index uint64, err error) {
+			select {
+			case captured <- capture{snapshot, index, err}:
+			case <-ctx.Done():
+				if err == nil {
+					snapshot.Close()
+				}
+			}
+		})
+	})
+	select {
+	case result := <-captured:
+		return result.snapshot, result.index, result.err
+	case <-ctx.Done():
+		return nil, 0, ctx.Err()
+	case <-n.loop.stopped:
+		return nil, 0, ErrStopped
+	}
+}
+
+// OverrideQuarantine makes the local replica trust its disk without its peers.
+func (n *Node) OverrideQuarantine(ctx context.Context, id topology.ShardID) error {
+	return n.executeWithError(ctx, func() error { return n.loop.engine.Host().OverrideQuarantine(id) })
+}
+
+// UpdateWorld publishes the successor of the current topology.
+func (n *Node) UpdateWorld(world *topology.World) error {
+	return n.executeWithError(context.Background(), func() error {
+		if reflect.DeepEqual(world, n.GetWorld()) {
+			return nil // Gossip was faster than the caller.
+		}
+		if err := n.GetWorld().ValidateSuccessor(world); err != nil {
+			return err
+		}
+		n.loop.engine.PublishWorld(world)
+		return nil
+	})
+}
+
+func (n *Node) executeWithError(ctx context.Context, task func() error) error {
+	var taskError error
+	if err := n.loop.execute(ctx, func() { taskError = task() }); err != nil {
+		return err
+	}
+	return taskError
+}
+
+// installWorld runs on the event loop when the Engine adopts a topology. A node
+// that fails to save it learns it again by gossip after a restart.
+func (n *Node) installWorld(world *topology.World) {
+	n.world.Store(world)
+	n.transport.SetWorld(world)
+	n.workers.Run(executor.QueueStore, func() {
+		if err := topology.SaveWorld(n.config.WorldFile, world); err != nil {
+			n.logger.Error("could not save the topology", "error", err)
+		}
+	}, func() {})
+}
+
+// installCatalog ignores the catalog of a replica that lags behind another.
+// Updates never remove an asset.
+func (n *Node) installCatalog(next *catalog.Catalog) {
+	if current := n.GetCatalog(); current == nil || len(next.ListAssets()) >= len(current.ListAssets()) {
+		n.catalog.Store(next)
+	}
+}

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/service/feed"
+)
+
+// GetUnreachableRegions returns the regions that the node could not reach in its last cycle.
+func (n *Node) GetUnreachableRegions() topology.RegionSet {
+	return topology.RegionSet(n.loop.unreachable.Load())
+}
+
+// startFeeds runs the derived data's feeds, and returns a function that stops them.
+func (n *Node) startFeeds() (stop func()) {
+	return n.derived.Start(feed.Config{
+		Node: n.config.NodeID, GetWorld: n.GetWorld, GetUnreachableRegions: n.GetUnreachableRegions,
+		Dial: n.transport.DialStream, Listener: n.transport.StreamListener(), Logger: n.logger,
+	})
+}

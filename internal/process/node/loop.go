@@ -1,0 +1,234 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/process/parallelism"
+)
+
+// maxQueuedFrameBytes is where live and bulk connections stop being read until
+// the next cycle. Raft frames are bounded by Raft's own flow control.
+const maxQueuedFrameBytes = 32 << 20
+
+// slowCycleDuration is the length of a cycle that is worth a log line.
+const slowCycleDuration = 50 * time.Millisecond
+
+const (
+	// queueDelayTimeConstant is that of the moving average of the queue delay.
+	queueDelayTimeConstant = 50 * time.Millisecond
+	// maxQueueDelaySample limits how long one stall raises that average.
+	maxQueueDelaySample = 100 * time.Millisecond
+)
+
+// ErrStopped means that the node's event loop has ended.
+var ErrStopped = errors.New("the node has stopped")
+
+type receivedFrame struct {
+	from  topology.NodeID
+	class transport.Class
+	data  []byte
+}
+
+// inputs is what other goroutines have queued for the next cycle.
+type inputs struct {
+	calls []*shard.Call
+	// firstQueuedAt is when the first input was queued, or zero.
+	firstQueuedAt time.Time
+	frames        []receivedFrame
+	frameBytes    int
+	tasks         []func()
+}
+
+func (i *inputs) isEmpty() bool { return len(i.calls)+len(i.frames)+len(i.tasks) == 0 }
+
+func (i *inputs) reset() {
+	clear(i.calls)
+	clear(i.frames)
+	clear(i.tasks)
+	*i = inputs{calls: i.calls[:0], frames: i.frames[:0], tasks: i.tasks[:0]}
+}
+
+// eventLoop drives a shard.Engine with real time and queued inputs. A wake-up
+// costs more than tens of requests, so inputs that only the next commit round
+// can use do not cause one while the Engine is batching.
+type eventLoop struct {
+	engine *shard.Engine
+	wake   chan struct{}
+	// stopped is closed by stop.
+	stopped chan struct{}
+	// unreachable is a topology.RegionSet, copied from the Engine in each cycle.
+	unreachable atomic.Uint32
+	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited.
+	queueDelay     atomic.Int64
+	cycleStartedAt time.Time
+
+	mutex      sync.Mutex
+	hasSpace   sync.Cond
+	queued     inputs
+	isSleeping bool
+	isBatching bool
+	isStopped  bool
+}
+
+func newEventLoop() *eventLoop {
+	l := &eventLoop{wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l.hasSpace.L = &l.mutex
+	return l
+}
+
+// run runs cycles until ctx is done. Calls that are then unanswered never complete.
+func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, logger *slog.Logger) {
+	startedAt := time.Now()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var current inputs
+	var deadline time.Duration
+	slowCycleWarnings := rate.Sometimes{Interval: time.Second}
+	for ctx.Err() == nil {
+		l.mutex.Lock()
+		current, l.queued, l.isSleeping = l.queued, current, false
+		l.mutex.Unlock()
+		l.hasSpace.Broadcast()
+
+		now := time.Now()
+		l.recordQueueDelay(&current, now)
+		l.engine.Advance(now.Sub(startedAt), hlc.FromTime(now))
+		for _, frame := range current.frames {
+			l.engine.Receive(frame.from, frame.class, frame.data)
+		}
+		for _, task := range current.tasks {
+			task()
+		}
+		l.engine.Submit(current.calls)
+		l.engine.Flush()
+		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
+		if duration := time.Since(now); duration > slowCycleDuration {
+			slowCycleWarnings.Do(func() {
+				logger.Warn("slow event loop cycle", "duration", duration.String(), "call_count", len(current.calls), "frame_bytes", current.frameBytes)
+			})
+		}
+		current.reset()
+
+		endedAt := time.Now()
+		governor.ObserveCycle(endedAt, endedAt.Sub(startedAt)-min(deadline, now.Sub(startedAt)))
+		deadline = max(l.engine.GetNextDeadline(), endedAt.Sub(startedAt))
+		if timeout := deadline - time.Since(startedAt); timeout > 0 && l.beginSleep() {
+			timer.Reset(timeout)
+			select {
+			case <-l.wake:
+			case <-timer.C:
+			}
+		}
+	}
+}
+
+func (l *eventLoop) recordQueueDelay(current *inputs, now time.Time) {
+	var sample time.Duration
+	if !current.firstQueuedAt.IsZero() {
+		sample = min(now.Sub(current.firstQueuedAt), maxQueueDelaySample)
+	}
+	weight := min(1, float64(now.Sub(l.cycleStartedAt))/float64(queueDelayTimeConstant))
+	l.cycleStartedAt = now
+	l.queueDelay.Add(int64(weight * float64(int64(sample)-l.queueDelay.Load())))
+}
+
+func (l *eventLoop) beginSleep() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSleeping, l.isBatching = l.queued.isEmpty(), l.engine.IsBatching()
+	return l.isSleeping
+}
+
+// stop releases the goroutines that wait for a cycle, once none will run.
+func (l *eventLoop) stop() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isStopped {
+		l.isStopped = true
+		l.hasSpace.Broadcast()
+		close(l.stopped)
+	}
+}
+
+// unlockAndWake releases the mutex after an input was queued.
+func (l *eventLoop) unlockAndWake(isUrgent bool) {
+	if l.queued.firstQueuedAt.IsZero() {
+		l.queued.firstQueuedAt = time.Now()
+	}
+	needsWake := l.isSleeping && (isUrgent || !l.isBatching)
+	l.isSleeping = l.isSleeping && !needsWake
+	l.mutex.Unlock()
+	if needsWake {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (l *eventLoop) submit(calls []*shard.Call) {
+	l.mutex.Lock()
+	l.queued.calls = append(l.queued.calls, calls...)
+	l.unlockAndWake(false)
+}
+
+// post runs task in the next cycle.
+func (l *eventLoop) post(task func()) {
+	l.mutex.Lock()
+	l.queued.tasks = append(l.queued.tasks, task)
+	l.unlockAndWake(true)
+}
+
+// execute runs task in the next cycle and waits for it. When it returns an
+// error, task has not run and never will.
+func (l *eventLoop) execute(ctx context.Context, task func()) error {
+	var once sync.Once
+	finished := make(chan struct{})
+	l.post(func() {
+		once.Do(func() {
+			task()
+			close(finished)
+		})
+	})
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	case <-l.stopped:
+	}
+	var err error
+	once.Do(func() { err = cmp.Or(ctx.Err(), ErrStopped) })
+	return err
+}
+
+// OnFrame implements transport.Handler.
+func (l *eventLoop) OnFrame(from topology.NodeID, class transport.Class, frame []byte) {
+	l.mutex.Lock()
+	for class != transport.ClassRaft && l.queued.frameBytes >= maxQueuedFrameBytes && !l.isStopped {
+		l.hasSpace.Wait()
+	}
+	l.queued.frames = append(l.queued.frames, receivedFrame{from, class, frame})
+	l.queued.frameBytes += len(frame)
+	l.unlockAndWake(class == transport.ClassRaft)
+}
+
+// OnConnectionReset implements transport.Handler.
+func (l *eventLoop) OnConnectionReset(node topology.NodeID) {
+	l.post(func() { l.engine.OnConnectionReset(node) })
+}
+
+// OnPathRestored implements transport.Handler.
+func (l *eventLoop) OnPathRestored(node topology.NodeID, class transport.Class) {
+	l.post(func() { l.engine.OnPathRestored(node, class) })
+}

@@ -1,0 +1,211 @@
+// Package node wires one server process together: storage, transport, the
+// event loop that drives a shard.Engine, and the client API.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/cputime"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+	"github.com/sulvane/sunreach/internal/process/monitoring"
+	"github.com/sulvane/sunreach/internal/process/parallelism"
+	"github.com/sulvane/sunreach/internal/service/derived"
+	"github.com/sulvane/sunreach/internal/service/server"
+)
+
+const (
+	handoverTimeout = 5 * time.Second
+	shutdownTimeout = 10 * time.Second
+)
+
+// Node is a running server. Its exported methods are safe for concurrent use.
+type Node struct {
+	apiServer *server.Server
+	config    Config
+	logger    *slog.Logger
+	startedAt time.Time
+	loop      *eventLoop
+	workers   *workerPool
+	transport *transport.Transport
+	derived   *derived.Service
+
+	// isStoreTrusted is set by startScrubbing.
+	isStoreTrusted atomic.Bool
+
+	// Copies of the Engine's state, for other goroutines.
+	world   atomic.Pointer[topology.World]
+	catalog atomic.Pointer[catalog.Catalog]
+	// leaders is indexed by region and shard index.
+	leaders [][]atomic.Uint32
+}
+
+// Bootstrap writes the data directory of a node of a new world.
+func Bootstrap(config Config, world *topology.World, initialCatalog *catalog.Catalog) error {
+	return BootstrapFrom(config, world, shard.NewGenesisSource(world.Regions, initialCatalog))
+}
+
+// BootstrapFrom is Bootstrap with the shards' initial records taken from source.
+func BootstrapFrom(config Config, world *topology.World, source replication.ShardSource) error {
+	// The directory is copied to its machine, so it omits the preallocation of
+	// the first log segment, which grows to its usual size instead.
+	const initialSegmentSizeBytes = 64 << 10
+	disk, err := storage.Open(config.DataDirectory, storage.Options{Log: wal.Options{SegmentSizeBytes: initialSegmentSizeBytes}})
+	if err != nil {
+		return err
+	}
+	return errors.Join(replication.Bootstrap(disk.Log, disk.Store, config.NodeID, world, source), disk.Close())
+}
+
+// Run serves until ctx is done, and then hands its leaderships over and answers
+// the requests that it has accepted. It returns early only with an error.
+func Run(ctx context.Context, config Config) error {
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.NodeID)
+	governor := parallelism.StartGovernor(ctx, cputime.GetProcessTime)
+	for {
+		err := runOnce(ctx, config, governor, logger)
+		if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
+			return err
+		}
+		logger.Error("restarting to rebuild corrupt data from the cell", "error", err)
+	}
+}
+
+func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger) error {
+	world, err := config.LoadWorld()
+	if err != nil {
+		return err
+	}
+	credentials, err := config.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	loopContext, stopLoop := context.WithCancelCause(context.Background())
+	defer stopLoop(nil)
+	disk, err := storage.Open(config.DataDirectory, storage.Options{Logger: logger, OnFailure: stopLoop})
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+
+	addresses := config.ResolveListenAddresses(world)
+	var listeners [3]net.Listener
+	for index, address := range [...]string{addresses.PeerAddress, addresses.GRPCAddress, addresses.HTTPAddress} {
+		if listeners[index], err = net.Listen("tcp", address); err != nil {
+			return err
+		}
+		defer listeners[index].Close()
+	}
+
+	n := newNode(config, world, logger)
+	n.transport = transport.New(transport.Config{
+		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
+		Handler: n.loop, Logger: logger,
+	})
+	defer n.transport.Close()
+	defer n.loop.stop()
+	apiServer := server.New(server.Config{
+		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
+		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond,
+	})
+	n.apiServer = apiServer
+	n.registerHistory(apiServer)
+	apiServer.RegisterMarket(n.derived)
+	if n.loop.engine, err = n.newEngine(disk, stopLoop, []shard.Observer{n.derived}); err != nil {
+		n.workers.close()
+		return err
+	}
+	defer n.loop.engine.Host().Close()
+	defer n.workers.close()
+	defer n.startFeeds()()
+	defer n.startScrubbing(disk)()
+	if addresses.MonitoringAddress != "" {
+		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n)
+		if err != nil {
+			return err
+		}
+		defer monitoringServer.Close()
+	}
+
+	go func() {
+		if err := apiServer.Serve(listeners[1], listeners[2]); err != nil {
+			stopLoop(fmt.Errorf("serving clients: %w", err))
+		}
+	}()
+	shutDown := make(chan struct{})
+	go func() {
+		defer close(shutDown)
+		select {
+		case <-ctx.Done():
+			n.handOverLeadership(loopContext)
+		case <-loopContext.Done():
+		}
+		shutdownContext, cancel := context.WithTimeout(loopContext, shutdownTimeout)
+		defer cancel()
+		apiServer.Shutdown(shutdownContext)
+		stopLoop(nil)
+	}()
+	logger.Info("started", "peer_address", addresses.PeerAddress, "grpc_address", addresses.GRPCAddress, "http_address", addresses.HTTPAddress)
+	n.loop.run(loopContext, governor, logger)
+	n.loop.stop()
+	<-shutDown
+	if err := context.Cause(loopContext); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
+	n := &Node{config: config, logger: logger, startedAt: time.Now(), loop: newEventLoop()}
+	n.workers = startWorkerPool(n.loop.post)
+	n.derived = derived.New(world.Regions, n, logger)
+	n.world.Store(world)
+	for _, region := range world.Regions {
+		n.leaders = append(n.leaders, make([]atomic.Uint32, region.ShardCount))
+	}
+	return n
+}
+
+func (n *Node) newEngine(disk *storage.Disk, fail func(error), observers []shard.Observer) (*shard.Engine, error) {
+	return shard.NewEngine(shard.Config{
+		Replication: replication.Config{
+			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger, Fatal: fail,
+		},
+		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
+		Send:           n.transport.Send,
+		OnWorld:        n.installWorld,
+		OnCatalog:      n.installCatalog,
+		OnLeader: func(id topology.ShardID, leader topology.NodeID) {
+			n.leaders[id.Region()][id.Index()].Store(uint32(leader))
+		},
+		Observers: observers,
+	})
+}
+
+// handOverLeadership returns when the node leads no shard, or after handoverTimeout.
+func (n *Node) handOverLeadership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	host := n.loop.engine.Host()
+	err := n.loop.execute(ctx, host.BeginDrain)
+	for isDrained := false; err == nil && !isDrained; time.Sleep(10 * time.Millisecond) {
+		err = n.loop.execute(ctx, func() { isDrained = host.IsDrained() })
+	}
+	if err != nil {
+		n.logger.Warn("stopping without a complete handover", "error", err)
+	}
+}

@@ -1,0 +1,68 @@
+package derived
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/index/search"
+)
+
+// The index's document of a listing is its encoded sunreachv1.Listing. A listing
+// is encoded once per replica and change, instead of once per search result.
+var (
+	listingsField = (&sunreachv1.ListingPage{}).ProtoReflect().Descriptor().Fields().ByName("listings").Number()
+	// unreachableSuffix sets the field in a document, because concatenated messages merge.
+	unreachableSuffix, _ = (&sunreachv1.Listing{Unreachable: true}).MarshalVT()
+)
+
+// maxFieldHeaderSizeBytes covers the tag and the length of a document.
+const maxFieldHeaderSizeBytes = 3
+
+// listingEncoder converts a replica's listings to items of the feed. It reads
+// state, so it runs only where the state may be read.
+type listingEncoder struct {
+	state    *economy.State
+	document []byte
+}
+
+func (e *listingEncoder) appendListing(payload []byte, listing *economy.ListingImage) []byte {
+	if listing.State != economy.ListingOpen {
+		return search.AppendRemoval(payload, listing.ID)
+	}
+	message := economy.Formatter{Layout: e.state.GetLayout(), Catalog: e.state.GetCatalog()}.BuildListing(listing)
+	size := message.SizeVT()
+	e.document = slices.Grow(e.document[:0], size)[:size]
+	_, _ = message.MarshalToSizedBufferVT(e.document) // It has no failure case.
+	indexed := search.Listing{
+		ID: listing.ID, Asset: listing.Asset, Currency: listing.Currency, IsAuction: listing.IsAuction(),
+		UnitPrice: listing.UnitPrice, ClosesAt: listing.ClosesAt, Document: e.document,
+	}
+	if indexed.IsAuction {
+		indexed.UnitPrice = (max(listing.HighestBid, listing.Auction.StartingBid)-1)/listing.Quantity + 1
+	}
+	return search.AppendListing(payload, &indexed)
+}
+
+// setEncodedListings stores results as page's unknown fields, which marshal to
+// the same bytes as its Listings would.
+func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, isStale func(topology.ShardID) bool) {
+	sizeBytes := 0
+	for _, result := range results {
+		sizeBytes += maxFieldHeaderSizeBytes + len(result.Document) + len(unreachableSuffix)
+	}
+	encoded := make([]byte, 0, sizeBytes)
+	for _, result := range results {
+		var suffix []byte
+		if isStale(topology.GetObjectShard(result.ListingID)) {
+			suffix = unreachableSuffix
+		}
+		encoded = protowire.AppendTag(encoded, listingsField, protowire.BytesType)
+		encoded = protowire.AppendVarint(encoded, uint64(len(result.Document)+len(suffix)))
+		encoded = append(append(encoded, result.Document...), suffix...)
+	}
+	page.ProtoReflect().SetUnknown(encoded)
+}

@@ -1,0 +1,153 @@
+package derived
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/index/leaderboard"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	// rankingLifetime is how long queries share one merge of the summaries.
+	rankingLifetime = 500 * time.Millisecond
+	// rankingPollInterval replaces it for a query that waits for its token.
+	rankingPollInterval = 50 * time.Millisecond
+	// maxRankingWait covers the next round of summaries, and their way through the feeds.
+	maxRankingWait = summaryInterval + maxTokenWait
+	// staleRankingAge is the age at which a reachable region's entries are marked stale.
+	staleRankingAge = 5 * time.Second
+)
+
+type regionRankings struct {
+	rankings leaderboard.Rankings
+	// asOf is the timestamp of the region's oldest summary, or zero if one is missing.
+	asOf hlc.Timestamp
+	// newestAsOf is the timestamp of its newest summary.
+	newestAsOf hlc.Timestamp
+}
+
+// worldRankings is immutable.
+type worldRankings struct {
+	mergedAt time.Time
+	regions  []regionRankings
+	global   leaderboard.Rankings
+}
+
+type rankingCache struct {
+	mutex  sync.Mutex
+	latest *worldRankings
+}
+
+func (s *Service) getRankings(maxAge time.Duration) *worldRankings {
+	s.rankings.mutex.Lock()
+	defer s.rankings.mutex.Unlock()
+	now := time.Now()
+	if latest := s.rankings.latest; latest != nil && now.Sub(latest.mergedAt) < maxAge {
+		return latest
+	}
+	world := &worldRankings{mergedAt: now}
+	var parts []leaderboard.Rankings
+	for region := range topology.RegionID(len(s.layout)) {
+		world.regions = append(world.regions, s.mergeRegion(region))
+		parts = append(parts, world.regions[region].rankings)
+	}
+	world.global = leaderboard.Merge(parts)
+	s.rankings.latest = world
+	return world
+}
+
+func (s *Service) mergeRegion(region topology.RegionID) regionRankings {
+	asOf, newestAsOf := hlc.Timestamp(math.MaxInt64), hlc.Timestamp(0)
+	var parts []leaderboard.Rankings
+	for _, summary := range s.mirror.ListSummaries(region) {
+		rankings, err := leaderboard.DecodeSummary(summary.Data, region)
+		if err != nil {
+			s.logger.Error("discarded a malformed leaderboard summary", "shard", summary.Shard, "error", err)
+			asOf = 0
+			continue
+		}
+		parts, asOf, newestAsOf = append(parts, rankings), min(asOf, summary.Timestamp), max(newestAsOf, summary.Timestamp)
+	}
+	return regionRankings{leaderboard.Merge(parts), asOf, newestAsOf}
+}
+
+// encodeFloors returns the leaderboard floors of the node's region, from the local summaries.
+func (s *Service) encodeFloors() []byte {
+	return s.getRankings(rankingLifetime).regions[s.role.Load().region].rankings.EncodeFloors()
+}
+
+// getFloors returns the leaderboard floors of the node's region. After a failure
+// it returns none, which only makes the summaries longer.
+func (s *Service) getFloors(ctx context.Context) leaderboard.Rankings {
+	current := s.role.Load()
+	var encoded []byte
+	if current.isIndexNode {
+		encoded = s.encodeFloors()
+	} else {
+		encoded = current.fetchFloors(ctx)
+	}
+	floors, err := leaderboard.DecodeSummary(encoded, current.region)
+	if err != nil {
+		return nil
+	}
+	return floors
+}
+
+// waitForRankings waits until the rankings reach the token of query in every
+// region that is not stale, or for maxRankingWait.
+func (s *Service) waitForRankings(ctx context.Context, query *protocol.LeaderboardQuery) *worldRankings {
+	deadline := time.Now().Add(maxRankingWait)
+	for world := s.getRankings(rankingLifetime); ; world = s.getRankings(rankingPollInterval) {
+		now, isBehind := time.Now(), false
+		awaited := query.Regions &^ s.getStaleRegions(now)
+		for region, regional := range world.regions {
+			isBehind = isBehind || awaited.Contains(topology.RegionID(region)) && int64(regional.asOf) < query.Token[region]
+		}
+		if !isBehind || now.After(deadline) || ctx.Err() != nil {
+			return world
+		}
+		time.Sleep(rankingPollInterval - now.Sub(world.mergedAt))
+	}
+}
+
+// readLeaderboard answers a leaderboard query from the shards' latest summaries.
+func (s *Service) readLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse {
+	query, failure := s.newTranslator().TranslateLeaderboardQuery(request)
+	if failure != nil {
+		return buildFailure(failure)
+	}
+	world := s.waitForRankings(ctx, &query)
+	now := time.Now()
+	staleRegions := s.getStaleRegions(now)
+	board, entries := &sunreachv1.Leaderboard{}, world.global[query.Board]
+	for index, regional := range world.regions {
+		region := topology.RegionID(index)
+		if !query.Regions.Contains(region) {
+			continue
+		}
+		if request.GetRegion() != "" {
+			entries = regional.rankings[query.Board]
+		}
+		if now.Sub(regional.asOf.Time()) > staleRankingAge || int64(regional.asOf) < query.Token[region] {
+			staleRegions = staleRegions.With(region)
+		}
+		query.Token.Observe(uint8(region), int64(regional.newestAsOf))
+		board.Regions = append(board.Regions, &sunreachv1.LeaderboardRegion{
+			Region: s.layout[region].Name, AsOf: int64(regional.asOf), Stale: staleRegions.Contains(region),
+		})
+	}
+	board.ConsistencyToken = query.Token.String()
+	for index, entry := range entries[:min(len(entries), query.Limit)] {
+		board.Entries = append(board.Entries, &sunreachv1.LeaderboardEntry{
+			Rank: uint32(index + 1), Player: s.layout.FormatPlayer(entry.Player), Score: entry.Score,
+			Stale: staleRegions.Contains(entry.Player.Region),
+		})
+	}
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Leaderboard{Leaderboard: board}}
+}

@@ -1,0 +1,149 @@
+package derived
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/index/leaderboard"
+	"github.com/sulvane/sunreach/internal/index/search"
+	"github.com/sulvane/sunreach/internal/service/feed"
+)
+
+const (
+	summaryInterval = time.Second
+	// A rescan occupies the event loop for about 0.2 ms at a time.
+	rescanStepPlayerCount = 2000
+	rescanStepInterval    = time.Millisecond
+)
+
+// publisher follows the local replica of one shard.
+type publisher struct {
+	mutex    sync.Mutex
+	position feed.Position
+	// tracker is nil while the node has no replica of the shard.
+	tracker *leaderboard.Tracker
+	// nextTracker is being filled by a rescan, or is nil.
+	nextTracker *leaderboard.Tracker
+	encoder     listingEncoder
+	payload     []byte
+}
+
+func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change economy.ScoreChange) {
+	tracker.Update(
+		leaderboard.Board{Currency: change.Asset, Metric: leaderboard.Metric(change.Kind)},
+		leaderboard.Entry{Player: topology.PlayerID{Region: shard.Region(), Account: change.Account}, Score: change.Value},
+		change.Previous)
+}
+
+// OnLoad implements shard.Observer. It runs off the event loop, so copying the
+// whole shard delays no write. The state is committed, so its listings are
+// published even if it is never installed.
+func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) (onInstall func()) {
+	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}}
+	encoder := listingEncoder{state: state}
+	state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
+		snapshot.Data = encoder.appendListing(snapshot.Data, &listing)
+	})
+	for row := range state.PriceRows() {
+		snapshot.Data = search.AppendPriceRow(snapshot.Data, &row)
+	}
+	if err := s.mirror.Receive(snapshot); err != nil {
+		s.logger.Error("cannot publish a loaded shard", "shard", shard, "error", err)
+	}
+	tracker := &leaderboard.Tracker{}
+	state.ScanScores(0, math.MaxInt32, func(change economy.ScoreChange) { updateTracker(tracker, shard, change) })
+
+	p, position := s.publishers[shard], snapshot.Position
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.position, p.tracker, p.nextTracker, p.encoder = position, tracker, nil, encoder
+	}
+}
+
+// getSummaryRound returns the start of the summaryInterval that contains timestamp.
+// A shard's summary of a round is that after its first entry, on every replica.
+// So two nodes that have the same round have the same ranking.
+func getSummaryRound(timestamp hlc.Timestamp) hlc.Timestamp {
+	return timestamp - timestamp%hlc.Timestamp(summaryInterval.Microseconds())
+}
+
+// OnApply implements shard.Observer.
+func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.Output) {
+	p := s.publishers[shard]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, change := range output.ScoreChanges {
+		if updateTracker(p.tracker, shard, change); p.nextTracker != nil {
+			updateTracker(p.nextTracker, shard, change)
+		}
+	}
+	p.payload = p.payload[:0]
+	for changeIndex := range output.ListingChanges {
+		p.payload = p.encoder.appendListing(p.payload, &output.ListingChanges[changeIndex])
+	}
+	for rowIndex := range output.PriceChanges {
+		p.payload = search.AppendPriceRow(p.payload, &output.PriceChanges[rowIndex])
+	}
+	if round := getSummaryRound(output.Timestamp); round > getSummaryRound(p.position.Timestamp) {
+		if summary, isComplete := p.tracker.EncodeSummary(*s.floors.Load()); isComplete {
+			// The shard exists, so it cannot fail.
+			_ = s.mirror.Receive(feed.Update{Kind: feed.KindSummary, Shard: shard, Position: feed.Position{Index: index, Timestamp: round}, Data: summary})
+		}
+	}
+	previousIndex := p.position.Index
+	p.position = feed.Position{Index: index, Timestamp: output.Timestamp}
+	// After a gap the local source counts as stalled, so the Mirror takes the
+	// missing part from another replica. Publishing then succeeds again.
+	_ = s.mirror.Publish(shard, previousIndex, p.position, p.payload)
+}
+
+// OnReset implements shard.Observer. The index keeps the shard's listings,
+// which are committed whichever replica continues the feed.
+func (s *Service) OnReset(shard topology.ShardID) {
+	p := s.publishers[shard]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.tracker, p.nextTracker, p.encoder = nil, nil, listingEncoder{}
+}
+
+// startRescans starts in group the rescans that are due.
+func (s *Service) startRescans(ctx context.Context, group *sync.WaitGroup) {
+	for shard, p := range s.publishers {
+		p.mutex.Lock()
+		if p.tracker != nil && p.nextTracker == nil && p.tracker.NeedsRescan() {
+			next := &leaderboard.Tracker{}
+			p.nextTracker = next
+			group.Go(func() { s.rescanScores(ctx, shard, next) })
+		}
+		p.mutex.Unlock()
+	}
+}
+
+// rescanScores fills next in short steps, between which OnApply keeps it up to
+// date, and then makes it the shard's tracker.
+func (s *Service) rescanScores(ctx context.Context, shard topology.ShardID, next *leaderboard.Tracker) {
+	p := s.publishers[shard]
+	for cursor, isRunning := 0, true; isRunning; time.Sleep(rescanStepInterval) {
+		err := s.backend.InspectShard(ctx, shard, func(state *economy.State, _ uint64) {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			if isRunning = p.nextTracker == next; !isRunning {
+				return
+			}
+			cursor = state.ScanScores(cursor, rescanStepPlayerCount, func(change economy.ScoreChange) { updateTracker(next, shard, change) })
+			if cursor == 0 {
+				p.tracker, p.nextTracker, isRunning = next, nil, false
+			}
+		})
+		if err != nil {
+			// The node has stopped, or OnReset has discarded next.
+			return
+		}
+	}
+}

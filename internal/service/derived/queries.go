@@ -1,0 +1,60 @@
+package derived
+
+import (
+	"context"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// SearchListings answers a search. The page's listings may be encoded: they
+// appear when the page is marshaled.
+func (s *Service) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) *sunreachv1.ReadResponse {
+	return s.answerQuery(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: request}})
+}
+
+// GetPriceHistory answers a price history query.
+func (s *Service) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) *sunreachv1.ReadResponse {
+	return s.answerQuery(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPriceHistory{GetPriceHistory: request}})
+}
+
+// GetLeaderboard answers a leaderboard query.
+func (s *Service) GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse {
+	return s.answerQuery(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: request}})
+}
+
+// answerQuery prefers a complete index, here or on a peer, to an incomplete one.
+func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	s.queryCount.Add(1)
+	if s.isIndexComplete() {
+		return s.readLocally(ctx, request)
+	}
+	current := s.role.Load()
+	response := current.relayQuery(ctx, request, methodReadComplete)
+	switch {
+	case response != nil:
+	case current.isIndexNode:
+		return s.readLocally(ctx, request)
+	default:
+		response = current.relayQuery(ctx, request, methodReadPartial)
+	}
+	if response == nil {
+		return protocol.BuildReadError(command.CodeUnavailable, "none of the node's %d index nodes has answered", len(current.peers))
+	}
+	response.Relayed = true
+	return response
+}
+
+func (s *Service) readLocally(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	switch query := request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_SearchListings:
+		return s.readListings(ctx, query.SearchListings)
+	case *sunreachv1.ReadRequest_GetPriceHistory:
+		return s.readPriceHistory(ctx, query.GetPriceHistory)
+	case *sunreachv1.ReadRequest_GetLeaderboard:
+		return s.readLeaderboard(ctx, query.GetLeaderboard)
+	default:
+		return protocol.BuildReadError(command.CodeInvalidArgument, "query of type %T is not on derived data", query)
+	}
+}

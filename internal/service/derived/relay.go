@@ -1,0 +1,155 @@
+package derived
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+// The relay service runs on streams between nodes, which the transport has authenticated and encrypted.
+const (
+	relayServiceName = "sunreach.internal.Index"
+	// methodReadComplete takes a ReadRequest, and fails unless the index is complete.
+	methodReadComplete = "ReadComplete"
+	// methodReadPartial takes a ReadRequest, and fails unless the node is an index node.
+	methodReadPartial = "ReadPartial"
+	// methodGetFloors returns the result of leaderboard.Rankings.EncodeFloors.
+	methodGetFloors = "GetFloors"
+)
+
+const (
+	// relayHedgeDelay is how long a query waits for one peer before it is sent to the next too.
+	relayHedgeDelay = 50 * time.Millisecond
+	// relayTimeout covers the hedges and the longest wait for a consistency token.
+	relayTimeout = maxRankingWait + relayPeerCount*relayHedgeDelay
+	// relayKeepaliveInterval is gRPC's minimum.
+	relayKeepaliveInterval = 10 * time.Second
+	// relayWindowSizeBytes is static, which saves the pings that would estimate it.
+	relayWindowSizeBytes = 4 << 20
+)
+
+var errNoIndex = status.Error(codes.Unavailable, "the node has no such index")
+
+func (s *Service) newRelayServer() *grpc.Server {
+	server := grpc.NewServer(
+		grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.WaitForHandlers(true),
+		grpc.StaticStreamWindowSize(relayWindowSizeBytes), grpc.StaticConnWindowSize(relayWindowSizeBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * relayKeepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: relayKeepaliveInterval / 2, PermitWithoutStream: true}))
+	newReadHandler := func(isAvailable func() bool) grpc.MethodHandler {
+		return func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			request := &sunreachv1.ReadRequest{}
+			if err := decode(request); err != nil {
+				return nil, err
+			}
+			if !isAvailable() || s.backend.GetCatalog() == nil {
+				return nil, errNoIndex
+			}
+			return s.readLocally(ctx, request), nil
+		}
+	}
+	isIndexNode := func() bool { return s.role.Load().isIndexNode }
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: []grpc.MethodDesc{
+		{MethodName: methodReadComplete, Handler: newReadHandler(s.isIndexComplete)},
+		{MethodName: methodReadPartial, Handler: newReadHandler(isIndexNode)},
+		{MethodName: methodGetFloors, Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
+			if !isIndexNode() {
+				return nil, errNoIndex
+			}
+			return &grpccodec.Frame{Data: s.encodeFloors()}, nil
+		}},
+	}}, nil)
+	return server
+}
+
+// relayPeer is an index node. Its connection stays open, so that a failover waits for no dial.
+type relayPeer struct {
+	node       topology.NodeID
+	connection *grpc.ClientConn
+}
+
+func newRelayPeer(node topology.NodeID, dial dialFunction) *relayPeer {
+	connection, err := grpc.NewClient(fmt.Sprint("passthrough:///node-", node),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, node) }),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithIdleTimeout(0),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{})),
+		grpc.WithStaticStreamWindowSize(relayWindowSizeBytes), grpc.WithStaticConnWindowSize(relayWindowSizeBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: relayKeepaliveInterval, Timeout: 3 * time.Second, PermitWithoutStream: true}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 3 * time.Second,
+		}))
+	if err != nil {
+		panic(fmt.Sprintf("the relay's constant gRPC options are invalid: %v", err))
+	}
+	return &relayPeer{node: node, connection: connection}
+}
+
+// invokePeers calls method on the preferred peer, and on the next one after each
+// failure or relayHedgeDelay. It returns the first response, or nil, and prefers its peer from then on.
+func invokePeers[Response any](ctx context.Context, r *role, method string, request any) *Response {
+	type result struct {
+		peerIndex int
+		response  *Response
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	results, firstIndex := make(chan result, len(r.peers)), int(r.preferredIndex.Load())
+	for startedCount, failedCount := 0, 0; failedCount < len(r.peers); {
+		var hedge <-chan time.Time
+		if startedCount < len(r.peers) {
+			peerIndex := (firstIndex + startedCount) % len(r.peers)
+			go func() {
+				response := new(Response)
+				if r.peers[peerIndex].connection.Invoke(ctx, "/"+relayServiceName+"/"+method, request, response) != nil {
+					response = nil
+				}
+				results <- result{peerIndex, response}
+			}()
+			startedCount, hedge = startedCount+1, time.After(relayHedgeDelay)
+		}
+		select {
+		case finished := <-results:
+			if finished.response != nil {
+				r.preferredIndex.Store(int32(finished.peerIndex))
+				return finished.response
+			}
+			failedCount++
+		case <-hedge:
+		}
+	}
+	return nil
+}
+
+// relayQuery returns a peer's answer, or nil.
+func (r *role) relayQuery(ctx context.Context, request *sunreachv1.ReadRequest, method string) *sunreachv1.ReadResponse {
+	// A hedge may outlive the call, and the caller's request with it.
+	return invokePeers[sunreachv1.ReadResponse](ctx, r, method, &grpccodec.Frame{Data: grpccodec.AppendMessage(nil, request)})
+}
+
+// fetchFloors returns a peer's encoded leaderboard floors, or nil.
+func (r *role) fetchFloors(ctx context.Context) []byte {
+	if floors := invokePeers[grpccodec.Frame](ctx, r, methodGetFloors, &grpccodec.Frame{}); floors != nil {
+		return floors.Data
+	}
+	return nil
+}
+
+// connectPeers reopens the connections that have failed since their last use.
+func (r *role) connectPeers() {
+	for _, peer := range r.peers {
+		peer.connection.Connect()
+	}
+}

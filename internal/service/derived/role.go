@@ -1,0 +1,64 @@
+package derived
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/service/feed"
+)
+
+// relayPeerCount is the number of index nodes that a node relays queries to.
+const relayPeerCount = 3
+
+// role is what a node does with queries in one version of the topology.
+type role struct {
+	world       *topology.World
+	region      topology.RegionID
+	isIndexNode bool
+	// peers are other index nodes of region. The one at preferredIndex is asked first.
+	peers          []*relayPeer
+	preferredIndex atomic.Int32
+}
+
+// updateRole follows a change of the topology. Calls to it do not overlap.
+func (s *Service) updateRole(config feed.Config) {
+	previous, next := s.role.Load(), &role{world: config.GetWorld()}
+	if next.world == previous.world {
+		return
+	}
+	if _, cell := next.world.FindNode(config.Node); cell != nil {
+		indexNodes := feed.ListIndexNodes(next.world, cell.Region)
+		next.region, next.isIndexNode = cell.Region, slices.Contains(indexNodes, config.Node)
+		position := slices.IndexFunc(next.world.ListRegionNodes(cell.Region), func(node topology.Node) bool { return node.ID == config.Node })
+		// Consecutive nodes are in different failure domains.
+		for offset := range min(relayPeerCount, len(indexNodes)) {
+			node := indexNodes[(position+1+offset)%len(indexNodes)]
+			if index := slices.IndexFunc(previous.peers, func(peer *relayPeer) bool { return peer.node == node }); index >= 0 {
+				next.peers = append(next.peers, previous.peers[index])
+			} else if node != config.Node {
+				next.peers = append(next.peers, newRelayPeer(node, newStreamDialer(config.Dial, streamRelay)))
+			}
+		}
+	}
+	s.role.Store(next)
+	previous.closePeers(next.peers)
+}
+
+func (r *role) closePeers(kept []*relayPeer) {
+	for _, peer := range r.peers {
+		if !slices.Contains(kept, peer) {
+			_ = peer.connection.Close() // It fails only if it is closed already.
+		}
+	}
+}
+
+// isIndexComplete reports whether the node is an index node that has loaded every shard.
+func (s *Service) isIndexComplete() bool {
+	for region := range topology.RegionID(len(s.layout)) {
+		if s.mirror.GetStatus(region).Watermark == 0 {
+			return false
+		}
+	}
+	return s.role.Load().isIndexNode
+}

@@ -1,0 +1,145 @@
+// Package derived serves the data that a node can recompute from the shards:
+// listing search, price history, leaderboards and watches. It publishes what
+// the local replicas apply. An index node also mirrors the other shards through
+// package feed and answers queries from memory; any other node relays them to
+// one. No write waits for it.
+package derived
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/index/leaderboard"
+	"github.com/sulvane/sunreach/internal/index/search"
+	"github.com/sulvane/sunreach/internal/service/feed"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	// feedLogSizeBytes keeps about 10 s of changes at full load, enough to
+	// resume after a failover. A longer gap is cheaper as a snapshot.
+	feedLogSizeBytes = 32 << 20
+	// silenceThreshold is how long a region's feed may stand still before its
+	// data is marked like that of an unreachable region.
+	silenceThreshold = 2 * time.Second
+)
+
+// Backend is the node that a Service runs in.
+type Backend interface {
+	GetCatalog() *catalog.Catalog
+	GetUnreachableRegions() topology.RegionSet
+	// InspectShard calls inspect on the event loop with the local replica's state.
+	InspectShard(ctx context.Context, shard topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error
+	Submit(calls []*shard.Call)
+}
+
+// Service is a node's derived data. It is a shard.Observer, and is safe for concurrent use.
+type Service struct {
+	layout  topology.Layout
+	backend Backend
+	logger  *slog.Logger
+	index   *search.Index
+	mirror  *feed.Mirror
+	// publishers has an element for each shard of the world, and is never modified.
+	publishers map[topology.ShardID]*publisher
+	// floors and role are never nil.
+	floors     atomic.Pointer[leaderboard.Rankings]
+	role       atomic.Pointer[role]
+	rankings   rankingCache
+	watches    watchHub
+	queryCount atomic.Uint64
+}
+
+// New returns an empty Service. It uses backend only after Start and in queries.
+func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service {
+	s := &Service{layout: layout, backend: backend, logger: logger, publishers: map[topology.ShardID]*publisher{}}
+	s.role.Store(&role{})
+	s.floors.Store(&leaderboard.Rankings{})
+	s.index = search.NewIndex(layout)
+	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
+	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, topics: map[watchTarget]*topic{}}
+	for _, shard := range layout.ListShards() {
+		s.publishers[shard] = &publisher{}
+	}
+	return s
+}
+
+// Start exchanges feeds and queries with the other nodes, publishes leaderboards
+// and answers watches, until stop is called. stop closes config.Listener.
+func (s *Service) Start(config feed.Config) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	streams := newStreamDemultiplexer(config.Listener)
+	feedConfig := config
+	feedConfig.Listener, feedConfig.Dial = streams.listeners[streamFeed], newStreamDialer(config.Dial, streamFeed)
+	relayServer := s.newRelayServer()
+	s.updateRole(config)
+	group.Go(streams.acceptStreams)
+	group.Go(func() { _ = relayServer.Serve(streams.listeners[streamRelay]) }) // It fails only once the listener is closed.
+	group.Go(func() { feed.Run(ctx, s.mirror, feedConfig) })
+	group.Go(func() {
+		runPeriodically(ctx, watchInterval, func(now time.Time) {
+			s.updateRole(config)
+			s.watches.runRound(now)
+		})
+	})
+	group.Go(func() {
+		runPeriodically(ctx, summaryInterval, func(time.Time) {
+			s.role.Load().connectPeers()
+			s.startRescans(ctx, &group)
+			s.floors.Store(new(s.getFloors(ctx)))
+		})
+	})
+	return func() {
+		cancel()
+		_ = config.Listener.Close()
+		relayServer.Stop()
+		group.Wait()
+		s.role.Load().closePeers(nil)
+	}
+}
+
+func runPeriodically(ctx context.Context, interval time.Duration, task func(now time.Time)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			task(time.Now())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) newTranslator() *protocol.Translator {
+	return &protocol.Translator{Layout: s.layout, Catalog: s.backend.GetCatalog()}
+}
+
+// getStaleRegions returns the regions that are unreachable or whose feed is silent.
+func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
+	stale := s.backend.GetUnreachableRegions()
+	for region := range topology.RegionID(len(s.layout)) {
+		if now.Sub(s.mirror.GetStatus(region).AdvancedAt) > silenceThreshold {
+			stale = stale.With(region)
+		}
+	}
+	return stale
+}
+
+// isShardStale reports whether shard is in staleRegions, or is silent or catching up alone.
+func (s *Service) isShardStale(shard topology.ShardID, staleRegions topology.RegionSet) bool {
+	return staleRegions.Contains(shard.Region()) || s.mirror.GetStatus(shard.Region()).GetShardLag(shard.Index()) > silenceThreshold
+}
+
+func buildFailure(failure *protocol.Error) *sunreachv1.ReadResponse {
+	return &sunreachv1.ReadResponse{Error: failure.BuildDetail()}
+}

@@ -1,0 +1,24 @@
+package derived
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// AddStatus adds the Service's queries and, on an index node, the state of its index to status.
+func (s *Service) AddStatus(status *sunreachv1.NodeStatus) {
+	status.ReadCount += s.queryCount.Load()
+	if !s.role.Load().isIndexNode {
+		return
+	}
+	status.IndexedListingCount = uint64(s.index.CountListings())
+	for region := range topology.RegionID(len(s.layout)) {
+		feedStatus := &sunreachv1.FeedStatus{Region: s.layout[region].Name}
+		if watermark := s.mirror.GetStatus(region).Watermark; watermark != 0 {
+			feedStatus.Loaded, feedStatus.LagMs = true, max(0, time.Since(watermark.Time()).Seconds()*1000)
+		}
+		status.Feeds = append(status.Feeds, feedStatus)
+	}
+}

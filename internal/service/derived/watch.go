@@ -1,0 +1,93 @@
+package derived
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// ownerReadTimeout bounds a read that the event loop no longer answers because it has stopped.
+const ownerReadTimeout = 3 * time.Second
+
+// StartWatch begins a watch_listing or watch_drop query, and does not block. It
+// calls answer once: with a response that must not be modified, or with nil soon
+// after isCancelled has become true.
+func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse)) {
+	s.queryCount.Add(1)
+	parameters, isDrop := request.GetWatchListing(), request.GetWatchDrop() != nil
+	if isDrop {
+		parameters = request.GetWatchDrop()
+	}
+	watch, failure := s.newTranslator().TranslateWatch(parameters)
+	if failure != nil {
+		answer(buildFailure(failure))
+		return
+	}
+	now := time.Now()
+	added := &viewer{
+		afterVersion: watch.AfterVersion, required: hlc.Timestamp(watch.Token[topology.GetObjectShard(watch.ID).Region()]),
+		deadline: now.Add(watch.Wait), isCancelled: isCancelled, answer: answer,
+	}
+	if !s.watches.addViewer(watchTarget{watch.ID, isDrop}, added, now) {
+		answer(protocol.BuildReadError(command.CodeOverloaded, "the node has reached its limit of %d watches", maxViewerCount))
+	}
+}
+
+// observeIndex returns an open listing. The index has no closed listing and no drop.
+func (s *Service) observeIndex(target watchTarget) *observation {
+	if !s.role.Load().isIndexNode {
+		return nil
+	}
+	owner := topology.GetObjectShard(target.id)
+	watermark := s.mirror.GetStatus(owner.Region()).Watermarks[owner.Index()]
+	document, exists := s.index.FindDocument(target.id)
+	listing := &sunreachv1.Listing{}
+	if target.isDrop || !exists || listing.UnmarshalVT(document) != nil {
+		return nil
+	}
+	listing.Unreachable = s.isShardStale(owner, s.getStaleRegions(time.Now()))
+	listing.ConsistencyToken = token.Format(uint8(owner.Region()), int64(s.mirror.GetChangeTimestamp(owner.Region())))
+	response := &sunreachv1.ReadResponse{ConsistencyToken: listing.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: listing}}
+	return &observation{response: response, version: listing.GetVersion(), watermark: watermark}
+}
+
+func (s *Service) observeOwner(target watchTarget) *observation {
+	response := s.readFromOwner(target)
+	listing := response.GetListing()
+	if listing == nil {
+		return &observation{response: response, version: response.GetDrop().GetVersion()}
+	}
+	// A watch has one format, and the index has no history.
+	listing.History, listing.ConsistencyToken = nil, response.GetConsistencyToken()
+	return &observation{response: response, version: listing.GetVersion(), isFinal: listing.GetState() != sunreachv1.ListingState_LISTING_STATE_OPEN}
+}
+
+// completionSignal is the shard.Receiver of one call.
+type completionSignal chan struct{}
+
+func (c completionSignal) Complete([]*shard.Call) { close(c) }
+
+func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
+	if target.isDrop {
+		request.Query = &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}
+	}
+	done := make(completionSignal)
+	call := &shard.Call{Shard: topology.GetObjectShard(target.id), Query: request, Receiver: done}
+	s.backend.Submit([]*shard.Call{call})
+	select {
+	case <-done:
+	case <-time.After(ownerReadTimeout):
+		return protocol.BuildReadError(command.CodeUnavailable, "the owner of id=%d did not answer within %v", target.id, ownerReadTimeout)
+	}
+	if call.Response == nil {
+		return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, s.layout, s.backend.GetCatalog())}
+	}
+	return call.Response
+}

@@ -1,0 +1,176 @@
+package derived
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+)
+
+const (
+	// watchInterval is the time between two rounds of a watchHub. It bounds the
+	// rate of a viewer's updates, and of a node's reads of one object's owner.
+	watchInterval  = 200 * time.Millisecond
+	maxViewerCount = 250_000
+)
+
+// watchTarget is a listing or a drop.
+type watchTarget struct {
+	id     uint64
+	isDrop bool
+}
+
+// viewer is one long poll. It has no goroutine or timer: tens of thousands of
+// those, woken by one change, would delay the event loop.
+type viewer struct {
+	afterVersion uint64
+	// required is the element of the viewer's token for the target's region.
+	required    hlc.Timestamp
+	deadline    time.Time
+	isCancelled func() bool
+	// answer is called once, with a shared response, or nil after a cancellation.
+	answer func(*sunreachv1.ReadResponse)
+}
+
+// observation is a target's state, or an error, and how recent it is.
+type observation struct {
+	response  *sunreachv1.ReadResponse
+	version   uint64
+	watermark hlc.Timestamp
+	// isFinal says that the state never changes again.
+	isFinal bool
+}
+
+// isRecentEnough reports whether o is at least as new as what v has seen.
+func (o *observation) isRecentEnough(v *viewer) bool {
+	return o != nil && (o.isFinal || o.version >= v.afterVersion && o.watermark >= v.required)
+}
+
+// tryAnswer answers v with o, which is recent enough, unless v should wait for a change.
+func (o *observation) tryAnswer(v *viewer, now time.Time) bool {
+	if o.response.GetError() == nil && v.afterVersion != 0 && o.version <= v.afterVersion && now.Before(v.deadline) {
+		return false
+	}
+	v.answer(o.response)
+	return true
+}
+
+type topic struct {
+	viewers []*viewer
+	// isReading is set while a read of the owner, which has taken its viewers, is running.
+	isReading bool
+	// hasNewViewer keeps the topic for one more round, which bounds the rate of new topics.
+	hasNewViewer bool
+	final        *observation
+}
+
+// watchHub serves all of a node's viewers in rounds. In a round, each target
+// costs one lookup in the index or, failing that, one read of its owner.
+type watchHub struct {
+	// readIndex returns nil if the index does not have the target.
+	readIndex func(watchTarget) *observation
+	// readOwner is linearizable, and blocks.
+	readOwner func(watchTarget) *observation
+
+	mutex       sync.Mutex
+	topics      map[watchTarget]*topic
+	viewerCount int
+}
+
+// addViewer returns false if the hub is full. A first poll that the index can
+// serve, or that is its target's only one, does not wait for a round.
+func (h *watchHub) addViewer(target watchTarget, added *viewer, now time.Time) bool {
+	if added.afterVersion == 0 {
+		if current := h.readIndex(target); current.isRecentEnough(added) {
+			return current.tryAnswer(added, now)
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.viewerCount >= maxViewerCount {
+		return false
+	}
+	h.viewerCount++
+	watched, exists := h.topics[target]
+	if !exists {
+		watched = &topic{}
+		h.topics[target] = watched
+	}
+	if watched.hasNewViewer = true; !exists && added.afterVersion == 0 {
+		h.startOwnerRead(target, watched, []*viewer{added})
+	} else {
+		watched.viewers = append(watched.viewers, added)
+	}
+	return true
+}
+
+// startOwnerRead serves viewers, which all arrived before the read begins. The caller holds the mutex.
+func (h *watchHub) startOwnerRead(target watchTarget, watched *topic, viewers []*viewer) {
+	watched.isReading = true
+	go func() {
+		current := h.readOwner(target)
+		now, takenCount := time.Now(), len(viewers)
+		viewers = slices.DeleteFunc(viewers, func(v *viewer) bool { return current.tryAnswer(v, now) })
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.viewerCount -= takenCount - len(viewers)
+		watched.viewers, watched.isReading = append(watched.viewers, viewers...), false
+		if current.isFinal {
+			watched.final = current
+		}
+	}()
+}
+
+// runRound answers the viewers whose target has changed or whose wait has ended.
+func (h *watchHub) runRound(now time.Time) {
+	h.mutex.Lock()
+	targets := make([]watchTarget, 0, len(h.topics))
+	for target, watched := range h.topics {
+		if len(watched.viewers) > 0 {
+			targets = append(targets, target)
+		} else if !watched.isReading && !watched.hasNewViewer {
+			delete(h.topics, target)
+		}
+		watched.hasNewViewer = false
+	}
+	h.mutex.Unlock()
+	for _, target := range targets {
+		h.serveTopic(target, now)
+	}
+}
+
+func (h *watchHub) serveTopic(target watchTarget, now time.Time) {
+	h.mutex.Lock()
+	watched := h.topics[target]
+	viewers, current := watched.viewers, watched.final
+	watched.viewers = nil
+	h.mutex.Unlock()
+
+	if current == nil {
+		current = h.readIndex(target)
+	}
+	var unserved []*viewer
+	takenCount := len(viewers)
+	viewers = slices.DeleteFunc(viewers, func(v *viewer) bool {
+		switch {
+		case v.isCancelled():
+			v.answer(nil)
+		case !current.isRecentEnough(v):
+			unserved = append(unserved, v)
+		default:
+			return current.tryAnswer(v, now)
+		}
+		return true
+	})
+
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.viewerCount -= takenCount - len(viewers) - len(unserved)
+	if len(unserved) > 0 && !watched.isReading {
+		h.startOwnerRead(target, watched, unserved)
+		unserved = nil
+	}
+	watched.viewers = append(append(viewers, unserved...), watched.viewers...)
+}

@@ -1,0 +1,162 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+)
+
+// ErrGap means that an update does not continue a shard's log. The subscriber
+// subscribes again from the index that it has.
+var ErrGap = errors.New("gap in feed")
+
+// maxUnappliedSizeBytes bounds a log whose View has stopped applying it.
+const maxUnappliedSizeBytes = 64 << 20
+
+// record locates the changes of one entry in changeLog.data.
+type record struct {
+	Position
+	offset int
+}
+
+// changeLog holds the changes of one shard's entries in (base.Index, head.Index].
+type changeLog struct {
+	base, head Position
+	// applied is what the View contains. It is below base exactly when snapshot,
+	// the contents at base, has yet to be applied.
+	applied  Position
+	snapshot []byte
+	records  []record
+	// data is the records in wire format. Its bytes are never overwritten, so a
+	// reader can keep a slice of it after releasing the log's lock.
+	data []byte
+}
+
+func (l *changeLog) hasPendingSnapshot() bool { return l.applied.Index < l.base.Index }
+
+// findOffsetAfter returns the offset of the first record whose index exceeds index.
+func (l *changeLog) findOffsetAfter(index uint64) int {
+	return l.getOffset(l.countRecordsThrough(index))
+}
+
+func (l *changeLog) countRecordsThrough(index uint64) int {
+	return sort.Search(len(l.records), func(i int) bool { return l.records[i].Index > index })
+}
+
+func (l *changeLog) getOffset(recordIndex int) int {
+	if recordIndex == len(l.records) {
+		return len(l.data)
+	}
+	return l.records[recordIndex].offset
+}
+
+// checkContinuity returns an error unless changes after previousIndex can be appended.
+func (l *changeLog) checkContinuity(previousIndex uint64) error {
+	if l.head.Index == 0 || previousIndex > l.head.Index {
+		return fmt.Errorf("%w: previous_index=%d does not follow index=%d", ErrGap, previousIndex, l.head.Index)
+	}
+	if len(l.data) > maxUnappliedSizeBytes && len(l.data)-l.findOffsetAfter(l.applied.Index) > maxUnappliedSizeBytes {
+		return fmt.Errorf("%w: more than %d bytes are waiting to be applied", ErrGap, maxUnappliedSizeBytes)
+	}
+	return nil
+}
+
+// appendEntry advances the log to position, unless it is already there.
+func (l *changeLog) appendEntry(position Position, changes []byte) {
+	if position.Index <= l.head.Index {
+		return
+	}
+	if len(changes) > 0 {
+		l.records = append(l.records, record{position, len(l.data)})
+		l.data = wire.AppendBytes(position.append(l.data), changes)
+	}
+	l.head = position
+}
+
+// appendRecords appends the part of a KindChanges update that the log lacks.
+func (l *changeLog) appendRecords(update Update) error {
+	if err := l.checkContinuity(update.PreviousIndex); err != nil {
+		return err
+	}
+	for decoder := wire.NewDecoder(update.Data); decoder.Len() > 0; {
+		position, changes := readPosition(&decoder), decoder.ReadBytes()
+		if err := decoder.Err(); err != nil {
+			return err
+		}
+		l.appendEntry(position, changes)
+	}
+	l.appendEntry(update.Position, nil)
+	return nil
+}
+
+// installSnapshot restarts the log at position, unless it is already there.
+func (l *changeLog) installSnapshot(position Position, snapshot []byte) {
+	if position.Index > l.head.Index {
+		position.Timestamp = max(position.Timestamp, l.head.Timestamp)
+		*l = changeLog{base: position, head: position, applied: l.applied, snapshot: snapshot}
+	}
+}
+
+// readUnapplied returns the unapplied records with timestamps up to cut, the
+// timestamp of the last of them, and the position that applying them reaches.
+func (l *changeLog) readUnapplied(cut hlc.Timestamp) (data []byte, changedAt hlc.Timestamp, reached Position) {
+	first := l.countRecordsThrough(l.applied.Index)
+	end := first + sort.Search(len(l.records)-first, func(i int) bool { return l.records[first+i].Timestamp > cut })
+	if end > first {
+		changedAt = l.records[end-1].Timestamp
+	}
+	reached = l.head
+	if end < len(l.records) {
+		// Entries without a record change nothing, so the View is complete up
+		// to the entry before the next record.
+		reached = Position{Index: l.records[end].Index - 1, Timestamp: l.records[end].Timestamp - 1}
+	}
+	return l.data[l.getOffset(first):l.getOffset(end)], changedAt, reached
+}
+
+// trim discards applied records once the log is twice retainedSizeBytes.
+func (l *changeLog) trim(retainedSizeBytes int) {
+	if len(l.data) < 2*retainedSizeBytes {
+		return
+	}
+	count := sort.Search(l.countRecordsThrough(l.applied.Index), func(i int) bool {
+		return len(l.data)-l.records[i].offset <= retainedSizeBytes
+	})
+	offset := l.getOffset(count)
+	if offset < retainedSizeBytes {
+		return
+	}
+	l.base = l.records[count-1].Position
+	// The spare capacity keeps the event loop's appends from copying the log.
+	l.data = append(make([]byte, 0, retainedSizeBytes*9/4), l.data[offset:]...)
+	l.records = slices.Delete(l.records, 0, count)
+	for index := range l.records {
+		l.records[index].offset -= offset
+	}
+}
+
+// shardRecords is what changeLog.readUnapplied has returned for a shard.
+type shardRecords struct {
+	shard   topology.ShardID
+	data    []byte
+	reached Position
+}
+
+// iterateChanges iterates over the changes of each record in batch.
+func iterateChanges(batch []shardRecords) iter.Seq2[topology.ShardID, []byte] {
+	return func(yield func(topology.ShardID, []byte) bool) {
+		for _, records := range batch {
+			for decoder := wire.NewDecoder(records.data); decoder.Len() > 0; {
+				if readPosition(&decoder); !yield(records.shard, decoder.ReadBytes()) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package feed
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// View holds the current contents of all shards. Calls for one shard never overlap.
+type View interface {
+	// ApplyChanges applies the changes of consecutive entries of each of several
+	// shards. It returns an error for each shard whose changes were malformed.
+	ApplyChanges(changes iter.Seq2[topology.ShardID, []byte]) map[topology.ShardID]error
+	// ApplySnapshot replaces the shard's contents.
+	ApplySnapshot(shard topology.ShardID, snapshot []byte) error
+	// EncodeSnapshot returns the shard's contents in the format of ApplySnapshot.
+	EncodeSnapshot(shard topology.ShardID) []byte
+}
+
+type shardFeed struct {
+	// viewMutex is held while the View applies or encodes this shard. It is
+	// taken before mutex, which is never held for long: the event loop takes it.
+	viewMutex sync.Mutex
+	mutex     sync.Mutex
+	log       changeLog
+	summary   Update
+	// These two mirror the log, for readers that take no lock.
+	hasPendingSnapshot atomic.Bool
+	headTimestamp      atomic.Int64
+	// publishedAt is the timestamp of the last entry from the local replica.
+	publishedAt atomic.Int64
+}
+
+// unlockLog releases mutex after a change to the log.
+func (f *shardFeed) unlockLog() {
+	f.headTimestamp.Store(int64(f.log.head.Timestamp))
+	if isPending := f.log.hasPendingSnapshot(); isPending != f.hasPendingSnapshot.Load() {
+		f.hasPendingSnapshot.Store(isPending)
+	}
+	f.mutex.Unlock()
+}
+
+// Mirror is a node's copy of the feeds that it has routes for. Any number of
+// sources may write to it at once, in any order: it ignores what it already has.
+// It is safe for concurrent use.
+type Mirror struct {
+	layout     topology.Layout
+	view       View
+	regions    []regionFeed
+	shardCount int
+	// retainedSizeBytes is how much of each log stays available to subscribers.
+	retainedSizeBytes int
+	// published is signaled when a local replica has published an entry.
+	published chan struct{}
+}
+
+// NewMirror returns an empty Mirror in front of view. Its logs together retain
+// between one and two times retainedSizeBytes.
+func NewMirror(layout topology.Layout, view View, retainedSizeBytes int) *Mirror {
+	mirror := &Mirror{
+		layout:            layout,
+		view:              view,
+		regions:           make([]regionFeed, len(layout)),
+		shardCount:        len(layout.ListShards()),
+		retainedSizeBytes: max(1, retainedSizeBytes/len(layout.ListShards())),
+		published:         make(chan struct{}, 1),
+	}
+	for index, region := range layout {
+		mirror.regions[index].initialize(region.ShardCount)
+	}
+	return mirror
+}
+
+func (m *Mirror) getShard(shard topology.ShardID) *shardFeed {
+	return m.regions[shard.Region()].shards[shard.Index()]
+}
+
+// Publish adds the changes, possibly none, of an entry that the local replica
+// applied after previousIndex. It copies changes and does not block.
+func (m *Mirror) Publish(shard topology.ShardID, previousIndex uint64, position Position, changes []byte) error {
+	feed := m.getShard(shard)
+	feed.mutex.Lock()
+	err := feed.log.checkContinuity(previousIndex)
+	if err == nil {
+		feed.log.appendEntry(position, changes)
+	}
+	feed.unlockLog()
+	if err != nil {
+		return err
+	}
+	feed.publishedAt.Store(int64(position.Timestamp))
+	trySend(m.published)
+	if region := &m.regions[shard.Region()]; region.waiterCount.Load() > 0 {
+		trySend(region.applyRequests)
+	}
+	return nil
+}
+
+// Receive adds an update. It keeps the Data of a snapshot, and copies any other.
+func (m *Mirror) Receive(update Update) error {
+	if !m.layout.HasShard(update.Shard) {
+		return fmt.Errorf("feed update has unknown shard=%v", update.Shard)
+	}
+	feed := m.getShard(update.Shard)
+	feed.mutex.Lock()
+	defer feed.unlockLog()
+	switch update.Kind {
+	case KindChanges:
+		return feed.log.appendRecords(update)
+	case KindSnapshot:
+		feed.log.installSnapshot(update.Position, update.Data)
+	case KindSummary:
+		if update.Index > feed.summary.Index {
+			update.Data = slices.Clone(update.Data)
+			feed.summary = update
+		}
+	default:
+		return fmt.Errorf("feed update has unknown kind=%d", update.Kind)
+	}
+	return nil
+}
+
+// GetCursor returns the cursor from which the Mirror subscribes to shard.
+func (m *Mirror) GetCursor(shard topology.ShardID) Cursor {
+	feed := m.getShard(shard)
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	return Cursor{Shard: shard, Index: feed.log.head.Index}
+}
+
+// ListSummaries returns the latest summary of each shard of region, by shard
+// index. A shard without one has the zero Update.
+func (m *Mirror) ListSummaries(region topology.RegionID) []Update {
+	summaries := make([]Update, len(m.regions[region].shards))
+	for index := range summaries {
+		feed := m.regions[region].shards[index]
+		feed.mutex.Lock()
+		summaries[index] = feed.summary
+		feed.mutex.Unlock()
+	}
+	return summaries
+}
+
+// AppendUpdates appends the updates that a subscriber at cursor lacks, and
+// advances cursor past them. The updates' Data is immutable. Without
+// allowsSnapshot, a cursor that is behind the log gets only the summary.
+func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot bool) []Update {
+	feed := m.getShard(cursor.Shard)
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if allowsSnapshot && cursor.Index < feed.log.base.Index {
+		snapshot := m.takeSnapshotLocked(cursor.Shard)
+		updates = append(updates, snapshot)
+		cursor.Index = max(cursor.Index, snapshot.Index)
+	}
+	if log := &feed.log; log.base.Index <= cursor.Index && cursor.Index < log.head.Index {
+		updates = append(updates, Update{
+			Kind: KindChanges, Shard: cursor.Shard, PreviousIndex: cursor.Index,
+			Position: log.head, Data: log.data[log.findOffsetAfter(cursor.Index):],
+		})
+		cursor.Index = log.head.Index
+	}
+	if cursor.summaryIndex < feed.summary.Index {
+		updates = append(updates, feed.summary)
+		cursor.summaryIndex = feed.summary.Index
+	}
+	return updates
+}
+
+// takeSnapshotLocked releases the shard's mutex while it encodes the View.
+func (m *Mirror) takeSnapshotLocked(shard topology.ShardID) Update {
+	feed := m.getShard(shard)
+	if feed.log.hasPendingSnapshot() {
+		return Update{Kind: KindSnapshot, Shard: shard, Position: feed.log.base, Data: feed.log.snapshot}
+	}
+	feed.mutex.Unlock()
+	feed.viewMutex.Lock()
+	defer feed.viewMutex.Unlock()
+	data := m.view.EncodeSnapshot(shard)
+	feed.mutex.Lock()
+	// A subscriber applies a snapshot once its cut reaches the timestamp. The
+	// shard's own watermark can stay beyond the cut for as long as a partition lasts.
+	position := feed.log.applied
+	position.Timestamp = min(position.Timestamp, max(m.GetStatus(shard.Region()).cut, m.GetChangeTimestamp(shard.Region())))
+	return Update{Kind: KindSnapshot, Shard: shard, Position: position, Data: data}
+}
+
+func trySend(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,241 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// stallThreshold is how far a shard may fall behind the rest of its region
+// before the region's cut, and readers, stop waiting for it. An idle shard
+// advances its watermark several times within it.
+const stallThreshold = 400 * time.Millisecond
+
+// RegionStatus says how much of one region the View contains. It is immutable.
+type RegionStatus struct {
+	// Watermarks has, by shard index, a timestamp up to which the View contains
+	// all of the shard's changes. It is zero for a shard that is not loaded.
+	Watermarks []hlc.Timestamp
+	// Watermark is the least of Watermarks.
+	Watermark hlc.Timestamp
+	// AdvancedAt is when the region's cut last advanced.
+	AdvancedAt time.Time
+	cut        hlc.Timestamp
+	// replaced is closed when a newer status is published.
+	replaced chan struct{}
+}
+
+// HasReached reports whether every shard that has not stalled is applied up to timestamp.
+func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool {
+	return max(s.cut, s.Watermark) >= timestamp
+}
+
+// GetShardLag returns how far the shard with the given index is behind the region's cut.
+func (s *RegionStatus) GetShardLag(index int) time.Duration {
+	return s.cut.Time().Sub(s.Watermarks[index].Time())
+}
+
+type regionFeed struct {
+	shards []*shardFeed
+	status atomic.Pointer[RegionStatus]
+	// changedAt is at least the timestamp of every change in the View.
+	changedAt atomic.Int64
+	// loadingAt is the timestamp for kindLoading.
+	loadingAt     atomic.Int64
+	waiterCount   atomic.Int32
+	applyRequests chan struct{}
+	// batch is reused by applyShards.
+	batch []shardRecords
+	// flushed is closed and replaced when subscribers should read the logs.
+	flushed atomic.Pointer[chan struct{}]
+}
+
+func (r *regionFeed) initialize(shardCount int) {
+	for range shardCount {
+		r.shards = append(r.shards, &shardFeed{})
+	}
+	r.status.Store(&RegionStatus{Watermarks: make([]hlc.Timestamp, shardCount), replaced: make(chan struct{})})
+	r.applyRequests = make(chan struct{}, 1)
+	r.flushed.Store(new(make(chan struct{})))
+}
+
+// recordChange runs before the View gets a change with timestamp.
+func (r *regionFeed) recordChange(timestamp hlc.Timestamp) {
+	if int64(timestamp) > r.changedAt.Load() {
+		r.changedAt.Store(int64(timestamp))
+	}
+}
+
+// flush wakes the region's subscribers and the goroutine that applies it.
+func (r *regionFeed) flush() {
+	close(*r.flushed.Swap(new(make(chan struct{}))))
+	trySend(r.applyRequests)
+}
+
+// computeCut returns the least watermark of those of shards that have not stalled.
+func computeCut(shards []*shardFeed) hlc.Timestamp {
+	var cut hlc.Timestamp
+	for _, feed := range shards {
+		cut = max(cut, hlc.Timestamp(feed.headTimestamp.Load()))
+	}
+	oldestLive := cut.Add(-stallThreshold)
+	for _, feed := range shards {
+		if head := hlc.Timestamp(feed.headTimestamp.Load()); head >= oldestLive {
+			cut = min(cut, head)
+		}
+	}
+	return cut
+}
+
+// GetStatus returns the status of region. A reader takes it before reading the
+// View, which then contains at least what it describes.
+func (m *Mirror) GetStatus(region topology.RegionID) *RegionStatus {
+	return m.regions[region].status.Load()
+}
+
+// GetChangeTimestamp returns an upper bound on the timestamps of region's
+// changes in the View. A reader takes it after reading the View.
+func (m *Mirror) GetChangeTimestamp(region topology.RegionID) hlc.Timestamp {
+	return hlc.Timestamp(m.regions[region].changedAt.Load())
+}
+
+// ApplyRegion applies region's logs to the View. Calls for one region must not overlap.
+//
+// All shards advance to one cut instead of each to its own head. Otherwise a
+// result would include changes newer than the slowest shard's watermark, and
+// its token would make the client's next read wait, or, while the region is
+// unreachable, leave that shard out.
+func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
+	region := &m.regions[regionID]
+	previous := region.status.Load()
+	status := &RegionStatus{
+		Watermarks: make([]hlc.Timestamp, len(region.shards)),
+		AdvancedAt: previous.AdvancedAt,
+		cut:        max(previous.cut, computeCut(region.shards)),
+		replaced:   make(chan struct{}),
+	}
+	if status.cut > previous.cut {
+		status.AdvancedAt = now
+	}
+	var errs error
+	for shard, err := range m.applyShards(regionID, status) {
+		errs = errors.Join(errs, fmt.Errorf("apply the feed of shard %v: %w", shard, err))
+	}
+	status.Watermark = slices.Min(status.Watermarks)
+	region.status.Store(status)
+	close(previous.replaced)
+	return errs
+}
+
+// applyShards applies a region's logs up to the cut of status, and sets its
+// Watermarks. The View gets all shards' changes in one call, because a large
+// region has too few per shard to overlap their cache misses.
+func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) map[topology.ShardID]error {
+	region, failures := &m.regions[regionID], map[topology.ShardID]error{}
+	for index, feed := range region.shards {
+		if shard := topology.NewShardID(regionID, index); feed.hasPendingSnapshot.Load() {
+			if err := m.applySnapshot(shard, status.cut); err != nil {
+				failures[shard] = err
+			}
+		}
+	}
+	batch := region.batch[:0]
+	for index, feed := range region.shards {
+		if feed.headTimestamp.Load() == 0 {
+			continue
+		}
+		feed.viewMutex.Lock()
+		feed.mutex.Lock()
+		records := shardRecords{shard: topology.NewShardID(regionID, index)}
+		if log := &feed.log; !log.hasPendingSnapshot() {
+			var changedAt hlc.Timestamp
+			if records.data, changedAt, records.reached = log.readUnapplied(status.cut); len(records.data) == 0 {
+				log.applied = records.reached
+			}
+			region.recordChange(changedAt)
+		}
+		status.Watermarks[index] = feed.log.applied.Timestamp
+		if feed.mutex.Unlock(); len(records.data) > 0 {
+			batch = append(batch, records)
+		} else {
+			feed.viewMutex.Unlock()
+		}
+	}
+	if len(batch) > 0 {
+		maps.Copy(failures, m.view.ApplyChanges(iterateChanges(batch)))
+	}
+	for _, records := range batch {
+		feed := m.getShard(records.shard)
+		status.Watermarks[records.shard.Index()] = m.finishApply(feed, records.reached, failures[records.shard])
+		feed.viewMutex.Unlock()
+	}
+	clear(batch)
+	region.batch = batch
+	return failures
+}
+
+// applySnapshot applies shard's pending snapshot, unless it is beyond cut.
+func (m *Mirror) applySnapshot(shard topology.ShardID, cut hlc.Timestamp) error {
+	feed := m.getShard(shard)
+	feed.viewMutex.Lock()
+	defer feed.viewMutex.Unlock()
+	feed.mutex.Lock()
+	snapshot, base := feed.log.snapshot, feed.log.base
+	if feed.mutex.Unlock(); base.Timestamp > cut {
+		return nil
+	}
+	m.regions[shard.Region()].recordChange(base.Timestamp)
+	err := m.view.ApplySnapshot(shard, snapshot)
+	m.finishApply(feed, base, err)
+	return err
+}
+
+// finishApply records that the View has reached a position, and returns its
+// watermark. After an error the shard is unloaded, so that its source sends a snapshot.
+func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.Timestamp {
+	feed.mutex.Lock()
+	defer feed.unlockLog()
+	log := &feed.log
+	if log.applied = reached; err != nil {
+		*log = changeLog{}
+	}
+	if !log.hasPendingSnapshot() {
+		log.snapshot = nil
+		log.trim(m.retainedSizeBytes)
+	}
+	return log.applied.Timestamp
+}
+
+// WaitForTimestamp waits until region's cut reaches timestamp, until deadline,
+// or until ctx ends, and returns the region's status. It does not wait for a
+// stalled shard or region, so the caller must check the watermarks.
+func (m *Mirror) WaitForTimestamp(ctx context.Context, regionID topology.RegionID, timestamp hlc.Timestamp, deadline time.Time) *RegionStatus {
+	region := &m.regions[regionID]
+	status := region.status.Load()
+	if status.HasReached(timestamp) {
+		return status
+	}
+	region.waiterCount.Add(1)
+	defer region.waiterCount.Add(-1)
+	trySend(region.applyRequests)
+	for !status.HasReached(timestamp) {
+		timeout := min(time.Until(deadline), time.Until(status.AdvancedAt.Add(stallThreshold)))
+		if timeout <= 0 || ctx.Err() != nil {
+			break
+		}
+		select {
+		case <-status.replaced:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+		status = region.status.Load()
+	}
+	return status
+}

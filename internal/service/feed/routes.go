@@ -1,0 +1,157 @@
+package feed
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/routing"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// fanOut is the number of children of a node in a distribution tree. Each
+	// costs the node a copy of a region's feed, and of its snapshots.
+	fanOut = 4
+	// collectorCount is the number of nodes that each merge all of their own
+	// region's feeds, independently of each other.
+	collectorCount = 3
+	// minGroupCellCount is the number of cells that one node subscribes to
+	// directly, unless the square root of the region's cell count is greater.
+	minGroupCellCount = 8
+	// aggregatorCount is the number of nodes that each merge one group of cells.
+	aggregatorCount = 2
+)
+
+// Route says where a node gets the feeds of some shards of one region.
+type Route struct {
+	Shards []topology.ShardID
+	// Sources are in order of preference. The node itself stands for its local replicas.
+	Sources []topology.NodeID
+	// IsDirect is set if the sources have replicas of the shards, instead of routes of their own.
+	IsDirect bool
+}
+
+// ListIndexNodes returns the nodes of region that mirror every shard of world.
+func ListIndexNodes(world *topology.World, region topology.RegionID) []topology.NodeID {
+	nodes := world.ListRegionNodes(region)
+	return listNodeIDs(nodes[:routing.CountIndexNodes(len(nodes))])
+}
+
+// ComputeRoutes returns routes that give an index node each shard of world
+// exactly once, and any other node the shards of its cell.
+//
+// The index nodes of a region form one tree per source region. A remote
+// region's feed crosses the WAN once, to the root of its tree. The region's own
+// tree is headed by its collectors. They subscribe to each cell or, in a large
+// region, to the aggregator of each group of cells.
+func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
+	_, homeCell := world.FindNode(node)
+	if homeCell == nil {
+		return nil
+	}
+	home := homeCell.Region
+	builder := routeBuilder{routedShards: map[topology.ShardID]bool{}}
+	builder.addCellRoute(homeCell, slices.Index(listNodeIDs(homeCell.Nodes), node))
+	if !slices.Contains(ListIndexNodes(world, home), node) {
+		return builder.routes
+	}
+	builder.addCollectionRoutes(world, home, node)
+	for index := range world.Regions {
+		region := topology.RegionID(index)
+		tree := listTreeNodes(world, home, region)
+		sources := listUpstreamNodes(tree, slices.Index(tree, node))
+		if region != home {
+			remoteTree := listTreeNodes(world, region, region)
+			sources = append(sources, rotateNodes(remoteTree[:min(collectorCount, len(remoteTree))], int(home))...)
+		}
+		shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
+		builder.addRoute(Route{Shards: shards, Sources: sources})
+	}
+	return builder.routes
+}
+
+type routeBuilder struct {
+	routes       []Route
+	routedShards map[topology.ShardID]bool
+}
+
+// addRoute adds route without the shards that an earlier route has.
+func (b *routeBuilder) addRoute(route Route) {
+	route.Shards = slices.DeleteFunc(slices.Clone(route.Shards), func(shard topology.ShardID) bool { return b.routedShards[shard] })
+	if len(route.Shards) == 0 || len(route.Sources) == 0 {
+		return
+	}
+	for _, shard := range route.Shards {
+		b.routedShards[shard] = true
+	}
+	b.routes = append(b.routes, route)
+}
+
+func (b *routeBuilder) addCellRoute(cell *topology.Cell, preferredIndex int) {
+	b.addRoute(Route{Shards: cell.Shards, Sources: rotateNodes(listNodeIDs(cell.Nodes), preferredIndex), IsDirect: true})
+}
+
+// addCollectionRoutes adds the routes that node has as a collector or an aggregator of region.
+func (b *routeBuilder) addCollectionRoutes(world *topology.World, region topology.RegionID, node topology.NodeID) {
+	cells := slices.DeleteFunc(slices.Clone(world.Cells), func(cell topology.Cell) bool { return cell.Region != region })
+	tree := listTreeNodes(world, region, region)
+	position := slices.Index(tree, node)
+	groupCellCount := max(minGroupCellCount, int(math.Ceil(math.Sqrt(float64(len(cells))))))
+	for groupIndex, group := range slices.Collect(slices.Chunk(cells, groupCellCount)) {
+		mergingNodes := tree[:min(collectorCount, len(tree))]
+		if len(cells) > groupCellCount {
+			// The tree's last nodes have no children. routing.CountIndexNodes leaves enough of them.
+			mergingNodes = tree[len(tree)-(groupIndex+1)*aggregatorCount:][:aggregatorCount]
+		}
+		if mergingIndex := slices.Index(mergingNodes, node); mergingIndex >= 0 {
+			for index := range group {
+				b.addCellRoute(&group[index], mergingIndex)
+			}
+		} else if position < collectorCount {
+			var shards []topology.ShardID
+			for _, cell := range group {
+				shards = append(shards, cell.Shards...)
+			}
+			b.addRoute(Route{Shards: shards, Sources: rotateNodes(mergingNodes, position)})
+		}
+	}
+}
+
+// listTreeNodes returns the index nodes of region in the order of its tree for
+// source. Each tree starts at another node, which spreads the relaying.
+func listTreeNodes(world *topology.World, region, source topology.RegionID) []topology.NodeID {
+	nodes := ListIndexNodes(world, region)
+	return rotateNodes(nodes, int(source)*max(1, len(nodes)/len(world.Regions)))
+}
+
+// listUpstreamNodes returns the ancestors of the node at position, nearest
+// first, then the tree's other first nodes. All precede position, so no choice
+// of sources forms a cycle.
+func listUpstreamNodes(tree []topology.NodeID, position int) []topology.NodeID {
+	var nodes []topology.NodeID
+	for ancestor := position; ancestor > 0; {
+		ancestor = (ancestor - 1) / fanOut
+		nodes = append(nodes, tree[ancestor])
+	}
+	for _, node := range tree[:min(position, collectorCount)] {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func listNodeIDs(nodes []topology.Node) []topology.NodeID {
+	ids := make([]topology.NodeID, len(nodes))
+	for index, node := range nodes {
+		ids[index] = node.ID
+	}
+	return ids
+}
+
+func rotateNodes(nodes []topology.NodeID, count int) []topology.NodeID {
+	if len(nodes) == 0 {
+		return nil
+	}
+	return slices.Concat(nodes[count%len(nodes):], nodes[:count%len(nodes)])
+}

@@ -1,0 +1,170 @@
+package feed
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// A flush interval batches local changes. It sets the rate of a node's feed
+	// packets, and adds to the wait of a search with a fresh token.
+	smallWorldFlushInterval = 25 * time.Millisecond
+	largeWorldFlushInterval = 50 * time.Millisecond
+	// smallWorldCellCount is the size up to which packets are a small part of a node's work.
+	smallWorldCellCount = 10
+	// remoteFlushCount is the number of flushes per batch across the WAN in a larger
+	// world. Such batches are four fifths of an index node's feed packets.
+	remoteFlushCount = 2
+)
+
+// Config connects a Mirror to the rest of the world.
+type Config struct {
+	Node                  topology.NodeID
+	GetWorld              func() *topology.World
+	GetUnreachableRegions func() topology.RegionSet
+	// Dial opens an authenticated stream that the Listener of node accepts.
+	Dial     func(ctx context.Context, node topology.NodeID) (net.Conn, error)
+	Listener net.Listener
+	Logger   *slog.Logger
+}
+
+type service struct {
+	Config
+	mirror *Mirror
+	group  sync.WaitGroup
+	// snapshotLimiter is shared by all of the node's subscribers.
+	snapshotLimiter *rate.Limiter
+}
+
+// Run keeps mirror and its View up to date and serves subscribers until ctx
+// ends. It closes config.Listener.
+func Run(ctx context.Context, mirror *Mirror, config Config) {
+	running := &service{Config: config, mirror: mirror, snapshotLimiter: rate.NewLimiter(sentSnapshotBytesPerSecond, snapshotPartSizeBytes)}
+	defer running.group.Wait()
+	defer config.Listener.Close()
+	running.group.Go(func() { running.acceptSubscribers(ctx) })
+	for region := range mirror.regions {
+		running.group.Go(func() { running.applyRegion(ctx, topology.RegionID(region)) })
+	}
+	if _, cell := config.GetWorld().FindNode(config.Node); cell != nil {
+		running.group.Go(func() { running.flushLocalChanges(ctx, cell.Region) })
+	}
+	running.superviseRoutes(ctx)
+}
+
+// sleep returns false if ctx ends before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// waitForSignal returns false if ctx ends before signal is ready.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// applyRegion runs once per region, so that a remote snapshot delays no other region.
+func (s *service) applyRegion(ctx context.Context, region topology.RegionID) {
+	for waitForSignal(ctx, s.mirror.regions[region].applyRequests) {
+		if err := s.mirror.ApplyRegion(region, time.Now()); err != nil {
+			s.Logger.Error("discarded a malformed feed", "error", err)
+		}
+	}
+}
+
+func (s *service) getFlushInterval() time.Duration {
+	if len(s.GetWorld().Cells) <= smallWorldCellCount {
+		return smallWorldFlushInterval
+	}
+	return largeWorldFlushInterval
+}
+
+// getBatchInterval returns the least time between two batches that the node asks of source.
+func (s *service) getBatchInterval(source topology.NodeID) time.Duration {
+	world := s.GetWorld()
+	_, ownCell := world.FindNode(s.Node)
+	if _, cell := world.FindNode(source); cell != nil && ownCell != nil && cell.Region != ownCell.Region && len(world.Cells) > smallWorldCellCount {
+		return remoteFlushCount * largeWorldFlushInterval
+	}
+	return minBatchInterval
+}
+
+// flushLocalChanges flushes at multiples of an interval on the wall clock. All
+// cells then flush together, and a node that merges them sends one batch.
+func (s *service) flushLocalChanges(ctx context.Context, home topology.RegionID) {
+	for waitForSignal(ctx, s.mirror.published) {
+		now, interval := time.Now(), s.getFlushInterval()
+		sleep(ctx, now.Truncate(interval).Add(interval).Sub(now))
+		select {
+		case <-s.mirror.published:
+		default:
+		}
+		s.mirror.regions[home].flush()
+	}
+}
+
+func (s *service) superviseRoutes(ctx context.Context) {
+	var world *topology.World
+	var supervisors []*routeSupervisor
+	for {
+		if current := s.GetWorld(); current != world {
+			world = current
+			supervisors = s.replaceRoutes(ctx, supervisors, ComputeRoutes(world, s.Node))
+		}
+		if !sleep(ctx, healthCheckInterval) {
+			return
+		}
+		unreachable := s.GetUnreachableRegions()
+		for _, supervisor := range supervisors {
+			supervisor.checkHealth(ctx, unreachable)
+		}
+	}
+}
+
+// replaceRoutes returns a supervisor for each route. It keeps those whose route is unchanged.
+func (s *service) replaceRoutes(ctx context.Context, previous []*routeSupervisor, routes []Route) []*routeSupervisor {
+	supervisors := make([]*routeSupervisor, len(routes))
+	for index, route := range routes {
+		if match := slices.IndexFunc(previous, func(r *routeSupervisor) bool { return r.hasRoute(route) }); match >= 0 {
+			supervisors[index] = previous[match]
+			previous = slices.Delete(previous, match, match+1)
+		} else {
+			supervisors[index] = s.startSupervisor(ctx, route)
+		}
+	}
+	for _, supervisor := range previous {
+		supervisor.stop()
+	}
+	return supervisors
+}
+
+func (s *service) acceptSubscribers(ctx context.Context) {
+	for {
+		stream, err := s.Listener.Accept()
+		if err != nil {
+			return
+		}
+		s.group.Go(func() {
+			defer stream.Close()
+			defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+			s.Logger.Debug("feed subscriber disconnected", "error", s.serveSubscriber(ctx, newConnection(stream, false)))
+		})
+	}
+}

@@ -1,0 +1,135 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// healthCheckInterval is the unit of the counts below.
+	healthCheckInterval = 250 * time.Millisecond
+	// stalledCheckCount is the number of checks without progress after which a source has failed.
+	stalledCheckCount = 2
+	// relayCheckCount replaces it for a source that is responsive and has routes
+	// of its own. Otherwise every index node would react to one shard's election.
+	relayCheckCount = 6
+	// graceCheckCount is the extra number of checks that a source gets to connect.
+	graceCheckCount = 10
+)
+
+// stallDetector counts the health checks since a progress counter last changed.
+type stallDetector struct {
+	progress       int64
+	idleCheckCount int
+}
+
+func (d *stallDetector) grantGrace() { d.idleCheckCount = -graceCheckCount }
+
+// countIdleChecks records one health check.
+func (d *stallDetector) countIdleChecks(progress int64) int {
+	if d.idleCheckCount++; progress != d.progress {
+		d.progress, d.idleCheckCount = progress, 0
+	}
+	return d.idleCheckCount
+}
+
+// routeSupervisor keeps a route's preferred source connected and, for the shards
+// that have stalled there, a second one. The Mirror merges them, so a failover
+// interrupts nothing that still works.
+type routeSupervisor struct {
+	service *service
+	route   Route
+	// primary is nil if the preferred source is the local replicas.
+	primary, backup *subscriber
+	// shardDetectors follow the primary's progress in each of route.Shards.
+	shardDetectors                []stallDetector
+	batchDetector, backupDetector stallDetector
+	backupIndex                   int
+}
+
+func (s *service) startSupervisor(ctx context.Context, route Route) *routeSupervisor {
+	supervisor := &routeSupervisor{service: s, route: route, shardDetectors: make([]stallDetector, len(route.Shards))}
+	supervisor.grantGrace()
+	if route.Sources[0] != s.Node {
+		supervisor.primary = s.startSubscriber(ctx, route.Sources[0], route.Shards)
+	}
+	return supervisor
+}
+
+func (r *routeSupervisor) hasRoute(route Route) bool {
+	return slices.Equal(r.route.Shards, route.Shards) && slices.Equal(r.route.Sources, route.Sources) && r.route.IsDirect == route.IsDirect
+}
+
+func (r *routeSupervisor) grantGrace() {
+	for index := range r.shardDetectors {
+		r.shardDetectors[index].grantGrace()
+	}
+}
+
+func (r *routeSupervisor) getPrimaryProgress(shard topology.ShardID) int64 {
+	if r.primary == nil {
+		return r.service.mirror.getShard(shard).publishedAt.Load()
+	}
+	return r.primary.getProgress(shard)
+}
+
+// listStalledShards records one health check of the primary.
+func (r *routeSupervisor) listStalledShards() (stalled []topology.ShardID) {
+	limit := stalledCheckCount
+	if !r.route.IsDirect && r.batchDetector.countIdleChecks(r.primary.batchCount.Load()) < stalledCheckCount {
+		limit = relayCheckCount
+	}
+	for index, shard := range r.route.Shards {
+		if r.shardDetectors[index].countIdleChecks(r.getPrimaryProgress(shard)) >= limit {
+			stalled = append(stalled, shard)
+		}
+	}
+	return stalled
+}
+
+func (r *routeSupervisor) checkHealth(ctx context.Context, unreachable topology.RegionSet) {
+	// No other source would do better, and after the heal each extra
+	// subscriber would pull its own snapshots across the WAN.
+	if unreachable.Contains(r.route.Shards[0].Region()) {
+		r.grantGrace()
+	}
+	stalled, alternatives := r.listStalledShards(), r.route.Sources[1:]
+	if len(stalled) == 0 || len(alternatives) == 0 {
+		r.stopBackup()
+		r.backupIndex = 0
+		return
+	}
+	if r.backup != nil {
+		// The sum would hide a shard that has stalled at the backup too.
+		progress := r.backup.getProgress(stalled[0])
+		for _, shard := range stalled {
+			progress = min(progress, r.backup.getProgress(shard))
+		}
+		if r.backupDetector.countIdleChecks(progress) >= stalledCheckCount {
+			r.backupIndex++
+		} else if !slices.ContainsFunc(stalled, func(shard topology.ShardID) bool { return !slices.Contains(r.backup.shards, shard) }) {
+			return
+		}
+		r.stopBackup()
+	}
+	r.backup = r.service.startSubscriber(ctx, alternatives[r.backupIndex%len(alternatives)], stalled)
+	r.backupDetector = stallDetector{}
+	r.backupDetector.grantGrace()
+}
+
+func (r *routeSupervisor) stopBackup() {
+	if r.backup != nil {
+		r.backup.stop()
+		r.backup = nil
+	}
+}
+
+func (r *routeSupervisor) stop() {
+	r.stopBackup()
+	if r.primary != nil {
+		r.primary.stop()
+	}
+}

@@ -1,0 +1,142 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	minPollInterval = 50 * time.Millisecond
+	// pollIntervalPerShard limits a node to 1,000 polls a second in each region.
+	pollIntervalPerShard = time.Millisecond
+	// readTimeout bounds the wait for a shard that has not been refused as unreachable yet.
+	readTimeout = 2 * time.Second
+)
+
+// shardReader reads shards' ledgers from their leaders. All streams that have
+// caught up with a shard share one poll of it, so the load on a leader depends
+// on the number of nodes, not on the number of streams.
+type shardReader struct {
+	backend Backend
+	mutex   sync.Mutex
+	// polls has the polls that have not started.
+	polls map[topology.ShardID]*poll
+}
+
+// poll is one read on behalf of every stream that joined it before it started.
+type poll struct {
+	firstSequence uint64
+	done          chan struct{}
+	result        *chunk
+}
+
+// chunk is the immutable result of one read.
+type chunk struct {
+	// Exactly one of ShardLedger and err is nil.
+	*sunreachv1.ShardLedger
+	err error
+	// getEntries decodes the pages once, so a chunk stays small while it waits
+	// for a slow consumer.
+	getEntries func() ([]ledger.Entry, error)
+}
+
+// callQueue is a shard.Receiver with capacity for all of its calls.
+type callQueue chan *shard.Call
+
+func (q callQueue) Complete(calls []*shard.Call) {
+	for _, call := range calls {
+		q <- call
+	}
+}
+
+// readShards sends each shard its request, and returns a chunk for each.
+func (r *shardReader) readShards(ctx context.Context, requests map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest) map[topology.ShardID]*chunk {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	completed, calls := make(callQueue, len(requests)), make([]*shard.Call, 0, len(requests))
+	for id, request := range requests {
+		query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadShardLedger{ReadShardLedger: request}}
+		calls = append(calls, &shard.Call{Shard: id, Query: query, Receiver: completed})
+	}
+	r.backend.Submit(calls)
+	chunks := make(map[topology.ShardID]*chunk, len(requests))
+	for len(chunks) < len(requests) && ctx.Err() == nil {
+		select {
+		case call := <-completed:
+			chunks[call.Shard] = r.newChunk(call)
+		case <-ctx.Done():
+		}
+	}
+	for id := range requests {
+		if chunks[id] == nil {
+			chunks[id] = &chunk{err: ctx.Err()}
+		}
+	}
+	return chunks
+}
+
+func (r *shardReader) newChunk(call *shard.Call) *chunk {
+	result := call.Response.GetShardLedger()
+	if result != nil {
+		return &chunk{ShardLedger: result, getEntries: sync.OnceValues(func() ([]ledger.Entry, error) { return decodeEntries(result) })}
+	}
+	detail := call.Response.GetError()
+	if detail == nil {
+		detail = protocol.BuildResultError(&call.Result, r.backend.GetWorld().Regions, r.backend.GetCatalog())
+	}
+	return &chunk{err: &protocol.Error{Code: protocol.FindCode(detail.GetCode()), Message: detail.GetMessage()}}
+}
+
+func decodeEntries(source *sunreachv1.ShardLedger) (entries []ledger.Entry, err error) {
+	for index, page := range source.GetPages() {
+		if index == 0 {
+			entries = make([]ledger.Entry, 0, min(source.GetEndSequence()-ledger.GetFirstSequence(page), 1<<16))
+		}
+		err = errors.Join(err, ledger.VisitPage(page, func(entry *ledger.Entry) { entries = append(entries, *entry) }))
+	}
+	return entries, err
+}
+
+// readPages reads a shard's pages from firstSequence on.
+func (r *shardReader) readPages(ctx context.Context, id topology.ShardID, firstSequence uint64) *chunk {
+	return r.readShards(ctx, map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest{id: {FirstSequence: firstSequence}})[id]
+}
+
+// pollPages is like readPages, but waits for the shard's next poll. The chunk
+// may start, and even end, before firstSequence.
+func (r *shardReader) pollPages(ctx context.Context, id topology.ShardID, firstSequence uint64) *chunk {
+	r.mutex.Lock()
+	next := r.polls[id]
+	if next == nil {
+		next = &poll{firstSequence: firstSequence, done: make(chan struct{})}
+		r.polls[id] = next
+		// Aligned polls of different shards share a cycle of the event loop.
+		shardCount := r.backend.GetWorld().Regions[id.Region()].ShardCount
+		interval := max(minPollInterval, time.Duration(shardCount)*pollIntervalPerShard)
+		time.AfterFunc(interval-time.Duration(time.Now().UnixNano())%interval, func() { r.runPoll(id, next) })
+	}
+	next.firstSequence = min(next.firstSequence, firstSequence)
+	r.mutex.Unlock()
+	select {
+	case <-next.done:
+		return next.result
+	case <-ctx.Done():
+		return &chunk{err: ctx.Err()}
+	}
+}
+
+func (r *shardReader) runPoll(id topology.ShardID, started *poll) {
+	r.mutex.Lock()
+	delete(r.polls, id)
+	r.mutex.Unlock()
+	started.result = r.readPages(context.Background(), id, started.firstSequence)
+	close(started.done)
+}

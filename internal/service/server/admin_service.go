@@ -1,0 +1,117 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// exportMessageSizeBytes is the size at which an ExportShardResponse is sent.
+const exportMessageSizeBytes = 512 << 10
+
+type adminService struct {
+	sunreachv1.UnsafeAdminServiceServer
+	backend Backend
+}
+
+func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	status, err := a.backend.GetStatus(ctx)
+	if request.GetOmitTotals() {
+		for _, replica := range status.GetReplicas() {
+			replica.Totals = nil
+		}
+	}
+	return status, err
+}
+
+func (a *adminService) GetWorld(context.Context, *sunreachv1.GetWorldRequest) (*sunreachv1.WorldDocument, error) {
+	data, err := topology.EncodeWorld(a.backend.GetWorld())
+	if err != nil {
+		return nil, err
+	}
+	return &sunreachv1.WorldDocument{WorldToml: string(data)}, nil
+}
+
+func (a *adminService) UpdateWorld(_ context.Context, document *sunreachv1.WorldDocument) (*sunreachv1.WorldDocument, error) {
+	world, err := topology.ParseWorld([]byte(document.GetWorldToml()))
+	if err == nil {
+		err = a.backend.UpdateWorld(world)
+	}
+	if err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "world_toml: %v", err)
+	}
+	return document, nil
+}
+
+func (a *adminService) GetCatalog(context.Context, *sunreachv1.GetCatalogRequest) (*sunreachv1.GetCatalogResponse, error) {
+	assets := a.backend.GetCatalog()
+	if assets == nil {
+		return nil, errNoCatalog
+	}
+	return &sunreachv1.GetCatalogResponse{Catalog: assets.Append(nil)}, nil
+}
+
+func (a *adminService) OverrideQuarantine(ctx context.Context, request *sunreachv1.OverrideQuarantineRequest) (*sunreachv1.OverrideQuarantineResponse, error) {
+	id, err := a.parseShard(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	if err := a.backend.OverrideQuarantine(ctx, id); err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "override the quarantine of shard %v: %v", id, err)
+	}
+	return &sunreachv1.OverrideQuarantineResponse{}, nil
+}
+
+func (a *adminService) parseShard(value uint32) (topology.ShardID, error) {
+	if value > math.MaxUint16 || !a.backend.GetWorld().Regions.HasShard(topology.ShardID(value)) {
+		return 0, protocol.NewErrorf(command.CodeInvalidArgument, "shard=%d is not a shard of this world", value)
+	}
+	return topology.ShardID(value), nil
+}
+
+func (a *adminService) ExportShard(request *sunreachv1.ExportShardRequest, stream grpc.ServerStreamingServer[sunreachv1.ExportShardResponse]) error {
+	id, err := a.parseShard(request.GetShard())
+	if err != nil {
+		return err
+	}
+	snapshot, appliedIndex, err := a.backend.CaptureShard(stream.Context(), id, hlc.Timestamp(request.GetCutTimestamp()))
+	if err != nil {
+		return protocol.NewErrorf(command.CodeUnavailable, "capture shard %v at cut_timestamp=%d: %v", id, request.GetCutTimestamp(), err)
+	}
+	defer snapshot.Close()
+	if err := stream.Send(&sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex, FormatVersion: wal.FormatVersion}); err != nil {
+		return err
+	}
+	lower, upper := []byte{kv.SpaceState}, []byte{kv.SpaceState + 1}
+	if request.GetIncludeHistory() {
+		lower, upper = []byte{0}, []byte{math.MaxUint8}
+	}
+	response, sizeBytes := &sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex}, 0
+	sendRecords := func() error {
+		err := errors.Join(stream.Context().Err(), stream.Send(response))
+		response, sizeBytes = &sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex}, 0
+		return err
+	}
+	err = kv.ScanRange(snapshot, lower, upper, func(key, value []byte) error {
+		response.Keys, response.Values = append(response.Keys, bytes.Clone(key)), append(response.Values, bytes.Clone(value))
+		if sizeBytes += len(key) + len(value); sizeBytes >= exportMessageSizeBytes {
+			return sendRecords()
+		}
+		return nil
+	})
+	if err == nil && sizeBytes > 0 {
+		err = sendRecords()
+	}
+	return err
+}

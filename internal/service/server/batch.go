@@ -1,0 +1,190 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// The bounds on one stream's memory. The reader stops reading while either of
+// the first two is exceeded, and HTTP/2 flow control then stops the client.
+const (
+	maxOutstandingCount     = 1 << 16
+	maxOutstandingSizeBytes = 32 << 20
+	// maxUnsentReadSizeBytes bounds the read responses that wait for a slow
+	// client. Further ones are replaced by refusals.
+	maxUnsentReadSizeBytes = 32 << 20
+	// unmeasuredReadCount is the number of waiting responses whose size is not
+	// measured, because measuring takes time on the event loop.
+	unmeasuredReadCount = 64
+
+	minCallSlabSize = 16
+	// maxIdleCallCount bounds the calls that a stream keeps after a burst.
+	maxIdleCallCount = 8192
+	// commandCapacityBytes holds a typical command. A larger buffer is not reused.
+	commandCapacityBytes    = 96
+	maxCommandCapacityBytes = 1024
+)
+
+// batchStream is one Batch RPC. Its reader goroutine turns requests into calls,
+// and its writer goroutine turns completed calls into responses, so the event
+// loop never waits for the client.
+type batchStream struct {
+	server *Server
+	rpc    grpc.ServerStream
+	// writerSignal reports completed calls, and readerSignal reports capacity.
+	writerSignal, readerSignal chan struct{}
+	// isDraining is set when the server stops or the token is no longer valid.
+	isDraining atomic.Bool
+
+	mutex sync.Mutex
+	// completed are the calls that wait for the writer.
+	completed []*shard.Call
+	// refused are the shed requests that wait for the writer. They count as outstanding.
+	refused refusedIDs
+	// free holds cleared calls by grpccodec.Kind. Those for writes own a buffer.
+	free [2][]*shard.Call
+	// The outstanding calls are those whose response has not been sent.
+	outstandingCount, outstandingSizeBytes int
+	unsentReadCount, unsentReadSizeBytes   int
+	// isReaderDone is set when the client half-closes, or with readerError.
+	isReaderDone bool
+	readerError  error
+}
+
+func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequest, sunreachv1.BatchResponse]) error {
+	return e.server.serveBatchStream(rpc)
+}
+
+func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
+	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	// Returning cancels the RPC's context, which ends the reader.
+	go stream.runReader()
+	return stream.runWriter()
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// Complete implements shard.Receiver.
+func (s *batchStream) Complete(calls []*shard.Call) {
+	s.server.finishCalls(calls)
+	s.mutex.Lock()
+	for _, call := range calls {
+		if call.Query == nil || call.Response == nil {
+			continue
+		}
+		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
+			call.Response = slowClientResponse
+		} else if s.unsentReadCount > unmeasuredReadCount {
+			s.unsentReadSizeBytes += call.Response.SizeVT()
+		}
+	}
+	s.completed = append(s.completed, calls...)
+	s.mutex.Unlock()
+	notify(s.writerSignal)
+}
+
+var slowClientResponse = protocol.BuildReadError(command.CodeOverloaded,
+	"more than %d bytes of responses are waiting for the client to read them", maxUnsentReadSizeBytes)
+
+// waitForCapacity blocks while the stream is over its bounds.
+func (s *batchStream) waitForCapacity(ctx context.Context) error {
+	for {
+		s.mutex.Lock()
+		hasCapacity := s.outstandingCount < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes
+		s.mutex.Unlock()
+		if hasCapacity {
+			return nil
+		}
+		select {
+		case <-s.readerSignal:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// acquireCalls appends a cleared call for each element of batch to calls, and
+// passes refused to the writer. It counts both as outstanding.
+func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch, refused *refusedIDs) []*shard.Call {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.outstandingCount == 0 {
+		// The writer starts its heartbeats. Otherwise refusals wait for its next message.
+		notify(s.writerSignal)
+	}
+	s.outstandingCount += batch.Len() + refused.Len()
+	for kind, elements := range batch.Elements {
+		s.refused[kind] = append(s.refused[kind], refused[kind]...)
+		if missingCount := len(elements) - len(s.free[kind]); missingCount > 0 {
+			s.allocateSlab(grpccodec.Kind(kind), max(missingCount, minCallSlabSize))
+		}
+		remainingCount := len(s.free[kind]) - len(elements)
+		calls, s.free[kind] = append(calls, s.free[kind][remainingCount:]...), s.free[kind][:remainingCount]
+	}
+	return calls
+}
+
+func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
+	slab := make([]shard.Call, callCount)
+	for index := range slab {
+		slab[index].Receiver = s
+		s.free[kind] = append(s.free[kind], &slab[index])
+	}
+	if kind == grpccodec.KindWrite {
+		commands := make([]byte, callCount*commandCapacityBytes)
+		for index := range slab {
+			slab[index].Command = commands[index*commandCapacityBytes:][:0:commandCapacityBytes]
+		}
+	}
+}
+
+// getRequestSize returns what a call adds to outstandingSizeBytes.
+func getRequestSize(call *shard.Call) int { return len(call.Command) + call.Query.SizeVT() }
+
+// releaseCalls clears calls whose responses have been sent, along with those
+// of refusedCount shed requests.
+func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
+	sizeBytes := 0
+	for _, call := range calls {
+		sizeBytes += getRequestSize(call)
+		buffer := call.Command[:0]
+		if cap(buffer) > maxCommandCapacityBytes {
+			buffer = []byte{}
+		}
+		*call = shard.Call{Receiver: s, Command: buffer}
+	}
+	s.mutex.Lock()
+	for _, call := range calls {
+		kind := grpccodec.KindWrite
+		if call.Command == nil {
+			kind = grpccodec.KindRead
+		}
+		s.free[kind] = append(s.free[kind], call)
+	}
+	s.outstandingCount -= len(calls) + refusedCount
+	s.outstandingSizeBytes -= sizeBytes
+	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
+		s.free = [2][]*shard.Call{}
+	}
+	if s.refused.Len() > 0 {
+		// The writer may have found nothing outstanding before these arrived.
+		notify(s.writerSignal)
+	}
+	s.mutex.Unlock()
+	clear(calls)
+	notify(s.readerSignal)
+}

@@ -1,0 +1,173 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// batchReader is the state of a stream's reader goroutine. It is reused for
+// every message.
+type batchReader struct {
+	*batchStream
+	builder callBuilder
+	frame   grpccodec.Frame
+	batch   grpccodec.Batch
+	refused refusedIDs
+	write   sunreachv1.WriteRequest
+	// calls are those of the current message, each of which is also in one of
+	// the other three lists.
+	calls, backendCalls, handlerCalls, failedCalls []*shard.Call
+}
+
+func (s *batchStream) runReader() {
+	reader := &batchReader{batchStream: s, builder: callBuilder{server: s.server, principal: auth.FromContext(s.rpc.Context())}}
+	var err error
+	for err == nil {
+		err = reader.readMessage()
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	s.mutex.Lock()
+	s.isReaderDone, s.readerError = true, convertError(err)
+	s.mutex.Unlock()
+	notify(s.writerSignal)
+}
+
+func (r *batchReader) readMessage() error {
+	if err := r.waitForCapacity(r.rpc.Context()); err != nil {
+		return err
+	}
+	if err := r.rpc.RecvMsg(&r.frame); err != nil {
+		return err
+	}
+	if err := r.batch.Decode(r.frame.Data, grpccodec.MaxBatchRequestCount); err != nil {
+		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
+	}
+	if r.builder.beginRequests(); r.builder.failure != nil && r.builder.failure.Code == command.CodeUnauthenticated {
+		r.isDraining.Store(true)
+	}
+	r.refused.reset()
+	r.server.shedLoad(&r.batch, &r.refused)
+	r.calls = r.acquireCalls(r.calls[:0], &r.batch, &r.refused)
+	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
+	calls, sizeBytes := r.calls, 0
+	for kind, elements := range r.batch.Elements {
+		for index, call := range shard.IterateCalls(calls[:len(elements)], true) {
+			call.Tag = r.batch.IDs[kind][index]
+			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
+				failCall(call, failure)
+				r.failedCalls = append(r.failedCalls, call)
+			}
+			sizeBytes += getRequestSize(call)
+		}
+		calls = calls[len(elements):]
+	}
+	r.mutex.Lock()
+	r.outstandingSizeBytes += sizeBytes
+	r.mutex.Unlock()
+
+	if len(r.backendCalls) > 0 {
+		r.server.config.Backend.Submit(r.backendCalls)
+	}
+	if len(r.handlerCalls) > 0 {
+		go r.runHandlers(slices.Clone(r.handlerCalls))
+	}
+	if len(r.failedCalls) > 0 {
+		r.Complete(r.failedCalls)
+	}
+	return nil
+}
+
+// addCall decodes one request into call, and adds it to the list that executes it.
+func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []byte) *protocol.Error {
+	var handler *ReadHandler
+	var failure *protocol.Error
+	var err error
+	if kind == grpccodec.KindWrite {
+		failure, err = r.buildWrite(call, element)
+	} else {
+		call.Query = &sunreachv1.ReadRequest{}
+		if err = call.Query.UnmarshalVT(element); err == nil {
+			handler, failure = r.builder.buildRead(call)
+		}
+	}
+	switch {
+	case err != nil:
+		return protocol.NewErrorf(command.CodeInvalidArgument, "the request is not a valid protobuf message: %v", err)
+	case failure != nil:
+		return failure
+	case handler != nil:
+		r.handlerCalls = append(r.handlerCalls, call)
+	default:
+		r.backendCalls = append(r.backendCalls, call)
+	}
+	return nil
+}
+
+// buildWrite decodes a write into call. The error is for malformed protobuf.
+//
+// Decoding merges into r.write, which keeps the emptied messages of the previous
+// transfer or exchange, so that a run of those allocates nothing.
+func (r *batchReader) buildWrite(call *shard.Call, element []byte) (failure *protocol.Error, err error) {
+	kept := r.write.Operation
+	// The request's strings alias the frame. The command copies what it needs.
+	if err = r.write.UnmarshalVTUnsafe(element); err == nil {
+		failure = r.builder.buildWrite(call, &r.write)
+	}
+	if err != nil || failure != nil {
+		// An invalid request may be too large to keep for reuse.
+		if r.write.Reset(); kept != nil {
+			// A request without an operation has been taken for an empty one of the kept type.
+			return r.buildWrite(call, element)
+		}
+		return failure, err
+	}
+	operation := r.write.Operation
+	if kept != nil && kept != operation {
+		r.write.Operation = kept
+		r.write.ResetVT()
+	}
+	switch typed := operation.(type) {
+	case *sunreachv1.WriteRequest_Transfer:
+		typed.Transfer.ResetVT()
+		r.write = sunreachv1.WriteRequest{Operation: operation}
+	case *sunreachv1.WriteRequest_Exchange:
+		typed.Exchange.ResetVT()
+		r.write = sunreachv1.WriteRequest{Operation: operation}
+	default:
+		r.write.Operation = operation
+		r.write.ResetVT()
+	}
+	return nil, nil
+}
+
+// runHandlers answers the reads of one message that have a ReadHandler.
+func (s *batchStream) runHandlers(calls []*shard.Call) {
+	answered := calls[:0]
+	for _, call := range calls {
+		handler := s.server.findReadHandler(call.Query)
+		if handler.Start != nil {
+			s.server.startReadHandler(s.rpc.Context(), handler, call, s)
+		} else if !handler.tryRead(call) && s.server.acquireHandlerSlot(call) {
+			go func() {
+				s.server.runReadHandler(s.rpc.Context(), handler, call)
+				s.Complete([]*shard.Call{call})
+			}()
+		} else if answered = append(answered, call); len(answered) == unmeasuredReadCount {
+			s.Complete(answered)
+			answered = answered[:0]
+		}
+	}
+	if len(answered) > 0 {
+		s.Complete(answered)
+	}
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+const (
+	// heartbeatInterval is the longest silence of a stream with outstanding calls.
+	heartbeatInterval = 100 * time.Millisecond
+	// responseSizeBytes is the size at which a BatchResponse is sent. It is far
+	// below gRPC's default limit of 4 MiB for a client.
+	responseSizeBytes = 120 << 10
+)
+
+// batchWriter is the state of a stream's writer goroutine.
+type batchWriter struct {
+	*batchStream
+	builder callBuilder
+	frame   grpccodec.Frame
+	write   sunreachv1.WriteResponse
+	control sunreachv1.BatchResponse
+	region  topology.RegionID
+	// leaders are the hints for the current message.
+	leaders map[topology.ShardID]topology.NodeID
+}
+
+// runWriter sends responses until the reader is done and nothing is outstanding.
+func (s *batchStream) runWriter() error {
+	writer := &batchWriter{batchStream: s, builder: callBuilder{server: s.server}, leaders: map[topology.ShardID]topology.NodeID{}}
+	if _, cell := s.server.config.Backend.GetWorld().FindNode(s.server.config.Node); cell != nil {
+		writer.region = cell.Region
+	}
+	ctx, drainSignal := s.rpc.Context(), s.server.serving.Done()
+	heartbeat := time.NewTimer(heartbeatInterval)
+	defer heartbeat.Stop()
+	var calls []*shard.Call
+	var refused refusedIDs
+	// The first message tells the client that the stream is accepted.
+	for isMessageDue := true; ; {
+		s.mutex.Lock()
+		calls, s.completed = s.completed, calls[:0]
+		refused.reset()
+		refused, s.refused = s.refused, refused
+		s.unsentReadCount, s.unsentReadSizeBytes = 0, 0
+		remainingCount, isReaderDone, readerError := s.outstandingCount-len(calls)-refused.Len(), s.isReaderDone, s.readerError
+		s.mutex.Unlock()
+		if isMessageDue || len(calls)+refused.Len() > 0 {
+			if err := writer.sendResponses(calls, &refused); err != nil {
+				return err
+			}
+			s.releaseCalls(calls, refused.Len())
+		}
+		switch {
+		case remainingCount > 0:
+			heartbeat.Reset(heartbeatInterval)
+		case isReaderDone:
+			return readerError
+		default:
+			heartbeat.Stop()
+		}
+		select {
+		case <-s.writerSignal:
+			isMessageDue = false
+		case <-heartbeat.C:
+			isMessageDue = true
+		case <-drainSignal:
+			s.isDraining.Store(true)
+			isMessageDue, drainSignal = true, nil
+		case <-ctx.Done():
+			return convertError(ctx.Err())
+		}
+	}
+}
+
+// sendResponses sends at least one message.
+func (w *batchWriter) sendResponses(calls []*shard.Call, refused *refusedIDs) error {
+	w.builder.loadConfiguration()
+	for _, call := range shard.IterateCalls(calls, false) {
+		if err := w.sendFullMessage(); err != nil {
+			return err
+		}
+		if call.Query == nil {
+			w.builder.fillWriteResponse(&w.write, call)
+			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindWrite, call.Tag, &w.write)
+		} else {
+			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindRead, call.Tag, w.builder.getReadResponse(call))
+		}
+		// A client sends to nodes of one region only, so it cannot use other hints.
+		if call.Leader != 0 && call.Leader != w.server.config.Node && call.Shard.Region() == w.region {
+			w.leaders[call.Shard] = call.Leader
+		}
+	}
+	for kind, ids := range refused {
+		for _, id := range ids {
+			if err := w.sendFullMessage(); err != nil {
+				return err
+			}
+			w.frame.Data = grpccodec.AppendElement(w.frame.Data, grpccodec.Kind(kind), id, encodedRefusals[kind])
+		}
+	}
+	return w.sendMessage()
+}
+
+// sendFullMessage sends the current message if it has reached responseSizeBytes.
+func (w *batchWriter) sendFullMessage() error {
+	if len(w.frame.Data) < responseSizeBytes {
+		return nil
+	}
+	return w.sendMessage()
+}
+
+func (w *batchWriter) sendMessage() error {
+	w.control.TopologyVersion, w.control.Leaders = w.server.config.Backend.GetWorld().Version, w.control.GetLeaders()[:0]
+	w.control.Draining = w.isDraining.Load()
+	for id, leader := range w.leaders {
+		w.control.Leaders = append(w.control.Leaders, newShardRoute(id, leader))
+	}
+	clear(w.leaders)
+	w.frame.Data = grpccodec.AppendMessage(w.frame.Data, &w.control)
+	err := w.rpc.SendMsg(&w.frame)
+	w.frame.Data = w.frame.Data[:0]
+	return err
+}

@@ -1,0 +1,89 @@
+package server_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/cputime"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/server/servertest"
+)
+
+// BenchmarkBatchedTransfer measures the CPU of the Go client and the server
+// together, in front of a Backend that does nothing.
+func BenchmarkBatchedTransfer(b *testing.B) {
+	const outstandingCount = 4096
+	world := servertest.Start(b, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+		call.Result = command.Result{Code: command.CodeOK, Operation: command.OperationTransfer, Version: 1000, Timestamp: 1 << 50}
+		return true
+	}})
+	connected, err := client.Connect(b.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Token: world.Token})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer connected.Close()
+	var remainingCount atomic.Int64
+	var running sync.WaitGroup
+	submitNext := func(call *client.Call) {
+		if call.AttemptCount > 0 && call.WriteResponse.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+			b.Error(&call.WriteResponse)
+		}
+		if remainingCount.Add(-1) >= 0 {
+			connected.Submit(call)
+		} else {
+			running.Done()
+		}
+	}
+	remainingCount.Store(int64(b.N))
+	running.Add(outstandingCount)
+	b.ReportAllocs()
+	b.ResetTimer()
+	startCPU := cputime.GetProcessTime()
+	for index := range outstandingCount {
+		submitNext(&client.Call{Write: servertest.NewTransfer(fmt.Sprint("europe:", 500_000+index), ""), Done: submitNext})
+	}
+	running.Wait()
+	b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
+}
+
+// BenchmarkSendWindow measures the same CPU, and the mean latency, at a steady
+// 20,000 transfers per second for several values of Options.SendWindow.
+func BenchmarkSendWindow(b *testing.B) {
+	const interval = 50 * time.Microsecond
+	for _, window := range []time.Duration{time.Nanosecond, time.Millisecond, 5 * time.Millisecond} {
+		b.Run(window.String(), func(b *testing.B) {
+			world := servertest.Start(b, servertest.Options{NodeCount: 1})
+			connected, err := client.Connect(b.Context(), client.Options{Addresses: []string{world.Nodes[0].GRPCAddress}, Token: world.Token, SendWindow: window})
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer connected.Close()
+			var totalLatency atomic.Int64
+			var running sync.WaitGroup
+			running.Add(b.N)
+			request, startTime, startCPU := servertest.NewTransfer("europe:1", ""), time.Now(), cputime.GetProcessTime()
+			for index := range b.N {
+				if delay := time.Until(startTime.Add(time.Duration(index) * interval)); delay > 0 {
+					// time.Sleep rounds up to about 1 ms, which would batch the requests by itself.
+					_ = syscall.Nanosleep(&syscall.Timespec{Nsec: int64(delay)}, nil)
+				}
+				sentAt := time.Now()
+				connected.Submit(&client.Call{Write: request, Done: func(*client.Call) {
+					totalLatency.Add(int64(time.Since(sentAt)))
+					running.Done()
+				}})
+			}
+			running.Wait()
+			b.ReportMetric(float64(cputime.GetProcessTime()-startCPU)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(totalLatency.Load())/float64(b.N), "latency-ns")
+		})
+	}
+}

@@ -1,0 +1,189 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+var errNoCatalog = protocol.NewErrorf(command.CodeUnavailable, "the node has not loaded the catalog yet")
+
+// callBuilder turns one caller's requests into calls. Every interface uses it.
+type callBuilder struct {
+	server     *Server
+	principal  *auth.Principal
+	translator protocol.Translator
+	// failure, if set, is the answer to every request until the next beginRequests.
+	failure *protocol.Error
+}
+
+// loadConfiguration picks up the current layout and catalog.
+func (b *callBuilder) loadConfiguration() {
+	backend := b.server.config.Backend
+	b.translator.Layout, b.translator.Catalog = backend.GetWorld().Regions, backend.GetCatalog()
+}
+
+// beginRequests does the checks that the requests of one message share.
+func (b *callBuilder) beginRequests() {
+	b.loadConfiguration()
+	if b.failure = checkValidity(b.principal); b.failure == nil && b.translator.Catalog == nil {
+		b.failure = errNoCatalog
+	}
+}
+
+// buildWrite fills in call, appending to its Command, or returns why it cannot.
+func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequest) *protocol.Error {
+	if b.failure != nil {
+		return b.failure
+	}
+	translated, failure := b.translator.TranslateWrite(request)
+	if failure != nil {
+		return failure
+	}
+	if role := b.principal.Role; !role.CanWrite(translated.Operation) {
+		return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot %v", role, translated.Operation)
+	}
+	translated.Caller = b.principal.GetCaller()
+	call.Shard, call.Wait = b.translator.Layout.GetPlayerShard(translated.Player), protocol.GetWait(request)
+	call.Command = translated.Append(call.Command)
+	if level, isLogged := b.server.getLogLevel(translated.Operation); isLogged {
+		b.server.config.Logger.Log(context.Background(), level, "write received", "key_id", formatKeyID(translated.Key),
+			"player", request.GetPlayer(), "idempotency_key", request.GetIdempotencyKey(),
+			"operation", translated.Operation.String(), "caller", b.principal.Subject)
+	}
+	return nil
+}
+
+// getLogLevel returns the level of a write's two log records, which key_id joins.
+func (s *Server) getLogLevel(operation command.Operation) (level slog.Level, isLogged bool) {
+	if operation.IsOperator() {
+		return slog.LevelInfo, true
+	}
+	return slog.LevelDebug, s.logsEveryWrite
+}
+
+func formatKeyID(key command.KeyID) string { return fmt.Sprintf("%016x%016x", key.High, key.Low) }
+
+// buildRead fills in call from its Query. It returns the query's handler, or
+// nil if the Backend answers it.
+func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error) {
+	if b.failure != nil {
+		return nil, b.failure
+	}
+	id, hasShard, failure := b.translator.ValidateRead(call.Query)
+	if failure != nil {
+		return nil, failure
+	}
+	if handler := b.server.findReadHandler(call.Query); handler != nil {
+		return handler, nil
+	}
+	if !hasShard {
+		return nil, protocol.NewErrorf(command.CodeUnavailable, "this node has no handler for the query")
+	}
+	call.Shard = id
+	return nil, nil
+}
+
+// failCall gives a call that never reaches the Backend its result.
+func failCall(call *shard.Call, failure *protocol.Error) {
+	call.Result, call.Response = command.Result{Code: failure.Code}, &sunreachv1.ReadResponse{Error: failure.BuildDetail()}
+}
+
+// fillWriteResponse overwrites response with the result of a completed write.
+func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call *shard.Call) {
+	protocol.FillWriteResponse(response, &call.Result, b.translator.Layout, b.translator.Catalog)
+	if call.Response != nil {
+		response.Error = call.Response.GetError()
+	} else if level, isLogged := b.server.getLogLevel(call.Result.Operation); isLogged {
+		b.server.config.Logger.Log(context.Background(), level, "write answered",
+			"key_id", formatKeyID(command.Peek(call.Command).Key), "code", call.Result.Code.String())
+	}
+}
+
+// getReadResponse returns the result of a completed read.
+func (b *callBuilder) getReadResponse(call *shard.Call) *sunreachv1.ReadResponse {
+	if call.Response != nil {
+		return call.Response
+	}
+	return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, b.translator.Layout, b.translator.Catalog)}
+}
+
+// completionSignal is the Receiver of a single call.
+type completionSignal chan struct{}
+
+func (c completionSignal) Complete([]*shard.Call) { close(c) }
+
+// executeCall submits call and waits for it. After an error the Backend still owns call.
+func (s *Server) executeCall(ctx context.Context, call *shard.Call) error {
+	done := make(completionSignal)
+	call.Receiver = done
+	s.config.Backend.Submit([]*shard.Call{call})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return convertError(ctx.Err())
+	}
+}
+
+// Write executes one write for the auth.Principal of ctx. Every outcome is a
+// response; the error is for a context that ends first.
+func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
+	if !s.admitUnary(grpccodec.KindWrite, request) {
+		return newWriteRefusal(), nil
+	}
+	defer s.shedder.finishRequests(1, 0)
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{}
+	builder.beginRequests()
+	if failure := builder.buildWrite(call, request); failure != nil {
+		failCall(call, failure)
+	} else if err := s.executeCall(ctx, call); err != nil {
+		return nil, err
+	}
+	response := &sunreachv1.WriteResponse{}
+	builder.fillWriteResponse(response, call)
+	return response, nil
+}
+
+// Read executes one read for the auth.Principal of ctx. It returns a failure as
+// a gRPC error with a sunreachv1.Error detail, which a unary RPC can return.
+func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	if !s.admitUnary(grpccodec.KindRead, request) {
+		return nil, newStatusError(errNodeOverloaded.BuildDetail())
+	}
+	defer s.shedder.finishRequests(1, 0)
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{Query: request}
+	builder.beginRequests()
+	switch handler, failure := builder.buildRead(call); {
+	case failure != nil:
+		failCall(call, failure)
+	case handler != nil && handler.Start != nil:
+		done := make(completionSignal)
+		s.startReadHandler(ctx, handler, call, done)
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return nil, convertError(ctx.Err())
+		}
+	case handler != nil:
+		if !handler.tryRead(call) && s.acquireHandlerSlot(call) {
+			s.runReadHandler(ctx, handler, call)
+		}
+	default:
+		if err := s.executeCall(ctx, call); err != nil {
+			return nil, err
+		}
+	}
+	response := builder.getReadResponse(call)
+	if response.GetError() != nil {
+		return nil, newStatusError(response.GetError())
+	}
+	return response, nil
+}

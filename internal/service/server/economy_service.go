@@ -1,0 +1,127 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// idempotencyKeyHeader is the HTTP header and the gRPC metadata key that can
+// replace WriteRequest.idempotency_key.
+const idempotencyKeyHeader = "idempotency-key"
+
+// economyService adapts the unary RPCs to Server.Write and Server.Read.
+type economyService struct {
+	sunreachv1.UnsafeEconomyServiceServer
+	server *Server
+}
+
+func (e *economyService) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
+	for _, key := range metadata.ValueFromIncomingContext(ctx, idempotencyKeyHeader) {
+		// The header's specification makes it a quoted string; most clients omit the quotes.
+		if len(key) >= 2 && strings.HasPrefix(key, `"`) && strings.HasSuffix(key, `"`) {
+			key = key[1 : len(key)-1]
+		}
+		if request.GetIdempotencyKey() != "" && request.GetIdempotencyKey() != key {
+			failure := protocol.NewErrorf(command.CodeInvalidArgument,
+				"idempotency_key=%.128q differs from the Idempotency-Key header %.128q", request.GetIdempotencyKey(), key)
+			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_ERROR, Error: failure.BuildDetail()}, nil
+		}
+		request.IdempotencyKey = key
+	}
+	return e.server.Write(ctx, request)
+}
+
+func (e *economyService) GetPlayer(ctx context.Context, request *sunreachv1.GetPlayerRequest) (*sunreachv1.Player, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: request}})
+	return response.GetPlayer(), err
+}
+
+func (e *economyService) GetListing(ctx context.Context, request *sunreachv1.GetListingRequest) (*sunreachv1.Listing, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: request}})
+	if listing := response.GetListing(); listing != nil {
+		listing.ConsistencyToken = response.GetConsistencyToken()
+	}
+	return response.GetListing(), err
+}
+
+func (e *economyService) GetDrop(ctx context.Context, request *sunreachv1.GetDropRequest) (*sunreachv1.Drop, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: request}})
+	return response.GetDrop(), err
+}
+
+func (e *economyService) GetRequestStatus(ctx context.Context, request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: request}})
+	return response.GetRequestStatus(), err
+}
+
+func (e *economyService) GetTrade(ctx context.Context, request *sunreachv1.GetTradeRequest) (*sunreachv1.Trade, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetTrade{GetTrade: request}})
+	principal := auth.FromContext(ctx)
+	isParty := func(side *sunreachv1.TradeSide) bool { return side.GetPlayer() == principal.Subject }
+	if err == nil && principal.Role == auth.RolePlayer && !slices.ContainsFunc(response.GetTrade().GetSides(), isParty) {
+		return nil, protocol.NewErrorf(command.CodePermissionDenied, "player=%q is not a party to trade_id=%d", principal.Subject, request.GetTradeId())
+	}
+	return response.GetTrade(), err
+}
+
+func (e *economyService) ListPlayerListings(ctx context.Context, request *sunreachv1.ListPlayerListingsRequest) (*sunreachv1.ListingPage, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListPlayerListings{ListPlayerListings: request}})
+	return response.GetListingPage(), err
+}
+
+func (e *economyService) ListPlayerBids(ctx context.Context, request *sunreachv1.ListPlayerBidsRequest) (*sunreachv1.BidPage, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListPlayerBids{ListPlayerBids: request}})
+	return response.GetBidPage(), err
+}
+
+func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreachv1.IssuePlayerTokenRequest) (*sunreachv1.PlayerToken, error) {
+	layout := e.server.config.Backend.GetWorld().Regions
+	player, err := layout.ParsePlayer(request.GetPlayer())
+	if err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "player=%.400v", err)
+	}
+	lifetime := cmp.Or(time.Duration(request.GetLifetimeSeconds())*time.Second, time.Hour)
+	token, expiresAt, err := auth.FromContext(ctx).IssuePlayerToken(layout.FormatPlayer(player), lifetime)
+	if err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "lifetime_seconds=%d: %v", request.GetLifetimeSeconds(), err)
+	}
+	return &sunreachv1.PlayerToken{Token: token, ExpiresAt: expiresAt.UnixMicro()}, nil
+}
+
+func (e *economyService) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
+	backend := e.server.config.Backend
+	world := backend.GetWorld()
+	routes := &sunreachv1.Routes{TopologyVersion: world.Version, NodeId: uint32(e.server.config.Node)}
+	for _, region := range world.Regions {
+		routes.Regions = append(routes.Regions, &sunreachv1.RegionRoute{Name: region.Name, ShardCount: uint32(region.ShardCount)})
+	}
+	for _, cell := range world.Cells {
+		region := routes.GetRegions()[cell.Region]
+		for _, node := range cell.Nodes {
+			region.Nodes = append(region.Nodes, &sunreachv1.NodeRoute{
+				NodeId: uint32(node.ID), Name: node.Name, GrpcAddress: node.GRPCAddress, HttpAddress: node.HTTPAddress,
+			})
+		}
+		for _, id := range cell.Shards {
+			if leader := backend.GetLeader(id); leader != 0 {
+				routes.Leaders = append(routes.Leaders, newShardRoute(id, leader))
+			}
+		}
+	}
+	return routes, nil
+}
+
+func newShardRoute(id topology.ShardID, leader topology.NodeID) *sunreachv1.ShardRoute {
+	return &sunreachv1.ShardRoute{Shard: uint32(id), NodeId: uint32(leader)}
+}

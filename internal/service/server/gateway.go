@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/rs/cors"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sulvane/sunreach/api"
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// httpWriteTimeout is how long a client may take to accept one write of a response.
+const httpWriteTimeout = 30 * time.Second
+
+// jsonMarshaler uses the schema's field names, and rejects unknown fields.
+var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}
+
+// RegisterHTTPRoutes serves a registered gRPC service over HTTP/JSON, given its
+// generated RegisterXHandlerClient and NewXClient functions.
+func RegisterHTTPRoutes[Client any](s *Server, register func(context.Context, *runtime.ServeMux, Client) error,
+	newClient func(grpc.ClientConnInterface) Client) {
+	if err := register(context.Background(), s.gateway, newClient(s.localConnection)); err != nil {
+		panic(fmt.Sprintf("register generated HTTP routes: %v", err))
+	}
+}
+
+func newGateway() *runtime.ServeMux {
+	return runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler),
+		// An idempotency key in a path may contain an escaped slash or percent sign.
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithIncomingHeaderMatcher(func(header string) (string, bool) {
+			return idempotencyKeyHeader, strings.EqualFold(header, idempotencyKeyHeader)
+		}),
+		runtime.WithForwardResponseOption(setWriteStatus),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+			detail := describeError(err)
+			writeHTTPError(w, getHTTPStatus(detail), detail)
+		}),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, httpStatus int) {
+			message := fmt.Sprintf("%s %.200q is not a route; see /openapi.json", r.Method, r.URL.Path)
+			writeHTTPError(w, httpStatus, protocol.BuildError(command.CodeInvalidArgument, message))
+		}),
+	)
+}
+
+func (s *Server) registerHTTPRoutes() {
+	s.httpRoutes.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(w, api.OpenAPIDocument)
+	})
+	// Any origin may call, because browsers never attach a bearer token by themselves.
+	s.httpRoutes.Handle("/v1/", cors.New(cors.Options{
+		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader},
+		ExposedHeaders: []string{"Retry-After"}, MaxAge: int(time.Hour.Seconds()),
+	}).Handler(http.HandlerFunc(s.serveGateway)))
+}
+
+func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
+	// The interceptor authenticates too, but only after the body has been parsed.
+	principal, err := s.AuthenticateHTTP(r)
+	if err != nil {
+		writeHTTPError(w, http.StatusUnauthorized, describeError(err))
+		return
+	}
+	// The gateway would drop such a header silently.
+	if key := r.Header.Get(idempotencyKeyHeader); strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }) {
+		message := fmt.Sprintf("the Idempotency-Key header %.128q is not printable ASCII; put such a key in the body", key)
+		writeHTTPError(w, http.StatusBadRequest, protocol.BuildError(command.CodeInvalidArgument, message))
+		return
+	}
+	maxBodySizeBytes := int64(grpccodec.MaxMessageSizeBytes)
+	if principal.Role == auth.RolePlayer {
+		maxBodySizeBytes = maxPlayerRequestSizeBytes
+	}
+	controller := http.NewResponseController(w)
+	if r.Method == http.MethodPost {
+		// The server clears the deadline when it has read the body.
+		_ = controller.SetReadDeadline(time.Now().Add(httpReadTimeout))
+	}
+	// Without a RawPath, the gateway would unescape the path a second time.
+	r.URL.RawPath = r.URL.EscapedPath()
+	r.Body = http.MaxBytesReader(w, r.Body, maxBodySizeBytes)
+	s.gateway.ServeHTTP(deadlineWriter{w, controller}, r)
+}
+
+// deadlineWriter bounds each write, where http.Server.WriteTimeout would bound
+// a whole event stream.
+type deadlineWriter struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+}
+
+func (d deadlineWriter) Write(data []byte) (int, error) {
+	if err := d.controller.SetWriteDeadline(time.Now().Add(httpWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return d.ResponseWriter.Write(data)
+}
+
+// Unwrap lets an http.ResponseController flush the response.
+func (d deadlineWriter) Unwrap() http.ResponseWriter { return d.ResponseWriter }
+
+func getHTTPStatus(detail *sunreachv1.Error) int {
+	_, httpStatus := getTransportStatus(protocol.FindCode(detail.GetCode()))
+	return httpStatus
+}
+
+// setWriteStatus makes the HTTP status of a write reflect its outcome.
+func setWriteStatus(ctx context.Context, w http.ResponseWriter, message proto.Message) error {
+	response, _ := message.(*sunreachv1.WriteResponse)
+	switch method, _ := runtime.RPCMethod(ctx); {
+	case method != sunreachv1.EconomyService_Write_FullMethodName:
+	case response.GetOutcome() == sunreachv1.Outcome_OUTCOME_PENDING:
+		w.WriteHeader(http.StatusAccepted)
+	case response.GetError() != nil:
+		writeErrorHeader(w, getHTTPStatus(response.GetError()), response.GetError())
+	}
+	return nil
+}
+
+func writeErrorHeader(w http.ResponseWriter, httpStatus int, detail *sunreachv1.Error) {
+	if milliseconds := detail.GetRetryAfterMs(); milliseconds > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(int(milliseconds+999)/1000))
+	}
+	if httpStatus == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	w.WriteHeader(httpStatus)
+}
+
+// writeHTTPError answers with the outcome and error fields of a WriteResponse,
+// so that every failure has one shape.
+func writeHTTPError(w http.ResponseWriter, httpStatus int, detail *sunreachv1.Error) {
+	outcome := protocol.FindCode(detail.GetCode()).Outcome()
+	if outcome == command.OutcomeRejected {
+		// Only a committed write is rejected. This is a read of something absent.
+		outcome = command.OutcomeError
+	}
+	detail = proto.CloneOf(detail)
+	detail.Message = strings.ToValidUTF8(detail.GetMessage(), "?")
+	w.Header().Set("Content-Type", "application/json")
+	writeErrorHeader(w, httpStatus, detail)
+	// The message is valid, so only a client that has disconnected causes an error.
+	_ = jsonMarshaler.NewEncoder(w).Encode(&sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome(outcome), Error: detail})
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"reflect"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// maxRunningHandlerCount bounds a node's concurrent ReadHandler.Read calls,
+// most of which are waiting, not computing.
+const maxRunningHandlerCount = 1 << 16
+
+// ReadHandler answers one kind of query without the Backend, for example from
+// a search index. It reports a failure in ReadResponse.Error, or as an error
+// (a *protocol.Error keeps its code).
+type ReadHandler struct {
+	// Read runs on a goroutine of its own and may block until ctx ends.
+	Read func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+	// TryRead, if set, runs first and must not wait for anything. It returns nil
+	// to fall back to Read. The queries of one batch share one goroutine and one
+	// response message, which saves a wake-up for each.
+	TryRead func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	// Start replaces Read for a query that waits without a goroutine, and bounds
+	// the number of those itself. It must not block. It calls answer once: with a
+	// response, or with nil soon after isCancelled has become true.
+	Start func(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
+}
+
+// RegisterReadHandler routes the reads whose Query has the type of query, such
+// as (*sunreachv1.ReadRequest_GetDrop)(nil), to handler on every interface.
+func (s *Server) RegisterReadHandler(query any, handler ReadHandler) {
+	s.readHandlers[reflect.TypeOf(query)] = &handler
+}
+
+func (s *Server) findReadHandler(request *sunreachv1.ReadRequest) *ReadHandler {
+	return s.readHandlers[reflect.TypeOf(request.GetQuery())]
+}
+
+// tryRead reports whether TryRead has answered call.
+func (h *ReadHandler) tryRead(call *shard.Call) bool {
+	if h.TryRead != nil {
+		call.Response = h.TryRead(call.Query)
+	}
+	return call.Response != nil
+}
+
+// startReadHandler passes call to receiver once handler.Start has answered it.
+func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *shard.Call, receiver shard.Receiver) {
+	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
+	// A watch is no load while it waits.
+	s.shedder.runningCount.Add(-1)
+	handler.Start(call.Query, isCancelled, func(response *sunreachv1.ReadResponse) {
+		s.shedder.runningCount.Add(1)
+		// A client that can still receive the answer was cancelled by a drain.
+		if call.Response = response; response == nil {
+			call.Response = &sunreachv1.ReadResponse{Error: describeError(errDraining)}
+		}
+		receiver.Complete([]*shard.Call{call})
+	})
+}
+
+// acquireHandlerSlot reserves a slot for runReadHandler, or refuses call.
+func (s *Server) acquireHandlerSlot(call *shard.Call) bool {
+	select {
+	case s.handlerSlots <- struct{}{}:
+		return true
+	default:
+		failCall(call, protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of %d running queries", maxRunningHandlerCount))
+		return false
+	}
+}
+
+// runReadHandler answers call and releases its slot.
+func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call *shard.Call) {
+	defer func() { <-s.handlerSlots }()
+	ctx, cancel := s.cancelOnDrain(ctx)
+	defer cancel()
+	response, err := handler.Read(ctx, call.Query)
+	if err != nil {
+		if s.serving.Err() != nil {
+			err = errDraining
+		}
+		response = &sunreachv1.ReadResponse{Error: describeError(err)}
+	}
+	call.Response = response
+}

@@ -1,0 +1,195 @@
+// Package server is a node's client API: the gRPC batch stream, unary gRPC and
+// HTTP/JSON. All three turn a request into a shard.Call in the same way
+// (calls.go), and HTTP reaches the gRPC handlers in process (gateway.go).
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"reflect"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+const (
+	// maxConnectionCount bounds the connections of each listener.
+	maxConnectionCount      = 16384
+	maxStreamsPerConnection = 1024
+	maxHeaderSizeBytes      = 16 << 10
+	// streamWindowBytes bounds what gRPC buffers for a stream that is not being
+	// read. A static window also disables gRPC's bandwidth probes.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 8 << 20
+	handshakeTimeout      = 10 * time.Second
+	httpReadTimeout       = 30 * time.Second
+	idleTimeout           = 2 * time.Minute
+
+	defaultPlayerRequestsPerSecond = 20
+)
+
+// Backend is the node behind the API. It is safe for concurrent use.
+type Backend interface {
+	// Submit passes each call to its Receiver exactly once. It does not retain the slice.
+	Submit(calls []*shard.Call)
+	// GetQueueDelay returns how long inputs have recently waited for the event loop.
+	GetQueueDelay() time.Duration
+	GetWorld() *topology.World
+	// GetCatalog returns nil until the node has loaded a replica, and never after.
+	GetCatalog() *catalog.Catalog
+	// GetLeader returns the last known leader of a shard, or zero.
+	GetLeader(id topology.ShardID) topology.NodeID
+	GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error)
+	// CaptureShard returns the local replica's records and applied index at cut.
+	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error)
+	UpdateWorld(world *topology.World) error
+	OverrideQuarantine(ctx context.Context, id topology.ShardID) error
+}
+
+// Config is the configuration of a Server.
+type Config struct {
+	Node    topology.NodeID
+	Backend Backend
+	Logger  *slog.Logger
+	// Verifier authenticates every request. Serve keeps its keys up to date.
+	Verifier *auth.Verifier
+	// TLS has the node's certificate. Without it, only loopback clients can connect.
+	TLS *tls.Config
+	// PlayerRequestsPerSecond limits the requests with each player's tokens. The default is 20.
+	PlayerRequestsPerSecond int
+}
+
+// Server serves one node's API.
+type Server struct {
+	config       Config
+	grpcServer   *grpc.Server
+	httpServer   *http.Server
+	healthServer *health.Server
+	gateway      *runtime.ServeMux
+	httpRoutes   *http.ServeMux
+	// localConnection carries the gateway's calls to the gRPC handlers.
+	localConnection *localConnection
+	readHandlers    map[reflect.Type]*ReadHandler
+	// handlerSlots has one element for each running ReadHandler.Read.
+	handlerSlots                          chan struct{}
+	playerLimiter                         *auth.PlayerLimiter
+	serviceStreamSlots, playerStreamSlots *semaphore.Weighted
+	shedder                               loadShedder
+	// startedAt is the origin of the shedder's time.
+	startedAt time.Time
+	// logsEveryWrite caches whether the logger has the debug level.
+	logsEveryWrite bool
+	// serving is cancelled when Shutdown begins.
+	serving    context.Context
+	beginDrain context.CancelFunc
+}
+
+// New returns a Server with the economy, admin, health and reflection services.
+func New(config Config) *Server {
+	s := &Server{
+		config: config, startedAt: time.Now(), healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
+		readHandlers: map[reflect.Type]*ReadHandler{}, handlerSlots: make(chan struct{}, maxRunningHandlerCount),
+		playerLimiter:      auth.NewPlayerLimiter(cmp.Or(config.PlayerRequestsPerSecond, defaultPlayerRequestsPerSecond)),
+		serviceStreamSlots: semaphore.NewWeighted(maxServiceStreamCount), playerStreamSlots: semaphore.NewWeighted(maxPlayerStreamCount),
+	}
+	s.serving, s.beginDrain = context.WithCancel(context.Background())
+	s.logsEveryWrite = config.Logger.Enabled(s.serving, slog.LevelDebug)
+	s.grpcServer = grpc.NewServer(
+		grpc.ForceServerCodecV2(grpccodec.Codec{}),
+		grpc.UnaryInterceptor(s.interceptUnary),
+		grpc.StreamInterceptor(s.interceptStream),
+		grpc.MaxRecvMsgSize(grpccodec.MaxMessageSizeBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxHeaderListSize(maxHeaderSizeBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	)
+	s.localConnection = &localConnection{methods: map[string]localMethod{}, interceptUnary: s.interceptUnary, interceptStream: s.interceptStream}
+	s.gateway = newGateway()
+	s.registerHTTPRoutes()
+	s.httpServer = &http.Server{
+		Handler: s.httpRoutes, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSizeBytes,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{Read: dropReader{s.readShard}.readDrop})
+	economy := &economyService{server: s}
+	sunreachv1.RegisterEconomyServiceServer(s, economy)
+	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)
+	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend})
+	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
+	grpc_health_v1.RegisterHealthServer(s.grpcServer, s.healthServer)
+	reflection.Register(s.grpcServer)
+	return s
+}
+
+// RegisterService adds a gRPC service, as grpc.ServiceRegistrar specifies. Like
+// the other registration methods, it must be called before Serve.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	s.grpcServer.RegisterService(description, implementation)
+	s.localConnection.addService(description, implementation)
+}
+
+// Serve accepts connections until Shutdown, or until a listener fails.
+func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
+	group, ctx := errgroup.WithContext(s.serving)
+	group.Go(func() error {
+		s.config.Verifier.WatchFile(ctx, s.config.Logger)
+		return nil
+	})
+	group.Go(func() error {
+		if err := s.grpcServer.Serve(newSecureListener(grpcListener, s.config.TLS, "h2")); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+			return errors.Join(fmt.Errorf("serve gRPC: %w", err), s.httpServer.Close())
+		}
+		return nil
+	})
+	group.Go(func() error {
+		if err := s.httpServer.Serve(newSecureListener(httpListener, s.config.TLS, "http/1.1")); !errors.Is(err, http.ErrServerClosed) {
+			s.grpcServer.Stop()
+			return fmt.Errorf("serve HTTP: %w", err)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// Shutdown tells clients to move to other nodes, and returns once every
+// accepted request is answered or ctx ends. The Backend must run until then.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.healthServer.Shutdown()
+	s.beginDrain()
+	defer context.AfterFunc(ctx, s.grpcServer.Stop)()
+	var group errgroup.Group
+	group.Go(func() error {
+		s.grpcServer.GracefulStop()
+		return ctx.Err()
+	})
+	group.Go(func() error { return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close()) })
+	if err := group.Wait(); err != nil {
+		s.config.Logger.Warn("closed client connections that did not drain in time", "error", err)
+	}
+}

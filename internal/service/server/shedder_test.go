@@ -1,0 +1,122 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+const (
+	// modelCapacity is in requests per millisecond.
+	modelCapacity = 200
+	hotPlayer     = "europe:0"
+)
+
+// nodeModel is a first-in, first-out server behind a loadShedder, in steps of 1 ms.
+type nodeModel struct {
+	shedder     loadShedder
+	now         time.Duration
+	queuedCount int
+	isStalled   bool
+}
+
+type modelResult struct {
+	servedCount int
+	// refusedCounts has one element for each group of requests.
+	refusedCounts []int
+}
+
+// run offers each group's writes in every step, the first group's first.
+func (m *nodeModel) run(duration time.Duration, groups ...[][]byte) modelResult {
+	result := modelResult{refusedCounts: make([]int, len(groups))}
+	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
+		for index, writes := range groups {
+			var batch grpccodec.Batch
+			var refused refusedIDs
+			batch.IDs[grpccodec.KindWrite], batch.Elements[grpccodec.KindWrite] = make([]uint64, len(writes)), append([][]byte{}, writes...)
+			if !m.shedder.admitUnlessBusy(batch.Len(), m.now, m.getQueueDelay()) {
+				m.shedder.filterBatch(&batch, &refused)
+			}
+			m.queuedCount += batch.Len()
+			result.refusedCounts[index] += refused.Len()
+		}
+		if !m.isStalled {
+			servedCount := min(m.queuedCount, modelCapacity)
+			m.queuedCount -= servedCount
+			m.shedder.finishRequests(servedCount, 0)
+			result.servedCount += servedCount
+		}
+	}
+	return result
+}
+
+func (m *nodeModel) getQueueDelay() time.Duration {
+	return time.Duration(m.queuedCount) * time.Millisecond / modelCapacity
+}
+
+// encodeTransfers returns count transfers. An empty sender or recipient differs for each.
+func encodeTransfers(count int, sender, recipient string) (writes [][]byte) {
+	for index := range count {
+		getPlayer := func(player, region string) string {
+			if player == "" {
+				return fmt.Sprintf("%s:%d", region, index+1)
+			}
+			return player
+		}
+		writes = append(writes, grpccodec.AppendMessage(nil, &sunreachv1.WriteRequest{
+			Player:    getPlayer(sender, "europe"),
+			Operation: &sunreachv1.WriteRequest_Transfer{Transfer: &sunreachv1.Transfer{Recipient: getPlayer(recipient, "oceania")}},
+		}))
+	}
+	return writes
+}
+
+func TestSheddingKeepsGoodputAndEnds(t *testing.T) {
+	for _, factor := range []int{2, 6} {
+		model, overload := new(nodeModel), encodeTransfers(factor*modelCapacity, "", "")
+		model.run(5*time.Second, overload)
+		if result := model.run(time.Second, overload); result.servedCount < 950*modelCapacity || model.getQueueDelay() > targetLatency {
+			t.Errorf("at %d times the capacity: served %d in 1 s with a delay of %v", factor, result.servedCount, model.getQueueDelay())
+		}
+		if result := model.run(2*time.Second, encodeTransfers(modelCapacity*8/10, "", "")); result.refusedCounts[0] > 0 || model.shedder.limit != 0 {
+			t.Errorf("after %d times the capacity: refused %d, limit=%v", factor, result.refusedCounts[0], model.shedder.limit)
+		}
+	}
+}
+
+func TestSheddingSparesBystandersOfHotKeys(t *testing.T) {
+	model := new(nodeModel)
+	operatorWrite := grpccodec.AppendMessage(nil, &sunreachv1.WriteRequest{
+		Player: hotPlayer, Operation: &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{}},
+	})
+	result := model.run(5*time.Second,
+		encodeTransfers(modelCapacity, hotPlayer, ""), encodeTransfers(modelCapacity, "", hotPlayer),
+		encodeTransfers(modelCapacity/4, "", ""), [][]byte{operatorWrite})
+	if counts := result.refusedCounts; counts[0] == 0 || counts[1] == 0 || counts[2] > 0 || counts[3] > 0 {
+		t.Errorf("refused counts = %v, expected refusals only from and to the hot player", counts)
+	}
+}
+
+func TestShortStallCausesNoShedding(t *testing.T) {
+	model, writes := new(nodeModel), encodeTransfers(modelCapacity/2, "", "")
+	model.run(time.Second, writes)
+	model.isStalled = true
+	model.run(100*time.Millisecond, writes)
+	model.isStalled = false
+	model.run(time.Second, writes)
+	if count := model.shedder.refusedCount.Load(); count > 0 {
+		t.Errorf("refused %d requests, expected none", count)
+	}
+}
+
+func TestPeekRequestAcceptsTruncatedInput(t *testing.T) {
+	write := encodeTransfers(1, hotPlayer, hotPlayer)[0]
+	for length := range write {
+		if summary := peekRequest(grpccodec.KindWrite, write[:length]); summary.keys[1] != nil || summary.isOperator {
+			t.Errorf("summary of the first %d bytes = %+v, expected no recipient", length, summary)
+		}
+	}
+}

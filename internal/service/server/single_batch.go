@@ -1,0 +1,45 @@
+package server
+
+import (
+	"io"
+
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+func (e *economyService) SendBatch(request *sunreachv1.BatchRequest, rpc grpc.ServerStreamingServer[sunreachv1.BatchResponse]) error {
+	encoded := grpccodec.AppendMessage(nil, request)
+	// The stream would report this only after its first message, too late for an HTTP status.
+	if err := new(grpccodec.Batch).Decode(encoded, grpccodec.MaxBatchRequestCount); err != nil {
+		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
+	}
+	return e.server.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: encoded})
+}
+
+// singleBatchStream presents a SendBatch RPC as a Batch RPC whose client
+// half-closes after one message.
+type singleBatchStream struct {
+	grpc.ServerStream
+	// request is nil once it has been received.
+	request []byte
+}
+
+func (s *singleBatchStream) RecvMsg(frame any) error {
+	if len(s.request) == 0 {
+		return io.EOF
+	}
+	frame.(*grpccodec.Frame).Data, s.request = s.request, nil
+	return nil
+}
+
+func (s *singleBatchStream) SendMsg(frame any) error {
+	response := &sunreachv1.BatchResponse{}
+	if err := response.UnmarshalVT(frame.(*grpccodec.Frame).Data); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(response)
+}

@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/routing"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+const (
+	// MaxInventoryPageSize bounds the page_size of get_player.
+	MaxInventoryPageSize = 10_000
+	// MaxPageSize bounds every other page_size.
+	MaxPageSize = 1000
+)
+
+// ValidateRead checks request and returns the shard that owns it. hasShard is
+// false for a query that no one shard owns; its handler validates it.
+func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topology.ShardID, hasShard bool, failure *Error) {
+	t.failure, t.scope = nil, ""
+	switch key := routing.GetReadKey(request); key.Field {
+	case "":
+	case routing.FieldPlayer:
+		shard, hasShard = t.Layout.GetPlayerShard(t.parsePlayer(key.Field, key.Player)), true
+	default:
+		shard, hasShard = topology.GetObjectShard(t.checkObjectID(key.Field, key.ObjectID)), true
+	}
+	switch query := request.GetQuery().(type) {
+	case nil:
+		t.failField("query", " is required: set one field such as get_player or get_listing")
+	case *sunreachv1.ReadRequest_GetPlayer:
+		checkRange(t, "page_size", query.GetPlayer.GetPageSize(), 0, MaxInventoryPageSize)
+		names := query.GetPlayer.GetAssets()
+		if len(names) > command.MaxAmountCount {
+			t.failField("assets", " has %d elements; the limit is %d", len(names), command.MaxAmountCount)
+		}
+		for _, name := range names {
+			t.findAsset("assets", name)
+		}
+	case *sunreachv1.ReadRequest_GetRequestStatus:
+		t.checkRequiredText("idempotency_key", query.GetRequestStatus.GetIdempotencyKey(), command.MaxKeySizeBytes)
+	case *sunreachv1.ReadRequest_ListPlayerListings:
+		checkRange(t, "page_size", query.ListPlayerListings.GetPageSize(), 0, MaxPageSize)
+	case *sunreachv1.ReadRequest_ListLedgerEntries:
+		t.validateLedgerQuery(query.ListLedgerEntries)
+	case *sunreachv1.ReadRequest_GetItemHistory:
+		t.checkObjectID("serial", query.GetItemHistory.GetSerial())
+		checkRange(t, "page_size", query.GetItemHistory.GetPageSize(), 0, MaxPageSize)
+	case *sunreachv1.ReadRequest_ReadShardLedger:
+		t.failField("read_shard_ledger", " is a query between nodes; use ExportLedger")
+	case *sunreachv1.ReadRequest_ListPlayerBids:
+		checkRange(t, "page_size", query.ListPlayerBids.GetPageSize(), 0, MaxPageSize)
+	}
+	return shard, hasShard, t.failure
+}

@@ -1,0 +1,125 @@
+package protocol
+
+import (
+	"fmt"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+// valueNames says, for each code that has one, what Result.Value is.
+var valueNames = [command.CodeCount]string{
+	command.CodeInsufficientFunds:    "available",
+	command.CodeInsufficientItems:    "available",
+	command.CodeBalanceLimit:         "limit",
+	command.CodePriceTooHigh:         "unit_price",
+	command.CodeInsufficientQuantity: "remaining",
+	command.CodeBidTooLow:            "minimum_bid",
+	command.CodeDropNotOpen:          "opens_at",
+	command.CodePlayerLimit:          "limit",
+	command.CodeOfferChanged:         "offer_version",
+	command.CodeInvalidDuration:      "max_duration_ms",
+}
+
+// plainErrors holds the immutable error of each code without parameters, so
+// that a sold-out drop allocates nothing per rejection.
+var plainErrors = func() (details [command.CodeCount]*sunreachv1.Error) {
+	for code := range command.CodeCount {
+		details[code] = BuildError(code, "")
+	}
+	return details
+}()
+
+// BuildWriteResponse returns the API form of result.
+func BuildWriteResponse(result *command.Result, layout topology.Layout, assets *catalog.Catalog) *sunreachv1.WriteResponse {
+	response := &sunreachv1.WriteResponse{}
+	FillWriteResponse(response, result, layout, assets)
+	return response
+}
+
+// FillWriteResponse overwrites response with the API form of result. The
+// response's Error may be shared, and must not be modified.
+func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Result, layout topology.Layout, assets *catalog.Catalog) {
+	outcome := result.Code.Outcome()
+	*response = sunreachv1.WriteResponse{
+		Outcome: sunreachv1.Outcome(outcome), Version: result.Version, Timestamp: int64(result.Timestamp), RejectedByFact: result.IsFromFact,
+	}
+	switch outcome {
+	case command.OutcomeOK:
+		fillOperationResult(response, result)
+	case command.OutcomePending:
+	default:
+		response.Error = BuildResultError(result, layout, assets)
+	}
+	isDecided := outcome == command.OutcomeOK || outcome == command.OutcomeRejected
+	if isDecided && involvesListing(result.Operation) && int(result.Region) < len(layout) {
+		response.ConsistencyToken = token.Format(uint8(result.Region), int64(result.Timestamp))
+	}
+}
+
+func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Result) {
+	switch result.Operation {
+	case command.OperationCreateListing:
+		response.Id, response.Deposit = result.Reference, result.Value
+	case command.OperationCreateDrop, command.OperationOpenTrade:
+		response.Id = result.Reference
+	case command.OperationAcquireLease:
+		response.LeaseEpoch = result.Reference
+	case command.OperationOfferTrade:
+		response.OfferVersion = result.Reference
+	default:
+		response.Serial, response.Price = result.Reference, result.Value
+	}
+}
+
+func involvesListing(operation command.Operation) bool {
+	switch operation {
+	case command.OperationCreateListing, command.OperationCancelListing, command.OperationRemoveListing,
+		command.OperationBuy, command.OperationBid:
+		return true
+	default:
+		return false
+	}
+}
+
+// BuildResultError returns the error of a result that is neither OK nor
+// pending, with the result's values in its message. It must not be modified.
+func BuildResultError(result *command.Result, layout topology.Layout, assets *catalog.Catalog) *sunreachv1.Error {
+	code := result.Code
+	if code >= command.CodeCount {
+		return plainErrors[0]
+	}
+	var parameters []byte
+	var region, asset string
+	var value int64
+	if result.Asset != 0 {
+		asset = assets.GetAssetName(result.Asset)
+		parameters = fmt.Appendf(parameters, " asset=%s", asset)
+	}
+	switch {
+	case code == command.CodeRegionUnreachable && int(result.Region) < len(layout):
+		region = layout[result.Region].Name
+		parameters = fmt.Appendf(parameters, " region=%s", region)
+	case code == command.CodeVersionMismatch:
+		parameters = fmt.Appendf(parameters, " version=%d", result.Version)
+	case code == command.CodeStaleLease:
+		parameters = fmt.Appendf(parameters, " current_epoch=%d", result.Reference)
+	case code == command.CodeInsufficientItems && result.Reference != 0:
+		parameters = fmt.Appendf(parameters, " serial=%d", result.Reference)
+	case valueNames[code] != "":
+		value = result.Value
+		parameters = fmt.Appendf(parameters, " %s=%d", valueNames[code], value)
+	}
+	if parameters == nil {
+		return plainErrors[code]
+	}
+	detail := BuildError(code, code.Message()+":"+string(parameters))
+	detail.Region, detail.Asset, detail.Value = region, asset, value
+	if code == command.CodeRegionUnreachable {
+		detail.RetryAfterMs = max(detail.RetryAfterMs, uint32(result.Value))
+	}
+	return detail
+}

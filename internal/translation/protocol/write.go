@@ -1,0 +1,286 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+const (
+	defaultWaitMilliseconds = 2000
+	maxWaitMilliseconds     = 30_000
+)
+
+// GetWait returns how long the server waits for the final result of request.
+func GetWait(request *sunreachv1.WriteRequest) time.Duration {
+	if request.WaitMs == nil {
+		return defaultWaitMilliseconds * time.Millisecond
+	}
+	return time.Duration(request.GetWaitMs()) * time.Millisecond
+}
+
+// TranslateWrite validates request and returns its command, which is valid
+// until the next call. The shard of the command's Player executes it.
+func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.Command, *Error) {
+	c := &t.command
+	c.Reset()
+	t.text, t.failure, t.scope, t.uniqueMintCount = t.text[:0], nil, "", 0
+	if !t.translateInventoryOperation(request) && !t.translateMarketOperation(request) &&
+		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) {
+		t.failField("operation", " is required: set one field such as transfer, buy or create_listing")
+	}
+	t.scope = ""
+	if request.GetPlayer() != "" || requiresPlayer(c.Operation) {
+		c.Player = t.parsePlayer("player", request.GetPlayer())
+	}
+	// One shard orders all versions of the catalog.
+	if c.Operation == command.OperationUpdateCatalog && c.Player != (topology.PlayerID{}) {
+		t.failField("player", "=%q must be empty for update_catalog", request.GetPlayer())
+	}
+	t.checkRequiredText("idempotency_key", request.GetIdempotencyKey(), command.MaxKeySizeBytes)
+	checkRange(t, "wait_ms", request.GetWaitMs(), 0, maxWaitMilliseconds)
+	if t.failure != nil {
+		return nil, t.failure
+	}
+	c.Key = command.NewKeyID(c.Player, request.GetIdempotencyKey())
+	c.LeaseEpoch = request.GetLeaseEpoch()
+	c.HasExpectedVersion, c.ExpectedVersion = request.ExpectedVersion != nil, request.GetExpectedVersion()
+	return c, nil
+}
+
+func requiresPlayer(operation command.Operation) bool {
+	return !operation.IsOperator() || operation == command.OperationFreezePlayer || operation == command.OperationCompensate
+}
+
+// beginOperation sets the operation, and returns the command to fill in.
+func (t *Translator) beginOperation(operation command.Operation) *command.Command {
+	t.command.Operation, t.scope = operation, operation.String()
+	return &t.command
+}
+
+func (t *Translator) translateInventoryOperation(request *sunreachv1.WriteRequest) bool {
+	switch operation := request.GetOperation().(type) {
+	case *sunreachv1.WriteRequest_Transfer:
+		c := t.beginOperation(command.OperationTransfer)
+		c.Counterparty = t.parsePlayer("recipient", operation.Transfer.GetRecipient())
+		t.addAmounts("amounts", operation.Transfer.GetAmounts(), directionDebit, 1)
+	case *sunreachv1.WriteRequest_Exchange:
+		t.beginOperation(command.OperationExchange)
+		t.translateExchange(operation.Exchange.GetSink(), operation.Exchange.GetMint(), operation.Exchange.GetReason())
+	case *sunreachv1.WriteRequest_Mint:
+		t.beginOperation(command.OperationMint)
+		t.addAmounts("amounts", operation.Mint.GetAmounts(), directionCredit, 1)
+		t.command.Reason = t.copyReason(operation.Mint.GetReason())
+	case *sunreachv1.WriteRequest_Sink:
+		t.beginOperation(command.OperationSink)
+		t.addAmounts("amounts", operation.Sink.GetAmounts(), directionDebit, 1)
+		t.command.Reason = t.copyReason(operation.Sink.GetReason())
+	case *sunreachv1.WriteRequest_CreatePlayer:
+		t.beginOperation(command.OperationCreatePlayer)
+	case *sunreachv1.WriteRequest_ClaimDeliveries:
+		t.beginOperation(command.OperationClaimDeliveries)
+	case *sunreachv1.WriteRequest_AcquireLease:
+		t.beginOperation(command.OperationAcquireLease)
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Translator) translateExchange(sink, mint []*sunreachv1.Amount, reason string) {
+	if len(sink)+len(mint) == 0 {
+		t.failField("sink", " and mint are both empty")
+	}
+	t.addAmounts("sink", sink, directionDebit, 0)
+	t.addAmounts("mint", mint, directionCredit, 0)
+	t.command.Reason = t.copyReason(reason)
+}
+
+// beginTargetedOperation begins an operation on a listing, drop or trade.
+func (t *Translator) beginTargetedOperation(operation command.Operation, field string, id uint64) *command.Command {
+	c := t.beginOperation(operation)
+	c.Target = t.checkObjectID(field, id)
+	return c
+}
+
+func (t *Translator) translateMarketOperation(request *sunreachv1.WriteRequest) bool {
+	switch operation := request.GetOperation().(type) {
+	case *sunreachv1.WriteRequest_CreateListing:
+		t.translateCreateListing(operation.CreateListing)
+	case *sunreachv1.WriteRequest_CancelListing:
+		t.beginTargetedOperation(command.OperationCancelListing, "listing_id", operation.CancelListing.GetListingId())
+	case *sunreachv1.WriteRequest_Buy:
+		c := t.beginTargetedOperation(command.OperationBuy, "listing_id", operation.Buy.GetListingId())
+		c.Quantity = t.checkPositive("quantity", operation.Buy.GetQuantity())
+		c.Currency = t.findCurrency(operation.Buy.GetCurrency())
+		c.Price = t.checkPositive("max_unit_price", operation.Buy.GetMaxUnitPrice())
+	case *sunreachv1.WriteRequest_Bid:
+		c := t.beginTargetedOperation(command.OperationBid, "listing_id", operation.Bid.GetListingId())
+		c.Currency = t.findCurrency(operation.Bid.GetCurrency())
+		c.Price = t.checkPositive("amount", operation.Bid.GetAmount())
+	case *sunreachv1.WriteRequest_BuyDrop:
+		t.beginTargetedOperation(command.OperationBuyDrop, "drop_id", operation.BuyDrop.GetDropId())
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Translator) translateCreateListing(listing *sunreachv1.CreateListing) {
+	c := t.beginOperation(command.OperationCreateListing)
+	if failure := t.addAmount(listing.GetItem(), directionDebit); failure != nil {
+		t.failWithCode(failure.Code, "item.", "%s", failure.Message)
+	}
+	c.Currency = t.findCurrency(listing.GetCurrency())
+	c.DurationMilliseconds = t.checkDuration("duration_ms", listing.GetDurationMs(), 1)
+	switch {
+	case listing.GetAuction() == nil:
+		c.Price = t.checkPositive("unit_price", listing.GetUnitPrice())
+	case listing.GetUnitPrice() != 0:
+		t.failField("unit_price", "=%d and auction are both set; set one of them", listing.GetUnitPrice())
+	default:
+		c.Auction = t.translateAuctionTerms(listing.GetAuction())
+	}
+}
+
+func (t *Translator) translateAuctionTerms(auction *sunreachv1.AuctionTerms) command.AuctionTerms {
+	terms := command.AuctionTerms{
+		StartingBid:              t.checkPositive("auction.starting_bid", auction.GetStartingBid()),
+		MinIncrement:             t.checkPositive("auction.min_increment", cmp.Or(auction.GetMinIncrement(), 1)),
+		BuyoutPrice:              auction.GetBuyoutPrice(),
+		ReservePrice:             checkRange(t, "auction.reserve_price", auction.GetReservePrice(), 0, math.MaxInt64),
+		ExtensionMilliseconds:    t.checkDuration("auction.extension_ms", auction.GetExtensionMs(), 0),
+		MaxExtensionMilliseconds: t.checkDuration("auction.max_extension_ms", auction.GetMaxExtensionMs(), min(auction.GetExtensionMs(), 1)),
+	}
+	if terms.BuyoutPrice != 0 && terms.BuyoutPrice < max(terms.StartingBid, terms.ReservePrice) {
+		t.failField("auction.buyout_price", "=%d must be at least starting_bid=%d and reserve_price=%d",
+			terms.BuyoutPrice, terms.StartingBid, terms.ReservePrice)
+	}
+	return terms
+}
+
+func (t *Translator) translateTradeOperation(request *sunreachv1.WriteRequest) bool {
+	switch operation := request.GetOperation().(type) {
+	case *sunreachv1.WriteRequest_OpenTrade:
+		c := t.beginOperation(command.OperationOpenTrade)
+		c.Counterparty = t.parsePlayer("counterparty", operation.OpenTrade.GetCounterparty())
+		t.addAmounts("amounts", operation.OpenTrade.GetAmounts(), directionDebit, 0)
+		c.DurationMilliseconds = t.checkDuration("duration_ms", operation.OpenTrade.GetDurationMs(), 1)
+	case *sunreachv1.WriteRequest_OfferTrade:
+		t.beginTargetedOperation(command.OperationOfferTrade, "trade_id", operation.OfferTrade.GetTradeId())
+		t.addAmounts("amounts", operation.OfferTrade.GetAmounts(), directionDebit, 0)
+	case *sunreachv1.WriteRequest_ConfirmTrade:
+		c := t.beginTargetedOperation(command.OperationConfirmTrade, "trade_id", operation.ConfirmTrade.GetTradeId())
+		c.OfferVersion = operation.ConfirmTrade.GetOfferVersion()
+	case *sunreachv1.WriteRequest_CancelTrade:
+		t.beginTargetedOperation(command.OperationCancelTrade, "trade_id", operation.CancelTrade.GetTradeId())
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest) bool {
+	switch operation := request.GetOperation().(type) {
+	case *sunreachv1.WriteRequest_CreateDrop:
+		t.translateCreateDrop(operation.CreateDrop)
+	case *sunreachv1.WriteRequest_ControlDrop:
+		t.translateControlDrop(operation.ControlDrop)
+	case *sunreachv1.WriteRequest_FreezePlayer:
+		t.beginOperation(command.OperationFreezePlayer).IsEnabled = operation.FreezePlayer.GetFrozen()
+	case *sunreachv1.WriteRequest_RemoveListing:
+		t.beginTargetedOperation(command.OperationRemoveListing, "listing_id", operation.RemoveListing.GetListingId())
+	case *sunreachv1.WriteRequest_SetSwitch:
+		t.translateSetSwitch(operation.SetSwitch)
+	case *sunreachv1.WriteRequest_Compensate:
+		c := t.beginOperation(command.OperationCompensate)
+		c.Target = t.checkObjectID("corrected_entry_id", operation.Compensate.GetCorrectedEntryId())
+		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), operation.Compensate.GetReason())
+	case *sunreachv1.WriteRequest_UpdateCatalog:
+		c := t.beginOperation(command.OperationUpdateCatalog)
+		// CheckUpdate is left to the shard: a retry must get its recorded result
+		// even after later updates.
+		if parsed, err := catalog.Parse([]byte(operation.UpdateCatalog.GetCatalogToml())); err != nil {
+			t.failField("catalog_toml", ": %v", err)
+		} else {
+			c.Text = parsed.Append(nil)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Translator) checkOpensAt(opensAt, minimum int64) hlc.Timestamp {
+	return hlc.Timestamp(checkRange(t, "opens_at", opensAt, minimum, int64(command.MaxOpensAt)))
+}
+
+func (t *Translator) translateCreateDrop(drop *sunreachv1.CreateDrop) {
+	c := t.beginOperation(command.OperationCreateDrop)
+	c.Drop = command.DropTerms{
+		Item:             t.findAssetOfKind("item", drop.GetItem(), catalog.KindUnique),
+		StockCount:       checkRange(t, "stock_count", drop.GetStockCount(), 0, command.MaxDropStockCount),
+		AuctionCount:     checkRange(t, "auction_count", drop.GetAuctionCount(), 0, command.MaxDropAuctionCount),
+		PlayerLimit:      cmp.Or(drop.GetPlayerLimit(), 1),
+		BucketsPerRegion: checkRange(t, "buckets_per_region", cmp.Or(drop.GetBucketsPerRegion(), 1), 1, command.MaxBucketsPerRegion),
+		OpensAt:          t.checkOpensAt(drop.GetOpensAt(), 0),
+	}
+	if c.Drop.StockCount == 0 && c.Drop.AuctionCount == 0 {
+		t.failField("stock_count", " and auction_count are both 0")
+	}
+	c.Currency = t.findCurrency(drop.GetCurrency())
+	c.Price = checkRange(t, "price", drop.GetPrice(), int64(min(c.Drop.StockCount, 1)), math.MaxInt64)
+	if c.Drop.AuctionCount > 0 {
+		c.Auction = t.translateAuctionTerms(drop.GetAuction())
+		c.DurationMilliseconds = t.checkDuration("auction_duration_ms", drop.GetAuctionDurationMs(), 1)
+	}
+	t.translateRegionWeights(drop.GetRegionWeights())
+}
+
+func (t *Translator) translateRegionWeights(weights []*sunreachv1.RegionWeight) {
+	var namedRegions topology.RegionSet
+	for index, weight := range weights {
+		region, found := t.Layout.FindRegion(weight.GetRegion())
+		if !found || namedRegions.Contains(region) {
+			t.failField(fmt.Sprintf("region_weights[%d].region", index), "=%s is unknown or repeated", quote(weight.GetRegion()))
+			return
+		}
+		namedRegions, t.command.Drop.RegionWeights[region] = namedRegions.With(region), weight.GetWeight()
+	}
+	if len(weights) > 0 && t.command.Drop.RegionWeights == [topology.MaxRegionCount]uint32{} {
+		t.failField("region_weights", " are all 0")
+	}
+}
+
+func (t *Translator) translateControlDrop(control *sunreachv1.ControlDrop) {
+	c := t.beginTargetedOperation(command.OperationControlDrop, "drop_id", control.GetDropId())
+	action := control.GetAction()
+	if _, isDefined := sunreachv1.DropAction_name[int32(action)]; !isDefined || action == sunreachv1.DropAction_DROP_ACTION_UNSPECIFIED {
+		t.failField("action", "=%v is not an action", action)
+	}
+	if c.DropAction = command.DropAction(action); c.DropAction == command.DropActionReschedule {
+		c.Drop.OpensAt = t.checkOpensAt(control.GetOpensAt(), 1)
+	} else if control.GetOpensAt() != 0 {
+		t.failField("opens_at", "=%d is set, but action=%v does not use it", control.GetOpensAt(), action)
+	}
+}
+
+func (t *Translator) translateSetSwitch(setting *sunreachv1.SetSwitch) {
+	c := t.beginOperation(command.OperationSetSwitch)
+	feature := setting.GetFeature()
+	if _, isDefined := sunreachv1.Feature_name[int32(feature)]; !isDefined || feature == sunreachv1.Feature_FEATURE_UNSPECIFIED {
+		t.failField("feature", "=%v is not a feature", feature)
+	}
+	if c.Feature, c.IsEnabled = command.Feature(feature), setting.GetEnabled(); c.Feature == command.FeatureMintReason {
+		c.Reason = t.copyReason(setting.GetReason())
+	} else if setting.GetReason() != "" {
+		t.failField("reason", "=%s is set, but feature=%v does not use it", quote(setting.GetReason()), feature)
+	}
+}
