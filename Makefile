@@ -7,7 +7,7 @@ VERSION ?=
 BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/process/version.release=$(VERSION)"
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 
-.PHONY: build release test simulate lint lint-go lint-api generate
+.PHONY: build release test simulate mutate lint lint-go lint-api generate
 
 build:
 	$(BUILD) -o bin/sunreach ./cmd/sunreach
@@ -28,6 +28,10 @@ test:
 # Runs SEED_COUNT seeds of the deterministic simulator. SEED alone replays one.
 simulate:
 	go run ./cmd/sunreach simulate --seed $(or $(SEED),1) --seed-count $(or $(SEED_COUNT),$(if $(SEED),1,10000))
+
+# Lists changes to PACKAGES that pass their tests. MUTATE_FLAGS=-help lists the options.
+mutate:
+	go run ./tools/mutate $(MUTATE_FLAGS) $(PACKAGES)
 
 lint: lint-go lint-api
 
