@@ -21,7 +21,7 @@ func (s *State) prepareCompensationLookup(header command.Header, lookUpKey func(
 	return func(reader kv.Reader) (evidence []byte, err error) {
 		var isOwnEntry bool
 		if exists {
-			err = view.WalkChain(reader, sequence, func(entry *ledger.Entry) bool {
+			err = view.WalkChain(reader, header.Player.Account, sequence, func(entry *ledger.Entry) bool {
 				isOwnEntry = entry.Account == header.Player.Account
 				return false
 			})

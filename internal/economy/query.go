@@ -42,6 +42,10 @@ func (s *State) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse
 	return protocol.BuildReadError(command.CodeInvalidArgument, "query=%T is not one that a shard answers", request.GetQuery()), nil
 }
 
+// GetSkippedRowCount returns how many records all queries so far have examined
+// and left out of their responses. With a response's size, it gives a query's cost.
+func (s *State) GetSkippedRowCount() int { return s.skippedRowCount }
+
 // Formatter converts IDs to the API's names. It is immutable, so a DiskQuery may keep it.
 type Formatter struct {
 	Layout  topology.Layout

@@ -64,7 +64,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_LedgerEntryPage{LedgerEntryPage: page}}
 	asset := q.Catalog.FindAsset(request.GetAsset())
 	var cost uint64
-	err := q.view.WalkChain(reader, sequence, func(entry *ledger.Entry) bool {
+	err := q.view.WalkChain(reader, account, sequence, func(entry *ledger.Entry) bool {
 		if entry.Account != account {
 			response = buildPageTokenError(request.GetPageToken())
 			return false

@@ -20,7 +20,28 @@ const (
 	// maxScanCount bounds the records that one page examines. A page that
 	// reaches it is short, and has a next_page_token.
 	maxScanCount = 10_000
+	// maxPageSizeBytes bounds the rows of one list in the same way. A row counts
+	// as its texts and rowOverheadBytes.
+	maxPageSizeBytes = 128 << 10
+	rowOverheadBytes = 16
+	// amountSlabLength is the most amounts that one allocation backs.
+	amountSlabLength = 256
 )
+
+// pageBudget is the room that a page has left.
+type pageBudget struct{ rowCount, sizeBytes int }
+
+func newPageBudget(pageSize int) pageBudget { return pageBudget{pageSize, maxPageSizeBytes} }
+
+func (b *pageBudget) isFull() bool { return b.rowCount <= 0 || b.sizeBytes <= 0 }
+
+func (b *pageBudget) addRow(textSizeBytes int) {
+	b.rowCount, b.sizeBytes = b.rowCount-1, b.sizeBytes-rowOverheadBytes-textSizeBytes
+}
+
+func getTextSize(amount *sunreachv1.Amount) int {
+	return len(amount.GetAsset()) + len(amount.GetAttributes())
+}
 
 func (s *State) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.ReadResponse {
 	owner, failure := s.findQueriedPlayer(request.GetPlayer())
@@ -55,17 +76,25 @@ func (s *State) fillPlayer(response *sunreachv1.Player, owner *playerRow, filter
 	value, extension := &owner.value, s.getExtension(&owner.value)
 	response.Player = s.layout.FormatPlayer(s.getPlayerID(owner.key))
 	response.Version, response.Frozen, response.LeaseEpoch = value.version, value.isFrozen, value.leaseEpoch
-	response.Held, response.Claimable = s.buildSums(extension.held, math.MaxInt), s.buildSums(extension.claimableStacks, pageSize)
+	response.Held = s.buildSums(extension.held, &pageBudget{math.MaxInt, math.MaxInt})
 	response.Available, response.NextPageToken = s.buildInventoryPage(value, filter, firstKey, pageSize)
-	for serial := range s.idSets.All(extension.claimableSerials) {
-		if len(response.Claimable) >= pageSize {
-			break
-		}
-		response.Claimable = append(response.Claimable, s.getFormatter().buildAmount(s.readItem(serial)))
-	}
+	response.Claimable = s.buildClaimable(extension, newPageBudget(pageSize))
 	if len(filter) == 0 {
 		response.PendingRequests = s.buildPendingRequests(extension, min(pageSize, defaultPageSize))
 	}
+}
+
+func (s *State) buildClaimable(owner *playerExtension, budget pageBudget) []*sunreachv1.Amount {
+	amounts := s.buildSums(owner.claimableStacks, &budget)
+	for serial := range s.idSets.All(owner.claimableSerials) {
+		if budget.isFull() {
+			break
+		}
+		amount := s.getFormatter().buildAmount(s.readItem(serial))
+		amounts = append(amounts, amount)
+		budget.addRow(getTextSize(amount))
+	}
+	return amounts
 }
 
 func (s *State) buildPendingRequests(owner *playerExtension, maxCount int) []*sunreachv1.PendingRequest {
@@ -93,37 +122,43 @@ func (s *State) buildInventoryPage(owner *player, filter []catalog.AssetID, firs
 	if !hasUniqueTypes {
 		capacity = len(filter)
 	}
-	// One allocation backs all amounts of the page.
-	storage := make([]sunreachv1.Amount, min(capacity, pageSize))
-	page := make([]*sunreachv1.Amount, 0, len(storage))
-	appendAmount := func(asset catalog.AssetID, quantity int64) *sunreachv1.Amount {
-		amount := &storage[len(page)]
-		amount.Asset, amount.Quantity, page = s.catalog.GetAssetName(asset), quantity, append(page, amount)
-		return amount
+	capacity, budget := min(capacity, pageSize), newPageBudget(pageSize)
+	var slab []sunreachv1.Amount
+	page := make([]*sunreachv1.Amount, 0, min(capacity, amountSlabLength))
+	appendAmount := func(source command.Amount) {
+		if len(slab) == 0 {
+			slab = make([]sunreachv1.Amount, min(capacity-len(page), amountSlabLength))
+		}
+		s.getFormatter().fillAmount(&slab[0], source)
+		budget.addRow(getTextSize(&slab[0]))
+		page, slab = append(page, &slab[0]), slab[1:]
 	}
 	var nextPageToken string
 	s.visitStacks(owner, filter, catalog.AssetID(min(firstKey, math.MaxUint32)), func(asset catalog.AssetID, quantity *packedQuantity) bool {
 		switch {
 		case uint64(asset) < firstKey:
-		case len(page) == pageSize:
+		case budget.isFull():
 			nextPageToken = formatPageToken(uint64(asset))
 		default:
-			appendAmount(asset, s.quantities.unpack(quantity))
+			appendAmount(command.Amount{Asset: asset, Quantity: s.quantities.unpack(quantity)})
 		}
 		return nextPageToken == ""
 	})
 	if nextPageToken != "" || !hasUniqueTypes || owner.serials.Len() == 0 {
 		return page, nextPageToken
 	}
+	var attributes []byte
 	scanCount := 0
 	for serial := range s.idSets.AllFrom(owner.serials, firstKey) {
-		if scanCount++; len(page) == pageSize || scanCount > maxScanCount {
+		if scanCount++; budget.isFull() || scanCount > maxScanCount {
 			return page, formatPageToken(serial)
 		}
 		stored := &s.items.find(serial).value
 		if _, isSelected := slices.BinarySearch(filter, stored.asset); isSelected || len(filter) == 0 {
-			amount := appendAmount(stored.asset, 1)
-			amount.Serial, amount.Attributes = serial, string(s.blobs.appendContents(nil, stored.attributes))
+			attributes = s.blobs.appendContents(attributes[:0], stored.attributes)
+			appendAmount(command.Amount{Asset: stored.asset, Quantity: 1, Serial: serial, Attributes: attributes})
+		} else {
+			s.skippedRowCount++
 		}
 	}
 	return page, ""
@@ -141,16 +176,18 @@ func (s *State) visitStacks(owner *player, filter []catalog.AssetID, firstAsset 
 	}
 }
 
-func (s *State) buildSums(sums flat.Vector, maxCount int) (amounts []*sunreachv1.Amount) {
+func (s *State) buildSums(sums flat.Vector, budget *pageBudget) (amounts []*sunreachv1.Amount) {
 	if sums.Len() == 0 {
 		return nil
 	}
 	for asset, sum := range s.sums.All(sums) {
 		for quantity := range sum.portions {
-			if len(amounts) == maxCount {
+			if budget.isFull() {
 				return amounts
 			}
-			amounts = append(amounts, s.getFormatter().buildAmount(command.Amount{Asset: asset, Quantity: quantity}))
+			amount := s.getFormatter().buildAmount(command.Amount{Asset: asset, Quantity: quantity})
+			amounts = append(amounts, amount)
+			budget.addRow(getTextSize(amount))
 		}
 	}
 	return amounts
@@ -171,7 +208,7 @@ type pageRequest interface {
 }
 
 // scanPage calls visit for the IDs of one page.
-func (s *State) scanPage(request pageRequest, getIDs func(*playerExtension) flat.Vector, visit func(id uint64),
+func (s *State) scanPage(request pageRequest, getIDs func(*playerExtension) flat.Vector, visit func(id uint64) (sizeBytes int),
 ) (nextPageToken string, failure *sunreachv1.ReadResponse) {
 	owner, failure := s.findQueriedPlayer(request.GetPlayer())
 	if failure != nil {
@@ -181,22 +218,23 @@ func (s *State) scanPage(request pageRequest, getIDs func(*playerExtension) flat
 	if failure != nil {
 		return "", failure
 	}
-	remainingCount := cmp.Or(request.GetPageSize(), defaultPageSize)
+	budget := newPageBudget(int(cmp.Or(request.GetPageSize(), defaultPageSize)))
 	for id := range s.idSets.AllFrom(getIDs(s.getExtension(&owner.value)), firstKey) {
-		if remainingCount == 0 {
+		if budget.isFull() {
 			return formatPageToken(id), nil
 		}
-		visit(id)
-		remainingCount--
+		budget.addRow(visit(id))
 	}
 	return "", nil
 }
 
 func (s *State) queryPlayerListings(request *sunreachv1.ListPlayerListingsRequest) *sunreachv1.ReadResponse {
 	page := &sunreachv1.ListingPage{ConsistencyToken: s.formatToken()}
-	nextPageToken, failure := s.scanPage(request, func(owner *playerExtension) flat.Vector { return owner.listingIDs }, func(id uint64) {
+	nextPageToken, failure := s.scanPage(request, func(owner *playerExtension) flat.Vector { return owner.listingIDs }, func(id uint64) int {
 		image := s.readListing(s.listings.find(id))
-		page.Listings = append(page.Listings, s.getFormatter().BuildListing(&image))
+		built := s.getFormatter().BuildListing(&image)
+		page.Listings = append(page.Listings, built)
+		return getTextSize(built.GetItem()) + len(built.GetCurrency()) + len(built.GetSeller()) + len(built.GetHighestBidder())
 	})
 	page.NextPageToken = nextPageToken
 	return cmp.Or(failure, &sunreachv1.ReadResponse{
@@ -206,9 +244,11 @@ func (s *State) queryPlayerListings(request *sunreachv1.ListPlayerListingsReques
 
 func (s *State) queryPlayerBids(request *sunreachv1.ListPlayerBidsRequest) *sunreachv1.ReadResponse {
 	page := &sunreachv1.BidPage{}
-	nextPageToken, failure := s.scanPage(request, func(owner *playerExtension) flat.Vector { return owner.leadingHoldIDs }, func(id uint64) {
+	nextPageToken, failure := s.scanPage(request, func(owner *playerExtension) flat.Vector { return owner.leadingHoldIDs }, func(id uint64) int {
 		held := &s.holds.find(id).value
-		page.Bids = append(page.Bids, &sunreachv1.LeadingBid{ListingId: held.target, Held: s.buildHeldAmount(held)})
+		bid := &sunreachv1.LeadingBid{ListingId: held.target, Held: s.buildHeldAmount(held)}
+		page.Bids = append(page.Bids, bid)
+		return getTextSize(bid.GetHeld())
 	})
 	page.NextPageToken = nextPageToken
 	return cmp.Or(failure, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_BidPage{BidPage: page}})

@@ -109,10 +109,12 @@ type applyContext struct {
 	output      *Output
 	unreachable topology.RegionSet
 	// caller is the current command's Caller, and nil while a message is applied.
-	caller        []byte
-	window        window
-	prefetchQueue prefetch.Queue
-	ledgerEntry   ledger.Entry
+	caller []byte
+	window window
+	// skippedRowCount is not replicated; see GetSkippedRowCount.
+	skippedRowCount int
+	prefetchQueue   prefetch.Queue
+	ledgerEntry     ledger.Entry
 	// localMessages queues the length-prefixed messages that the shard sends to itself.
 	localMessages []byte
 	localMessage  message

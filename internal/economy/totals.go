@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/bits"
 	"slices"
+	"strconv"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -34,7 +35,12 @@ func (s Sum) ToBigInt() *big.Int {
 }
 
 // String formats the sum as a decimal integer.
-func (s Sum) String() string { return s.ToBigInt().String() }
+func (s Sum) String() string {
+	if s.High == 0 {
+		return strconv.FormatUint(s.Low, 10)
+	}
+	return s.ToBigInt().String()
+}
 
 // getPortion returns the lesser of the sum and the greatest int64.
 func (s Sum) getPortion() int64 {
@@ -62,7 +68,7 @@ func readSum(decoder *wire.Decoder) Sum {
 type Totals struct {
 	Asset                        catalog.AssetID
 	Minted, Sunk, Sent, Received Sum
-	// held is set only in the copies that GetTotals returns.
+	// held is set only in the copies that GetTotals and ScanTotals return.
 	held Sum
 }
 
@@ -70,6 +76,18 @@ type Totals struct {
 // and escrow. It is counted independently of the other totals, so conservation
 // can be checked online: it must equal Minted - Sunk + Received - Sent.
 func (t *Totals) GetHeld() *big.Int { return t.held.ToBigInt() }
+
+// FormatHeld formats the result of GetHeld as a decimal integer.
+func (t *Totals) FormatHeld() string { return t.held.String() }
+
+// IsBalanced reports whether the held quantity equals Minted - Sunk + Received - Sent.
+func (t *Totals) IsBalanced() bool {
+	inflow, outflow := t.Minted, t.held
+	inflow.addSum(t.Received)
+	outflow.addSum(t.Sunk)
+	outflow.addSum(t.Sent)
+	return inflow == outflow
+}
 
 // heldSums counts the value in a shard's records, by asset. It is updated where
 // a record changes, never where value is minted, sunk or sent, and Load
@@ -96,13 +114,20 @@ func (h *heldSums) addStacks(amounts []command.Amount, sign int64) {
 // GetTotals returns the totals of every asset that the shard has seen, by asset ID.
 func (s *State) GetTotals() []Totals {
 	totals := make([]Totals, 0, s.totals.rows.Len())
-	for _, source := range s.totals.rows.All() {
-		copied := source.value
-		copied.held = *s.held.getSum(copied.Asset)
-		totals = append(totals, copied)
-	}
+	s.ScanTotals(0, math.MaxInt, func(copied *Totals) { totals = append(totals, *copied) })
 	slices.SortFunc(totals, func(a, b Totals) int { return cmp.Compare(a.Asset, b.Asset) })
 	return totals
+}
+
+// ScanTotals visits the totals of at most maxCount assets, with cursors like those
+// of ScanListings. The Totals are valid only during the call.
+func (s *State) ScanTotals(cursor, maxCount int, visit func(*Totals)) (nextCursor int) {
+	var copied Totals
+	return scanRows(&s.totals, cursor, maxCount, func(source *row[Totals]) {
+		copied = source.value
+		copied.held = *s.held.getSum(copied.Asset)
+		visit(&copied)
+	})
 }
 
 func (s *State) editTotals(asset catalog.AssetID) *Totals {

@@ -109,6 +109,25 @@ func (d *Decoder) ReadUvarint() uint64 {
 	return value
 }
 
+// SkipUvarints skips count variable-length integers, signed or not, without checking their range.
+func (d *Decoder) SkipUvarints(count int) {
+	for count > 0 && d.Len() >= 8 {
+		stopBits := ^binary.LittleEndian.Uint64(d.data[d.offset:]) & 0x8080808080808080
+		// Each byte of the product is the number of integers that end at or before it.
+		endCounts := (stopBits >> 7) * 0x0101010101010101
+		if endCount := int(endCounts >> 56); endCount < count {
+			d.offset, count = d.offset+8, count-endCount
+			continue
+		}
+		isReached := (endCounts + uint64(0x80-count)*0x0101010101010101) & 0x8080808080808080
+		d.offset += bits.TrailingZeros64(isReached)/8 + 1
+		return
+	}
+	for range count {
+		d.ReadUvarint()
+	}
+}
+
 // ReadVarint reads a zigzag-encoded variable-length integer.
 func (d *Decoder) ReadVarint() int64 {
 	value := d.ReadUvarint()

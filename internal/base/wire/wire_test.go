@@ -21,3 +21,23 @@ func FuzzReadUvarintMatchesStandardLibrary(f *testing.F) {
 		}
 	})
 }
+
+func TestSkipUvarintsEndsWhereReadingDoes(t *testing.T) {
+	const valueCount = 200
+	var data []byte
+	offsets := []int{0}
+	for index := range valueCount {
+		data = binary.AppendUvarint(data, uint64(0xd6e8feb86659fd93)>>min(index*37%97, 63))
+		offsets = append(offsets, len(data))
+	}
+	for first := range valueCount {
+		for count := range 12 {
+			decoder := NewDecoder(data[offsets[first]:])
+			decoder.SkipUvarints(count)
+			expectedLength := len(data) - offsets[min(first+count, valueCount)]
+			if decoder.Len() != expectedLength || (decoder.Err() != nil) != (first+count > valueCount) {
+				t.Fatalf("first=%d count=%d left %d bytes and err=%v, expected %d", first, count, decoder.Len(), decoder.Err(), expectedLength)
+			}
+		}
+	}
+}

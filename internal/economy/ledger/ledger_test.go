@@ -170,7 +170,8 @@ func (l *ledgerTest) checkView() {
 	}
 
 	entries, first = nil, head+1
-	err = view.WalkChain(l.store, head, collectEntry)
+	expectedAccount := account + l.random.Uint64N(2) // A wrong one must not change the result.
+	err = view.WalkChain(l.store, expectedAccount, head, collectEntry)
 	if slices.Reverse(entries); len(entries) > 0 {
 		first = entries[0].Sequence
 	}
@@ -322,4 +323,33 @@ func BenchmarkAppend(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(sizeBytes+writeCheckpoint(ledger).SizeBytes())/float64(b.N), "stored-B/op")
+}
+
+// BenchmarkWalkChain reads one player's last 20 entries, each from another page.
+func BenchmarkWalkChain(b *testing.B) {
+	const accountCount, stepCount = 1000, 20
+	ledger, random, heads := New(), rand.New(rand.NewPCG(1, 1)), make([]uint64, accountCount)
+	reasons := [][]byte{nil, []byte("loot"), []byte("vendor")}
+	for index := range 100 * accountCount {
+		if index%100 == 0 {
+			ledger.Advance(hlc.Timestamp(5000 * index))
+		}
+		account := random.Uint64N(accountCount)
+		ledger.Append(&Entry{
+			Kind: KindMint, Account: account << 12, Version: uint64(index), Asset: random.Uint32N(50_000), Amount: random.Int64N(1000),
+			Balance: random.Int64N(1_000_000), Reason: reasons[index/2%len(reasons)], HasCounterparty: index%4 == 0,
+		}, &heads[account])
+	}
+	view := ledger.GetView()
+	b.ReportAllocs()
+	for b.Loop() {
+		account, visitedCount := random.Uint64N(accountCount), 0
+		err := view.WalkChain(nil, account<<12, heads[account], func(*Entry) bool {
+			visitedCount++
+			return visitedCount < stepCount
+		})
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -210,6 +211,37 @@ func (d *pageDecoder) readEntry(entry *Entry) bool {
 		decoder.Fail()
 	}
 	return decoder.Err() == nil
+}
+
+// skipOtherAccounts skips entries until the next one has the given sequence or
+// account. It decodes only the fields that later entries may omit.
+func (d *pageDecoder) skipOtherAccounts(account, sequence uint64) {
+	decoder := &d.decoder
+	for decoder.Len() > 0 && d.sequence+1 < sequence {
+		start, timestamp := *decoder, d.timestamp
+		decoder.ReadUint8()
+		flags := decoder.ReadUint8()
+		if flags&flagTimestamp != 0 {
+			timestamp += hlc.Timestamp(decoder.ReadVarint())
+		}
+		if flags&flagPlayer != 0 {
+			d.account, d.version = decoder.ReadUvarint(), decoder.ReadUvarint()
+			decoder.ReadUvarint()
+		}
+		if d.account == account {
+			*decoder = start
+			return
+		}
+		d.sequence, d.timestamp = d.sequence+1, timestamp
+		if flags&flagTexts != 0 {
+			d.reason = d.readText()
+			d.service = d.readText()
+		}
+		// A counterparty's region is below 128, so it is a valid uvarint too.
+		const requiredFieldCount = 3
+		pairCount := bits.OnesCount8(flags & (flagCounterparty | flagSerial | flagReference))
+		decoder.SkipUvarints(requiredFieldCount + 2*pairCount + bits.OnesCount8(flags&flagCorrects))
+	}
 }
 
 func readObjectID(decoder *wire.Decoder) uint64 {

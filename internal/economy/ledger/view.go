@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 )
@@ -96,40 +96,55 @@ func (v *View) scanStoredPages(reader kv.Reader, sequence uint64, visit func(pag
 	return isStopped, err
 }
 
-// readEntries appends to entries those of the page of sequence, up to sequence.
-func (v *View) readEntries(reader kv.Reader, sequence uint64, decoder *pageDecoder, entries []Entry) ([]Entry, error) {
-	var data []byte
-	err := v.ScanPages(reader, sequence, func(page []byte) bool {
-		data = bytes.Clone(page)
+// chainReader holds the entries of one account in one page.
+type chainReader struct {
+	decoder pageDecoder
+	page    []byte
+	// entries are in ascending order, and alias page.
+	entries []Entry
+}
+
+var chainReaderPool = sync.Pool{New: func() any { return new(chainReader) }}
+
+// readEntries replaces the reader's entries with that of sequence, and those of account before it in its page.
+func (r *chainReader) readEntries(view *View, reader kv.Reader, account, sequence uint64) error {
+	r.page, r.entries = r.page[:0], r.entries[:0]
+	err := view.ScanPages(reader, sequence, func(page []byte) bool {
+		r.page = append(r.page, page...)
 		return false
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var entry Entry
-	for decoder.resetPage(data); decoder.readEntry(&entry); {
-		if entries = append(entries, entry); entry.Sequence == sequence {
-			return entries, nil
+	for r.decoder.resetPage(r.page); entry.Sequence != sequence; r.entries = append(r.entries, entry) {
+		if r.decoder.skipOtherAccounts(account, sequence); !r.decoder.readEntry(&entry) {
+			return errors.Join(fmt.Errorf("ledger has no entry with sequence=%d", sequence), r.decoder.Err())
 		}
 	}
-	return nil, errors.Join(fmt.Errorf("ledger has no entry with sequence=%d", sequence), decoder.Err())
+	return nil
 }
 
 // WalkChain visits the entry of sequence, which is below NextSequence, and then
 // the same player's earlier entries, until visit returns false. It returns
-// ErrPruned if the chain continues before FirstSequence. The entry is reused.
-func (v *View) WalkChain(reader kv.Reader, sequence uint64, visit func(*Entry) bool) error {
-	var decoder pageDecoder
-	var entries []Entry
-	for sequence != 0 {
-		if len(entries) == 0 || sequence < entries[0].Sequence {
-			var err error
-			if entries, err = v.readEntries(reader, sequence, &decoder, entries[:0]); err != nil {
+// ErrPruned if the chain continues before FirstSequence. The entry is valid only
+// during the call. If expectedAccount is not the player's, the first page is read twice.
+func (v *View) WalkChain(reader kv.Reader, expectedAccount, sequence uint64, visit func(*Entry) bool) error {
+	chain := chainReaderPool.Get().(*chainReader)
+	defer chainReaderPool.Put(chain)
+	for chain.entries = chain.entries[:0]; sequence != 0; {
+		// The search passes over entries of the account that are in no player's history.
+		index, isFound := slices.BinarySearchFunc(chain.entries, sequence, func(entry Entry, sequence uint64) int {
+			return cmp.Compare(entry.Sequence, sequence)
+		})
+		if !isFound {
+			if err := chain.readEntries(v, reader, expectedAccount, sequence); err != nil {
 				return err
 			}
+			index = len(chain.entries) - 1
 		}
-		entry := &entries[sequence-entries[0].Sequence]
-		if sequence = entry.Previous; !visit(entry) {
+		entry := &chain.entries[index]
+		if expectedAccount, sequence = entry.Account, entry.Previous; !visit(entry) {
 			break
 		}
 	}
