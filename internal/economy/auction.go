@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -62,6 +63,9 @@ func (s *State) decideBid(request *message) command.Result {
 	isBuyout := value.Auction.BuyoutPrice > 0 && amount >= value.Auction.BuyoutPrice
 	s.refundHighestBid(value, ledger.KindOutbid, 0)
 	value.HighestBid, value.HighestBidder, value.bidHoldID = amount, request.player, request.holdID
+	if s.version >= format.Version2 {
+		value.bidSource = uint64(request.source) + 1
+	}
 	if isBuyout {
 		value.HighestBid = value.Auction.BuyoutPrice
 		s.settleSale(target, sale{request.player, request.holdID, value.Quantity, value.HighestBid, amount})

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -17,14 +18,14 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
-const (
-	checkpointFormatVersion = 1
-	// checkpointStepRowCount bounds one ContinueCheckpoint to about 0.3 ms.
-	checkpointStepRowCount = 512
-)
+// checkpointStepRowCount bounds one ContinueCheckpoint to about 0.3 ms.
+const checkpointStepRowCount = 512
+
+// The tags of the header's optional fields.
+const headerTagEpoch = 1
 
 // The second byte of a key. Uppercase letters belong to the outbox, the ledger
-// and the idempotency table.
+// and the idempotency table. A state record must also be in stateRecordTypes.
 const (
 	recordArchive = 'a'
 	recordCatalog = 'c'
@@ -62,10 +63,10 @@ func (c *checkpointer) formatKey(recordType byte, id uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(c.keyBuffer[:0], kv.SpaceState, recordType), id)
 }
 
-// NewGenesis returns the records of an empty shard.
+// NewGenesis returns the records of an empty shard. Its first entry sets its version.
 func NewGenesis(shard topology.ShardID, layout topology.Layout, initialCatalog *catalog.Catalog) *kv.Batch {
 	batch := new(kv.Batch)
-	batch.Set(headerKey, (&State{shard: shard, layout: layout}).appendHeader(nil))
+	batch.Set(headerKey, (&State{shard: shard, layout: layout, version: format.Oldest}).appendHeader(nil))
 	batch.Set(catalogKey, initialCatalog.Append(nil))
 	return batch
 }
@@ -104,6 +105,9 @@ func (s *State) loadRecords(reader kv.Reader) error {
 	if err := s.loadHeader(header); err != nil {
 		return err
 	}
+	if err := checkRecordTypes(reader); err != nil {
+		return err
+	}
 	var errs [4]error
 	s.outbox, errs[0] = outbox.Load(s.shard, reader)
 	s.inbox, errs[1] = outbox.LoadInbox(reader)
@@ -126,7 +130,7 @@ func (s *State) loadRecords(reader kv.Reader) error {
 }
 
 func (s *State) appendHeader(buffer []byte) []byte {
-	buffer = appendIntegers(buffer, checkpointFormatVersion, uint64(s.shard), uint64(s.now), s.lastHoldID)
+	buffer = appendIntegers(buffer, uint64(s.version), uint64(s.shard), uint64(s.now), s.lastHoldID)
 	buffer = appendIntegers(appendIntegers(buffer, s.lastSequences[:]...), uint64(len(s.layout)))
 	for _, region := range s.layout {
 		buffer = appendIntegers(wire.AppendBytes(buffer, region.Name), uint64(region.ShardCount))
@@ -135,7 +139,7 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	for _, mark := range s.archive.marks {
 		buffer = appendIntegers(buffer, uint64(mark.timestamp), mark.listingSequence, mark.tradeSequence)
 	}
-	return buffer
+	return wire.AppendOptional(buffer, headerTagEpoch, s.epoch)
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -143,8 +147,9 @@ func (s *State) loadHeader(header []byte) error {
 		return errors.New("the header record is missing")
 	}
 	decoder := wire.NewDecoder(header)
-	if version := decoder.ReadUvarint(); version != checkpointFormatVersion {
-		return fmt.Errorf("checkpoint format version=%d is not supported; this release reads %d", version, checkpointFormatVersion)
+	s.version = format.Version(decoder.ReadUint8())
+	if err := s.version.Check(); err != nil {
+		return err
 	}
 	if shard := topology.ShardID(decoder.ReadUvarint()); shard != s.shard {
 		return fmt.Errorf("the records belong to shard %s", shard)
@@ -162,7 +167,8 @@ func (s *State) loadHeader(header []byte) error {
 	for range decoder.ReadCount() {
 		s.archive.marks = append(s.archive.marks, archiveMark{hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
-	if decoder.Err() != nil || len(s.layout) > topology.MaxRegionCount || !s.layout.HasShard(s.shard) {
+	s.epoch = decoder.ReadOptional(headerTagEpoch)
+	if decoder.Err() != nil || decoder.Len() != 0 || len(s.layout) > topology.MaxRegionCount || !s.layout.HasShard(s.shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}
 	return nil

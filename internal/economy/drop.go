@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -46,6 +47,20 @@ type dropDefinition struct {
 	firstAuctionSequence        uint64
 	auction                     command.AuctionTerms
 	auctionDurationMilliseconds uint64
+	// layout has the shard counts that locate the buckets and auctions, without
+	// names. It is nil in a drop of format.Version1, which uses the world's.
+	layout topology.Layout
+}
+
+// dropLayoutFlag is set in the encoded phase of a definition that ends with its layout.
+const dropLayoutFlag = 0x40
+
+// getLayout returns the layout in which the drop was created.
+func (d *dropDefinition) getLayout(worldLayout topology.Layout) topology.Layout {
+	if d.layout == nil {
+		return worldLayout
+	}
+	return d.layout
 }
 
 // dropBucket locates one escrow bucket.
@@ -110,12 +125,13 @@ func (d *dropDefinition) countBuckets(region topology.Region) int {
 
 // getBucketShard returns the bucket that a shard's players buy from.
 func (d *dropDefinition) getBucketShard(layout topology.Layout, shard topology.ShardID) topology.ShardID {
-	region := layout[shard.Region()]
+	region := d.getLayout(layout)[shard.Region()]
 	return topology.NewShardID(shard.Region(), (shard.Index()%d.countBuckets(region)+d.getRotation())%region.ShardCount)
 }
 
 // getAuctionListingID spreads the auctioned copies over regions, then over shards.
 func (d *dropDefinition) getAuctionListingID(layout topology.Layout, copyIndex int) uint64 {
+	layout = d.getLayout(layout)
 	region := copyIndex % len(layout)
 	shard := topology.NewShardID(topology.RegionID(region), (copyIndex/len(layout)+d.getRotation()+1)%layout[region].ShardCount)
 	creator := uint64(topology.GetObjectShard(d.id))
@@ -134,8 +150,9 @@ func (d *drop) findBucket(shard topology.ShardID) int {
 func (s *State) insertDrop(definition *dropDefinition) *drop {
 	created := &drop{dropDefinition: *definition}
 	var allocations []uint32
-	for regionIndex, regionCount := range escrow.Allocate(definition.terms.StockCount, definition.terms.RegionWeights[:len(s.layout)]) {
-		equalWeights := slices.Repeat([]uint32{1}, definition.countBuckets(s.layout[regionIndex]))
+	layout := definition.getLayout(s.layout)
+	for regionIndex, regionCount := range escrow.Allocate(definition.terms.StockCount, definition.terms.RegionWeights[:len(layout)]) {
+		equalWeights := slices.Repeat([]uint32{1}, definition.countBuckets(layout[regionIndex]))
 		for index, count := range escrow.Allocate(regionCount, equalWeights) {
 			shard := definition.getBucketShard(s.layout, topology.NewShardID(topology.RegionID(regionIndex), index))
 			created.buckets, allocations = append(created.buckets, dropBucket{shard, count}), append(allocations, count)
@@ -224,6 +241,9 @@ func (s *State) executeCreateDrop(request *command.Command, operator *playerRow)
 		firstAuctionSequence: s.lastSequences[objectDropAuction],
 		auction:              request.Auction, auctionDurationMilliseconds: request.DurationMilliseconds,
 	}
+	if s.version >= format.Version2 {
+		definition.layout = s.layout
+	}
 	s.lastSequences[objectDropAuction] += uint64(terms.AuctionCount)
 	return s.executeBroadcast(request, operator, definition.id, definition.append([]byte{settingDrop}))
 }
@@ -261,9 +281,20 @@ func (s *State) decideControlDrop(request *message) command.Result {
 }
 
 func (d *dropDefinition) append(buffer []byte) []byte {
-	buffer = appendIntegers(buffer, d.id, d.version, uint64(d.phase), uint64(d.currency), uint64(d.price),
+	phaseField := d.phase
+	if d.layout != nil {
+		phaseField |= dropLayoutFlag
+	}
+	buffer = appendIntegers(buffer, d.id, d.version, uint64(phaseField), uint64(d.currency), uint64(d.price),
 		d.firstSerial, d.firstAuctionSequence, d.auctionDurationMilliseconds)
-	return d.auction.Append(d.terms.Append(buffer))
+	if buffer = d.auction.Append(d.terms.Append(buffer)); d.layout == nil {
+		return buffer
+	}
+	buffer = appendIntegers(buffer, uint64(len(d.layout)))
+	for _, region := range d.layout {
+		buffer = appendIntegers(buffer, uint64(region.ShardCount))
+	}
+	return buffer
 }
 
 // readDropDefinition fails decoder unless insertDrop can use the result.
@@ -276,10 +307,26 @@ func (s *State) readDropDefinition(decoder *wire.Decoder) *dropDefinition {
 	definition.auctionDurationMilliseconds = decoder.ReadUvarint()
 	definition.terms.Decode(decoder)
 	definition.auction.Decode(decoder)
-	if !definition.terms.IsValid() || slices.Max(definition.terms.RegionWeights[:len(s.layout)]) == 0 {
+	if definition.phase&dropLayoutFlag != 0 {
+		definition.phase, definition.layout = definition.phase&^dropLayoutFlag, s.readDropLayout(decoder)
+	}
+	if !definition.terms.IsValid() || slices.Max(definition.terms.RegionWeights[:len(definition.getLayout(s.layout))]) == 0 {
 		decoder.Fail()
 	}
 	return definition
+}
+
+// readDropLayout fails decoder, and returns nil, unless the world has every shard of the layout.
+func (s *State) readDropLayout(decoder *wire.Decoder) (layout topology.Layout) {
+	for index := range decoder.ReadCount() {
+		shardCount := decoder.ReadUvarint()
+		if index >= len(s.layout) || shardCount == 0 || shardCount > uint64(s.layout[index].ShardCount) {
+			decoder.Fail()
+			return nil
+		}
+		layout = append(layout, topology.Region{ShardCount: int(shardCount)})
+	}
+	return layout
 }
 
 func (d *drop) appendState(buffer []byte) []byte {

@@ -2,21 +2,20 @@ package economy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
-// An entry is a format version, a timestamp, the set of unreachable regions,
+// An entry is a cluster version, a timestamp, the set of unreachable regions,
 // and then any number of tagged parts, which apply in order.
-const (
-	entryFormatVersion   = 1
-	entryHeaderSizeBytes = 11
-)
+const entryHeaderSizeBytes = 11
 
 const (
 	partCommand = iota + 1
@@ -28,7 +27,10 @@ const (
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
 type EntryBuilder struct {
-	parts []byte
+	// Version is the entries' cluster version, to which they raise the shard's.
+	// Zero means format.Latest.
+	Version format.Version
+	parts   []byte
 }
 
 // Reset discards the parts added so far.
@@ -65,7 +67,7 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 
 // Finish returns the entry in a new slice. It does not reset the builder.
 func (b *EntryBuilder) Finish(timestamp hlc.Timestamp, unreachable topology.RegionSet) []byte {
-	header := [entryHeaderSizeBytes]byte{entryFormatVersion}
+	header := [entryHeaderSizeBytes]byte{byte(cmp.Or(b.Version, format.Latest))}
 	binary.LittleEndian.PutUint64(header[1:], uint64(timestamp))
 	binary.LittleEndian.PutUint16(header[9:], uint16(unreachable))
 	return bytes.Join([][]byte{header[:], b.parts}, nil)
@@ -81,17 +83,19 @@ func GetEntryTimestamp(entry []byte) hlc.Timestamp {
 
 // Apply executes the committed entry at index and overwrites output. Due timers
 // fire first. An empty entry, such as a Raft configuration change, does nothing.
+// If this binary does not know a part of entry, Apply panics and changes nothing.
 func (s *State) Apply(index uint64, entry []byte, output *Output) {
-	previousTimestamp := s.now
-	s.now = max(s.now, GetEntryTimestamp(entry))
-	output.reset(s.now)
 	if len(entry) == 0 {
+		output.reset(s.now)
 		return
 	}
-	if len(entry) < entryHeaderSizeBytes || entry[0] != entryFormatVersion {
-		panic(fmt.Sprintf("economy: shard %s: entry at index=%d has format version=%d, but this release reads %d",
-			s.shard, index, entry[0], entryFormatVersion))
+	version, err := s.checkEntry(entry)
+	if err != nil {
+		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.shard, index, err))
 	}
+	previousTimestamp := s.now
+	s.version, s.now = version, max(s.now, GetEntryTimestamp(entry))
+	output.reset(s.now)
 	s.output, s.unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.attributeBuffer = s.attributeBuffer[:0]
 	s.keys.Advance(s.now)
@@ -100,40 +104,60 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.pruneArchive()
 	s.fireTimers(previousTimestamp)
 
-	if err := s.applyParts(entry[entryHeaderSizeBytes:]); err != nil {
-		panic(fmt.Sprintf("economy: shard %s: entry at index=%d: %v", s.shard, index, err))
-	}
+	s.applyParts(entry[entryHeaderSizeBytes:])
 	s.publishDropChanges()
 	s.deliverLocalMessages()
 }
 
-func (s *State) applyParts(encoded []byte) error {
+// entryPart is a decoded part. Only the fields of its tag are meaningful.
+type entryPart struct {
+	tag uint8
+	// command is nil in a part that has none.
+	command, evidence []byte
+	batch             outbox.Batch
+	// An acknowledgement has these.
+	destination topology.ShardID
+	lane        outbox.Lane
+	sequence    uint64
+}
+
+func (p *entryPart) decode(decoder *wire.Decoder) {
+	p.tag, p.command, p.evidence = decoder.ReadUint8(), nil, nil
+	switch p.tag {
+	case partCommand:
+		p.command = decoder.ReadBytes()
+	case partCommandWithEvidence, partCommandWithAbsentTarget:
+		p.command, p.evidence = decoder.ReadBytes(), decoder.ReadBytes()
+	case partMessages:
+		p.batch.Decode(decoder)
+	case partAcknowledgement:
+		p.lane, p.destination, p.sequence = outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint()), decoder.ReadUvarint()
+	default:
+		decoder.Fail()
+	}
+}
+
+// applyParts applies parts that checkEntry has passed.
+func (s *State) applyParts(encoded []byte) {
 	decoder := wire.NewDecoder(encoded)
+	var part entryPart
 	for decoder.Len() > 0 {
-		switch decoder.ReadUint8() {
-		case partCommand:
-			s.pushCommand(decoder.ReadBytes(), nil)
-		case partCommandWithEvidence:
-			s.pushCommand(decoder.ReadBytes(), decoder.ReadBytes())
+		switch part.decode(&decoder); part.tag {
+		case partCommand, partCommandWithEvidence:
+			s.pushCommand(part.command, part.evidence)
 		case partCommandWithAbsentTarget:
 			s.executeWindow()
 			s.isTargetAbsent = true
-			s.pushCommand(decoder.ReadBytes(), decoder.ReadBytes())
+			s.pushCommand(part.command, part.evidence)
 			s.executeWindow()
 			s.isTargetAbsent = false
 		case partMessages:
-			var batch outbox.Batch
-			batch.Decode(&decoder)
-			s.output.HasBacklogMessages = s.output.HasBacklogMessages || batch.Lane == outbox.LaneBacklog
-			s.inbox.Accept(batch, func(message []byte) { s.pushMessage(batch.Source, message) })
+			s.output.HasBacklogMessages = s.output.HasBacklogMessages || part.batch.Lane == outbox.LaneBacklog
+			s.inbox.Accept(part.batch, func(message []byte) { s.pushMessage(part.batch.Source, message) })
 		case partAcknowledgement:
-			lane, destination, sequence := outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint()), decoder.ReadUvarint()
 			s.executeWindow()
-			s.outbox.Acknowledge(destination, lane, sequence)
-		default:
-			decoder.Fail()
+			s.outbox.Acknowledge(part.destination, part.lane, part.sequence)
 		}
 	}
 	s.executeWindow()
-	return decoder.Err()
 }

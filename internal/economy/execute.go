@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
@@ -50,10 +51,14 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 	if result.Timestamp == 0 {
 		result.Timestamp, result.Region = s.now, s.shard.Region()
 	}
+	origin := idempotency.Origin{Fingerprint: request.Fingerprint}
+	if s.version >= format.Version2 {
+		origin.Account, origin.HasAccount = request.Player.Account, true
+	}
 	if outcome == command.OutcomePending {
-		s.keys.InsertPending(request.Key, request.Fingerprint, result)
+		s.keys.InsertPending(request.Key, origin, result)
 	} else {
-		s.keys.InsertFinal(request.Key, request.Fingerprint, result)
+		s.keys.InsertFinal(request.Key, origin, result)
 	}
 }
 

@@ -94,7 +94,8 @@ func (s *State) changePendingCount(target uint64, change int32) {
 func (s *State) sendRequest(request *command.Command, owner *playerRow, decider topology.ShardID, argument uint64, value int64) command.Result {
 	s.debitAmounts(s.changePlayer(owner), request.Debits, &cause{kind: ledger.KindHeld, reference: request.Target})
 	s.sendMessage(decider, outbox.LaneMarket, &message{
-		kind: messageRequest, operation: request.Operation, player: request.Player, target: request.Target,
+		envelope: newCommandEnvelope(request),
+		kind:     messageRequest, operation: request.Operation, player: request.Player, target: request.Target,
 		holdID: s.createHold(request, owner, request.Target, decider).key, amounts: request.Debits, argument: argument, value: value,
 		payload: s.encodeDropForRequest(request.Target, decider),
 	})

@@ -14,6 +14,9 @@ import (
 // maxListingEventCount bounds the events that a listing keeps, besides its creation.
 const maxListingEventCount = 16
 
+// The tags of a listing record's optional fields.
+const listingTagBidSource = 1
+
 // ListingState is a listing's position in its life cycle. The values equal the API's.
 type ListingState uint8
 
@@ -92,6 +95,8 @@ type listing struct {
 	latestClosesAt hlc.Timestamp
 	// bidHoldID is the highest bidder's hold, on the bidder's shard.
 	bidHoldID uint64
+	// bidSource is 1 more than the shard that sent the highest bid, and zero for a bid of format.Version1.
+	bidSource uint64
 	// events is keyed by a sequence number, in State.events.
 	events     flat.Vector
 	eventCount uint64
@@ -199,7 +204,7 @@ func (s *State) appendListing(buffer []byte, source *listingRow) []byte {
 		buffer = appendIntegers(buffer, uint64(event.timestamp-value.CreatedAt), uint64(event.quantity), uint64(event.price))
 		buffer = wire.AppendBool(command.AppendPlayer(buffer, event.player), event.isSale)
 	}
-	return buffer
+	return wire.AppendOptional(buffer, listingTagBidSource, value.bidSource)
 }
 
 // decode reads what appendListing wrote, and passes each event to visit.
@@ -218,6 +223,7 @@ func (l *listing) decode(decoder *wire.Decoder, visit func(sequence uint64, even
 			player: command.ReadPlayer(decoder), isSale: decoder.ReadBool(),
 		})
 	}
+	l.bidSource = decoder.ReadOptional(listingTagBidSource)
 }
 
 func (s *State) loadListing(decoder *wire.Decoder, target *listingRow) {

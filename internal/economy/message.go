@@ -11,7 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
-// messageKind is the first byte of a message. A new layout gets a new kind.
+// messageKind follows the envelope of a message. A new layout gets a new kind.
 type messageKind uint8
 
 const (
@@ -28,11 +28,17 @@ const (
 	messageBucketReport
 	// messageDropHint carries a drop's definition and a dropHint.
 	messageDropHint
+	messageKindCount
 )
+
+func (k messageKind) isKnown() bool { return k >= messageCredit && k < messageKindCount }
 
 // message is what shards send each other. Value travels in amounts and goods.
 type message struct {
-	kind messageKind
+	envelope
+	// source is the shard that sent an incoming message. It is not encoded.
+	source topology.ShardID
+	kind   messageKind
 	// ledgerKind is the kind of the entries that credit amounts.
 	ledgerKind ledger.Kind
 	// player is the recipient of a credit or settlement, or the author of a request.
@@ -61,7 +67,7 @@ type message struct {
 }
 
 func (m *message) append(buffer []byte) []byte {
-	buffer = command.AppendPlayer(append(buffer, byte(m.kind), byte(m.ledgerKind)), m.player)
+	buffer = command.AppendPlayer(append(m.envelope.append(buffer), byte(m.kind), byte(m.ledgerKind)), m.player)
 	buffer = binary.AppendUvarint(command.AppendPlayer(buffer, m.counterparty), m.target)
 	if buffer = command.AppendAmounts(buffer, m.amounts); m.kind == messageCredit {
 		return buffer
@@ -75,7 +81,7 @@ func (m *message) append(buffer []byte) []byte {
 
 // decode overwrites the fields that the encoded kind has, and empties goods.
 func (m *message) decode(encoded []byte) error {
-	decoder := wire.NewDecoder(encoded)
+	decoder := m.envelope.decode(encoded)
 	m.kind, m.ledgerKind, m.player = messageKind(decoder.ReadUint8()), ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(&decoder)
 	m.counterparty, m.target = command.ReadPlayer(&decoder), decoder.ReadUvarint()
 	m.amounts, m.goods = command.ReadAmounts(&decoder, m.amounts[:0]), m.goods[:0]
@@ -88,7 +94,7 @@ func (m *message) decode(encoded []byte) error {
 		}
 		m.payload = decoder.ReadBytes()
 	}
-	if decoder.Len() != 0 || m.kind < messageCredit || m.kind > messageDropHint {
+	if decoder.Len() != 0 || !m.kind.isKnown() {
 		decoder.Fail()
 	}
 	return decoder.Err()
@@ -111,6 +117,7 @@ func (m *message) allAmounts(yield func(*command.Amount) bool) {
 // sendMessage queues outgoing. A message to the own shard bypasses the outbox
 // and is applied, by the same code, as soon as the current step has finished.
 func (s *State) sendMessage(destination topology.ShardID, lane outbox.Lane, outgoing *message) {
+	outgoing.version, outgoing.epoch = s.version, s.epoch
 	s.messageBuffer = outgoing.append(s.messageBuffer[:0])
 	if destination == s.shard {
 		s.localMessages = wire.AppendBytes(s.localMessages, s.messageBuffer)
@@ -135,7 +142,7 @@ func (s *State) deliverLocalMessages() {
 }
 
 func (s *State) applyMessage(source topology.ShardID, incoming *message) {
-	if source != s.shard {
+	if incoming.source = source; source != s.shard {
 		for amount := range incoming.allAmounts {
 			s.editTotals(amount.Asset).Received.Add(amount.Quantity)
 		}

@@ -15,6 +15,7 @@ package economy
 
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
@@ -51,8 +52,13 @@ func getObjectKind(id uint64) objectKind {
 
 // State is one replica of one shard.
 type State struct {
-	shard   topology.ShardID
-	layout  topology.Layout
+	shard  topology.ShardID
+	layout topology.Layout
+	// version selects the rules. Encoders and decoders do not consult it: they
+	// omit a field that is zero, and only the rules of its version set it.
+	version format.Version
+	// epoch increases with each restore of the shard.
+	epoch   uint64
 	now     hlc.Timestamp
 	catalog *catalog.Catalog
 	// currencies caches the catalog's currency IDs.

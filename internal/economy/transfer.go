@@ -23,7 +23,7 @@ func (s *State) executeTransfer(request *command.Command, sender *playerRow) com
 	why := cause{kind: ledger.KindSent, hasCounterparty: true, counterparty: request.Counterparty}
 	s.debitAmounts(s.changePlayer(sender), request.Debits, &why)
 	s.sendTransfer(&message{
-		kind: messageCredit, ledgerKind: ledger.KindReceived,
+		envelope: newCommandEnvelope(request), kind: messageCredit, ledgerKind: ledger.KindReceived,
 		player: request.Counterparty, counterparty: request.Player, amounts: request.Debits,
 	})
 	return succeeded

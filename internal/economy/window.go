@@ -32,7 +32,8 @@ type step struct {
 func (s *State) pushCommand(encoded, evidence []byte) {
 	next := s.addStep()
 	next.isCommand, next.evidence = true, evidence
-	if request := &next.command; request.Decode(encoded) != nil || !request.IsValid(s.layout) || s.layout.GetPlayerShard(request.Player) != s.shard {
+	if request := &next.command; request.Decode(encoded) != nil || request.GetMinVersion() > s.version ||
+		!request.IsValid(s.layout) || s.layout.GetPlayerShard(request.Player) != s.shard {
 		request.Operation = 0
 		return
 	}

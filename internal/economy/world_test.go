@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -181,6 +182,13 @@ func (w *world) applyToFollower(shard *testShard, entry []byte) {
 			w.restartReplica(shard, follower)
 			requireEqual(w.t, "hash after restart", follower.state.GetHash(), shard.leader.state.GetHash())
 		}
+	}
+}
+
+// setVersion sets the version of the next entries of every shard. A new world uses format.Latest.
+func (w *world) setVersion(version format.Version) {
+	for _, shard := range w.shards {
+		shard.builder.Version = version
 	}
 }
 

@@ -2,6 +2,8 @@
 // format, every message between nodes and every rule of the state machine.
 package format
 
+import "fmt"
+
 // Version is a cluster version. Versions are ordered, and a released one never changes.
 type Version uint8
 
@@ -11,7 +13,16 @@ const (
 	// Version2 has every format and rule that was added after the first release.
 	Version2 Version = 2
 
-	// Oldest and Latest bound the versions that this binary supports.
+	// Oldest is the lowest version that this binary supports.
 	Oldest = Version1
+	// Latest is the highest version that this binary supports.
 	Latest = Version2
 )
+
+// Check returns an error unless this binary supports the version.
+func (v Version) Check() error {
+	if v < Oldest || v > Latest {
+		return fmt.Errorf("cluster version=%d is not supported: this binary supports versions %d to %d", v, Oldest, Latest)
+	}
+	return nil
+}

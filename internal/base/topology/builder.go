@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 const (
@@ -76,7 +78,7 @@ func NewEpoch() int64 { return rand.Int64N(math.MaxInt64) + 1 }
 // BuildWorld returns version 1 of a new world, with shards spread evenly over
 // each region's cells. Cells are named "europe-1" and nodes "europe-1-a".
 func BuildWorld(regions []RegionSpecification) (*World, error) {
-	world := &World{Epoch: NewEpoch(), Version: 1}
+	world := &World{Epoch: NewEpoch(), Version: 1, ClusterVersion: format.Latest}
 	for _, region := range regions {
 		replicaCount := cmp.Or(region.ReplicaCount, DefaultReplicaCount)
 		if replicaCount != 3 && replicaCount != 5 {

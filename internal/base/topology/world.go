@@ -3,6 +3,8 @@ package topology
 import (
 	"fmt"
 	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // World is one version of the topology. A published World is immutable: a
@@ -12,6 +14,9 @@ type World struct {
 	// different epochs do not exchange messages.
 	Epoch   int64  `toml:"epoch" json:"epoch"`
 	Version uint64 `toml:"version" json:"version"`
+	// ClusterVersion is raised once every node has promised not to roll back.
+	// It is zero for format.Version1, which has no such field; see GetClusterVersion.
+	ClusterVersion format.Version `toml:"cluster_version,omitempty" json:"cluster_version,omitempty"`
 	// LastNodeID is the highest ID ever allocated. IDs are not reused, because
 	// certificates and replica IDs contain them.
 	LastNodeID NodeID `toml:"last_node_id" json:"last_node_id"`
@@ -38,6 +43,10 @@ type Node struct {
 	GRPCAddress   string `toml:"grpc_address" json:"grpc_address"`
 	HTTPAddress   string `toml:"http_address" json:"http_address"`
 }
+
+// GetClusterVersion returns the latest version whose formats a node may write
+// and send. A peer may have learned of a later one, so a node reads them all.
+func (w *World) GetClusterVersion() format.Version { return max(w.ClusterVersion, format.Version1) }
 
 // FindNode returns the node with the given ID and its cell, or two nils. It
 // scans the world; callers on a request path cache the result.

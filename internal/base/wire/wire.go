@@ -154,3 +154,23 @@ func (d *Decoder) ReadBytes() []byte {
 	}
 	return d.ReadFixed(d.ReadCount())
 }
+
+// AppendOptional appends tag and value, or nothing if value is zero. Optional
+// fields end a record, in a fixed order, each with a tag of its own. A record
+// without them has the bytes that it had before they were defined.
+func AppendOptional(buffer []byte, tag uint8, value uint64) []byte {
+	if value == 0 {
+		return buffer
+	}
+	return binary.AppendUvarint(append(buffer, tag), value)
+}
+
+// ReadOptional reads a value written by AppendOptional. It returns zero, and
+// reads nothing, unless the next byte is tag.
+func (d *Decoder) ReadOptional(tag uint8) uint64 {
+	if d.Len() == 0 || d.data[d.offset] != tag {
+		return 0
+	}
+	d.offset++
+	return d.ReadUvarint()
+}

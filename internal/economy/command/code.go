@@ -78,6 +78,7 @@ const (
 	CodeItemNotFound
 	CodeCursorExpired
 	CodeEntryNotFound
+	CodeUpgradeNotFinalized // Value: the cluster version that the request needs
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -146,6 +147,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeItemNotFound:         {"item_not_found", OutcomeError, "no unique item has the serial"},
 	CodeCursorExpired:        {"cursor_expired", OutcomeError, "the ledger entries that follow the cursor are no longer retained"},
 	CodeEntryNotFound:        {"entry_not_found", OutcomeRejected, "corrected_entry_id is not in the player's ledger"},
+	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 
 func (c Code) getDescription() *codeDescription {

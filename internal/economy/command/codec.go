@@ -33,13 +33,19 @@ func (h Header) HasTargetKey() bool {
 	return h.Operation.HasPayment()
 }
 
-// Peek decodes only the header. Operation is zero if encoded is malformed.
-func Peek(encoded []byte) Header {
-	decoder := wire.NewDecoder(encoded)
-	header := Header{Key: ReadKeyID(&decoder), Player: ReadPlayer(&decoder)}
+// readHeaderStart reads the fields that precede those of the operation.
+func readHeaderStart(decoder *wire.Decoder) Header {
+	header := Header{Key: ReadKeyID(decoder), Player: ReadPlayer(decoder)}
 	decoder.ReadUvarint()
 	decoder.ReadBytes()
 	header.Operation = Operation(decoder.ReadUint8())
+	return header
+}
+
+// Peek decodes only the header. Operation is zero if encoded is malformed.
+func Peek(encoded []byte) Header {
+	decoder := wire.NewDecoder(encoded)
+	header := readHeaderStart(&decoder)
 	if header.Operation >= operationCount {
 		return Header{}
 	}

@@ -155,11 +155,11 @@ func (s *keySet) reserveRow(hash uint64) *[]byte {
 	return &s.chunks[last]
 }
 
-func (s *keySet) insertRecord(key command.KeyID, fingerprint uint64, result *command.Result) {
+func (s *keySet) insertRecord(key command.KeyID, origin Origin, result *command.Result) {
 	chunk := s.reserveRow(key.Hash())
 	lengthOffset := len(*chunk) + s.keySizeBytes
 	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(*chunk, key.Low), key.High)
-	data = appendRecord(data[:lengthOffset+1], key, fingerprint, result)
+	data = appendRecord(data[:lengthOffset+1], key, origin, result)
 	data[lengthOffset] = byte(len(data) - lengthOffset - 1)
 	*chunk = data
 }

@@ -63,5 +63,5 @@ func (p *pendingSet) writeEntry(handle flat.Handle, batch *kv.Batch) {
 	entry.isStored = true
 	var value [maxRowSizeBytes]byte
 	key := makeRecordKey(pendingPrefix, entry.key)
-	batch.Set(key[:], appendRecord(value[:0], entry.key, entry.record.Fingerprint, &entry.record.Result))
+	batch.Set(key[:], appendRecord(value[:0], entry.key, entry.record.Origin, &entry.record.Result))
 }

@@ -63,11 +63,19 @@ var defaultLimits = limits{
 	epochKeyCount:      1 << 16,
 }
 
-// Record is what is remembered about a key.
-type Record struct {
+// Origin identifies the request that used a key.
+type Origin struct {
 	// Fingerprint is a hash of the request's payload.
 	Fingerprint uint64
-	Result      command.Result
+	// Account is the key's player. A record of format.Version1 does not have it.
+	Account    uint64
+	HasAccount bool
+}
+
+// Record is what is remembered about a key.
+type Record struct {
+	Origin
+	Result command.Result
 }
 
 // getBaseTimestamp returns the time that the result of key is stored relative
@@ -79,15 +87,22 @@ func getBaseTimestamp(key command.KeyID) hlc.Timestamp {
 	return 0
 }
 
-func appendRecord(buffer []byte, key command.KeyID, fingerprint uint64, result *command.Result) []byte {
-	return result.AppendRelative(binary.LittleEndian.AppendUint64(buffer, fingerprint), getBaseTimestamp(key))
+func appendRecord(buffer []byte, key command.KeyID, origin Origin, result *command.Result) []byte {
+	buffer = result.AppendRelative(binary.LittleEndian.AppendUint64(buffer, origin.Fingerprint), getBaseTimestamp(key))
+	if origin.HasAccount {
+		buffer = binary.AppendUvarint(buffer, origin.Account)
+	}
+	return buffer
 }
 
 func decodeRecord(value []byte, key command.KeyID) (Record, error) {
 	decoder := wire.NewDecoder(value)
-	record := Record{Fingerprint: decoder.ReadUint64()}
+	record := Record{Origin: Origin{Fingerprint: decoder.ReadUint64()}}
 	record.Result.Decode(&decoder)
 	record.Result.Timestamp += getBaseTimestamp(key)
+	if record.HasAccount = decoder.Len() > 0; record.HasAccount {
+		record.Account = decoder.ReadUvarint()
+	}
 	return record, decoder.Err()
 }
 
@@ -271,7 +286,7 @@ func interpretValue(value []byte, key command.KeyID) (Record, Status) {
 }
 
 // InsertFinal records the result of a key for which Check returned StatusNew.
-func (t *Table) InsertFinal(key command.KeyID, fingerprint uint64, result *command.Result) {
+func (t *Table) InsertFinal(key command.KeyID, origin Origin, result *command.Result) {
 	target := t.currentEpoch
 	if t.isInGeneration(key) {
 		target = t.getOrCreateGeneration(getGeneration(key))
@@ -281,14 +296,14 @@ func (t *Table) InsertFinal(key command.KeyID, fingerprint uint64, result *comma
 		target.isUnstored = true
 		t.unstored = append(t.unstored, target)
 	}
-	target.insertRecord(key, fingerprint, result)
-	t.updateHash(key, fingerprint, result)
+	target.insertRecord(key, origin, result)
+	t.updateHash(key, origin, result)
 }
 
 // InsertPending records a key for which Check returned StatusNew as pending.
-func (t *Table) InsertPending(key command.KeyID, fingerprint uint64, result *command.Result) {
-	t.pending.insertRecord(key, Record{fingerprint, *result})
-	t.updateHash(key, fingerprint, result)
+func (t *Table) InsertPending(key command.KeyID, origin Origin, result *command.Result) {
+	t.pending.insertRecord(key, Record{origin, *result})
+	t.updateHash(key, origin, result)
 }
 
 // Complete makes result the final result of a pending key. It returns false,
@@ -296,7 +311,7 @@ func (t *Table) InsertPending(key command.KeyID, fingerprint uint64, result *com
 func (t *Table) Complete(key command.KeyID, result command.Result) bool {
 	record, wasPending := t.pending.removeRecord(key, t.writer.batch)
 	if wasPending {
-		t.InsertFinal(key, record.Fingerprint, &result)
+		t.InsertFinal(key, record.Origin, &result)
 	}
 	return wasPending
 }
@@ -306,8 +321,8 @@ func mixHash(hash, value uint64) uint64 {
 	return hash ^ hash>>32
 }
 
-func (t *Table) updateHash(key command.KeyID, fingerprint uint64, result *command.Result) {
-	t.hash = mixHash(t.hash, key.Low^fingerprint^uint64(result.Code)<<56)
+func (t *Table) updateHash(key command.KeyID, origin Origin, result *command.Result) {
+	t.hash = mixHash(t.hash, key.Low^origin.Fingerprint^origin.Account^uint64(result.Code)<<56)
 	t.hash = mixHash(t.hash, result.Version<<32^result.Reference^uint64(result.Value)<<16)
 }
 

@@ -25,11 +25,11 @@ func makeOpaqueKey(random *rand.Rand) command.KeyID {
 
 func insertFinal(table *Table, key command.KeyID, now hlc.Timestamp) {
 	record := makeRecord(key, now)
-	table.InsertFinal(key, record.Fingerprint, &record.Result)
+	table.InsertFinal(key, record.Origin, &record.Result)
 }
 
 func makeRecord(key command.KeyID, now hlc.Timestamp) Record {
-	return Record{Fingerprint: ^key.Low, Result: command.Result{Version: key.Low % 1000, Timestamp: now}}
+	return Record{Origin: Origin{Fingerprint: ^key.Low, Account: key.Low & 1 * key.High, HasAccount: key.Low&1 != 0}, Result: command.Result{Version: key.Low % 1000, Timestamp: now}}
 }
 
 // writeCheckpoint runs a whole checkpoint and returns its batch.
@@ -195,7 +195,7 @@ func (m *tableTest) advanceProposal() {
 	record, status := m.applyEntry(func(table *Table) (Record, Status) {
 		record, status := table.Check(next.key, next.evidence)
 		if status == StatusNew {
-			insert(table, next.key, inserted.record.Fingerprint, &inserted.record.Result)
+			insert(table, next.key, inserted.record.Origin, &inserted.record.Result)
 		}
 		return record, status
 	})
@@ -217,7 +217,7 @@ func (m *tableTest) completeKey(key command.KeyID) {
 		return Record{}, StatusNew
 	})
 	if isPending {
-		m.model[key] = modelRecord{Record{Fingerprint: expected.record.Fingerprint, Result: result}, StatusFinal}
+		m.model[key] = modelRecord{Record{Origin: expected.record.Origin, Result: result}, StatusFinal}
 	}
 }
 

@@ -109,7 +109,9 @@ type Engine struct {
 
 	pacer        roundPacer
 	entryBuilder economy.EntryBuilder
-	completions  completions
+	// decodedCommand is the buffer of checkCommandVersion.
+	decodedCommand command.Command
+	completions    completions
 	// readingLeaders is the buffer of serveReads.
 	readingLeaders []*leader
 	callCount      int
@@ -168,6 +170,8 @@ func (e *Engine) startCall(call *Call) {
 		e.failCall(call, command.CodeInvalidArgument)
 	case e.callCount > maxCallCount:
 		e.failCall(call, command.CodeOverloaded)
+	case !e.checkCommandVersion(call):
+		e.completeCall(call)
 	default:
 		e.routeCall(call)
 	}
@@ -182,7 +186,7 @@ func (e *Engine) failCall(call *Call, code command.Code) {
 // isTransient reports whether a later copy of a write that got code can still execute.
 func isTransient(code command.Code) bool {
 	return code.Outcome() == command.OutcomeRefused ||
-		code == command.CodeStaleLease || code == command.CodeUnknownAsset || code == command.CodeKeyInFuture
+		code == command.CodeStaleLease || code == command.CodeUnknownAsset || code == command.CodeKeyInFuture || code == command.CodeUpgradeNotFinalized
 }
 
 func (e *Engine) completeCall(call *Call) {

@@ -120,6 +120,7 @@ func (l *leader) propose(isTick bool) {
 	}
 	builder := &engine.entryBuilder
 	builder.Reset()
+	builder.Version = max(engine.world.GetClusterVersion(), l.replica.GetVersion())
 	if engine.now-l.acknowledgementsLoggedAt >= tickInterval/2 {
 		l.acknowledgementsLoggedAt = engine.now
 		l.sender.DrainAcknowledgements(builder.AddAcknowledgement)

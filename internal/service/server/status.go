@@ -28,7 +28,7 @@ func getTransportStatus(code command.Code) (codes.Code, int) {
 	case command.CodeKeyNotFound, command.CodePlayerNotFound, command.CodeListingNotFound,
 		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound:
 		return codes.NotFound, http.StatusNotFound
-	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease, command.CodeCursorExpired:
+	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease, command.CodeCursorExpired, command.CodeUpgradeNotFinalized:
 		return codes.FailedPrecondition, http.StatusUnprocessableEntity
 	case command.CodeInternal:
 		return codes.Internal, http.StatusInternalServerError

@@ -15,6 +15,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -127,7 +128,7 @@ func Start(t testing.TB, options Options) *World {
 			}
 		})
 	}
-	world.topology.Store(&topology.World{Version: 1, Regions: layout, Cells: []topology.Cell{cell}})
+	world.topology.Store(&topology.World{Version: 1, ClusterVersion: format.Latest, Regions: layout, Cells: []topology.Cell{cell}})
 	var goroutines sync.WaitGroup
 	for _, serve := range serveFunctions {
 		goroutines.Go(serve)
