@@ -1,0 +1,358 @@
+package economy_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+var goldenName = flag.String("record", "", "the name of a new golden replay, such as version2")
+
+var goldenLayout = topology.Layout{
+	{Name: "east", ShardCount: 4}, {Name: "west", ShardCount: 2}, {Name: "south", ShardCount: 1}, {Name: "north", ShardCount: 1}, {Name: "far", ShardCount: 2},
+}
+
+// TestRecordGoldenReplay adds a golden replay. Run it on the commit of a release:
+//
+//	go test ./internal/economy -run TestRecordGoldenReplay -v -record version2
+func TestRecordGoldenReplay(t *testing.T) {
+	if *goldenName == "" {
+		t.Skip("-record is not set")
+	}
+	l := &workload{
+		world: newWorld(t, goldenLayout, 1), choices: rand.New(rand.NewPCG(1, 1)),
+		finalResults: map[command.KeyID]command.Result{}, objects: map[command.Operation][]uint64{}, authors: map[uint64]string{},
+	}
+	var shards []goldenShard
+	for _, shard := range l.shards {
+		genesis := map[string][]byte{}
+		requireNoError(t, shard.leader.store.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+			genesis[string(key)] = bytes.Clone(value)
+			return true
+		}))
+		shards = append(shards, goldenShard{ID: shard.id, Genesis: genesis})
+	}
+	l.runGoldenHistory()
+	for index, shard := range l.shards {
+		shards[index].Entries = shard.log
+	}
+	counts := map[string]int{}
+	for _, result := range l.results {
+		if counts[result.Code.String()]++; result.Code == command.CodeOK {
+			counts["ok:"+result.Operation.String()]++
+		}
+	}
+	t.Log(counts)
+
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	requireNoError(t, gob.NewEncoder(writer).Encode(shards))
+	requireNoError(t, writer.Close())
+	createGoldenFile(t, *goldenName+".log.gz", compressed.Bytes())
+	createGoldenFile(t, *goldenName+".hashes", []byte(strings.Join(replayGoldenLog(t, shards), "\n")+"\n"))
+}
+
+// createGoldenFile fails if the file exists.
+func createGoldenFile(t *testing.T, name string, contents []byte) {
+	file, err := os.OpenFile(filepath.Join(goldenDirectory, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	requireNoError(t, err)
+	_, err = file.Write(contents)
+	requireNoError(t, err)
+	requireNoError(t, file.Close())
+}
+
+func (l *workload) runGoldenHistory() {
+	for index := range 13 {
+		l.players = append(l.players, l.addPlayer(l.shards[index%len(l.shards)].id, 100_000))
+	}
+	l.runGoldenScenarios()
+	l.getDelay = func(source, destination topology.ShardID) time.Duration {
+		return time.Duration((uint64(source)*31+uint64(destination)*17)%5) * 30 * time.Millisecond
+	}
+	for step := range 900 {
+		for _, next := range append(l.generateAttempts(), l.generateAttempts()...) {
+			l.queueWrite(next.player, next.key, "%s", next.text)
+		}
+		l.queueRareWrite()
+		l.queueMutatedWrite()
+		if l.now = l.now.Add(time.Duration(l.choices.IntN(100)) * time.Millisecond); step%300 == 299 {
+			l.now = l.now.Add(3 * time.Minute) // Keys leave memory, and many timers are due together.
+		}
+		l.runCycle()
+		l.learnObjects()
+		l.injectFault()
+	}
+	l.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
+	l.restoreLinks()
+	l.advanceTime(time.Second)
+	l.runGoldenExpiry()
+	l.checkInvariants()
+}
+
+// learnObjects is collectResults for a history in which keys conflict.
+func (l *workload) learnObjects() {
+	for _, previous := range l.attempts[max(0, len(l.attempts)-400):] {
+		if result := l.results[previous.id]; result.Code == command.CodeOK && l.finalResults[previous.id].Code == 0 {
+			l.finalResults[previous.id] = result
+			l.objects[result.Operation] = append(l.objects[result.Operation], result.Reference)
+			l.authors[result.Reference] = previous.player
+		}
+	}
+}
+
+func (l *workload) newCommand(player, format string, arguments ...any) *command.Command {
+	request, failure := l.translateWrite(player, l.newKey(), fmt.Sprintf(format, arguments...))
+	if failure != nil {
+		l.t.Fatal(failure)
+	}
+	return request
+}
+
+// queueRareWrite adds a write that generateWrite lacks.
+func (l *workload) queueRareWrite() {
+	random, player := l.choices, choose(l.choices, l.players...)
+	playerID, err := l.layout.ParsePlayer(player)
+	requireNoError(l.t, err)
+	drop := l.chooseObject(command.OperationCreateDrop)
+	switch random.IntN(10) {
+	case 0:
+		l.queueCommand(l.newCommand(player, "freeze_player {frozen: %t}", random.IntN(12) == 0))
+	case 1:
+		l.queueCommand(l.newCommand(player, "acquire_lease {}"))
+	case 2:
+		l.queueCommand(l.newCommand(choose(random, player, fmt.Sprint("far:", random.IntN(99)+1)), "create_player {}"))
+	case 3:
+		l.queueCommand(l.newCommand(player, "set_switch {feature: FEATURE_%s enabled: %t}", choose(random, "TRADING", "TRANSFERS"), random.IntN(16) != 0))
+	case 4:
+		l.queueCommand(l.newCommand(player, "mint {reason: 'quest' amounts {asset: %q quantity: 1}}", choose(random, "relic", "honor", "herb", "gems")))
+	case 5:
+		request := l.newCommand(player, "exchange {reason: 'repair' sink {asset: 'gold' quantity: 1} mint {asset: 'ore' quantity: 1}}")
+		request.Operation, request.Target = command.OperationCompensate, topology.NewObjectID(l.layout.GetPlayerShard(playerID), 1+random.Uint64N(60))
+		l.queueCommand(request)
+	case 6:
+		request := l.newCommand(player, controlDropFormat, drop, "RESUME")
+		if random.IntN(2) == 0 {
+			request.DropAction, request.Drop.OpensAt = command.DropActionReschedule, l.now.Add(time.Duration(random.IntN(900)-300)*time.Millisecond)
+		}
+		l.queueCommand(request)
+	case 7:
+		if auctionIDs := l.getDrop(drop).GetAuctionListingIds(); len(auctionIDs) > 0 {
+			id := choose(random, auctionIDs...) + choose[uint64](random, 0, 0, 500)
+			l.queueCommand(l.newCommand(player, choose(random, "remove_listing {listing_id: %d}", cancelFormat, "bid {listing_id: %d currency: 'gold' amount: 30}"), id))
+		}
+	case 8:
+		request := l.newCommand(player, buyDropFormat, drop+500)
+		shard := l.byID[l.layout.GetPlayerShard(playerID)]
+		shard.builder.AddCommandWithAbsentTarget(request.Append(nil), nil)
+		shard.queuedKeys = append(shard.queuedKeys, request.Key)
+	case 9:
+		if len(l.attempts) > 0 {
+			previous := choose(random, l.attempts...)
+			l.queueWrite(previous.player, previous.key, "acquire_lease {}")
+		}
+	}
+}
+
+// queueMutatedWrite adds a write with one field changed, also to values that the API refuses.
+func (l *workload) queueMutatedWrite() {
+	player, text := l.generateWrite()
+	if player == operator {
+		return
+	}
+	random, request := l.choices, l.newCommand(player, "%s", text)
+	asset := choose[catalog.AssetID](random, 1, 2, 3, 10, 20, 21, 99)
+	switch random.IntN(12) {
+	case 0, 1:
+		other := l.chooseObject(choose(random, command.OperationCreateListing, command.OperationCreateDrop, command.OperationOpenTrade))
+		request.Target = choose(random, other, request.Target+900, request.Target|15<<60)
+	case 2:
+		request.LeaseEpoch = 1 + random.Uint64N(3)
+	case 3:
+		request.HasExpectedVersion, request.ExpectedVersion = true, l.getPlayer(player).GetVersion()+random.Uint64N(2)
+	case 4:
+		request.Currency = asset
+	case 5:
+		request.Drop.Item = asset
+		for _, amounts := range [][]command.Amount{request.Debits, request.Credits} {
+			for index := range amounts {
+				amounts[index].Asset = asset
+			}
+		}
+	case 6:
+		request.Debits, request.Credits = append(request.Debits, request.Debits...), append(request.Credits, request.Credits...)
+	case 7:
+		request.Price, request.Quantity, request.OfferVersion = choose[int64](random, math.MaxInt64, 900_000, 0), 40, 77
+	case 8:
+		request.Counterparty, request.DurationMilliseconds = request.Player, choose[uint64](random, 1, command.MaxDurationMilliseconds)
+	case 9:
+		request.Key.High = uint64(l.now.Add(choose(random, time.Hour, -100*time.Hour))/1000) << 15
+	case 10:
+		request.Player.Account += random.Uint64N(2)
+	case 11:
+		request.Player, _ = l.layout.ParsePlayer(choose(random, l.players...)) // The workload has formatted the names.
+	}
+	l.queueCommand(request)
+}
+
+// runWrite runs a write until the world is idle, whatever its result.
+func (l *workload) runWrite(player, format string, arguments ...any) command.Result {
+	return l.runCommand(l.newCommand(player, format, arguments...))
+}
+
+func (l *workload) runCommand(request *command.Command) command.Result {
+	l.queueCommand(request)
+	l.runUntilIdle()
+	return l.results[request.Key]
+}
+
+func (l *workload) runCatalogUpdate(player, text string) {
+	parsed, err := catalog.Parse([]byte(text))
+	requireNoError(l.t, err)
+	request := l.newCommand(player, "set_switch {feature: FEATURE_TRADING}")
+	request.Operation, request.Text = command.OperationUpdateCatalog, parsed.Append(nil)
+	l.runCommand(request)
+}
+
+// runGoldenScenarios reaches the rules that random writes rarely do.
+func (l *workload) runGoldenScenarios() {
+	const hugeGems = "{asset: 'gems' quantity: 9000000000000000000}"
+	ana, kai, zoe := l.addPlayer(0, 100_000), l.addPlayer(l.shards[4].id, 100_000), l.addPlayer(l.shards[9].id, 100_000)
+	for range 4 {
+		l.runWrite(ana, "mint {reason: 'r' amounts %s}", hugeGems)
+		l.runWrite(ana, "transfer {recipient: %q amounts %s}", kai, hugeGems)
+	}
+	l.runWrite(kai, "claim_deliveries {}")
+	l.runWrite(kai, "claim_deliveries {}")
+	l.runWrite(kai, "create_listing {item {asset: 'gems' quantity: 2} currency: 'gold' unit_price: 5 duration_ms: 31000000000}")
+	overflowing := l.newCommand(kai, "create_listing {item {asset: 'gems' quantity: 4} currency: 'gold' unit_price: 5 duration_ms: 9}")
+	overflowing.Price = math.MaxInt64
+	l.runCommand(overflowing)
+	l.runWrite(kai, "open_trade {counterparty: %q duration_ms: 31000000000}", ana)
+	l.runWrite(ana, "mint {reason: 'r' amounts {asset: 'gold' quantity: 999999}}")
+	excessive := l.newCommand(ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}")
+	excessive.Credits[0].Quantity = command.MaxUniqueMintCount + 1
+	l.runCommand(excessive)
+	unknownMint := l.newCommand(ana, "mint {reason: 'r' amounts {asset: 'ore' quantity: 1}}")
+	unknownMint.Credits[0].Asset = 99
+	l.runCommand(unknownMint)
+	l.runWrite("west:404", "freeze_player {frozen: true}")
+	l.runWrite(ana, "mint {reason: 'r' amounts {asset: 'honor' quantity: 3}}")
+	l.runWrite(ana, "transfer {recipient: %q amounts {asset: 'honor' quantity: 1}}", kai)
+
+	auction := l.listOre(ana, 3, "auction {starting_bid: 5}")
+	for amount := range 20 {
+		l.runWrite(choose(l.choices, kai, zoe), bidFormat, auction, 5+amount)
+	}
+	l.runWrite(ana, cancelFormat, auction)
+	l.runWrite(l.players[0], cancelFormat, auction)
+	l.runWrite(kai, "mint {reason: 'r' amounts {asset: 'gems' quantity: 1}}")
+	l.runWrite(kai, "bid {listing_id: %d currency: 'gems' amount: 99}", auction)
+	fixed := l.listOre(ana, 3, "unit_price: 40")
+	l.runWrite(kai, buyFormat, fixed, 4, 40)
+	l.runWrite(ana, cancelFormat, fixed)
+
+	const dropFormat = "create_drop {item: 'sword' currency: 'gold' price: 10 player_limit: 3 %s}"
+	terms := fmt.Sprintf("stock_count: 2 auction_count: 7 auction {starting_bid: 5} auction_duration_ms: 2000 opens_at: %d", l.now.Add(time.Second))
+	scheduled := l.runWrite(zoe, dropFormat, terms).Reference
+	l.runWrite(kai, buyDropFormat, scheduled)
+	l.runWrite(kai, "control_drop {drop_id: %d action: DROP_ACTION_RESCHEDULE opens_at: %d}", scheduled, l.now.Add(time.Millisecond))
+	l.advanceTime(time.Second)
+	for _, id := range l.getDrop(scheduled).GetAuctionListingIds() {
+		l.runWrite(kai, bidFormat, id, 7)
+		l.runWrite(kai, bidFormat, id, 8)
+		l.runWrite(kai, buyFormat, id, 1, 9)
+		l.runWrite(kai, "cancel_trade {trade_id: %d}", id)
+		l.runWrite(kai, controlDropFormat, id, "PAUSE")
+	}
+	l.runWrite(l.addPlayer(1, 0), buyDropFormat, scheduled)
+	stackDrop, foreign := l.newCommand(ana, dropFormat, terms), l.newCommand(ana, "remove_listing {listing_id: 1}")
+	stackDrop.Drop.Item, foreign.Target = 10, 15<<60
+	l.runCommand(stackDrop)
+	l.runCommand(foreign)
+	l.runWrite(ana, controlDropFormat, scheduled, "PAUSE")
+	l.advanceTime(2 * time.Second)
+	l.runWrite(ana, controlDropFormat, scheduled, "RESUME")
+
+	// All stock is in one region, which is cut off before and while others wait for it.
+	weighted := l.runWrite(ana, dropFormat, "stock_count: 3 region_weights {region: 'far' weight: 1}").Reference
+	cancelled := l.runWrite(ana, dropFormat, "stock_count: 3 region_weights {region: 'far' weight: 1}").Reference
+	l.runWrite(kai, buyDropFormat, weighted)
+	l.runWrite(kai, buyDropFormat, cancelled)
+	l.restartLeaders()
+	l.runWrite(ana, controlDropFormat, cancelled, "CANCEL")
+	l.isolateRegion(4, true)
+	l.runWrite(ana, buyDropFormat, weighted)
+	l.advanceTime(time.Second)
+	unknown := l.runWrite(zoe, dropFormat, "stock_count: 1 auction_count: 3 auction {starting_bid: 5} auction_duration_ms: 9000").Reference
+	l.runWrite(ana, buyDropFormat, unknown)
+	l.runWrite(ana, bidFormat, l.getDrop(unknown).GetAuctionListingIds()[0], 9)
+
+	// An asset reaches a shard before the catalog that defines it.
+	l.runCatalogUpdate(operator, strings.Replace(testCatalog, "assets = [", "assets = [{ id = 30, name = 'silk', kind = 'stackable' },", 1))
+	l.runWrite(kai, "mint {reason: 'r' amounts {asset: 'silk' quantity: 5}}")
+	l.getDelay = func(source, _ topology.ShardID) time.Duration {
+		return map[bool]time.Duration{true: time.Second}[source == l.layout.GetPlayerShard(topology.PlayerID{})]
+	}
+	l.healNetwork()
+	l.runWrite(kai, "transfer {recipient: %q amounts {asset: 'silk' quantity: 1}}", zoe)
+	l.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
+	l.advanceTime(2 * time.Second)
+	l.runCatalogUpdate(operator, testCatalog)
+	l.runCatalogUpdate(kai, testCatalog)
+
+	// More timers are due than an entry fires, so requests close their own targets.
+	for range 300 {
+		l.queueCommand(l.newCommand(ana, "create_listing {item {asset: 'gold' quantity: 1} currency: 'gold' unit_price: 1 duration_ms: 10}"))
+	}
+	listing := l.runWrite(ana, "create_listing {item {asset: 'gold' quantity: 1} currency: 'gold' unit_price: 1 duration_ms: 20}").Reference
+	trade := l.runWrite(ana, "open_trade {counterparty: %q duration_ms: 20}", kai).Reference
+	late := l.runWrite(ana, dropFormat, "auction_count: 20 auction {starting_bid: 5} auction_duration_ms: 20").Reference
+	l.now = l.now.Add(time.Second)
+	l.queueCommand(l.newCommand(ana, cancelFormat, listing))
+	l.queueCommand(l.newCommand(ana, "cancel_trade {trade_id: %d}", trade))
+	l.runWrite(ana, controlDropFormat, late, "PAUSE")
+
+	// A claim moves a bounded number of items.
+	l.runWrite(zoe, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1000}}")
+	l.runWrite(zoe, "mint {reason: 'r' amounts {asset: 'sword' quantity: 10}}")
+	l.runWrite(zoe, "claim_deliveries {}")
+}
+
+// runGoldenExpiry overloads one target, and then lets every retention pass.
+func (l *workload) runGoldenExpiry() {
+	l.runWrite(operator, "set_switch {feature: FEATURE_TRADING enabled: true}")
+	buyer, seller := l.addPlayer(0, 100_000), l.addPlayer(l.shards[6].id, 100_000)
+	request := l.newCommand(buyer, buyFormat, l.listOre(seller, 1, "unit_price: 1"), 1, 1)
+	for range 6200 {
+		request.Key.Low += 1 << 32
+		l.queueCommand(request)
+	}
+	l.runUntilIdle()
+	for range 12 {
+		l.now = l.now.Add(20 * 24 * time.Hour)
+		l.runWrite(buyer, buyFormat, l.listOre(seller, 1, "unit_price: 1"), 1, 1)
+		for _, shard := range l.shards {
+			l.commitEntry(shard)
+		}
+	}
+	l.runUntilIdle()
+	for range goldenBlockLength { // A last checkpoint has the final state.
+		for _, shard := range l.shards {
+			l.commitEntry(shard)
+		}
+	}
+	l.shards[0].log = append(l.shards[0].log, nil)
+}
