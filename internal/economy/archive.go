@@ -68,14 +68,14 @@ func (a *archive) findRecord(id uint64) []byte {
 func (s *State) pruneArchive() {
 	rules, marks := s.catalog.GetRules(), s.archive.marks
 	retention := rules.LedgerRetention + rules.MaxListingDuration
-	if len(marks) > 0 && s.now < marks[len(marks)-1].timestamp.Add(retention/archiveMarkCount) {
+	if len(marks) > 0 && s.clock.Now < marks[len(marks)-1].timestamp.Add(retention/archiveMarkCount) {
 		return
 	}
-	for ; len(marks) > 0 && marks[0].timestamp.Add(retention) <= s.now; marks = marks[1:] {
+	for ; len(marks) > 0 && marks[0].timestamp.Add(retention) <= s.clock.GetRetentionTime(); marks = marks[1:] {
 		s.deleteArchiveRange(objectListing, marks[0].listingSequence)
 		s.deleteArchiveRange(objectTrade, marks[0].tradeSequence)
 	}
-	s.archive.marks = append(marks, archiveMark{s.now, s.lastSequences[objectListing], s.lastSequences[objectTrade]})
+	s.archive.marks = append(marks, archiveMark{s.clock.Now, s.lastSequences[objectListing], s.lastSequences[objectTrade]})
 }
 
 func (s *State) deleteArchiveRange(kind objectKind, lastSequence uint64) {

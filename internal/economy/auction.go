@@ -71,8 +71,8 @@ func (s *State) decideBid(request *message) command.Result {
 		s.settleSale(target, sale{request.player, request.holdID, value.Quantity, value.HighestBid, amount})
 		return passed
 	}
-	s.recordListingEvent(value, listingEvent{s.now, request.player, value.Quantity, amount, false})
-	if extended := min(addMilliseconds(s.now, value.Auction.ExtensionMilliseconds), value.latestClosesAt); extended > value.ClosesAt {
+	s.recordListingEvent(value, listingEvent{s.clock.Now, request.player, value.Quantity, amount, false})
+	if extended := min(addMilliseconds(s.clock.Now, value.Auction.ExtensionMilliseconds), value.latestClosesAt); extended > value.ClosesAt {
 		s.setListingDeadline(value, extended)
 	}
 	s.publishListing(value, nil)
@@ -94,7 +94,7 @@ func (s *State) expireListing(target *listingRow) {
 	value := s.listings.edit(target)
 	switch {
 	case value.DropID != 0 && s.drops.byID[value.DropID].phase == dropPaused:
-		s.scheduleListing(value, s.now.Add(pausedAuctionExtension))
+		s.scheduleListing(value, s.clock.Now.Add(pausedAuctionExtension))
 		s.publishListing(value, nil)
 	case value.HighestBid > 0 && value.HighestBid >= value.Auction.ReservePrice:
 		s.settleSale(target, sale{value.HighestBidder, value.bidHoldID, value.Quantity, value.HighestBid, value.HighestBid})

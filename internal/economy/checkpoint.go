@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,7 +23,11 @@ import (
 const checkpointStepRowCount = 512
 
 // The tags of the header's optional fields.
-const headerTagEpoch = 1
+const (
+	headerTagEpoch = iota + 1
+	headerTagTimestampLead
+	headerTagUnconfirmedGap
+)
 
 // The second byte of a key. Uppercase letters belong to the outbox, the ledger
 // and the idempotency table. A state record must also be in stateRecordTypes.
@@ -130,7 +135,7 @@ func (s *State) loadRecords(reader kv.Reader) error {
 }
 
 func (s *State) appendHeader(buffer []byte) []byte {
-	buffer = appendIntegers(buffer, uint64(s.version), uint64(s.shard), uint64(s.now), s.lastHoldID)
+	buffer = appendIntegers(buffer, uint64(s.version), uint64(s.shard), uint64(s.clock.Timestamp), s.lastHoldID)
 	buffer = appendIntegers(appendIntegers(buffer, s.lastSequences[:]...), uint64(len(s.layout)))
 	for _, region := range s.layout {
 		buffer = appendIntegers(wire.AppendBytes(buffer, region.Name), uint64(region.ShardCount))
@@ -139,7 +144,9 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	for _, mark := range s.archive.marks {
 		buffer = appendIntegers(buffer, uint64(mark.timestamp), mark.listingSequence, mark.tradeSequence)
 	}
-	return wire.AppendOptional(buffer, headerTagEpoch, s.epoch)
+	buffer = wire.AppendOptional(buffer, headerTagEpoch, s.epoch)
+	buffer = wire.AppendOptional(buffer, headerTagTimestampLead, uint64(s.clock.Timestamp-s.clock.Now))
+	return wire.AppendOptional(buffer, headerTagUnconfirmedGap, uint64(s.clock.UnconfirmedGap))
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -154,7 +161,7 @@ func (s *State) loadHeader(header []byte) error {
 	if shard := topology.ShardID(decoder.ReadUvarint()); shard != s.shard {
 		return fmt.Errorf("the records belong to shard %s", shard)
 	}
-	s.now, s.lastHoldID = hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint()
+	s.clock.Timestamp, s.lastHoldID = hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint()
 	for kind := range s.lastSequences {
 		s.lastSequences[kind] = decoder.ReadUvarint()
 	}
@@ -168,6 +175,8 @@ func (s *State) loadHeader(header []byte) error {
 		s.archive.marks = append(s.archive.marks, archiveMark{hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
 	s.epoch = decoder.ReadOptional(headerTagEpoch)
+	s.clock.Now = s.clock.Timestamp - hlc.Timestamp(decoder.ReadOptional(headerTagTimestampLead))
+	s.clock.UnconfirmedGap = time.Duration(decoder.ReadOptional(headerTagUnconfirmedGap))
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.layout) > topology.MaxRegionCount || !s.layout.HasShard(s.shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

@@ -208,7 +208,7 @@ func (s *State) learnDrop(definition *dropDefinition) *drop {
 // changes, so that a late timer never pauses or cancels an auction past its close.
 func (s *State) expireDueAuctions(target *drop) {
 	for copyIndex := range int(target.terms.AuctionCount) {
-		if auction := s.listings.find(target.getAuctionListingID(s.layout, copyIndex)); auction != nil && s.now >= auction.value.ClosesAt {
+		if auction := s.listings.find(target.getAuctionListingID(s.layout, copyIndex)); auction != nil && s.clock.Now >= auction.value.ClosesAt {
 			s.expireListing(auction)
 		}
 	}
@@ -234,7 +234,7 @@ func (s *State) executeCreateDrop(request *command.Command, operator *playerRow)
 	if weights := terms.RegionWeights[:len(s.layout)]; slices.Max(weights) == 0 {
 		copy(weights, slices.Repeat([]uint32{1}, len(weights)))
 	}
-	terms.OpensAt = max(terms.OpensAt, s.now)
+	terms.OpensAt = max(terms.OpensAt, s.clock.Now)
 	definition := dropDefinition{
 		id: s.allocateObjectIDs(objectDrop, 1), version: 1, terms: terms, currency: request.Currency, price: request.Price,
 		firstSerial:          s.allocateObjectIDs(objectSerial, uint64(terms.StockCount+terms.AuctionCount)),
@@ -259,7 +259,7 @@ func (s *State) decideControlDrop(request *message) command.Result {
 	switch {
 	case definition.phase == dropCancelled, definition.phase == dropClosed && action != command.DropActionCancel:
 		return newResult(command.CodeDropClosed)
-	case action == command.DropActionReschedule && s.now >= definition.terms.OpensAt:
+	case action == command.DropActionReschedule && s.clock.Now >= definition.terms.OpensAt:
 		return newResult(command.CodeDropAlreadyOpen)
 	}
 	switch action {
@@ -268,7 +268,7 @@ func (s *State) decideControlDrop(request *message) command.Result {
 	case command.DropActionResume:
 		definition.phase = dropActive
 	case command.DropActionReschedule:
-		definition.terms.OpensAt = max(hlc.Timestamp(request.value), s.now)
+		definition.terms.OpensAt = max(hlc.Timestamp(request.value), s.clock.Now)
 	case command.DropActionClose:
 		definition.phase = dropClosed
 	case command.DropActionCancel:

@@ -55,7 +55,7 @@ func (s *State) checkDropOpen(target *drop) command.Result {
 		return newResult(command.CodeDropClosed)
 	case target.phase == dropPaused:
 		return newResult(command.CodeDropPaused)
-	case s.now < target.terms.OpensAt:
+	case s.clock.Now < target.terms.OpensAt:
 		return command.Result{Code: command.CodeDropNotOpen, Value: int64(target.terms.OpensAt)}
 	}
 	return passed
@@ -238,7 +238,7 @@ func (s *State) rebalanceBucket(target *drop) {
 		s.setDropTimer(target, 0)
 		return
 	}
-	if graceEnd := target.terms.OpensAt.Add(dropGracePeriod); s.now < graceEnd {
+	if graceEnd := target.terms.OpensAt.Add(dropGracePeriod); s.clock.Now < graceEnd {
 		s.setDropTimer(target, graceEnd)
 		return
 	}
@@ -249,7 +249,7 @@ func (s *State) rebalanceBucket(target *drop) {
 			s.sendBucketReport(target, target.buckets[index].shard, copies)
 		})
 	if s.setDropTimer(target, 0); target.stock.HasUnmetDemand() {
-		s.setDropTimer(target, s.now.Add(dropRetryInterval))
+		s.setDropTimer(target, s.clock.Now.Add(dropRetryInterval))
 	}
 }
 

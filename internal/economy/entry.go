@@ -14,7 +14,8 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order.
+// and then any number of tagged parts, which apply in order. A partCellTime
+// applies first; without one, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -23,6 +24,7 @@ const (
 	partMessages
 	partAcknowledgement
 	partCommandWithAbsentTarget
+	partCellTime
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -65,6 +67,14 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 	b.parts = binary.AppendUvarint(b.parts, sequence)
 }
 
+// AddCellTime adds the cell time and continuity of the entry whose timestamp
+// Finish gets next. An entry of format.Version1 has neither.
+func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
+	if b.Version != format.Version1 && (entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous) {
+		b.parts = binary.AppendUvarint(append(b.parts, partCellTime, byte(entryTime.Continuity)), uint64(entryTime.CellTime))
+	}
+}
+
 // Finish returns the entry in a new slice. It does not reset the builder.
 func (b *EntryBuilder) Finish(timestamp hlc.Timestamp, unreachable topology.RegionSet) []byte {
 	header := [entryHeaderSizeBytes]byte{byte(cmp.Or(b.Version, format.Latest))}
@@ -86,23 +96,24 @@ func GetEntryTimestamp(entry []byte) hlc.Timestamp {
 // If this binary does not know a part of entry, Apply panics and changes nothing.
 func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	if len(entry) == 0 {
-		output.reset(s.now)
+		output.reset(s.clock.Timestamp)
 		return
 	}
-	version, err := s.checkEntry(entry)
+	version, entryTime, err := s.checkEntry(entry)
 	if err != nil {
 		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.shard, index, err))
 	}
-	previousTimestamp := s.now
-	s.version, s.now = version, max(s.now, GetEntryTimestamp(entry))
-	output.reset(s.now)
+	previousTime := s.clock.Now
+	s.version = version
+	s.clock.Advance(entryTime)
+	output.reset(s.clock.Timestamp)
 	s.output, s.unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.attributeBuffer = s.attributeBuffer[:0]
-	s.keys.Advance(s.now)
-	s.ledger.Advance(s.now)
-	s.outbox.ReleaseStaged(previousTimestamp, s.now, s.unreachable)
+	s.keys.Advance(s.clock.Now, s.clock.GetRetentionTime())
+	s.ledger.Advance(s.clock.Timestamp, s.clock.GetRetentionTime())
+	s.outbox.ReleaseStaged(previousTime, s.clock.Now, s.unreachable)
 	s.pruneArchive()
-	s.fireTimers(previousTimestamp)
+	s.fireTimers(previousTime)
 
 	s.applyParts(entry[entryHeaderSizeBytes:])
 	s.publishDropChanges()
@@ -119,6 +130,9 @@ type entryPart struct {
 	destination topology.ShardID
 	lane        outbox.Lane
 	sequence    uint64
+	// A partCellTime has these.
+	cellTime   hlc.Timestamp
+	continuity hlc.Continuity
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -132,6 +146,10 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.batch.Decode(decoder)
 	case partAcknowledgement:
 		p.lane, p.destination, p.sequence = outbox.Lane(decoder.ReadUint8()), topology.ShardID(decoder.ReadUvarint()), decoder.ReadUvarint()
+	case partCellTime:
+		if p.continuity, p.cellTime = hlc.Continuity(decoder.ReadUint8()), hlc.Timestamp(decoder.ReadUvarint()); p.continuity > hlc.Accepted {
+			decoder.Fail()
+		}
 	default:
 		decoder.Fail()
 	}

@@ -49,7 +49,7 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		result.Version = owner.value.version
 	}
 	if result.Timestamp == 0 {
-		result.Timestamp, result.Region = s.now, s.shard.Region()
+		result.Timestamp, result.Region = s.clock.Timestamp, s.shard.Region()
 	}
 	origin := idempotency.Origin{Fingerprint: request.Fingerprint}
 	if s.version >= format.Version2 {

@@ -59,7 +59,7 @@ func (s *State) createHold(request *command.Command, owner *playerRow, target ui
 	s.commandHoldID = s.lastHoldID
 	created := s.holds.insert(s.lastHoldID)
 	created.value = hold{
-		key: request.Key, account: owner.key, target: target, createdAt: s.now,
+		key: request.Key, account: owner.key, target: target, createdAt: s.clock.Timestamp,
 		decider: decider, operation: request.Operation, isPending: true,
 	}
 	if request.Operation.HasPayment() {
@@ -135,7 +135,7 @@ func (s *State) sendSettlement(settlement *message) {
 	if settlement.ledgerKind == 0 {
 		settlement.ledgerKind = ledger.KindRefunded
 	}
-	settlement.result.Timestamp, settlement.result.Region = s.now, s.shard.Region()
+	settlement.result.Timestamp, settlement.result.Region = s.clock.Timestamp, s.shard.Region()
 	s.sendMessage(s.layout.GetPlayerShard(settlement.player), outbox.LaneMarket, settlement)
 }
 

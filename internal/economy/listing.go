@@ -130,7 +130,7 @@ func (s *State) recordListingEvent(value *listing, event listingEvent) {
 // openListing indexes and publishes a listing whose fields are set.
 func (s *State) openListing(target *listingRow, closesAt hlc.Timestamp) {
 	value := &target.value
-	value.ID, value.State, value.CreatedAt, value.initialQuantity = target.key, ListingOpen, s.now, value.Quantity
+	value.ID, value.State, value.CreatedAt, value.initialQuantity = target.key, ListingOpen, s.clock.Now, value.Quantity
 	s.scheduleListing(value, closesAt)
 	s.publishListing(value, nil)
 }
@@ -193,7 +193,7 @@ func (s *State) closeListing(target *listingRow, state ListingState, attributes 
 
 // appendListingReport encodes what a read of a listing shows; see decodeListingReport.
 func (s *State) appendListingReport(buffer []byte, source *listingRow, attributes []byte) []byte {
-	return s.appendListing(wire.AppendBytes(binary.AppendUvarint(buffer, uint64(s.now)), attributes), source)
+	return s.appendListing(wire.AppendBytes(binary.AppendUvarint(buffer, uint64(s.clock.Now)), attributes), source)
 }
 
 func (s *State) appendListing(buffer []byte, source *listingRow) []byte {

@@ -63,7 +63,7 @@ func (s *State) executeCreateListing(request *command.Command, seller *playerRow
 		Seller: request.Player, Asset: goods.Asset, Quantity: goods.Quantity, Serial: goods.Serial,
 		Currency: request.Currency, UnitPrice: request.Price, Auction: request.Auction,
 	}}
-	s.openListing(created, addMilliseconds(s.now, request.DurationMilliseconds))
+	s.openListing(created, addMilliseconds(s.clock.Now, request.DurationMilliseconds))
 	return command.Result{Code: command.CodeOK, Reference: id, Value: deposit}
 }
 
@@ -72,7 +72,7 @@ func (s *State) executeCreateListing(request *command.Command, seller *playerRow
 // per entry does not influence any result.
 func (s *State) findOpenListing(id uint64) (*listingRow, command.Result) {
 	target := s.listings.find(id)
-	if target != nil && s.now >= target.value.ClosesAt {
+	if target != nil && s.clock.Now >= target.value.ClosesAt {
 		s.expireListing(target)
 		target = s.listings.find(id)
 	}
@@ -224,7 +224,7 @@ type sale struct {
 func (s *State) settleSale(target *listingRow, sold sale) {
 	value := s.listings.edit(target)
 	value.Quantity -= sold.quantity
-	s.recordListingEvent(value, listingEvent{s.now, sold.buyer, sold.quantity, sold.price, true})
+	s.recordListingEvent(value, listingEvent{s.clock.Now, sold.buyer, sold.quantity, sold.price, true})
 	s.recordSalePrice(value, sold)
 
 	goods := [1]command.Amount{{Asset: value.Asset, Quantity: sold.quantity, Serial: value.Serial}}

@@ -57,7 +57,7 @@ func (h *priceHistory) findOrInsertRow(key priceKey) *row[prices.Row] {
 }
 
 func (s *State) getPriceKey(value *listing) priceKey {
-	return priceKey{prices.GetHour(s.now), prices.Market{Asset: value.Asset, Currency: value.Currency}}
+	return priceKey{prices.GetHour(s.clock.Now), prices.Market{Asset: value.Asset, Currency: value.Currency}}
 }
 
 // recordSalePrice adds a sale from a listing to the current hour's row.

@@ -65,7 +65,9 @@ func (f Formatter) fillAmount(target *sunreachv1.Amount, amount command.Amount) 
 	target.Serial, target.Attributes = amount.Serial, string(amount.Attributes)
 }
 
-func (s *State) formatToken() string { return token.Format(uint8(s.shard.Region()), int64(s.now)) }
+func (s *State) formatToken() string {
+	return token.Format(uint8(s.shard.Region()), int64(s.clock.Timestamp))
+}
 
 // parseOwnPlayer returns the ID of a player of this shard, or an error response.
 func (s *State) parseOwnPlayer(name string) (topology.PlayerID, *sunreachv1.ReadResponse) {

@@ -92,7 +92,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 func (s *State) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*sunreachv1.ReadResponse, DiskQuery) {
 	query := s.newLedgerQuery()
 	result := &sunreachv1.ShardLedger{
-		FirstRetained: query.view.FirstSequence, NextSequence: query.view.NextSequence, Timestamp: int64(s.now),
+		FirstRetained: query.view.FirstSequence, NextSequence: query.view.NextSequence, Timestamp: int64(s.clock.Timestamp),
 		AssetCount: uint32(len(s.catalog.ListAssets())),
 	}
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: result}}

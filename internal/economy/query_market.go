@@ -192,7 +192,7 @@ func (s *State) buildDrop(source *drop) *sunreachv1.Drop {
 	admittedCount, soldCount := source.stock.SumReports()
 	// Every term only grows, so a watch sees opening, waiting, rejections and sales as new versions.
 	response.SoldCount, response.Version = soldCount, source.version+uint64(admittedCount)+uint64(soldCount)
-	if s.now >= terms.OpensAt {
+	if s.clock.Now >= terms.OpensAt {
 		response.Version++
 	}
 	isSoldOut := terms.StockCount > 0 && response.SoldCount == terms.StockCount
@@ -219,7 +219,7 @@ func (s *State) buildDrop(source *drop) *sunreachv1.Drop {
 		response.State = "closed"
 	case source.phase == dropPaused:
 		response.State = "paused"
-	case s.now < terms.OpensAt:
+	case s.clock.Now < terms.OpensAt:
 		response.State = "scheduled"
 	default:
 		response.State = "open"

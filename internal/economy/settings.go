@@ -73,7 +73,7 @@ func formatSwitchRecordKey(key string) []byte {
 
 func (s *State) executeSetSwitch(request *command.Command, operator *playerRow) command.Result {
 	key := appendSwitchKey(nil, request.Feature, request.Reason)
-	value := switchValue{request.IsEnabled, max(s.now, s.switches[string(key)].timestamp+1), s.shard}
+	value := switchValue{request.IsEnabled, max(s.clock.Timestamp, s.switches[string(key)].timestamp+1), s.shard}
 	return s.executeBroadcast(request, operator, 0, value.append(wire.AppendBytes([]byte{settingSwitch}, key)))
 }
 

@@ -59,7 +59,7 @@ type State struct {
 	version format.Version
 	// epoch increases with each restore of the shard.
 	epoch   uint64
-	now     hlc.Timestamp
+	clock   hlc.LogClock
 	catalog *catalog.Catalog
 	// currencies caches the catalog's currency IDs.
 	currencies []catalog.AssetID
@@ -193,7 +193,10 @@ func (s *State) GetShard() topology.ShardID { return s.shard }
 func (s *State) GetLayout() topology.Layout { return s.layout }
 
 // GetTimestamp returns the timestamp of the last applied entry.
-func (s *State) GetTimestamp() hlc.Timestamp { return s.now }
+func (s *State) GetTimestamp() hlc.Timestamp { return s.clock.Timestamp }
+
+// GetClock returns the shard's time as of the last applied entry.
+func (s *State) GetClock() hlc.LogClock { return s.clock }
 
 // GetCatalog returns the catalog in force.
 func (s *State) GetCatalog() *catalog.Catalog { return s.catalog }
@@ -207,7 +210,7 @@ func (s *State) Inbox() *outbox.Inbox { return s.inbox }
 // Ledger returns the ledger. Only entries may change it.
 func (s *State) Ledger() *ledger.Ledger { return s.ledger }
 
-// GetNextDeadline returns the time at which an entry, even an empty one, has
+// GetNextDeadline returns the cell time at which an entry, even an empty one, has
 // work to do, or zero if there is none.
 func (s *State) GetNextDeadline() hlc.Timestamp {
 	timer, _ := s.timers.Peek()

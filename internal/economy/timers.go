@@ -24,18 +24,18 @@ const (
 	minTimersPerEntry, maxTimersPerEntry = 4, 256
 )
 
-// getTimerBudget returns how many timers the entry after previousTimestamp may fire.
-func (s *State) getTimerBudget(previousTimestamp hlc.Timestamp) int {
+// getTimerBudget returns how many timers the entry after previousTime may fire.
+func (s *State) getTimerBudget(previousTime hlc.Timestamp) int {
 	earliest, _ := s.timers.Peek()
-	baseCount := min(int64(s.now-previousTimestamp)/timerInterval.Microseconds(), maxTimersPerEntry)
-	catchUpCount := baseCount * int64(max(0, s.now-earliest.Deadline)) / catchUpDelay.Microseconds()
+	baseCount := min(int64(max(0, s.clock.Now-previousTime))/timerInterval.Microseconds(), maxTimersPerEntry)
+	catchUpCount := baseCount * int64(max(0, s.clock.Now-earliest.Deadline)) / catchUpDelay.Microseconds()
 	return int(min(max(baseCount+catchUpCount, minTimersPerEntry), maxTimersPerEntry))
 }
 
-func (s *State) fireTimers(previousTimestamp hlc.Timestamp) {
-	for range s.getTimerBudget(previousTimestamp) {
+func (s *State) fireTimers(previousTime hlc.Timestamp) {
+	for range s.getTimerBudget(previousTime) {
 		timer, handle := s.timers.Peek()
-		if handle == 0 || timer.Deadline > s.now {
+		if handle == 0 || timer.Deadline > s.clock.Now {
 			return
 		}
 		// Each handler removes or replaces its timer.

@@ -53,7 +53,7 @@ func (s *State) executeOpenTrade(request *command.Command, opener *playerRow) co
 	s.debitAmounts(s.changePlayer(opener), request.Debits, &why)
 	value := &created.value
 	value.sides[0].player, value.sides[1].player = request.Player, request.Counterparty
-	value.offerVersion, value.expiresAt = 1, addMilliseconds(s.now, request.DurationMilliseconds)
+	value.offerVersion, value.expiresAt = 1, addMilliseconds(s.clock.Now, request.DurationMilliseconds)
 	s.storeOffer(created, &value.sides[0], request.Debits)
 	s.storeOffer(created, &value.sides[1], nil)
 	s.addTradeTimer(created)
@@ -114,7 +114,7 @@ func (s *State) executeTradeRequest(request *command.Command, party *playerRow) 
 
 func (s *State) decideTradeRequest(request *message) command.Result {
 	target := s.trades.find(request.target)
-	if target != nil && s.now >= target.value.expiresAt {
+	if target != nil && s.clock.Now >= target.value.expiresAt {
 		s.closeTrade(target, tradeExpired)
 		target = nil
 	}

@@ -34,7 +34,7 @@ func (s *State) executeTransfer(request *command.Command, sender *playerRow) com
 func (s *State) sendTransfer(credit *message) {
 	lane := outbox.LaneTransfer
 	if !s.isReachable(credit.player.Region) {
-		lane = outbox.GetStagingLane(s.now)
+		lane = outbox.GetStagingLane(s.clock.Now)
 	}
 	s.sendMessage(s.layout.GetPlayerShard(credit.player), lane, credit)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -20,12 +21,13 @@ const stateRecordTypes = "cdfhilmpqrtw" + "IOP" + "EKW" + "BGL"
 // highest of any entry or message so far. It is constant during an entry.
 func (s *State) GetVersion() format.Version { return s.version }
 
-// checkEntry returns the version at which the shard must apply entry, or an
+// checkEntry returns the version and time at which the shard must apply entry, or an
 // error if this binary cannot apply all of it. It changes nothing.
-func (s *State) checkEntry(entry []byte) (format.Version, error) {
+func (s *State) checkEntry(entry []byte) (format.Version, hlc.EntryTime, error) {
+	entryTime := hlc.EntryTime{Timestamp: GetEntryTimestamp(entry), CellTime: GetEntryTimestamp(entry)}
 	entryVersion := format.Version(entry[0])
 	if err := entryVersion.Check(); err != nil {
-		return 0, err
+		return 0, entryTime, err
 	}
 	version := max(s.version, entryVersion)
 	decoder := wire.NewDecoder(entry)
@@ -35,7 +37,10 @@ func (s *State) checkEntry(entry []byte) (format.Version, error) {
 		part.decode(&decoder)
 		// In an entry of format.Version1, every binary answers invalid_argument instead.
 		if operation, isUnknown := command.FindUnknownOperation(part.command); isUnknown && entryVersion > format.Version1 {
-			return 0, fmt.Errorf("operation=%d is unknown to this binary", operation)
+			return 0, entryTime, fmt.Errorf("operation=%d is unknown to this binary", operation)
+		}
+		if part.tag == partCellTime {
+			entryTime.CellTime, entryTime.Continuity = part.cellTime, part.continuity
 		}
 		if part.tag != partMessages {
 			continue
@@ -43,12 +48,12 @@ func (s *State) checkEntry(entry []byte) (format.Version, error) {
 		for encoded := range part.batch.Messages() {
 			messageVersion, err := checkMessage(encoded)
 			if err != nil {
-				return 0, fmt.Errorf("message from shard %s: %w", part.batch.Source, err)
+				return 0, entryTime, fmt.Errorf("message from shard %s: %w", part.batch.Source, err)
 			}
 			version = max(version, messageVersion)
 		}
 	}
-	return version, decoder.Err()
+	return version, entryTime, decoder.Err()
 }
 
 // checkMessage returns the version of encoded, or an error if this binary does not know it or its kind.

@@ -51,7 +51,7 @@ func BenchmarkLookup(b *testing.B) {
 			for range checkpointCount {
 				for index := range keysPerCheckpoint {
 					now += 7
-					table.Advance(now)
+					table.Advance(now, now)
 					key := makeKey(now)
 					if insertFinal(table, key, now/2000*2000); index%16 == 0 {
 						storedKeys = append(storedKeys, key)
@@ -61,8 +61,8 @@ func BenchmarkLookup(b *testing.B) {
 					b.Fatal(err)
 				}
 			}
-			table.Advance(now.Add(time.Hour))
-			table.Advance(now.Add(2 * time.Hour))
+			table.Advance(now.Add(time.Hour), now.Add(time.Hour))
+			table.Advance(now.Add(2*time.Hour), now.Add(2*time.Hour))
 			for name, expected := range map[string]Status{"present": StatusFinal, "absent": StatusNew} {
 				b.Run(name, func(b *testing.B) {
 					for b.Loop() {

@@ -173,12 +173,12 @@ func getGenerationAt(timestamp hlc.Timestamp) uint64 {
 // that have expired stay expired.
 func (t *Table) SetRetention(retention time.Duration) { t.retention = retention }
 
-// Advance moves the watermarks to now. Call it once for each log entry, before
-// its commands.
-func (t *Table) Advance(now hlc.Timestamp) {
+// Advance moves the watermarks to retentionTime, and the limit for keys from the
+// future to now. Call it once for each log entry, before its commands.
+func (t *Table) Advance(now, retentionTime hlc.Timestamp) {
 	t.now = now
-	t.firstRetained = max(t.firstRetained, getGenerationAt(now.Add(-t.retention))/expiryStep*expiryStep)
-	t.firstInMemory = max(t.firstInMemory, t.firstRetained, getGenerationAt(now.Add(-t.limits.generationAge)))
+	t.firstRetained = max(t.firstRetained, getGenerationAt(retentionTime.Add(-t.retention))/expiryStep*expiryStep)
+	t.firstInMemory = max(t.firstInMemory, t.firstRetained, getGenerationAt(retentionTime.Add(-t.limits.generationAge)))
 	for len(t.generations) > 0 {
 		oldest := t.generations[0]
 		if oldest.number >= t.firstInMemory && t.generationKeyCount <= t.limits.generationKeyCount {
@@ -189,10 +189,10 @@ func (t *Table) Advance(now hlc.Timestamp) {
 		t.generations[0] = nil
 		t.generations = t.generations[1:]
 	}
-	isEpochOld := now >= t.epochStart.Add(t.limits.epochAge) && t.currentEpoch.keyCount+t.previousEpoch.keyCount > 0
+	isEpochOld := retentionTime >= t.epochStart.Add(t.limits.epochAge) && t.currentEpoch.keyCount+t.previousEpoch.keyCount > 0
 	if isEpochOld || t.currentEpoch.keyCount >= t.limits.epochKeyCount {
 		t.epoch++
-		t.epochStart = now
+		t.epochStart = retentionTime
 		t.previousEpoch, t.currentEpoch = t.currentEpoch, newEpochSet(t.epoch)
 	}
 }

@@ -135,7 +135,7 @@ func (m *tableTest) advanceTime() {
 	now := m.now
 	m.applyEntry(func(table *Table) (Record, Status) {
 		table.SetRetention(testRetention)
-		table.Advance(now)
+		table.Advance(now, now)
 		return Record{}, StatusNew
 	})
 }
@@ -279,7 +279,7 @@ func TestReplicasAgreeWithModel(t *testing.T) {
 
 func TestEvictedKeysAreFoundInPagesUntilTheyExpire(t *testing.T) {
 	random, table, store := rand.New(rand.NewPCG(1, 2)), New(), kv.NewMemory()
-	table.Advance(testStart)
+	table.Advance(testStart, testStart)
 	var keys []command.KeyID
 	for run, runLength := range []int{20_000, 3, 1000, 5000} {
 		for range runLength {
@@ -292,7 +292,7 @@ func TestEvictedKeysAreFoundInPagesUntilTheyExpire(t *testing.T) {
 		}
 		store.Apply(writeCheckpoint(table))
 	}
-	table.Advance(testStart.Add(DefaultRetention))
+	table.Advance(testStart.Add(DefaultRetention), testStart.Add(DefaultRetention))
 	for _, key := range keys {
 		if record, status, err := findRecord(table, store, key); err != nil || status != StatusFinal || record != makeRecord(key, testStart) {
 			t.Fatalf("key=%x has record=%+v status=%d err=%v, expected its record", key, record, status, err)
@@ -301,10 +301,10 @@ func TestEvictedKeysAreFoundInPagesUntilTheyExpire(t *testing.T) {
 	if _, status, err := findRecord(table, store, makeTimedKey(testStart, random)); err != nil || status != StatusNew {
 		t.Errorf("an unused key has status=%d err=%v, expected StatusNew", status, err)
 	}
-	table.Advance(testStart.Add(DefaultRetention + 5*time.Minute))
+	table.Advance(testStart.Add(DefaultRetention+5*time.Minute), testStart.Add(DefaultRetention+5*time.Minute))
 	store.Apply(writeCheckpoint(table))
 	table.SetRetention(2 * DefaultRetention)
-	table.Advance(testStart.Add(DefaultRetention + 6*time.Minute))
+	table.Advance(testStart.Add(DefaultRetention+6*time.Minute), testStart.Add(DefaultRetention+6*time.Minute))
 	if _, status := table.Check(keys[0], nil); status != StatusExpired {
 		t.Errorf("after a longer retention, an expired key has status=%d, expected StatusExpired", status)
 	}
@@ -323,7 +323,7 @@ func runLoad(table *Table, now hlc.Timestamp, keyCount int, makeKey func(hlc.Tim
 	for index := range keyCount {
 		if index%300 == 0 {
 			now = now.Add(2 * time.Millisecond)
-			table.Advance(now)
+			table.Advance(now, now)
 		}
 		key := makeKey(now)
 		table.Check(key, nil)
@@ -364,7 +364,7 @@ func TestMemoryIsBoundedUnderSustainedLoad(t *testing.T) {
 
 func FuzzStoredRecords(f *testing.F) {
 	key, table := makeTimedKey(testStart, rand.New(rand.NewPCG(1, 2))), New()
-	table.Advance(testStart)
+	table.Advance(testStart, testStart)
 	insertFinal(table, key, testStart)
 	f.Add(table.generations[0].chunks[0])
 	store := kv.NewMemory()
@@ -378,7 +378,7 @@ func FuzzStoredRecords(f *testing.F) {
 		}
 		inMemory, _ := loaded.Check(key, nil)
 		isSingleKey := loaded.generationKeyCount == 1
-		loaded.Advance(testStart.Add(time.Hour))
+		loaded.Advance(testStart.Add(time.Hour), testStart.Add(time.Hour))
 		if stored, _, err := findRecord(loaded, modified, key); err == nil && isSingleKey && stored != inMemory {
 			t.Fatalf("the page gives %+v when loaded and %+v when searched", inMemory, stored)
 		}

@@ -95,9 +95,9 @@ func (l *Ledger) SetRetention(retention time.Duration, sizeLimitBytes int64) {
 	l.retention, l.sizeLimitBytes = retention, sizeLimitBytes
 }
 
-// Advance sets the timestamp of the following entries, and prunes. Call it
-// once for each log entry, before its commands.
-func (l *Ledger) Advance(now hlc.Timestamp) {
+// Advance sets the timestamp of the following entries to now, and prunes by
+// retentionTime. Call it once for each log entry, before its commands.
+func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 	l.now = now
 	isOld := now >= l.openSegmentStart.Add(min(l.retention/segmentsPerRetention, maxSegmentAge))
 	isLarge := l.sizeLimitBytes > 0 && l.openSegmentBytes > l.sizeLimitBytes/segmentsPerRetention
@@ -106,7 +106,7 @@ func (l *Ledger) Advance(now hlc.Timestamp) {
 	}
 	for len(l.segments) > 0 {
 		oldest := l.segments[0]
-		if oldest.lastTimestamp.Add(l.retention) >= now && (l.sizeLimitBytes == 0 || l.sizeBytes <= l.sizeLimitBytes) {
+		if oldest.lastTimestamp.Add(l.retention) >= retentionTime && (l.sizeLimitBytes == 0 || l.sizeBytes <= l.sizeLimitBytes) {
 			break
 		}
 		l.firstSequence = oldest.lastSequence + 1

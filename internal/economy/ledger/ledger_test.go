@@ -83,7 +83,7 @@ func (l *ledgerTest) applyEntry(entry func(*Ledger)) {
 func (l *ledgerTest) appendEntries() {
 	l.now = l.now.Add(time.Duration(1+l.random.IntN(3000)) * time.Millisecond)
 	now := l.now
-	l.applyEntry(func(ledger *Ledger) { ledger.Advance(now) })
+	l.applyEntry(func(ledger *Ledger) { ledger.Advance(now, now) })
 	for range l.random.IntN(150) {
 		entry := makeEntry(l.random)
 		previous := l.heads[entry.Account]
@@ -268,7 +268,7 @@ func TestPruningFollowsAgeAndSize(t *testing.T) {
 		ledger, head := New(), uint64(0)
 		ledger.SetRetention(test.retention, test.sizeLimitBytes)
 		for second := range time.Duration(secondCount) {
-			ledger.Advance(testStart.Add(second * time.Second))
+			ledger.Advance(testStart.Add(second*time.Second), testStart.Add(second*time.Second))
 			for range entriesPerSecond {
 				ledger.Append(&Entry{Kind: KindMint, Amount: 1}, &head)
 			}
@@ -311,7 +311,7 @@ func BenchmarkAppend(b *testing.B) {
 	entry := Entry{Kind: KindSent, Asset: 1, HasCounterparty: true, Service: []byte("game-server")}
 	for index := 0; b.Loop(); index++ {
 		if index%300 == 0 {
-			ledger.Advance(testStart + hlc.Timestamp(index*3))
+			ledger.Advance(testStart+hlc.Timestamp(index*3), testStart+hlc.Timestamp(index*3))
 		}
 		bits := random.Uint64()
 		entry.Account, entry.Counterparty.Account = bits%(1<<20), bits>>20%(1<<20)
@@ -332,7 +332,7 @@ func BenchmarkWalkChain(b *testing.B) {
 	reasons := [][]byte{nil, []byte("loot"), []byte("vendor")}
 	for index := range 100 * accountCount {
 		if index%100 == 0 {
-			ledger.Advance(hlc.Timestamp(5000 * index))
+			ledger.Advance(hlc.Timestamp(5000*index), hlc.Timestamp(5000*index))
 		}
 		account := random.Uint64N(accountCount)
 		ledger.Append(&Entry{

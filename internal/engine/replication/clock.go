@@ -17,11 +17,13 @@ const (
 	maxClockSkew = 500 * time.Millisecond
 	// clockWindow is the period after which old clock samples start to expire.
 	clockWindow = 500 * time.Millisecond
+	// clockSampleLifetime is how long a silent peer keeps its estimate.
+	clockSampleLifetime = 2 * clockWindow
 )
 
-// peerClock estimates a peer's wall time as a base plus this node's monotonic
+// peerClock estimates a peer's steady clock as a base plus this node's monotonic
 // time. Delay can only make a sample too small, so the estimate is the maximum
-// of the last two windows. A silent peer keeps its last estimate.
+// of the last two windows.
 type peerClock struct {
 	// sample arrived since the last Advance, if it is not zero.
 	sample                    hlc.Timestamp
@@ -37,8 +39,8 @@ func (c *peerClock) consumeSample(receivedAt, now time.Duration) {
 		return
 	}
 	base := c.sample.Add(-receivedAt)
-	if !c.isKnown {
-		c.isKnown, c.currentBase = true, math.MinInt64
+	if !c.isKnown || c.hasExpired(now) {
+		c.isKnown, c.currentBase, c.windowStartedAt = true, math.MinInt64, now-clockWindow
 	}
 	if now-c.windowStartedAt >= clockWindow {
 		c.previousBase, c.currentBase, c.windowStartedAt = c.currentBase, base, now
@@ -46,12 +48,21 @@ func (c *peerClock) consumeSample(receivedAt, now time.Duration) {
 	c.currentBase, c.sample = max(c.currentBase, base), 0
 }
 
-// cellClock is the median of the cell's wall clocks.
+func (c *peerClock) hasExpired(now time.Duration) bool {
+	return now-c.windowStartedAt >= clockWindow+clockSampleLifetime
+}
+
+// cellClock is the median of the steady clocks of the cell's nodes.
 type cellClock struct {
-	localWall hlc.Timestamp
-	// offset is localWall minus the median.
+	local hlc.SteadyClock
+	// medianBase is the median minus the monotonic time.
+	medianBase hlc.Timestamp
+	// offset is the local clock minus the median.
 	offset    time.Duration
 	estimates []hlc.Timestamp
+	// hasJoined means that a majority of the cell has agreed on the time since
+	// this process started.
+	hasJoined bool
 }
 
 func (c *cellClock) isSkewed() bool { return c.offset.Abs() > maxClockSkew }
@@ -61,33 +72,61 @@ func (c *cellClock) isSkewed() bool { return c.offset.Abs() > maxClockSkew }
 // ahead if the process was paused in the middle of it.
 func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	clock := &h.clock
-	clock.localWall = wall
-	clock.estimates = append(clock.estimates[:0], wall)
+	clock.local.Advance(h.monotonic, wall)
+	clock.estimates = append(clock.estimates[:0], clock.local.Now())
 	for _, peer := range h.cellPeers {
 		peer.clock.consumeSample(h.monotonic-step, h.now)
-		if peer.clock.isKnown {
+		switch {
+		case !peer.clock.isKnown:
+		case !peer.clock.hasExpired(h.now):
 			clock.estimates = append(clock.estimates, max(peer.clock.currentBase, peer.clock.previousBase).Add(h.monotonic))
+		case clock.hasJoined:
+			// A silent peer votes for no change, so its last sample cannot form a
+			// majority with a clock that goes wrong later.
+			clock.estimates = append(clock.estimates, clock.medianBase.Add(h.monotonic))
 		}
 	}
 	slices.Sort(clock.estimates)
 	// Of two middle values take the lower: time that is dragged forward cannot
 	// be taken back.
-	clock.offset = time.Duration(wall-clock.estimates[(len(clock.estimates)-1)/2]) * time.Microsecond
+	median := clock.estimates[(len(clock.estimates)-1)/2]
+	if !clock.hasJoined {
+		clock.joinMajority(median, len(h.cellPeers)+1)
+	}
+	clock.medianBase, clock.offset = median.Add(-h.monotonic), clock.local.Now().Sub(median)
 }
 
-// GetWallTime returns the wall time of the cell's majority as of the last
-// Advance. One wrong clock, this node's included, shifts it by at most 100 ms.
-func (h *Host) GetWallTime() hlc.Timestamp {
-	if h.clock.offset.Abs() <= clockTolerance {
-		return h.clock.localWall
+// joinMajority makes a new process continue its cell's time if that differs from
+// its wall clock. Otherwise restarting the nodes in turn would accept a step that all were holding.
+func (c *cellClock) joinMajority(median hlc.Timestamp, nodeCount int) {
+	agreeingCount := 0
+	for _, estimate := range c.estimates {
+		if estimate.Sub(median).Abs() <= maxClockSkew {
+			agreeingCount++
+		}
 	}
-	return h.clock.localWall.Add(-h.clock.offset)
+	c.hasJoined = agreeingCount > nodeCount/2
+	if c.hasJoined && c.local.Now().Sub(median).Abs() > hlc.MaxAutomaticStep {
+		c.local.Adopt(median)
+	}
 }
+
+// GetCellTime returns the time of the cell's majority as of the last Advance.
+// One wrong clock, this node's included, shifts it by at most 100 ms.
+func (h *Host) GetCellTime() hlc.Timestamp {
+	if h.clock.offset.Abs() <= clockTolerance {
+		return h.clock.local.Now()
+	}
+	return h.clock.local.Now().Add(-h.clock.offset)
+}
+
+// GetSteadyClock returns this node's own clock, so that a step can be accepted.
+func (h *Host) GetSteadyClock() *hlc.SteadyClock { return &h.clock.local }
 
 // GetDelayUntilMultiple returns the time until the next multiple of period, on
 // the cell's clock, that is at least a quarter period away. Timers that use it
 // fire together on all nodes of the cell, and so share frames and wake-ups.
 func (h *Host) GetDelayUntilMultiple(period time.Duration) time.Duration {
-	wall := time.Duration(h.GetWallTime()) * time.Microsecond
-	return (wall + period + period/4).Truncate(period) - wall
+	now := time.Duration(h.GetCellTime()) * time.Microsecond
+	return (now + period + period/4).Truncate(period) - now
 }

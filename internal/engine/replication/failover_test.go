@@ -31,7 +31,10 @@ func TestFailoverTime(t *testing.T) {
 		{"inbound loss", 800 * time.Millisecond, func(c *cluster, n *node) { c.cutLinks[link{2, n.id}], c.cutLinks[link{3, n.id}] = true, true }},
 		{"outbound loss", 600 * time.Millisecond, func(c *cluster, n *node) { c.cutLinks[link{n.id, 2}], c.cutLinks[link{n.id, 3}] = true, true }},
 		{"stalled disk", 600 * time.Millisecond, func(c *cluster, n *node) { n.stalledUntil = c.now + time.Minute }},
-		{"wrong clock", 50 * time.Millisecond, func(_ *cluster, n *node) { n.clockOffset = time.Hour }},
+		{"wrong clock", 50 * time.Millisecond, func(c *cluster, n *node) {
+			n.clockOffset = time.Hour
+			n.process.runCycle(n.process.host.GetSteadyClock().AcceptStep)
+		}},
 		{"drain", 50 * time.Millisecond, func(_ *cluster, n *node) { n.process.runCycle(n.process.host.BeginDrain) }},
 	}
 	for _, testCase := range cases {
@@ -221,7 +224,7 @@ func TestOneWrongClockDoesNotMoveTime(t *testing.T) {
 		for range 400 {
 			c.runFor(loadInterval)
 			for _, n := range c.nodes {
-				if deviation := n.process.host.GetWallTime().Time().Sub(startWall.Add(c.now).Time()); c.now > n.pausedUntil && deviation.Abs() > 100*time.Millisecond {
+				if deviation := n.process.host.GetCellTime().Time().Sub(startWall.Add(c.now).Time()); c.now > n.pausedUntil && deviation.Abs() > 100*time.Millisecond {
 					c.failf("with offset=%v, node=%d is off by %v", offset, n.id, deviation)
 				}
 			}

@@ -97,7 +97,7 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 		receiverIncarnation: to.incarnation,
 		challenge:           to.challenge,
 		echoedChallenge:     to.echoedChallenge,
-		wall:                h.clock.localWall,
+		wall:                h.clock.local.Now(),
 		avoidsLeading:       h.isRecovering() || h.isSlow(),
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
@@ -152,7 +152,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	peer.clock.addSample(header.wall)
-	peer.path.addReceivedFrame(time.Duration(h.clock.localWall-header.wall)*time.Microsecond, len(frame))
+	peer.path.addReceivedFrame(h.clock.local.Now().Sub(header.wall), len(frame))
 	if header.avoidsLeading {
 		peer.avoidsLeadingAt = h.now
 	}

@@ -88,7 +88,7 @@ type FollowerStatus struct {
 // Status describes a Host for operators and metrics.
 type Status struct {
 	Replicas []ReplicaStatus
-	// ClockOffset is this node's wall clock minus the cell majority's.
+	// ClockOffset is this node's wall clock minus the cell's time.
 	ClockOffset                                      time.Duration
 	IsClockSkewed, IsDiskStalled, IsSlow, IsDraining bool
 	// The counters start at zero when the node starts.
@@ -98,8 +98,8 @@ type Status struct {
 // GetStatus returns a detailed status that the caller owns.
 func (h *Host) GetStatus() Status {
 	status := Status{
-		ClockOffset:     h.clock.offset,
-		IsClockSkewed:   h.clock.isSkewed(),
+		ClockOffset:     h.clock.offset + h.clock.local.GetHeldStep(),
+		IsClockSkewed:   h.clock.isSkewed() || h.clock.local.GetHeldStep() != 0,
 		IsDiskStalled:   h.getLogWriteAge() >= stalledDiskTimeout,
 		IsSlow:          h.isSlow(),
 		IsDraining:      h.isDraining,

@@ -107,6 +107,10 @@ type Engine struct {
 	tickCount                              int
 	unreachable                            topology.RegionSet
 
+	hybridClock hlc.HybridClock
+	// clockAcceptedUntil ends the effect of AcceptClock.
+	clockAcceptedUntil time.Duration
+
 	pacer        roundPacer
 	entryBuilder economy.EntryBuilder
 	// decodedCommand is the buffer of checkCommandVersion.
@@ -151,6 +155,7 @@ func (e *Engine) Host() *replication.Host { return e.host }
 func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 	e.now = now
 	e.host.Advance(now, wall)
+	e.hybridClock.Advance(now, e.GetCellTime())
 }
 
 // Submit starts calls. It does not retain the slice.
@@ -254,6 +259,7 @@ func (e *Engine) runCommitRound(isTick bool) {
 func (e *Engine) runTick() {
 	e.nextTickAt = e.now + e.host.GetDelayUntilMultiple(tickInterval)
 	e.tickCount++
+	e.observeReplicaTimestamps()
 	e.checkHealth()
 	e.expireForwardedCalls()
 	e.hasRouteChange = true

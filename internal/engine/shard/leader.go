@@ -65,6 +65,8 @@ type leader struct {
 	lastProposedAt time.Duration
 	// timestamp is the greatest one that this leader has proposed or observed.
 	timestamp hlc.Timestamp
+	// cellTime is that of the last proposed entry.
+	cellTime hlc.Timestamp
 	// acknowledgementsLoggedAt limits how often entries trim the outbox.
 	acknowledgementsLoggedAt time.Duration
 
@@ -83,6 +85,7 @@ func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 		hotRecipients:     admission.HotKeyTracker[topology.PlayerID]{Window: time.Second},
 		congestionReports: map[topology.ShardID]congestionReport{},
 		timestamp:         replica.GetTimestamp(),
+		cellTime:          replica.GetClock().Now,
 		sender:            relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),
 		receiver:          relay.NewReceiver(replica.shard, replica.Inbox()),
 	}
@@ -107,7 +110,7 @@ func (l *leader) needsEntry() bool {
 		return true
 	}
 	deadline := l.replica.GetNextDeadline()
-	return deadline != 0 && l.proposals.Len() == 0 && deadline <= max(l.timestamp, l.engine.host.GetWallTime())
+	return deadline != 0 && l.proposals.Len() == 0 && deadline <= max(l.cellTime, l.engine.GetCellTime())
 }
 
 // propose appends one entry with the admitted commands and the queued messages.
@@ -145,7 +148,7 @@ func (l *leader) propose(isTick bool) {
 			liveWorkCount += batch.Count
 		}
 	})
-	l.timestamp = max(l.timestamp+1, engine.host.GetWallTime())
+	builder.AddCellTime(l.advanceTime())
 	l.lastProposedAt = engine.now
 	index, err := engine.host.Propose(l.replica.shard, builder.Finish(l.timestamp, engine.unreachable))
 	if err != nil {
@@ -177,6 +180,7 @@ func (l *leader) recycleCalls(calls []*Call) {
 
 func (l *leader) observeTimestamp(timestamp hlc.Timestamp) {
 	l.timestamp = max(l.timestamp, timestamp)
+	l.engine.hybridClock.Observe(timestamp)
 }
 
 // drainCalls removes every call at the end of the term. A proposed write may

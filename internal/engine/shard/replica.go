@@ -40,7 +40,9 @@ type replica struct {
 	// appliedCatalog is the State's, and may be read during a background apply.
 	appliedCatalog  atomic.Pointer[catalog.Catalog]
 	reportedCatalog *catalog.Catalog
-	drain           drainPeriod
+	// appliedTimestamp is the last entry's, and may be read during a background apply.
+	appliedTimestamp atomic.Int64
+	drain            drainPeriod
 
 	// Every replica applies completions, so waiters outlive a loss of leadership.
 	waitersByKey map[command.KeyID]*waiter
@@ -69,6 +71,7 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 	}
 	r.State.Apply(index, data, &r.output)
 	r.appliedCatalog.Store(r.GetCatalog())
+	r.appliedTimestamp.Store(int64(r.output.Timestamp))
 	if r.output.HasBacklogMessages {
 		r.drain.recordEntry(r.output.Timestamp)
 	}

@@ -63,7 +63,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		NodeId:              uint32(e.self),
 		Region:              e.world.Regions[e.region].Name,
 		TopologyVersion:     e.world.Version,
-		Timestamp:           int64(e.host.GetWallTime()),
+		Timestamp:           int64(e.hybridClock.Now()),
 		ReadCount:           e.statistics.readCount,
 		ForwardedCount:      e.statistics.forwardedCount,
 		WriteLatencyBuckets: slices.Clone(e.statistics.writeLatencyBuckets[:]),
@@ -123,7 +123,7 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	}
 	if state := e.GetState(source.Shard); state != nil {
 		status.Outbox, status.Totals = e.describeOutbox(state.Outbox()), describeTotals(state)
-		dropID, opensAt := state.FindLatestDrop(state.GetTimestamp().Add(time.Minute))
+		dropID, opensAt := state.FindLatestDrop(state.GetClock().Now.Add(time.Minute))
 		status.LatestDropId, status.LatestDropOpensAt = dropID, int64(opensAt)
 	}
 	if leader := e.getLocalLeader(source.Shard); leader != nil {

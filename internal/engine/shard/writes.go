@@ -74,7 +74,7 @@ func (l *leader) enqueueWrite(write acceptedWrite) {
 // isLikelyDuplicate spares first attempts a lookup on the event loop. Clients
 // send those to the leader, with a new key. Apply finds any other duplicate.
 func (l *leader) isLikelyDuplicate(call *Call) bool {
-	return call.origin != 0 || !call.key.IsTimed() || call.key.GetTimestamp().Add(minRetryAge) < l.timestamp
+	return call.origin != 0 || !call.key.IsTimed() || call.key.GetTimestamp().Add(minRetryAge) < l.cellTime
 }
 
 // answerDuplicate takes a write whose key has a result, without a log entry. A

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+)
+
+const (
+	// maxSharedLead is the lead up to which an entry's timestamp is also its cell
+	// time. With synchronized clocks, results and deadlines thus have one time scale.
+	maxSharedLead = 100 * time.Millisecond
+	// acceptancePeriod is how long an operator's acceptance of the clock applies.
+	// It covers the acceptance by the cell's other nodes, and an election.
+	acceptancePeriod = 10 * time.Second
+)
+
+// GetCellTime returns the time of the node's cell, as of the current cycle.
+func (e *Engine) GetCellTime() hlc.Timestamp { return e.host.GetCellTime() }
+
+// AcceptClock records that an operator has found this node's wall clock right.
+// The node follows a step that it was holding, and the shards that it leads take
+// over the time and count their gaps towards retention.
+func (e *Engine) AcceptClock() {
+	e.host.GetSteadyClock().AcceptStep()
+	e.clockAcceptedUntil = e.now + acceptancePeriod
+}
+
+// observeReplicaTimestamps keeps all shards of the cell at one timestamp, which
+// the region's consistency tokens need, when only some hear from a faster cell.
+func (e *Engine) observeReplicaTimestamps() {
+	for _, replica := range e.replicas {
+		timestamp := hlc.Timestamp(replica.appliedTimestamp.Load())
+		e.hybridClock.Observe(timestamp)
+		e.host.GetSteadyClock().Corroborate(timestamp)
+	}
+}
+
+// advanceTime returns the time of the leader's next entry.
+func (l *leader) advanceTime() hlc.EntryTime {
+	engine := l.engine
+	l.timestamp = max(l.timestamp+1, engine.hybridClock.Now())
+	next := hlc.EntryTime{Timestamp: l.timestamp, CellTime: engine.GetCellTime()}
+	if next.Timestamp.Sub(next.CellTime) <= maxSharedLead {
+		next.CellTime = next.Timestamp
+	}
+	steady := engine.host.GetSteadyClock()
+	switch {
+	case engine.now < engine.clockAcceptedUntil && steady.GetHeldStep() == 0 && steady.Now() == engine.GetCellTime():
+		next.Continuity, l.cellTime = hlc.Accepted, next.CellTime
+	case next.CellTime.Sub(l.cellTime) > hlc.MaxGap:
+		next.Continuity = hlc.AfterGap
+	}
+	l.cellTime = max(l.cellTime, next.CellTime)
+	return next
+}
