@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -57,11 +58,11 @@ func replaceDirectory(destination, source string) error {
 	return os.CopyFS(destination, os.DirFS(source))
 }
 
-// FlipBit kills a node and inverts one random bit of a random log or checkpoint
-// file. Restart starts it again.
+// FlipBit kills a node and inverts one random bit of a random file of its log or
+// store, of any kind. Restart starts it again.
 func (c *Cluster) FlipBit(id topology.NodeID) error {
 	return c.changeDisk(id, func(target *member) error {
-		paths, err := listFilesByAge(target.getStoragePath(), ".log", ".sst")
+		paths, err := listFilesByAge(target.getStoragePath(), "")
 		if err != nil {
 			return err
 		}
@@ -86,12 +87,12 @@ func (c *Cluster) TearTail(id topology.NodeID) error {
 	})
 }
 
-// listFilesByAge returns the files with one of the extensions, newest first.
-func listFilesByAge(directory string, extensions ...string) ([]string, error) {
+// listFilesByAge returns the files whose name ends with suffix, newest first.
+func listFilesByAge(directory, suffix string) ([]string, error) {
 	var paths []string
 	modificationTimes := map[string]time.Time{}
 	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || !slices.Contains(extensions, filepath.Ext(path)) {
+		if err != nil || entry.IsDir() || !strings.HasSuffix(path, suffix) {
 			return err
 		}
 		information, err := entry.Info()

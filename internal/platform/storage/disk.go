@@ -49,8 +49,8 @@ type Disk struct {
 }
 
 // Open locks and opens directory, creating it if needed. If its contents are
-// corrupt, Open moves them to a "corrupt-N" subdirectory and returns an empty
-// Disk. It changes nothing on ErrNewerFormat or an I/O error.
+// corrupt or unreadable, Open moves them to a "corrupt-N" subdirectory and returns an empty
+// Disk. It changes nothing on ErrNewerFormat, a failed write or a missing permission.
 func Open(directory string, options Options) (*Disk, error) {
 	if options.FileSystem == nil {
 		options.FileSystem = vfs.Default
@@ -82,7 +82,8 @@ func (d *Disk) getPath(name string) string {
 }
 
 func (d *Disk) openContents() error {
-	fileSystem := d.options.FileSystem
+	failure := &failure{disk: d, occurred: make(chan struct{})}
+	fileSystem := checkedFileSystem{d.options.FileSystem, failure}
 	if _, err := fileSystem.Stat(d.getPath(corruptionMarkerName)); err == nil {
 		return fmt.Errorf("%w: the previous run found a damaged store file", ErrCorrupt)
 	}
@@ -90,10 +91,10 @@ func (d *Disk) openContents() error {
 	if err != nil {
 		return err
 	}
-	store, err := openPebble(fileSystem, d.getPath(storeName), d.options.Logger, &failure{disk: d, occurred: make(chan struct{})})
+	store, err := openPebble(fileSystem, d.getPath(storeName), d.options.Logger, failure)
 	if err != nil {
 		// Pebble does not mark every consequence of a damaged manifest or
-		// options file as corruption, so only an I/O error is exempt.
+		// options file as corruption, so only an error of a system call is exempt.
 		if errno, isErrno := errors.AsType[syscall.Errno](err); !isErrno || errno == syscall.ENOENT {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}

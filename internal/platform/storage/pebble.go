@@ -31,6 +31,9 @@ const (
 	backgroundRetryDelay = 10 * time.Millisecond
 )
 
+// blobRewriteMinimumAge is a variable so that a test can provoke a rewrite.
+var blobRewriteMinimumAge = 5 * time.Minute
+
 // pebbleStore is the Store of a real node.
 type pebbleStore struct {
 	pebbleReader
@@ -62,6 +65,11 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				failure.report(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
 			},
+			BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
+				if err := verifyBlobFile(fileSystem, getBlobPath(fileSystem, directory, info.Input.DiskFileNum)); errors.Is(err, ErrCorrupt) {
+					failure.report(err)
+				}
+			},
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
 					failure.report(classifyPebbleError(err))
@@ -78,10 +86,13 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 		// A compaction beyond the reference depth rewrites its values to restore
 		// their order. Pages are written in key order, so that would gain nothing.
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.3,
+			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: blobRewriteMinimumAge, TargetGarbageRatio: 0.3,
 		}
 	}
 	options.Experimental.SpanPolicyFunc = getSpanPolicy
+	if err := checkBlobFileSizes(directory, options); err != nil {
+		return nil, err
+	}
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
@@ -57,12 +56,12 @@ func (d *Disk) scrubTable(ctx context.Context, limiter *rate.Limiter, table *peb
 	if err := limiter.WaitN(ctx, int(table.Size)); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%s.sst", table.BackingSSTNum)
+	name := table.BackingSSTNum.String() + tableSuffix
 	// A compaction may have deleted the table since it was listed.
-	if err := d.verifyTable(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return d.store.checkError(fmt.Errorf("%s: %w", name, err))
+	if err := d.verifyTable(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
+		return d.store.checkError(classifyFileError(name, err))
 	}
-	return nil
+	return ctx.Err()
 }
 
 // scrubValues reads the keys in [lower, upper), because only a scan reaches the
