@@ -30,7 +30,8 @@ type Header struct {
 
 // HasTargetKey reports whether FairnessKey is a listing or drop.
 func (h Header) HasTargetKey() bool {
-	return h.Operation.HasPayment()
+	key := h.Operation.GetDescriptor().RateLimitKey
+	return key == RateLimitListing || key == RateLimitDrop
 }
 
 // readHeaderStart reads the fields that precede those of the operation.
@@ -46,13 +47,14 @@ func readHeaderStart(decoder *wire.Decoder) Header {
 func Peek(encoded []byte) Header {
 	decoder := wire.NewDecoder(encoded)
 	header := readHeaderStart(&decoder)
-	if header.Operation >= operationCount {
+	descriptor := header.Operation.GetDescriptor()
+	if !header.Operation.IsKnown() {
 		return Header{}
 	}
-	if header.Operation.getFields().contains(fieldTarget) {
+	if descriptor.Target != TargetNone {
 		header.Target = decoder.ReadUvarint()
 	}
-	if header.Operation == OperationTransfer {
+	if descriptor.RateLimitKey == RateLimitRecipient {
 		if hasExpectedVersion := decoder.ReadBool(); hasExpectedVersion {
 			decoder.ReadUvarint()
 		}
@@ -70,8 +72,9 @@ func (c *Command) Append(buffer []byte) []byte {
 	buffer = AppendPlayer(AppendKeyID(buffer, c.Key), c.Player)
 	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, c.LeaseEpoch), c.Caller)
 	buffer = append(buffer, byte(c.Operation))
-	fields := c.Operation.getFields()
-	if fields.contains(fieldTarget) {
+	descriptor := c.Operation.GetDescriptor()
+	fields := descriptor.fields
+	if descriptor.Target != TargetNone {
 		buffer = binary.AppendUvarint(buffer, c.Target)
 	}
 	if buffer = wire.AppendBool(buffer, c.HasExpectedVersion); c.HasExpectedVersion {
@@ -123,13 +126,14 @@ func (c *Command) Decode(encoded []byte) error {
 	c.LeaseEpoch, c.Caller = decoder.ReadUvarint(), decoder.ReadBytes()
 	c.Fingerprint = xxhash.Sum64(encoded[len(encoded)-decoder.Len():])
 	c.Operation = Operation(decoder.ReadUint8())
-	if c.Operation == 0 || c.Operation >= operationCount {
+	if !c.Operation.IsKnown() {
 		c.Operation = 0
 		return wire.ErrMalformed
 	}
-	fields := c.Operation.getFields()
+	descriptor := c.Operation.GetDescriptor()
+	fields := descriptor.fields
 	c.Target, c.Debits, c.Credits, c.Reason, c.Text = 0, c.Debits[:0], c.Credits[:0], nil, nil
-	if fields.contains(fieldTarget) {
+	if descriptor.Target != TargetNone {
 		c.Target = decoder.ReadUvarint()
 	}
 	if c.HasExpectedVersion = decoder.ReadBool(); c.HasExpectedVersion {

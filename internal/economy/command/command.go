@@ -32,102 +32,6 @@ const (
 	MaxOpensAt hlc.Timestamp = 1 << 53
 )
 
-// Operation selects what a Command does. The values are part of the stored format.
-type Operation uint8
-
-// The operations, each with the fields of Command that it uses.
-const (
-	OperationTransfer        Operation = iota + 1 // Counterparty, Debits
-	OperationExchange                             // Debits (sunk), Credits (minted), Reason
-	OperationMint                                 // Credits, Reason
-	OperationSink                                 // Debits, Reason
-	OperationCreateListing                        // Debits (one), Currency, Price or Auction, DurationMilliseconds
-	OperationCancelListing                        // Target
-	OperationBuy                                  // Target, Currency, Price (maximum per unit), Quantity
-	OperationBid                                  // Target, Currency, Price
-	OperationBuyDrop                              // Target
-	OperationCreatePlayer                         // no fields
-	OperationClaimDeliveries                      // no fields
-	OperationAcquireLease                         // no fields
-	OperationOpenTrade                            // Counterparty, Debits, DurationMilliseconds
-	OperationOfferTrade                           // Target, Debits
-	OperationConfirmTrade                         // Target, OfferVersion
-	OperationCancelTrade                          // Target
-	OperationCreateDrop                           // Drop, Currency, Price, Auction, DurationMilliseconds (of the auctions)
-	OperationControlDrop                          // Target, DropAction, Drop.OpensAt
-	OperationFreezePlayer                         // IsEnabled (true freezes)
-	OperationRemoveListing                        // Target
-	OperationSetSwitch                            // Feature, Reason, IsEnabled
-	OperationCompensate                           // Target (the corrected ledger sequence number), Debits, Credits, Reason
-	OperationUpdateCatalog                        // Text (from catalog.Catalog.Append)
-	operationCount
-)
-
-// field is a bit set of the parts of a Command that an operation encodes.
-type field uint16
-
-const (
-	fieldCounterparty field = 1 << iota
-	fieldDebits
-	fieldCredits
-	fieldReason
-	fieldPrice // Currency and Price
-	fieldQuantity
-	fieldAuction
-	fieldDuration
-	fieldOfferVersion
-	fieldDrop
-	fieldControl // DropAction, Feature and IsEnabled
-	fieldText
-	fieldTarget
-)
-
-var operations = [operationCount]struct {
-	name   string
-	fields field
-}{
-	OperationTransfer:        {"transfer", fieldCounterparty | fieldDebits},
-	OperationExchange:        {"exchange", fieldDebits | fieldCredits | fieldReason},
-	OperationMint:            {"mint", fieldCredits | fieldReason},
-	OperationSink:            {"sink", fieldDebits | fieldReason},
-	OperationCreateListing:   {"create_listing", fieldDebits | fieldPrice | fieldAuction | fieldDuration},
-	OperationCancelListing:   {"cancel_listing", fieldTarget},
-	OperationBuy:             {"buy", fieldTarget | fieldPrice | fieldQuantity},
-	OperationBid:             {"bid", fieldTarget | fieldPrice},
-	OperationBuyDrop:         {"buy_drop", fieldTarget},
-	OperationCreatePlayer:    {"create_player", 0},
-	OperationClaimDeliveries: {"claim_deliveries", 0},
-	OperationAcquireLease:    {"acquire_lease", 0},
-	OperationOpenTrade:       {"open_trade", fieldCounterparty | fieldDebits | fieldDuration},
-	OperationOfferTrade:      {"offer_trade", fieldTarget | fieldDebits},
-	OperationConfirmTrade:    {"confirm_trade", fieldTarget | fieldOfferVersion},
-	OperationCancelTrade:     {"cancel_trade", fieldTarget},
-	OperationCreateDrop:      {"create_drop", fieldDrop | fieldPrice | fieldAuction | fieldDuration},
-	OperationControlDrop:     {"control_drop", fieldTarget | fieldControl | fieldDrop},
-	OperationFreezePlayer:    {"freeze_player", fieldControl},
-	OperationRemoveListing:   {"remove_listing", fieldTarget},
-	OperationSetSwitch:       {"set_switch", fieldControl | fieldReason},
-	OperationCompensate:      {"compensate", fieldDebits | fieldCredits | fieldReason | fieldTarget},
-	OperationUpdateCatalog:   {"update_catalog", fieldText},
-}
-
-// String returns the operation's field name in WriteRequest.
-func (o Operation) String() string {
-	if o == 0 || o >= operationCount {
-		return "unknown"
-	}
-	return operations[o].name
-}
-
-// IsOperator reports whether only an operator may issue the operation. Such an
-// operation ignores freezes, leases and switches.
-func (o Operation) IsOperator() bool { return o >= OperationCreateDrop }
-
-// HasPayment reports whether the operation holds funds for a listing or drop to decide on.
-func (o Operation) HasPayment() bool {
-	return o == OperationBuy || o == OperationBid || o == OperationBuyDrop
-}
-
 // DropAction is an operator's change to a drop. The values equal the API's.
 type DropAction uint8
 
@@ -140,6 +44,13 @@ const (
 	DropActionCancel
 )
 
+var dropActionNames = map[DropAction]string{
+	DropActionPause: "pause", DropActionResume: "resume", DropActionReschedule: "reschedule", DropActionClose: "close", DropActionCancel: "cancel",
+}
+
+// String returns the action's name in the ledger, which is empty for an unknown action.
+func (a DropAction) String() string { return dropActionNames[a] }
+
 // Feature is what a switch disables. The values equal the API's.
 type Feature uint8
 
@@ -149,6 +60,11 @@ const (
 	FeatureTransfers
 	FeatureMintReason
 )
+
+var featureNames = map[Feature]string{FeatureTrading: "trading", FeatureTransfers: "transfers", FeatureMintReason: "mint_reason"}
+
+// String returns the feature's name in the ledger, which is empty for an unknown feature.
+func (f Feature) String() string { return featureNames[f] }
 
 // Amount is a quantity of one asset, or one existing unique item.
 type Amount struct {
@@ -224,7 +140,3 @@ type Command struct {
 
 // Reset clears the command for reuse.
 func (c *Command) Reset() { *c = Command{Debits: c.Debits[:0], Credits: c.Credits[:0]} }
-
-func (o Operation) getFields() field { return operations[o].fields }
-
-func (f field) contains(part field) bool { return f&part != 0 }

@@ -37,7 +37,7 @@ func decodeCommand(t *testing.T, encoded []byte) *Command {
 }
 
 func TestEveryOperationRoundTrips(t *testing.T) {
-	for operation := OperationTransfer; operation < operationCount; operation++ {
+	for _, operation := range ListOperations() {
 		encoded := newFullCommand(operation).Append(nil)
 		decoded := decodeCommand(t, encoded)
 		if !bytes.Equal(decoded.Append(nil), encoded) {
@@ -130,7 +130,7 @@ func TestEveryCodeHasDistinctName(t *testing.T) {
 }
 
 func FuzzDecodeCommand(f *testing.F) {
-	for operation := OperationTransfer; operation < operationCount; operation++ {
+	for _, operation := range ListOperations() {
 		f.Add(newFullCommand(operation).Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

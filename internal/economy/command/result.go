@@ -19,13 +19,10 @@ type Result struct {
 	Version uint64
 	// Timestamp is that of the deciding shard's entry.
 	Timestamp hlc.Timestamp
-	// Reference is, with CodeOK, the ID that create_listing, create_drop or
-	// open_trade created; the epoch of acquire_lease; the offer version after
-	// offer_trade; or the serial that was bought or first minted.
+	// Reference and Value store the details; use the constructors and getters of
+	// result_views.go. With CodeRegionUnreachable, Value is a retry delay in
+	// milliseconds, or zero for the default.
 	Reference uint64
-	// Value is, with CodeOK, the price charged by buy, buy_drop or a buyout, or
-	// the deposit charged by create_listing. With CodeRegionUnreachable it is a
-	// retry delay in milliseconds, or zero for the default.
 	Value     int64
 	Asset     catalog.AssetID
 	Code      Code

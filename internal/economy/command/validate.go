@@ -6,7 +6,8 @@ import "github.com/sulvane/sunreach/internal/base/topology"
 // neither state nor catalog. The API explains violations to the client; this
 // check keeps a command that bypassed it from corrupting a shard.
 func (c *Command) IsValid(layout topology.Layout) bool {
-	fields := c.Operation.getFields()
+	descriptor := c.Operation.GetDescriptor()
+	fields := descriptor.fields
 	switch {
 	case int(c.Player.Region) >= len(layout),
 		len(c.Reason) > MaxReasonSizeBytes,
@@ -17,27 +18,16 @@ func (c *Command) IsValid(layout topology.Layout) bool {
 		fields.contains(fieldDrop) && (c.Drop.OpensAt < 0 || c.Drop.OpensAt > MaxOpensAt):
 		return false
 	}
-	isAuction := c.Auction.StartingBid > 0
-	switch c.Operation {
-	case OperationTransfer:
-		return len(c.Debits) > 0
-	case OperationCreateListing:
-		return len(c.Debits) == 1 && c.DurationMilliseconds > 0 && c.Price >= 0 && (c.Price > 0) != isAuction
-	case OperationBuy:
-		return c.Price > 0 && c.Quantity > 0
-	case OperationBid:
-		return c.Price > 0
-	case OperationOpenTrade:
-		return c.DurationMilliseconds > 0
-	case OperationCreateDrop:
-		return c.Drop.IsValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
-			(c.Drop.AuctionCount == 0 || isAuction && c.DurationMilliseconds > 0)
-	case OperationControlDrop:
-		return c.DropAction >= DropActionPause && c.DropAction <= DropActionCancel
-	case OperationSetSwitch:
-		return c.Feature >= FeatureTrading && c.Feature <= FeatureMintReason
-	}
-	return true
+	return descriptor.isValid == nil || descriptor.isValid(c)
+}
+
+func isValidListing(c *Command) bool {
+	return len(c.Debits) == 1 && c.DurationMilliseconds > 0 && c.Price >= 0 && (c.Price > 0) != (c.Auction.StartingBid > 0)
+}
+
+func isValidDrop(c *Command) bool {
+	return c.Drop.IsValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
+		(c.Drop.AuctionCount == 0 || c.Auction.StartingBid > 0 && c.DurationMilliseconds > 0)
 }
 
 func areAmountsValid(amounts []Amount) bool {

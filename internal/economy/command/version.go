@@ -5,16 +5,10 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-// lastVersion1Operation is the highest operation of format.Version1.
-const lastVersion1Operation = OperationUpdateCatalog
-
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.Operation > lastVersion1Operation {
-		return format.Version2
-	}
-	return format.Version1
+	return c.Operation.GetDescriptor().MinVersion
 }
 
 // FindUnknownOperation returns the operation of encoded, and whether only a
@@ -22,5 +16,5 @@ func (c *Command) GetMinVersion() format.Version {
 func FindUnknownOperation(encoded []byte) (operation Operation, isUnknown bool) {
 	decoder := wire.NewDecoder(encoded)
 	operation = readHeaderStart(&decoder).Operation
-	return operation, operation >= operationCount
+	return operation, operation != 0 && !operation.IsKnown()
 }

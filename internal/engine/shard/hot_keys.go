@@ -44,14 +44,14 @@ type rateKey struct {
 // applyRateLimit counts a write, and reports whether its hot key, if it has one, admits it.
 func (l *leader) applyRateLimit(header *command.Header) (isAdmitted, hasHotKey bool) {
 	actor := rateKey{id: header.Player.Account}
-	switch {
-	case header.Operation == command.OperationTransfer && l.engine.unreachable.Contains(header.Recipient.Region):
+	switch key := header.Operation.GetDescriptor().RateLimitKey; {
+	case key == command.RateLimitRecipient && l.engine.unreachable.Contains(header.Recipient.Region):
 		// It joins the backlog, which the recipient's shard applies at its own pace.
-	case header.Operation == command.OperationTransfer:
+	case key == command.RateLimitRecipient:
 		return l.limiter.Admit(l.engine.now, actor, rateKey{header.Recipient.Account, header.Recipient.Region, roleRecipient})
-	case header.Operation == command.OperationBuyDrop || economy.IsDropAuctionID(header.Target):
+	case key == command.RateLimitDrop || economy.IsDropAuctionID(header.Target):
 		return l.limiter.Admit(l.engine.now, actor, rateKey{id: header.Target})
-	case header.HasTargetKey():
+	case key == command.RateLimitListing:
 		return l.limiter.Admit(l.engine.now, actor, rateKey{id: header.Target, role: roleListing})
 	}
 	return l.limiter.Admit(l.engine.now, actor)
@@ -62,7 +62,7 @@ func (l *leader) applyRateLimit(header *command.Header) (isAdmitted, hasHotKey b
 func (l *leader) buildShedResult(call *Call) command.Result {
 	if l.engine.unreachable != 0 {
 		header := command.Peek(call.Command)
-		isOnListing := header.Operation == command.OperationBuy || header.Operation == command.OperationBid
+		isOnListing := header.Operation.GetDescriptor().RateLimitKey == command.RateLimitListing
 		if region := topology.GetObjectShard(header.Target).Region(); isOnListing && l.engine.unreachable.Contains(region) {
 			return command.Result{Code: command.CodeRegionUnreachable, Region: region}
 		}

@@ -42,7 +42,7 @@ func (l *leader) acceptCall(call *Call) {
 	header := command.Peek(call.Command)
 	call.key, call.evidence = header.Key, nil
 	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
-	if header.Operation == command.OperationTransfer {
+	if header.Operation.GetDescriptor().RateLimitKey == command.RateLimitRecipient {
 		l.hotRecipients.Observe(header.Recipient, l.engine.now)
 	}
 	run := l.replica.PrepareLookup(header)

@@ -63,20 +63,14 @@ func (r Role) CanCall(fullMethod string) bool {
 
 // CanWrite reports whether the role may execute operation.
 func (r Role) CanWrite(operation command.Operation) bool {
+	var role command.RoleSet
 	switch r {
 	case RoleOperator:
-		return true
+		role = command.RoleOperator
 	case RoleGameServer:
-		return !operation.IsOperator()
+		role = command.RoleGameServer
 	case RolePlayer:
-		return slices.Contains(playerOperations, operation)
-	default:
-		return false
+		role = command.RolePlayer
 	}
-}
-
-var playerOperations = []command.Operation{
-	command.OperationTransfer, command.OperationClaimDeliveries,
-	command.OperationCreateListing, command.OperationCancelListing, command.OperationBuy, command.OperationBid, command.OperationBuyDrop,
-	command.OperationOpenTrade, command.OperationOfferTrade, command.OperationConfirmTrade, command.OperationCancelTrade,
+	return operation.GetDescriptor().Roles&role != 0
 }

@@ -55,34 +55,15 @@ func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Resul
 		response.Error = BuildResultError(result, layout, assets)
 	}
 	isDecided := outcome == command.OutcomeOK || outcome == command.OutcomeRejected
-	if isDecided && involvesListing(result.Operation) && int(result.Region) < len(layout) {
+	if isDecided && result.Operation.GetDescriptor().InvolvesListing() && int(result.Region) < len(layout) {
 		response.ConsistencyToken = token.Format(uint8(result.Region), int64(result.Timestamp))
 	}
 }
 
 func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Result) {
-	switch result.Operation {
-	case command.OperationCreateListing:
-		response.Id, response.Deposit = result.Reference, result.Value
-	case command.OperationCreateDrop, command.OperationOpenTrade:
-		response.Id = result.Reference
-	case command.OperationAcquireLease:
-		response.LeaseEpoch = result.Reference
-	case command.OperationOfferTrade:
-		response.OfferVersion = result.Reference
-	default:
-		response.Serial, response.Price = result.Reference, result.Value
-	}
-}
-
-func involvesListing(operation command.Operation) bool {
-	switch operation {
-	case command.OperationCreateListing, command.OperationCancelListing, command.OperationRemoveListing,
-		command.OperationBuy, command.OperationBid:
-		return true
-	default:
-		return false
-	}
+	response.Id, response.Deposit = result.GetCreatedID(), result.GetDeposit()
+	response.Serial, response.Price = result.GetSerial(), result.GetPrice()
+	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
 }
 
 // BuildResultError returns the error of a result that is neither OK nor
@@ -106,9 +87,9 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	case code == command.CodeVersionMismatch:
 		parameters = fmt.Appendf(parameters, " version=%d", result.Version)
 	case code == command.CodeStaleLease:
-		parameters = fmt.Appendf(parameters, " current_epoch=%d", result.Reference)
-	case code == command.CodeInsufficientItems && result.Reference != 0:
-		parameters = fmt.Appendf(parameters, " serial=%d", result.Reference)
+		parameters = fmt.Appendf(parameters, " current_epoch=%d", result.GetCurrentEpoch())
+	case result.GetMissingSerial() != 0:
+		parameters = fmt.Appendf(parameters, " serial=%d", result.GetMissingSerial())
 	case valueNames[code] != "":
 		value = result.Value
 		parameters = fmt.Appendf(parameters, " %s=%d", valueNames[code], value)

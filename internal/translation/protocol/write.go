@@ -37,12 +37,12 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 		t.failField("operation", " is required: set one field such as transfer, buy or create_listing")
 	}
 	t.scope = ""
-	if request.GetPlayer() != "" || requiresPlayer(c.Operation) {
+	playerRule := c.Operation.GetDescriptor().Player
+	if request.GetPlayer() != "" || playerRule != command.PlayerIsOptional && playerRule != command.PlayerIsZero {
 		c.Player = t.parsePlayer("player", request.GetPlayer())
 	}
-	// One shard orders all versions of the catalog.
-	if c.Operation == command.OperationUpdateCatalog && c.Player != (topology.PlayerID{}) {
-		t.failField("player", "=%q must be empty for update_catalog", request.GetPlayer())
+	if playerRule == command.PlayerIsZero && c.Player != (topology.PlayerID{}) {
+		t.failField("player", "=%q must be empty for %s", request.GetPlayer(), c.Operation)
 	}
 	t.checkRequiredText("idempotency_key", request.GetIdempotencyKey(), command.MaxKeySizeBytes)
 	checkRange(t, "wait_ms", request.GetWaitMs(), 0, maxWaitMilliseconds)
@@ -53,10 +53,6 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	c.LeaseEpoch = request.GetLeaseEpoch()
 	c.HasExpectedVersion, c.ExpectedVersion = request.ExpectedVersion != nil, request.GetExpectedVersion()
 	return c, nil
-}
-
-func requiresPlayer(operation command.Operation) bool {
-	return !operation.IsOperator() || operation == command.OperationFreezePlayer || operation == command.OperationCompensate
 }
 
 // beginOperation sets the operation, and returns the command to fill in.

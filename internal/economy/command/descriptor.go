@@ -1,0 +1,285 @@
+package command
+
+import "github.com/sulvane/sunreach/internal/base/format"
+
+// Operation selects what a Command does.
+type Operation uint8
+
+// The operations, each with the fields of Command that it uses. The codes are
+// part of the stored format, and their order has no meaning.
+const (
+	OperationTransfer        Operation = 1  // Counterparty, Debits
+	OperationExchange        Operation = 2  // Debits (sunk), Credits (minted), Reason
+	OperationMint            Operation = 3  // Credits, Reason
+	OperationSink            Operation = 4  // Debits, Reason
+	OperationCreateListing   Operation = 5  // Debits (one), Currency, Price or Auction, DurationMilliseconds
+	OperationCancelListing   Operation = 6  // Target
+	OperationBuy             Operation = 7  // Target, Currency, Price (maximum per unit), Quantity
+	OperationBid             Operation = 8  // Target, Currency, Price
+	OperationBuyDrop         Operation = 9  // Target
+	OperationCreatePlayer    Operation = 10 // no fields
+	OperationClaimDeliveries Operation = 11 // no fields
+	OperationAcquireLease    Operation = 12 // no fields
+	OperationOpenTrade       Operation = 13 // Counterparty, Debits, DurationMilliseconds
+	OperationOfferTrade      Operation = 14 // Target, Debits
+	OperationConfirmTrade    Operation = 15 // Target, OfferVersion
+	OperationCancelTrade     Operation = 16 // Target
+	OperationCreateDrop      Operation = 17 // Drop, Currency, Price, Auction, DurationMilliseconds (of the auctions)
+	OperationControlDrop     Operation = 18 // Target, DropAction, Drop.OpensAt
+	OperationFreezePlayer    Operation = 19 // IsEnabled (true freezes)
+	OperationRemoveListing   Operation = 20 // Target
+	OperationSetSwitch       Operation = 21 // Feature, Reason, IsEnabled
+	OperationCompensate      Operation = 22 // Target (the corrected ledger entry), Debits, Credits, Reason
+	OperationUpdateCatalog   Operation = 23 // Text (from catalog.Catalog.Append)
+)
+
+// Descriptor has everything that code outside an operation's module knows about it.
+type Descriptor struct {
+	Code Operation
+	// Name is the operation's field name in WriteRequest.
+	Name string
+	// MinVersion is the first cluster version that has the operation.
+	MinVersion format.Version
+	Roles      RoleSet
+	// Feature is the switch that disables the operation, or zero.
+	Feature      Feature
+	RateLimitKey RateLimitKey
+	Player       PlayerRule
+	// IsUnrestricted says that neither a freeze nor a stale lease stops the operation.
+	IsUnrestricted bool
+	Target         TargetKind
+	// HasPayment says that the operation holds funds for its target to decide on.
+	HasPayment bool
+	Result     ResultKind
+
+	// fields are the parts of a Command that the operation encodes, besides Target.
+	fields field
+	// isValid, if set, checks what IsValid does not check for every operation.
+	isValid func(*Command) bool
+}
+
+// RoleSet is a bit set of the token roles that may issue an operation.
+type RoleSet uint8
+
+// The roles that can write.
+const (
+	RoleOperator RoleSet = 1 << iota
+	RoleGameServer
+	RolePlayer
+
+	serviceRoles = RoleOperator | RoleGameServer
+	everyRole    = serviceRoles | RolePlayer
+)
+
+// RateLimitKey is the key that admission counts a write under, besides its player.
+type RateLimitKey uint8
+
+// The rate limit keys.
+const (
+	RateLimitPlayerOnly RateLimitKey = iota
+	// RateLimitRecipient is Counterparty, whose shard gets a message for each write.
+	RateLimitRecipient
+	// RateLimitListing is Target, whose shard gets a message for each write.
+	RateLimitListing
+	// RateLimitDrop is Target, for which each region has its own buckets.
+	RateLimitDrop
+)
+
+// PlayerRule says what an operation requires of Command.Player.
+type PlayerRule uint8
+
+// The player rules.
+const (
+	// PlayerMustExist rejects an unknown player.
+	PlayerMustExist PlayerRule = iota
+	// PlayerIsCreated creates an unknown player, unless the command has debits.
+	PlayerIsCreated
+	// PlayerIsOptional is PlayerIsCreated for an action on something else. The
+	// player scopes the key and has the ledger entry, and defaults to the zero PlayerID.
+	PlayerIsOptional
+	// PlayerIsZero is PlayerIsOptional for an action that one shard must order.
+	PlayerIsZero
+)
+
+// TargetKind says what Command.Target identifies.
+type TargetKind uint8
+
+// The kinds of target.
+const (
+	TargetNone TargetKind = iota
+	TargetListing
+	TargetDrop
+	TargetTrade
+	// TargetLedgerEntry is on disk, so the command needs evidence of its owner.
+	TargetLedgerEntry
+)
+
+// field is a bit set of the parts of a Command.
+type field uint32
+
+const (
+	fieldCounterparty field = 1 << iota
+	fieldDebits
+	fieldCredits
+	fieldReason
+	fieldPrice // Currency and Price
+	fieldQuantity
+	fieldAuction
+	fieldDuration
+	fieldOfferVersion
+	fieldDrop
+	fieldControl // DropAction, Feature and IsEnabled
+	fieldText
+)
+
+func (f field) contains(part field) bool { return f&part != 0 }
+
+var descriptors = []Descriptor{
+	{
+		Code: OperationTransfer, Name: "transfer", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTransfers, RateLimitKey: RateLimitRecipient,
+		fields: fieldCounterparty | fieldDebits, isValid: func(c *Command) bool { return len(c.Debits) > 0 },
+	},
+	{
+		Code: OperationExchange, Name: "exchange", MinVersion: format.Version1, Roles: serviceRoles,
+		Feature: FeatureMintReason, Player: PlayerIsCreated,
+		fields: fieldDebits | fieldCredits | fieldReason,
+	},
+	{
+		Code: OperationMint, Name: "mint", MinVersion: format.Version1, Roles: serviceRoles,
+		Feature: FeatureMintReason, Player: PlayerIsCreated,
+		fields: fieldCredits | fieldReason,
+	},
+	{
+		Code: OperationSink, Name: "sink", MinVersion: format.Version1, Roles: serviceRoles,
+		fields: fieldDebits | fieldReason,
+	},
+	{
+		Code: OperationCreateListing, Name: "create_listing", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTrading, Result: ResultListing,
+		fields: fieldDebits | fieldPrice | fieldAuction | fieldDuration, isValid: isValidListing,
+	},
+	{
+		Code: OperationCancelListing, Name: "cancel_listing", MinVersion: format.Version1, Roles: everyRole,
+		Target: TargetListing,
+	},
+	{
+		Code: OperationBuy, Name: "buy", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTrading, RateLimitKey: RateLimitListing, Target: TargetListing, HasPayment: true,
+		fields: fieldPrice | fieldQuantity, isValid: func(c *Command) bool { return c.Price > 0 && c.Quantity > 0 },
+	},
+	{
+		Code: OperationBid, Name: "bid", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTrading, RateLimitKey: RateLimitListing, Target: TargetListing, HasPayment: true,
+		fields: fieldPrice, isValid: func(c *Command) bool { return c.Price > 0 },
+	},
+	{
+		Code: OperationBuyDrop, Name: "buy_drop", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTrading, RateLimitKey: RateLimitDrop, Target: TargetDrop, HasPayment: true,
+	},
+	{
+		Code: OperationCreatePlayer, Name: "create_player", MinVersion: format.Version1, Roles: serviceRoles,
+		Player: PlayerIsCreated,
+	},
+	{
+		Code: OperationClaimDeliveries, Name: "claim_deliveries", MinVersion: format.Version1, Roles: everyRole,
+	},
+	{
+		Code: OperationAcquireLease, Name: "acquire_lease", MinVersion: format.Version1, Roles: serviceRoles,
+		IsUnrestricted: true, Result: ResultLeaseEpoch,
+	},
+	{
+		Code: OperationOpenTrade, Name: "open_trade", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTrading, Result: ResultObject,
+		fields: fieldCounterparty | fieldDebits | fieldDuration, isValid: func(c *Command) bool { return c.DurationMilliseconds > 0 },
+	},
+	{
+		Code: OperationOfferTrade, Name: "offer_trade", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTrading, Target: TargetTrade, Result: ResultOfferVersion,
+		fields: fieldDebits,
+	},
+	{
+		Code: OperationConfirmTrade, Name: "confirm_trade", MinVersion: format.Version1, Roles: everyRole,
+		Feature: FeatureTrading, Target: TargetTrade,
+		fields: fieldOfferVersion,
+	},
+	{
+		Code: OperationCancelTrade, Name: "cancel_trade", MinVersion: format.Version1, Roles: everyRole,
+		Target: TargetTrade,
+	},
+	{
+		Code: OperationCreateDrop, Name: "create_drop", MinVersion: format.Version1, Roles: RoleOperator,
+		Player: PlayerIsOptional, IsUnrestricted: true, Result: ResultObject,
+		fields: fieldDrop | fieldPrice | fieldAuction | fieldDuration, isValid: isValidDrop,
+	},
+	{
+		Code: OperationControlDrop, Name: "control_drop", MinVersion: format.Version1, Roles: RoleOperator,
+		Player: PlayerIsOptional, IsUnrestricted: true, Target: TargetDrop,
+		fields: fieldControl | fieldDrop, isValid: func(c *Command) bool { return c.DropAction.String() != "" },
+	},
+	{
+		Code: OperationFreezePlayer, Name: "freeze_player", MinVersion: format.Version1, Roles: RoleOperator,
+		IsUnrestricted: true,
+		fields:         fieldControl,
+	},
+	{
+		Code: OperationRemoveListing, Name: "remove_listing", MinVersion: format.Version1, Roles: RoleOperator,
+		Player: PlayerIsOptional, IsUnrestricted: true, Target: TargetListing,
+	},
+	{
+		Code: OperationSetSwitch, Name: "set_switch", MinVersion: format.Version1, Roles: RoleOperator,
+		Player: PlayerIsOptional, IsUnrestricted: true,
+		fields: fieldControl | fieldReason, isValid: func(c *Command) bool { return c.Feature.String() != "" },
+	},
+	{
+		Code: OperationCompensate, Name: "compensate", MinVersion: format.Version1, Roles: RoleOperator,
+		IsUnrestricted: true, Target: TargetLedgerEntry,
+		fields: fieldDebits | fieldCredits | fieldReason,
+	},
+	{
+		Code: OperationUpdateCatalog, Name: "update_catalog", MinVersion: format.Version1, Roles: RoleOperator,
+		Player: PlayerIsZero, IsUnrestricted: true,
+		fields: fieldText,
+	},
+}
+
+var descriptorsByCode = func() (byCode [256]Descriptor) {
+	for _, descriptor := range descriptors {
+		byCode[descriptor.Code] = descriptor
+	}
+	return byCode
+}()
+
+// ListOperations returns every operation.
+func ListOperations() (operations []Operation) {
+	for _, descriptor := range descriptors {
+		operations = append(operations, descriptor.Code)
+	}
+	return operations
+}
+
+// GetDescriptor returns the operation's descriptor, which must not be modified.
+// That of an unknown operation is zero, so no role may issue it.
+func (o Operation) GetDescriptor() *Descriptor { return &descriptorsByCode[o] }
+
+// IsKnown reports whether this binary has the operation.
+func (o Operation) IsKnown() bool { return o.GetDescriptor().Code != 0 }
+
+// String returns the operation's field name in WriteRequest.
+func (o Operation) String() string {
+	if !o.IsKnown() {
+		return "unknown"
+	}
+	return o.GetDescriptor().Name
+}
+
+// IsOperator reports whether only an operator may issue the operation.
+func (o Operation) IsOperator() bool { return o.GetDescriptor().Roles == RoleOperator }
+
+// HasPayment reports whether the operation holds funds for a listing or drop to decide on.
+func (o Operation) HasPayment() bool { return o.GetDescriptor().HasPayment }
+
+// InvolvesListing reports whether the operation creates a listing or has one as its target.
+func (d *Descriptor) InvolvesListing() bool {
+	return d.Target == TargetListing || d.Result == ResultListing
+}

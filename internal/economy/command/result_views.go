@@ -1,0 +1,110 @@
+package command
+
+// A Result stores its details in two integers, Reference and Value. This file
+// gives each of their meanings a name. A getter returns zero for a result that
+// has another meaning.
+
+// ResultKind says what an operation's result with CodeOK contains.
+type ResultKind uint8
+
+// The kinds of result.
+const (
+	// ResultGoods is the serial that was bought or first minted, and the price
+	// that was charged. Both may be zero.
+	ResultGoods ResultKind = iota
+	// ResultListing is the ID of a new listing, and its deposit.
+	ResultListing
+	// ResultObject is the ID of a new drop or trade.
+	ResultObject
+	// ResultLeaseEpoch is the epoch of a new lease.
+	ResultLeaseEpoch
+	// ResultOfferVersion is a trade's version after an offer.
+	ResultOfferVersion
+)
+
+// A check returns Passed, which has no code, or the result that ends the command.
+var (
+	Passed    = Result{}
+	Succeeded = Result{Code: CodeOK}
+)
+
+// NewResult returns a result without details.
+func NewResult(code Code) Result { return Result{Code: code} }
+
+// NewGoodsResult returns a ResultGoods.
+func NewGoodsResult(serial uint64, price int64) Result {
+	return Result{Code: CodeOK, Reference: serial, Value: price}
+}
+
+// NewListingResult returns a ResultListing.
+func NewListingResult(id uint64, deposit int64) Result {
+	return Result{Code: CodeOK, Reference: id, Value: deposit}
+}
+
+// NewObjectResult returns a ResultObject.
+func NewObjectResult(id uint64) Result { return Result{Code: CodeOK, Reference: id} }
+
+// NewLeaseResult returns a ResultLeaseEpoch.
+func NewLeaseResult(epoch uint64) Result { return Result{Code: CodeOK, Reference: epoch} }
+
+// NewOfferResult returns a ResultOfferVersion.
+func NewOfferResult(offerVersion uint64) Result { return Result{Code: CodeOK, Reference: offerVersion} }
+
+// NewStaleLeaseResult returns CodeStaleLease.
+func NewStaleLeaseResult(currentEpoch uint64) Result {
+	return Result{Code: CodeStaleLease, Reference: currentEpoch}
+}
+
+// NewMissingItemResult returns CodeInsufficientItems for a unique item.
+func NewMissingItemResult(item *Amount) Result {
+	return Result{Code: CodeInsufficientItems, Asset: item.Asset, Reference: item.Serial}
+}
+
+// NewTargetLookupResult returns CodeNeedsLookup for a target that only its creator can know to be absent.
+func NewTargetLookupResult(target uint64) Result {
+	return Result{Code: CodeNeedsLookup, Reference: target}
+}
+
+func (r *Result) hasKind(kind ResultKind) bool {
+	return r.Code == CodeOK && r.Operation.GetDescriptor().Result == kind
+}
+
+func selectIf[T uint64 | int64](condition bool, value T) T {
+	if !condition {
+		return 0
+	}
+	return value
+}
+
+// GetSerial returns the serial of a ResultGoods.
+func (r *Result) GetSerial() uint64 { return selectIf(r.hasKind(ResultGoods), r.Reference) }
+
+// GetPrice returns the price of a ResultGoods.
+func (r *Result) GetPrice() int64 { return selectIf(r.hasKind(ResultGoods), r.Value) }
+
+// GetCreatedID returns the ID of a ResultListing or ResultObject.
+func (r *Result) GetCreatedID() uint64 {
+	return selectIf(r.hasKind(ResultListing) || r.hasKind(ResultObject), r.Reference)
+}
+
+// GetDeposit returns the deposit of a ResultListing.
+func (r *Result) GetDeposit() int64 { return selectIf(r.hasKind(ResultListing), r.Value) }
+
+// GetLeaseEpoch returns the epoch of a ResultLeaseEpoch.
+func (r *Result) GetLeaseEpoch() uint64 { return selectIf(r.hasKind(ResultLeaseEpoch), r.Reference) }
+
+// GetOfferVersion returns the version of a ResultOfferVersion.
+func (r *Result) GetOfferVersion() uint64 {
+	return selectIf(r.hasKind(ResultOfferVersion), r.Reference)
+}
+
+// GetCurrentEpoch reverses NewStaleLeaseResult.
+func (r *Result) GetCurrentEpoch() uint64 { return selectIf(r.Code == CodeStaleLease, r.Reference) }
+
+// GetMissingSerial reverses NewMissingItemResult.
+func (r *Result) GetMissingSerial() uint64 {
+	return selectIf(r.Code == CodeInsufficientItems, r.Reference)
+}
+
+// GetLookupTarget reverses NewTargetLookupResult.
+func (r *Result) GetLookupTarget() uint64 { return selectIf(r.Code == CodeNeedsLookup, r.Reference) }
