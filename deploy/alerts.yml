@@ -78,3 +78,15 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "The clock of {{ $labels.instance }} disagrees with its cell."}
+
+      - alert: SunreachTimestampsAhead
+        expr: max(sunreach_timestamp_lead_seconds) > 1 or max(sunreach_replica_time_lead_seconds) > 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The clocks of a whole cell are or were fast."}
+
+      - alert: SunreachRetentionDelayed
+        expr: max(sunreach_replica_retention_delay_seconds) > 3600
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Key expiry and pruning wait for a confirmation of the time."}

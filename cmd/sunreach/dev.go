@@ -53,7 +53,7 @@ func (c *devStartCommand) Run(ctx context.Context) (err error) {
 	if err := printBanner(ctx, running, consoleURL); err != nil {
 		return err
 	}
-	<-ctx.Done()
+	acceptClocksUntilDone(ctx, running)
 	fmt.Printf("\nStopping. The data stays in %s.\n", c.Directory)
 	return nil
 }

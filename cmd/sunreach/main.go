@@ -34,6 +34,7 @@ type commandLine struct {
 	Audit    auditCommand    `cmd:"" group:"Operate" help:"Verify conservation and replica equality on a running world."`
 	Console  consoleCommand  `cmd:"" group:"Operate" help:"Serve the web console on this machine."`
 	Override overrideCommand `cmd:"" group:"Operate" help:"Release a replica that safety blocks."`
+	Clock    clockCommand    `cmd:"" group:"Operate" help:"Confirm the nodes' clocks after a large step or a long downtime."`
 	Backup   backupCommand   `cmd:"" group:"Operate" help:"Write a consistent copy of the running world to a directory."`
 	Restore  restoreCommand  `cmd:"" group:"Operate" help:"Create a new world from a backup."`
 

@@ -69,6 +69,9 @@ func (c *statusCommand) printStatus(status *admin.WorldStatus) {
 	for _, problem := range status.Problems {
 		fmt.Println("  -", problem)
 	}
+	for _, notice := range status.Notices {
+		fmt.Println("notice:", notice)
+	}
 }
 
 func printNodes(status *admin.WorldStatus) {

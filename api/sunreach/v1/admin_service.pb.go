@@ -93,10 +93,12 @@ type NodeStatus struct {
 	Draining            bool     `protobuf:"varint,17,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Requests that the node has accepted and not answered.
 	OpenCallCount uint64 `protobuf:"varint,18,opt,name=open_call_count,json=openCallCount,proto3" json:"open_call_count,omitempty"`
-	// This node's wall clock minus that of its cell's majority.
+	// This node's wall clock minus its cell's time.
 	ClockOffsetMs float64 `protobuf:"fixed64,19,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	ClockSkewed   bool    `protobuf:"varint,20,opt,name=clock_skewed,json=clockSkewed,proto3" json:"clock_skewed,omitempty"`
-	DiskStalled   bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// How far timestamps from a cell with a faster clock have moved this node's hybrid time ahead of its cell's time.
+	TimestampLeadMs float64 `protobuf:"fixed64,70,opt,name=timestamp_lead_ms,json=timestampLeadMs,proto3" json:"timestamp_lead_ms,omitempty"`
+	DiskStalled     bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// The node is slower than the others of its cell, so it avoids leading.
 	Slow              bool   `protobuf:"varint,29,opt,name=slow,proto3" json:"slow,omitempty"`
 	LogWriteCount     uint64 `protobuf:"varint,22,opt,name=log_write_count,json=logWriteCount,proto3" json:"log_write_count,omitempty"`
@@ -292,6 +294,13 @@ func (x *NodeStatus) GetClockSkewed() bool {
 		return x.ClockSkewed
 	}
 	return false
+}
+
+func (x *NodeStatus) GetTimestampLeadMs() float64 {
+	if x != nil {
+		return x.TimestampLeadMs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetDiskStalled() bool {
@@ -554,8 +563,12 @@ type ReplicaStatus struct {
 	// Of the shard's drops that have opened or open within a minute, the last to open.
 	LatestDropId      uint64 `protobuf:"varint,40,opt,name=latest_drop_id,json=latestDropId,proto3" json:"latest_drop_id,omitempty"`
 	LatestDropOpensAt int64  `protobuf:"varint,41,opt,name=latest_drop_opens_at,json=latestDropOpensAt,proto3" json:"latest_drop_opens_at,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How far the shard's time is ahead of its cell's. Its deadlines wait meanwhile.
+	TimeLeadMs float64 `protobuf:"fixed64,70,opt,name=time_lead_ms,json=timeLeadMs,proto3" json:"time_lead_ms,omitempty"`
+	// The gaps in the shard's time by which key expiry and pruning are delayed.
+	RetentionDelayMs float64 `protobuf:"fixed64,71,opt,name=retention_delay_ms,json=retentionDelayMs,proto3" json:"retention_delay_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -710,6 +723,20 @@ func (x *ReplicaStatus) GetLatestDropId() uint64 {
 func (x *ReplicaStatus) GetLatestDropOpensAt() int64 {
 	if x != nil {
 		return x.LatestDropOpensAt
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetTimeLeadMs() float64 {
+	if x != nil {
+		return x.TimeLeadMs
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetRetentionDelayMs() float64 {
+	if x != nil {
+		return x.RetentionDelayMs
 	}
 	return 0
 }
@@ -1374,6 +1401,89 @@ func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
+// AcceptClockRequest has the time that the node's wall clock must agree with.
+type AcceptClockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operator's time, in microseconds since the Unix epoch.
+	CurrentTime   int64 `protobuf:"varint,1,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptClockRequest) Reset() {
+	*x = AcceptClockRequest{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptClockRequest) ProtoMessage() {}
+
+func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
+func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AcceptClockRequest) GetCurrentTime() int64 {
+	if x != nil {
+		return x.CurrentTime
+	}
+	return 0
+}
+
+// AcceptClockResponse has no fields.
+type AcceptClockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptClockResponse) Reset() {
+	*x = AcceptClockResponse{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptClockResponse) ProtoMessage() {}
+
+func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
+func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
+}
+
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
@@ -1381,8 +1491,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"7\n" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
-	"omitTotals\"\xf9\n" +
-	"\n" +
+	"omitTotals\"\xa5\v\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1408,7 +1517,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\bdraining\x18\x11 \x01(\bR\bdraining\x12&\n" +
 	"\x0fopen_call_count\x18\x12 \x01(\x04R\ropenCallCount\x12&\n" +
 	"\x0fclock_offset_ms\x18\x13 \x01(\x01R\rclockOffsetMs\x12!\n" +
-	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12!\n" +
+	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12*\n" +
+	"\x11timestamp_lead_ms\x18F \x01(\x01R\x0ftimestampLeadMs\x12!\n" +
 	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12\x12\n" +
 	"\x04slow\x18\x1d \x01(\bR\x04slow\x12&\n" +
 	"\x0flog_write_count\x18\x16 \x01(\x04R\rlogWriteCount\x12\x1b\n" +
@@ -1434,7 +1544,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x03 \x01(\x01R\x05lagMs\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa0\x05\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf0\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -1455,7 +1565,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x05ready\x18\x0f \x01(\bR\x05ready\x12\x16\n" +
 	"\x06placed\x18\x10 \x01(\bR\x06placed\x12$\n" +
 	"\x0elatest_drop_id\x18( \x01(\x04R\flatestDropId\x12/\n" +
-	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\"h\n" +
+	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\x12 \n" +
+	"\ftime_lead_ms\x18F \x01(\x01R\n" +
+	"timeLeadMs\x12,\n" +
+	"\x12retention_delay_ms\x18G \x01(\x01R\x10retentionDelayMs\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +
@@ -1495,7 +1608,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\acatalog\x18\x01 \x01(\fR\acatalog\"1\n" +
 	"\x19OverrideQuarantineRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x1c\n" +
-	"\x1aOverrideQuarantineResponse2\xf2\x03\n" +
+	"\x1aOverrideQuarantineResponse\"7\n" +
+	"\x12AcceptClockRequest\x12!\n" +
+	"\fcurrent_time\x18\x01 \x01(\x03R\vcurrentTime\"\x15\n" +
+	"\x13AcceptClockResponse2\xc4\x04\n" +
 	"\fAdminService\x12K\n" +
 	"\rGetNodeStatus\x12!.sunreach.v1.GetNodeStatusRequest\x1a\x17.sunreach.v1.NodeStatus\x12R\n" +
 	"\vExportShard\x12\x1f.sunreach.v1.ExportShardRequest\x1a .sunreach.v1.ExportShardResponse0\x01\x12D\n" +
@@ -1503,7 +1619,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\vUpdateWorld\x12\x1a.sunreach.v1.WorldDocument\x1a\x1a.sunreach.v1.WorldDocument\x12M\n" +
 	"\n" +
 	"GetCatalog\x12\x1e.sunreach.v1.GetCatalogRequest\x1a\x1f.sunreach.v1.GetCatalogResponse\x12e\n" +
-	"\x12OverrideQuarantine\x12&.sunreach.v1.OverrideQuarantineRequest\x1a'.sunreach.v1.OverrideQuarantineResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
+	"\x12OverrideQuarantine\x12&.sunreach.v1.OverrideQuarantineRequest\x1a'.sunreach.v1.OverrideQuarantineResponse\x12P\n" +
+	"\vAcceptClock\x12\x1f.sunreach.v1.AcceptClockRequest\x1a .sunreach.v1.AcceptClockResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
 	file_sunreach_v1_admin_service_proto_rawDescOnce sync.Once
@@ -1517,7 +1634,7 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
@@ -1536,6 +1653,8 @@ var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetCatalogResponse)(nil),         // 14: sunreach.v1.GetCatalogResponse
 	(*OverrideQuarantineRequest)(nil),  // 15: sunreach.v1.OverrideQuarantineRequest
 	(*OverrideQuarantineResponse)(nil), // 16: sunreach.v1.OverrideQuarantineResponse
+	(*AcceptClockRequest)(nil),         // 17: sunreach.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),        // 18: sunreach.v1.AcceptClockResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
@@ -1551,14 +1670,16 @@ var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	12, // 10: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
 	13, // 11: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
 	15, // 12: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	1,  // 13: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	10, // 14: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	12, // 15: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	12, // 16: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	14, // 17: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	16, // 18: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
+	17, // 13: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
+	1,  // 14: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	10, // 15: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	12, // 16: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	12, // 17: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	14, // 18: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	16, // 19: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	18, // 20: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1575,7 +1696,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	AdminService_UpdateWorld_FullMethodName        = "/sunreach.v1.AdminService/UpdateWorld"
 	AdminService_GetCatalog_FullMethodName         = "/sunreach.v1.AdminService/GetCatalog"
 	AdminService_OverrideQuarantine_FullMethodName = "/sunreach.v1.AdminService/OverrideQuarantine"
+	AdminService_AcceptClock_FullMethodName        = "/sunreach.v1.AdminService/AcceptClock"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -47,6 +48,9 @@ type AdminServiceClient interface {
 	// OverrideQuarantine lets a blocked replica vote without its missing peers'
 	// answers. It can lose acknowledged writes.
 	OverrideQuarantine(ctx context.Context, in *OverrideQuarantineRequest, opts ...grpc.CallOption) (*OverrideQuarantineResponse, error)
+	// AcceptClock confirms the node's wall clock: the node follows a step that it
+	// was holding, and its shards resume the expiry and pruning that a gap delayed.
+	AcceptClock(ctx context.Context, in *AcceptClockRequest, opts ...grpc.CallOption) (*AcceptClockResponse, error)
 }
 
 type adminServiceClient struct {
@@ -126,6 +130,16 @@ func (c *adminServiceClient) OverrideQuarantine(ctx context.Context, in *Overrid
 	return out, nil
 }
 
+func (c *adminServiceClient) AcceptClock(ctx context.Context, in *AcceptClockRequest, opts ...grpc.CallOption) (*AcceptClockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptClockResponse)
+	err := c.cc.Invoke(ctx, AdminService_AcceptClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -146,6 +160,9 @@ type AdminServiceServer interface {
 	// OverrideQuarantine lets a blocked replica vote without its missing peers'
 	// answers. It can lose acknowledged writes.
 	OverrideQuarantine(context.Context, *OverrideQuarantineRequest) (*OverrideQuarantineResponse, error)
+	// AcceptClock confirms the node's wall clock: the node follows a step that it
+	// was holding, and its shards resume the expiry and pruning that a gap delayed.
+	AcceptClock(context.Context, *AcceptClockRequest) (*AcceptClockResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -173,6 +190,9 @@ func (UnimplementedAdminServiceServer) GetCatalog(context.Context, *GetCatalogRe
 }
 func (UnimplementedAdminServiceServer) OverrideQuarantine(context.Context, *OverrideQuarantineRequest) (*OverrideQuarantineResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OverrideQuarantine not implemented")
+}
+func (UnimplementedAdminServiceServer) AcceptClock(context.Context, *AcceptClockRequest) (*AcceptClockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptClock not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -296,6 +316,24 @@ func _AdminService_OverrideQuarantine_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_AcceptClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).AcceptClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_AcceptClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).AcceptClock(ctx, req.(*AcceptClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -322,6 +360,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "OverrideQuarantine",
 			Handler:    _AdminService_OverrideQuarantine_Handler,
+		},
+		{
+			MethodName: "AcceptClock",
+			Handler:    _AdminService_AcceptClock_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -33,9 +33,11 @@ type WorldStatus struct {
 	Health          Health          `json:"health"`
 	TopologyVersion uint64          `json:"topology_version"`
 	// Problems are sentences for an operator. There is none if Health is HealthOK.
-	Problems []string      `json:"problems"`
-	Shards   []ShardReport `json:"shards"`
-	Links    []LinkReport  `json:"links"`
+	Problems []string `json:"problems"`
+	// Notices are sentences about what needs attention but impairs no request.
+	Notices []string      `json:"notices"`
+	Shards  []ShardReport `json:"shards"`
+	Links   []LinkReport  `json:"links"`
 	// HotKeys has each key's sum over the shards that report it, hottest first.
 	HotKeys []HotKeyReport `json:"hot_keys"`
 	Nodes   []NodeReport   `json:"nodes"`

@@ -29,7 +29,7 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 func summarizeShards(world *topology.World, nodes []NodeReport, shards []topology.ShardID) *WorldStatus {
 	summary := &WorldStatus{
 		World: world, Health: HealthOK, TopologyVersion: world.Version, Nodes: nodes,
-		Problems: []string{}, Links: []LinkReport{}, HotKeys: []HotKeyReport{},
+		Problems: []string{}, Notices: []string{}, Links: []LinkReport{}, HotKeys: []HotKeyReport{},
 	}
 	replicas := map[topology.ShardID][]replicaReport{}
 	for index := range nodes {
@@ -42,6 +42,7 @@ func summarizeShards(world *topology.World, nodes []NodeReport, shards []topolog
 	for _, shard := range shards {
 		summary.addShard(shard, replicas[shard])
 	}
+	summary.checkClocks()
 	slices.SortStableFunc(summary.HotKeys, func(a, b HotKeyReport) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
 	return summary
 }
@@ -72,7 +73,7 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 	case node.Status.DiskStalled:
 		s.addProblem("node %s has a stalled disk", node.Name)
 	case node.Status.ClockSkewed:
-		s.addProblem("node %s has a clock %.0f ms off its cell's", node.Name, node.Status.ClockOffsetMs)
+		s.addProblem("node %s has a clock %.0f ms off its cell's time; correct it, or if it is right run `sunreach clock accept`", node.Name, node.Status.ClockOffsetMs)
 	case node.Status.TopologyVersion != s.TopologyVersion:
 		s.addProblem("node %s has topology version %d, expected %d; if that lasts, any `sunreach topology` change sends it again", node.Name, node.Status.TopologyVersion, s.TopologyVersion)
 	}

@@ -71,6 +71,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		OpenCallCount:       uint64(e.callCount),
 		Draining:            hostStatus.IsDraining,
 		ClockOffsetMs:       toMilliseconds(hostStatus.ClockOffset),
+		TimestampLeadMs:     toMilliseconds(e.hybridClock.Now().Sub(e.GetCellTime())),
 		ClockSkewed:         hostStatus.IsClockSkewed,
 		DiskStalled:         hostStatus.IsDiskStalled,
 		Slow:                hostStatus.IsSlow,
@@ -123,7 +124,9 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	}
 	if state := e.GetState(source.Shard); state != nil {
 		status.Outbox, status.Totals = e.describeOutbox(state.Outbox()), describeTotals(state)
-		dropID, opensAt := state.FindLatestDrop(state.GetClock().Now.Add(time.Minute))
+		clock := state.GetClock()
+		status.TimeLeadMs, status.RetentionDelayMs = toMilliseconds(max(0, clock.Now.Sub(e.GetCellTime()))), toMilliseconds(clock.UnconfirmedGap)
+		dropID, opensAt := state.FindLatestDrop(clock.Now.Add(time.Minute))
 		status.LatestDropId, status.LatestDropOpensAt = dropID, int64(opensAt)
 	}
 	if leader := e.getLocalLeader(source.Shard); leader != nil {

@@ -7,10 +7,8 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 )
-
-// At 0328a7b both tests end at the simulator's maxTimestampLead check. With that
-// constant raised, they show key_expired and a pruned ledger in both regions.
 
 const clockError = 30 * 24 * time.Hour
 
@@ -81,5 +79,98 @@ func TestWorldRecoversFromTransientClockJumpOfOneCell(t *testing.T) {
 			s.runFor(2 * time.Second)
 		}
 		s.checkWorldTime(t)
+	}))
+}
+
+// restartWithClocks stops machines, sets their clocks and starts them again.
+func (s *script) restartWithClocks(machines []*machine, offset time.Duration) {
+	s.cellClockLead = max(s.cellClockLead, offset)
+	for _, member := range machines {
+		member.killProcess()
+		member.clockOffset = offset
+	}
+	for _, member := range machines {
+		member.startProcess()
+	}
+	s.awaitRecovery()
+}
+
+func (s *script) getClock(player string) hlc.LogClock {
+	shard := s.getShard(player)
+	return s.findLeader(shard).process.engine.GetState(shard).GetClock()
+}
+
+// requireTrueTime fails unless the deadlines of player's shard follow the true time.
+func (s *script) requireTrueTime(player string) {
+	if deviation := s.getClock(player).Now.Sub(s.getWallTime()); deviation.Abs() > 250*time.Millisecond {
+		s.failRun("the shard of player=%s is %v off the true time", player, deviation)
+	}
+}
+
+func (s *script) acceptClocks() {
+	for _, member := range s.machines {
+		member.process.post(member.process.engine.AcceptClock)
+	}
+	s.runFor(time.Second)
+}
+
+func TestRestartsInTurnDoNotAcceptHeldClockStep(t *testing.T) {
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		s.setDefaultLedgerRetention()
+		cell := s.getCell()
+		for _, member := range cell {
+			member.clockOffset = clockError
+		}
+		for _, member := range cell {
+			member.killProcess()
+			member.startProcess()
+			s.awaitRecovery()
+		}
+		s.checkWorldTime(t)
+		s.requireTrueTime(s.sender)
+	}))
+}
+
+func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		const duration = 10 * time.Second
+		closesAt := s.now + duration
+		listingID := s.requireAuction(duration)
+		s.restartWithClocks(s.machines[6:], 3*time.Second)
+		s.startPeriodicTransfers(duration)
+		s.runFor(closesAt - time.Second - s.now)
+		s.requireTrueTime(s.sender)
+		if lead := s.getClock(s.sender).Timestamp.Sub(s.getWallTime()); lead < 2*time.Second {
+			s.failRun("timestamps lead by %v, so the fast region had no effect", lead)
+		}
+		s.requireBid(s.receiver, listingID, 20)
+		s.restartWithClocks(s.machines[6:], 0)
+		s.runFor(10 * time.Second)
+		s.requireGold(s.receiver, 1000-20-20)
+	}))
+}
+
+// A cell that starts with a wrong date cannot tell it from a month of downtime.
+func TestCellThatStartsWithWrongDateDeletesNothing(t *testing.T) {
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		s.setDefaultLedgerRetention()
+		region := s.machines[6:]
+		s.restartWithClocks(region, clockError)
+		s.startPeriodicTransfers(4 * time.Second)
+		s.checkWorldTime(t)
+		s.requireTrueTime(s.sender)
+		if gap := s.getClock(s.receiver).UnconfirmedGap; gap < clockError-time.Minute {
+			s.failRun("the unconfirmed gap is %v, expected %v", gap, clockError)
+		}
+
+		for _, member := range region {
+			member.clockOffset = 0
+		}
+		s.acceptClocks()
+		s.checkWorldTime(t)
+		s.requireTrueTime(s.receiver)
+		if gap := s.getClock(s.receiver).UnconfirmedGap; gap != 0 {
+			s.failRun("the unconfirmed gap is %v after the acceptance, expected 0", gap)
+		}
 	}))
 }

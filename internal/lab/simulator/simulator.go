@@ -75,6 +75,8 @@ type simulation struct {
 	tuning             replication.Tuning
 	segmentSizeBytes   int
 	maxDirectNodeCount int
+	// cellClockLead is how far a script has set the time of a whole cell ahead.
+	cellClockLead time.Duration
 	// machines is indexed by node ID minus one, and includes replaced machines.
 	machines []*machine
 	network  *network

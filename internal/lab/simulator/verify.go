@@ -61,7 +61,7 @@ func (c replicaComparer) OnApply(shard topology.ShardID, index uint64, output *e
 		c.failRun("G1: shard=%s index=%d: node=%d computed digest=%x, but an earlier replica computed %x", shard, index, c.id, digest, expected)
 	}
 	c.digests[entryID{shard, index}] = digest
-	if output.Timestamp > c.getWallTime().Add(maxTimestampLead) {
+	if output.Timestamp > c.getWallTime().Add(c.cellClockLead+maxTimestampLead) {
 		c.failRun("shard=%s index=%d has a timestamp %d microseconds in the future", shard, index, output.Timestamp-c.getWallTime())
 	}
 }
@@ -163,6 +163,11 @@ func (s *simulation) describeReplicas() string {
 func (s *simulation) startAudit(auditor *audit.Auditor, done func(*audit.Report, error)) {
 	const cutDelay, captureTimeout = 200 * time.Millisecond, 800 * time.Millisecond
 	cut := s.getWallTime().Add(cutDelay)
+	for _, member := range s.machines {
+		if s.cellClockLead > 0 && member.process != nil {
+			cut = max(cut, hlc.Timestamp(member.process.engine.GetStatus().Timestamp).Add(cutDelay))
+		}
+	}
 	var replicas []audit.Replica
 	for _, shard := range s.world.Regions.ListShards() {
 		for _, member := range s.listShardMachines(shard) {

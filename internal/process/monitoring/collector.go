@@ -84,8 +84,9 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeGauge("queue_delay_seconds", "How long requests have recently waited for the event loop.", status.QueueDelayMs/1e3)
 	w.writeCounter("cycles_total", "Cycles of the event loop.", status.CycleCount)
 	w.writeGauge("open_requests", "Requests accepted and not yet answered.", float64(status.OpenCallCount))
-	w.writeGauge("clock_offset_seconds", "The node's wall clock minus that of its cell's majority.", status.ClockOffsetMs/1e3)
-	w.writeFlag("clock_skewed", "1 while the node's clock keeps it from leading.", status.ClockSkewed)
+	w.writeGauge("clock_offset_seconds", "The node's wall clock minus its cell's time.", status.ClockOffsetMs/1e3)
+	w.writeFlag("clock_skewed", "1 while the node's wall clock disagrees with its cell's time.", status.ClockSkewed)
+	w.writeGauge("timestamp_lead_seconds", "How far another cell's clock has moved timestamps ahead of this cell's time.", status.TimestampLeadMs/1e3)
 	w.writeFlag("disk_stalled", "1 while the node's disk keeps it from leading.", status.DiskStalled)
 	w.writeFlag("node_slow", "1 while the node is slower than its cell, which keeps it from leading.", status.Slow)
 	w.writeCounter("log_writes_total", "Writes to the Raft log.", status.LogWriteCount)
@@ -135,6 +136,8 @@ func (w metricWriter) writeLatency(counts []uint64) {
 
 func (w metricWriter) writeReplica(replica *sunreachv1.ReplicaStatus) {
 	w.writeFlag("replica_leader", "1 if this replica leads its shard.", replica.State == admin.StateLeader)
+	w.writeGauge("replica_time_lead_seconds", "How far the shard's time is ahead of its cell's.", replica.TimeLeadMs/1e3)
+	w.writeGauge("replica_retention_delay_seconds", "The unconfirmed gaps that delay key expiry and pruning.", replica.RetentionDelayMs/1e3)
 	w.writeFlag("replica_ready", "1 if this replica is a caught-up voter with a leader.", replica.Ready)
 	w.writeFlag("replica_blocked", "1 if safety keeps this replica from voting.", replica.BlockedReason != "")
 	w.writeGauge("replica_term", "The Raft term.", float64(replica.Term))

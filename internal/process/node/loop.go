@@ -64,6 +64,10 @@ func (i *inputs) reset() {
 // costs more than tens of requests, so inputs that only the next commit round
 // can use do not cause one while the Engine is batching.
 type eventLoop struct {
+	// cellTimeBase is the cell's time at createdAt, as of the last cycle.
+	createdAt    time.Time
+	cellTimeBase atomic.Int64
+
 	engine *shard.Engine
 	wake   chan struct{}
 	// stopped is closed by stop.
@@ -83,7 +87,8 @@ type eventLoop struct {
 }
 
 func newEventLoop() *eventLoop {
-	l := &eventLoop{wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l := &eventLoop{wake: make(chan struct{}, 1), stopped: make(chan struct{}), createdAt: time.Now()}
+	l.cellTimeBase.Store(int64(hlc.FromTime(l.createdAt)))
 	l.hasSpace.L = &l.mutex
 	return l
 }
@@ -105,6 +110,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		now := time.Now()
 		l.recordQueueDelay(&current, now)
 		l.engine.Advance(now.Sub(startedAt), hlc.FromTime(now))
+		l.cellTimeBase.Store(int64(l.engine.GetCellTime().Add(-now.Sub(l.createdAt))))
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)
 		}

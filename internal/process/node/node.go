@@ -117,6 +117,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()
+	credentials.verifier.GetTime = n.GetCellTime
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond,

@@ -36,6 +36,18 @@ func issueToken(t testing.TB, ring *KeyRing) string {
 	return token
 }
 
+func TestTokensExpireByTheGivenClock(t *testing.T) {
+	ring, verifier := newVerifier(t)
+	token, offset := issueToken(t, ring), 2*time.Hour
+	verifier.GetTime = func() time.Time { return time.Now().Add(offset) }
+	for _, step := range []time.Duration{2 * time.Hour, 0, 2 * time.Hour} {
+		offset = step
+		if _, err := verifier.Verify(token); (err == nil) != (offset == 0) {
+			t.Errorf("Verify with offset=%v = %v", offset, err)
+		}
+	}
+}
+
 func TestCachedTokenAndItsPlayerTokensExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ring, verifier := newVerifier(t)

@@ -48,6 +48,7 @@ var methodRoles = map[string][]Role{
 	"AdminService/ExportShard":        auditRoles,
 	"AdminService/UpdateWorld":        operatorRole,
 	"AdminService/OverrideQuarantine": operatorRole,
+	"AdminService/AcceptClock":        operatorRole,
 }
 
 // IsPublicMethod reports whether an RPC needs no token. Health checks and

@@ -23,14 +23,15 @@ const (
 	maxEarlyReloadsPerSecond = 10
 )
 
-var parser = jwt.NewParser(
-	jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience), jwt.WithExpirationRequired())
-
 // Verifier checks tokens against a key ring file. It is safe for concurrent use.
 type Verifier struct {
-	path  string
-	ring  atomic.Pointer[KeyRing]
-	cache *lru.Cache[string, *Principal]
+	// GetTime is the clock by which tokens expire. Replace it only before the first use.
+	GetTime func() time.Time
+
+	parser *jwt.Parser
+	path   string
+	ring   atomic.Pointer[KeyRing]
+	cache  *lru.Cache[string, *Principal]
 	// reloadMutex keeps a slow reload from replacing a newer ring.
 	reloadMutex  sync.Mutex
 	earlyReloads *rate.Limiter
@@ -42,7 +43,9 @@ func NewVerifier(path string) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	verifier := &Verifier{path: path, cache: cache, earlyReloads: rate.NewLimiter(maxEarlyReloadsPerSecond, 1)}
+	verifier := &Verifier{GetTime: time.Now, path: path, cache: cache, earlyReloads: rate.NewLimiter(maxEarlyReloadsPerSecond, 1)}
+	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience),
+		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return verifier.GetTime() }))
 	if err := verifier.reload(); err != nil {
 		return nil, err
 	}
@@ -100,7 +103,7 @@ func (v *Verifier) Verify(token string) (*Principal, error) {
 func (v *Verifier) parseToken(token string) (*Principal, error) {
 	principal := &Principal{verifier: v}
 	var claims payload
-	_, err := parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
+	_, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
 		id, _ := parsed.Header["kid"].(string)
 		if v.ring.Load().findKey(id) == nil && v.earlyReloads.Allow() {
 			// The key may have been added just now. WatchFile reports a failure.
@@ -142,7 +145,7 @@ func (p *Principal) GetCaller() []byte { return p.caller }
 // CheckValidity returns an error once the token has expired or its key has been
 // removed. It is cheap enough to call for each message of a stream.
 func (p *Principal) CheckValidity() error {
-	if !time.Now().Before(p.ExpiresAt) {
+	if !p.verifier.GetTime().Before(p.ExpiresAt) {
 		return fmt.Errorf("the token expired at %s", p.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	if !slices.Contains(p.verifier.ring.Load().Keys, p.key) {
@@ -158,7 +161,7 @@ func (p *Principal) IssuePlayerToken(player string, lifetime time.Duration) (str
 	if err := claims.checkLifetime(lifetime); err != nil {
 		return "", time.Time{}, err
 	}
-	expiresAt := time.Now().Add(lifetime).Truncate(jwt.TimePrecision)
+	expiresAt := p.verifier.GetTime().Add(lifetime).Truncate(jwt.TimePrecision)
 	if expiresAt.After(p.ExpiresAt) {
 		expiresAt = p.ExpiresAt
 	}

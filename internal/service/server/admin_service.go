@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -71,6 +72,18 @@ func (a *adminService) OverrideQuarantine(ctx context.Context, request *sunreach
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "override the quarantine of shard %v: %v", id, err)
 	}
 	return &sunreachv1.OverrideQuarantineResponse{}, nil
+}
+
+// maxAcceptedClockOffset allows for a slow request and a laptop without NTP.
+const maxAcceptedClockOffset = time.Minute
+
+func (a *adminService) AcceptClock(ctx context.Context, request *sunreachv1.AcceptClockRequest) (*sunreachv1.AcceptClockResponse, error) {
+	expected, wall := time.UnixMicro(request.GetCurrentTime()).UTC(), time.Now().UTC()
+	if wall.Sub(expected).Abs() > maxAcceptedClockOffset {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "the node's clock reads %s, over %v from current_time=%s; correct the wrong clock first",
+			wall.Format(time.RFC3339), maxAcceptedClockOffset, expected.Format(time.RFC3339))
+	}
+	return &sunreachv1.AcceptClockResponse{}, a.backend.AcceptClock(ctx)
 }
 
 func (a *adminService) parseShard(value uint32) (topology.ShardID, error) {

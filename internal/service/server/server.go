@@ -66,6 +66,8 @@ type Backend interface {
 	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error)
 	UpdateWorld(world *topology.World) error
 	OverrideQuarantine(ctx context.Context, id topology.ShardID) error
+	// AcceptClock confirms the node's wall clock.
+	AcceptClock(ctx context.Context) error
 }
 
 // Config is the configuration of a Server.

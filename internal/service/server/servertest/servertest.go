@@ -227,6 +227,9 @@ func (n *Node) UpdateWorld(world *topology.World) error {
 // GetCatalog returns the default catalog.
 func (*Node) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }
 
+// AcceptClock does nothing.
+func (*Node) AcceptClock(context.Context) error { return nil }
+
 // OverrideQuarantine does nothing.
 func (*Node) OverrideQuarantine(context.Context, topology.ShardID) error { return nil }
 

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+)
+
+// GetCellTime returns the time of the node's cell, which one machine's wrong
+// clock does not change. Compare it, not time.Now, with anything another machine has dated.
+func (n *Node) GetCellTime() time.Time {
+	return hlc.Timestamp(n.loop.cellTimeBase.Load()).Add(time.Since(n.loop.createdAt)).Time()
+}
+
+// AcceptClock confirms the node's wall clock.
+func (n *Node) AcceptClock(ctx context.Context) error {
+	return n.loop.execute(ctx, n.loop.engine.AcceptClock)
+}
