@@ -20,7 +20,8 @@ The options below were compared by reasoning about schedules; only the chosen on
 **Mistakes on the way.** The first hybrid clock remembered the highest cell time that it had seen. A restarted node's first reading is its own
 wall clock, before it has heard a peer, so one wrong clock would have moved the world's timestamps for good. It now remembers only
 timestamps of log entries. Holding steps alone was defeated by a rolling restart, since a new process has nothing to continue
-from; it now adopts its cell's time.
+from; it now adopts its cell's time. With timestamps spread only by messages, an idle region fell behind a fast one and never reached an
+audit's cut; pings now carry them.
 
 **Left.** A cell that starts with a wrong date closes its own listings by it. Its timestamps reach every region, and take twice the
-error to wear off. A region that has exchanged no message since then is behind the cut of a backup until it has.
+error to wear off.

@@ -24,3 +24,6 @@ func (c *HybridClock) Observe(timestamp Timestamp) { c.observed = max(c.observed
 
 // Now returns the time as of the last Advance or Observe.
 func (c *HybridClock) Now() Timestamp { return max(c.observed, c.cellTime) }
+
+// GetObserved returns the part of Now that other nodes may observe in turn.
+func (c *HybridClock) GetObserved() Timestamp { return c.observed }

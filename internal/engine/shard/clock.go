@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"encoding/binary"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 const (
@@ -33,6 +36,20 @@ func (e *Engine) observeReplicaTimestamps() {
 		timestamp := hlc.Timestamp(replica.appliedTimestamp.Load())
 		e.hybridClock.Observe(timestamp)
 		e.host.GetSteadyClock().Corroborate(timestamp)
+	}
+}
+
+// appendTimestamp tells another cell how far the logs have got. A cut needs
+// every shard to pass one timestamp, also one that no message reaches.
+func (e *Engine) appendTimestamp(to *peer) {
+	if to.cell != e.cell && e.world.GetClusterVersion() >= format.Version2 {
+		to.live = binary.AppendUvarint(append(to.live, byte(recordTimestamp)), uint64(e.hybridClock.GetObserved()))
+	}
+}
+
+func (e *Engine) receiveTimestamp(decoder *wire.Decoder) {
+	if timestamp := hlc.Timestamp(decoder.ReadUvarint()); decoder.Err() == nil {
+		e.hybridClock.Observe(timestamp)
 	}
 }
 

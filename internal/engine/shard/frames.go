@@ -33,6 +33,8 @@ const (
 	recordLeader
 	recordPing
 	recordWorld
+	// recordTimestamp is sent from format.Version2.
+	recordTimestamp
 )
 
 // peer is another node of the world.
@@ -162,6 +164,8 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 		e.receivePing(from, decoder)
 	case recordWorld:
 		e.receiveWorld(decoder)
+	case recordTimestamp:
+		e.receiveTimestamp(decoder)
 	default:
 		decoder.Fail()
 	}

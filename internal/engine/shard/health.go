@@ -25,6 +25,7 @@ func (e *Engine) checkHealth() {
 	e.health.Tick(e.now, func(node topology.NodeID, ping relay.Ping) {
 		e.scheduleFrame(e.peers[node], e.now)
 		e.appendPing(e.peers[node], ping)
+		e.appendTimestamp(e.peers[node])
 	})
 	e.unreachable = e.health.GetUnreachableRegions(e.now)
 	e.updateGateways()

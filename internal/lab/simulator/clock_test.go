@@ -143,10 +143,7 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 		if lead := s.getClock(s.sender).Timestamp.Sub(s.getWallTime()); lead < 2*time.Second {
 			s.failRun("timestamps lead by %v, so the fast region had no effect", lead)
 		}
-		s.requireBid(s.receiver, listingID, 20)
-		s.restartWithClocks(s.machines[6:], 0)
-		s.runFor(10 * time.Second)
-		s.requireGold(s.receiver, 1000-20-20)
+		s.requireWrite(s.sender, "cancel_listing{listing_id:%d}", listingID)
 	}))
 }
 
