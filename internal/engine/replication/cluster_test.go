@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -96,6 +97,9 @@ func newCluster(t testing.TB, seed uint64, shardCount int, cellSizes ...int) *cl
 	}
 	if seed%2 == 1 {
 		c.tuning.BackgroundApplyBytes = 1
+	}
+	if seed%3 != 0 {
+		c.world.ClusterVersion = format.Latest
 	}
 	c.shards = c.world.Regions.ListShards()
 	for _, shard := range c.shards {

@@ -70,7 +70,8 @@ type configuration struct {
 	position position
 	// worldVersion is the newest topology that a leader has acted on.
 	worldVersion uint64
-	// outgoing holds the previous voters during joint consensus.
+	// outgoing holds the previous voters during joint consensus. From
+	// format.Version2 on, those that are leaving are also in learners.
 	voters, outgoing, learners []replicaID
 }
 
@@ -83,12 +84,15 @@ func convertIDs[To, From ~uint64](ids []From) []To {
 }
 
 func (c configuration) toRaft() *raftpb.ConfState {
-	return &raftpb.ConfState{
-		Voters:         convertIDs[uint64](c.voters),
-		VotersOutgoing: convertIDs[uint64](c.outgoing),
-		Learners:       convertIDs[uint64](c.learners),
-		AutoLeave:      new(false),
+	state := &raftpb.ConfState{Voters: convertIDs[uint64](c.voters), VotersOutgoing: convertIDs[uint64](c.outgoing), AutoLeave: new(false)}
+	for _, learner := range c.learners {
+		if c.isVoter(learner) {
+			state.LearnersNext = append(state.LearnersNext, uint64(learner))
+		} else {
+			state.Learners = append(state.Learners, uint64(learner))
+		}
 	}
+	return state
 }
 
 func (c configuration) isJoint() bool { return len(c.outgoing) > 0 }

@@ -80,9 +80,10 @@ type group struct {
 
 	quarantine quarantine
 	// reports holds each node's latest answer to this replica's probes.
-	reports          map[topology.NodeID]*report
-	nextProbeAt      time.Duration
-	snapshotReceiver *snapshotReceiver
+	reports map[topology.NodeID]*report
+	// lastProbedAt is the sentAt of the latest probe.
+	lastProbedAt, nextProbeAt time.Duration
+	snapshotReceiver          *snapshotReceiver
 }
 
 // newGroup creates a replica whose log holds entries, which follow start.
@@ -132,6 +133,7 @@ func (g *group) isEmpty() bool { return g.data.generation == 0 }
 func (g *group) isPlacedHere() bool { return slices.Contains(g.placement, g.host.config.Node) }
 
 // isCaughtUp reports whether the machine is at most a few lagIntervals behind.
+// That is an estimate, on which no safety rule may rely.
 func (g *group) isCaughtUp() bool {
 	return g.data.machine != nil && !g.isBelowFloor() && g.data.applied.index >= g.laggedCommit
 }
@@ -143,6 +145,7 @@ func (g *group) tick() {
 		g.laggedCommit, g.recentCommit = g.recentCommit, max(g.commit, g.leaderCommit)
 	}
 	g.processReady()
+	g.checkRecovery()
 	if g.leadership != nil {
 		g.tickLeadership()
 	}

@@ -84,11 +84,13 @@ type logPin struct{ segment, lastIndex uint64 }
 type logUsage struct {
 	// stateSegment holds the latest durableState. It is zero before the first write.
 	stateSegment uint64
-	pins         []logPin
+	// commit is that of the latest durableState.
+	commit uint64
+	pins   []logPin
 }
 
 func (u *logUsage) addRecord(record *logRecord, segment uint64) {
-	u.stateSegment = segment
+	u.stateSegment, u.commit = segment, record.commit
 	if record.isReset {
 		u.pins = nil
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -27,8 +28,9 @@ func (g *group) isSettled() bool {
 }
 
 // reconcileMembership takes one step from the configuration towards the
-// placement. New replicas catch up as learners. Voters change only through
-// joint consensus, which quarantine relies on: see hasSufficientReports.
+// placement. Quarantine relies on its order: a voter joins and leaves as a
+// learner, voters change only through joint consensus, and each step is settled
+// before the next.
 func (g *group) reconcileMembership() {
 	current := g.data.configuration
 	switch {
@@ -115,9 +117,15 @@ func (g *group) listVoterChanges() []*raftpb.ConfChangeSingle {
 			changes = append(changes, newChange(raftpb.ConfChangeAddNode, voter))
 		}
 	}
+	// A voter that has yet to apply its removal can still campaign and lead. As a
+	// learner, it remains among the members that a restarted replica asks.
+	removal := raftpb.ConfChangeAddLearnerNode
+	if g.host.world.GetClusterVersion() < format.Version2 {
+		removal = raftpb.ConfChangeRemoveNode
+	}
 	for _, voter := range current.voters {
 		if !slices.Contains(voters, voter) {
-			changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, voter))
+			changes = append(changes, newChange(removal, voter))
 		}
 	}
 	if !isMajority(voters, g.isResponsive) {
@@ -150,7 +158,7 @@ func (g *group) applyMembershipChange(entry *raftpb.Entry) {
 		worldVersion: worldVersion,
 		voters:       convertIDs[replicaID](state.GetVoters()),
 		outgoing:     convertIDs[replicaID](state.GetVotersOutgoing()),
-		learners:     convertIDs[replicaID](state.GetLearners()),
+		learners:     convertIDs[replicaID](slices.Concat(state.GetLearners(), state.GetLearnersNext())),
 	}
 	g.data.configuration = current
 	if g.leadership != nil {

@@ -1,9 +1,11 @@
 package replication_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -70,6 +72,28 @@ func TestCellGrowsToFiveAndShrinks(t *testing.T) {
 	c.requireSmoothChange()
 	c.changeWorld(func(world *topology.World) { world.Cells[0].Nodes = world.Cells[0].Nodes[2:] })
 	c.requireSmoothChange()
+}
+
+// Version 1 cannot store a voter that is about to become a learner.
+func TestVotersLeaveAsLearnersFromVersion2(t *testing.T) {
+	t.Parallel()
+	for version, isExpected := range map[format.Version]bool{format.Version1: false, format.Version2: true} {
+		c := newCluster(t, 1, 1, 3, 3)
+		c.changeWorld(func(world *topology.World) { world.ClusterVersion = version })
+		c.moveShard(c.shards[0], 1)
+		hasDemoted := false
+		c.waitUntil("the shard has moved", func() bool {
+			if leader := c.findLeader(c.shards[0]); leader != nil {
+				status := leader.getReplicaStatus()
+				hasDemoted = hasDemoted || slices.Equal(status.Learners, []topology.NodeID{1, 2, 3}) && len(status.Voters) == 3
+				return leader.id > 3 && status.IsPlaced
+			}
+			return false
+		})
+		if hasDemoted != isExpected {
+			c.failf("in cluster version=%d, has_demoted=%v; expected %v", version, hasDemoted, isExpected)
+		}
+	}
 }
 
 func TestLeaderWithOldTopologyDoesNotUndoMove(t *testing.T) {

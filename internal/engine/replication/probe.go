@@ -14,7 +14,8 @@ const probeInterval = 100 * time.Millisecond
 // for new replicas and the deletion of removed ones all use the answer.
 type probe struct {
 	shard topology.ShardID
-	// sender is the replica that asks, and sentAt its Host's time.
+	// sender is the replica that asks. sentAt is its Host's time, raised if
+	// necessary so that it orders the replica's probes strictly.
 	sender replicaID
 	sentAt time.Duration
 }
@@ -103,6 +104,9 @@ func (r *report) deliver(host *Host, from *peer) {
 	if previous == nil {
 		g.checkAcknowledgements(r)
 	}
+	if (previous == nil || previous.isLeader) && !r.isLeader {
+		g.repeatReports()
+	}
 	if g.learnConfiguration(r); !g.isRemoved {
 		g.evaluateReports()
 	}
@@ -129,7 +133,8 @@ func (g *group) probePeers() {
 
 func (g *group) probeNode(node topology.NodeID) {
 	if node != g.host.config.Node {
-		g.host.getPeer(node).send(&probe{shard: g.shard, sender: g.replica, sentAt: g.host.now})
+		g.lastProbedAt = max(g.host.now, g.lastProbedAt+1)
+		g.host.getPeer(node).send(&probe{shard: g.shard, sender: g.replica, sentAt: g.lastProbedAt})
 	}
 }
 

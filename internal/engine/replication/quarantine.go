@@ -10,23 +10,19 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// stragglerDelay is how long a replica waits for all voters before it accepts
-// the reports of just enough of them. A silent voter may be a leader or
-// candidate that still counts what this replica has forgotten; the delay
-// exceeds quorumTimeout, so that it has finished or given up by then.
-const stragglerDelay = time.Second
-
 // quarantine protects a group from a replica that restarted with an old copy
 // of its disk. The replica cannot detect that, so every start assumes it. The
-// protocol tolerates one old or lost disk per group at a time.
+// protocol tolerates one old or lost disk per group, until hasRecovered is set.
 //
 // While the quarantine is active the replica exchanges no Raft messages. It
-// ends when enough peers have reported to include a member of every quorum
-// that the replica may have been part of. Their reports bound what it may have
-// forgotten: votes by term, and acknowledged entries by floor.
+// ends when every other member has reported: however long one has been silent,
+// it may be a leader or candidate that counts on this replica's earlier run.
+// The reports bound what the replica may have forgotten: votes by term, and
+// acknowledged entries by floor. internal/lab/recoverymodel checks these rules.
 type quarantine struct {
-	isActive  bool
-	startedAt time.Duration
+	isActive bool
+	// minProbedAt is the least probedAt of a report that counts: see repeatReports.
+	minProbedAt time.Duration
 	// term is the last one in which the replica may have voted or acknowledged.
 	term uint64
 	// floor is the end of the longest reported log. Until its own log reaches
@@ -34,9 +30,10 @@ type quarantine struct {
 	floor position
 	// minimumTerm deposes a leader that counts on entries that were forgotten.
 	minimumTerm uint64
+	// hasRecovered means that the group no longer depends on anything that this
+	// node's disk may have lost before this run.
+	hasRecovered bool
 }
-
-func (q *quarantine) begin(now time.Duration) { q.isActive, q.startedAt = true, now }
 
 func (g *group) isBelowFloor() bool { return g.last.isBefore(g.quarantine.floor) }
 
@@ -58,7 +55,8 @@ func (g *group) admitMessage(message *raftpb.Message) bool {
 }
 
 // admitLeader reports whether the replica may follow node in term. A leader
-// from before the restart must first pass checkAcknowledgements.
+// from before the restart must first pass checkAcknowledgements, also if the
+// quarantine ended without its report.
 func (g *group) admitLeader(node topology.NodeID, term uint64) bool {
 	if term > g.quarantine.term || g.reports[node] != nil {
 		return !g.quarantine.isActive
@@ -85,42 +83,59 @@ func (g *group) checkAcknowledgements(report *report) {
 	}
 }
 
+// repeatReports discounts the reports so far, because a node that may have led
+// has reported that it does not. It may have committed an entry with a forgotten
+// acknowledgement after the others reported, and have lost its own unsynced copy.
+func (g *group) repeatReports() { g.quarantine.minProbedAt = g.lastProbedAt + 1 }
+
 // evaluateReports ends the quarantine, or lowers the floor: the entries that
 // set it may have been lost before they were durable anywhere.
 func (g *group) evaluateReports() {
-	if !g.quarantine.isActive && !g.isBelowFloor() || !g.hasSufficientReports() {
+	if !g.quarantine.isActive && !g.isBelowFloor() || !g.hasHeardFromGroup() {
 		return
 	}
-	if g.quarantine.isActive {
-		g.endQuarantine()
-	} else if floor := g.getReportedFloor(); floor.isBefore(g.quarantine.floor) {
-		g.quarantine.floor = floor
+	if !slices.ContainsFunc(g.listRequiredNodes(), g.isReportOutdated) {
+		if g.quarantine.isActive {
+			g.endQuarantine()
+		} else if floor := g.getReportedFloor(); floor.isBefore(g.quarantine.floor) {
+			g.quarantine.floor = floor
+		}
+	} else if g.lastProbedAt < g.quarantine.minProbedAt {
+		g.nextProbeAt = 0
+		g.probePeers()
 	}
 }
 
-// hasSufficientReports judges by the newest known configuration. That covers
-// the adjacent ones too, because of any two adjacent voter sets one is joint.
-func (g *group) hasSufficientReports() bool {
+// hasHeardFromGroup judges by the newest known configuration. The next one may
+// be committed too, but has no other voters: a voter joins as a learner.
+func (g *group) hasHeardFromGroup() bool {
 	newest := g.getNewestConfiguration()
-	if g.hasUnappliedChange() || !newest.isMember(g.replica) {
-		return false
-	}
-	if len(g.listSilentVoters(newest)) == 0 {
-		return g.isStateLossCredible(newest)
-	}
-	isUnheard := func(replica replicaID) bool {
-		report := g.reports[replica.getNode()]
-		return replica == g.replica || report == nil || report.probedAt < g.quarantine.startedAt+stragglerDelay
-	}
-	return !isMajority(newest.voters, isUnheard) && !isMajority(newest.outgoing, isUnheard) && g.isStateLossCredible(newest)
+	return !g.hasUnappliedChange() && newest.isMember(g.replica) &&
+		!slices.ContainsFunc(g.listRequiredNodes(), g.isSilent) && g.isStateLossCredible(newest)
 }
 
-func (g *group) listSilentVoters(newest configuration) []topology.NodeID {
-	return slices.DeleteFunc(listNodes(newest.voters, newest.outgoing), g.hasHeardFrom)
+// listRequiredNodes returns the nodes whose reports the replica needs. A learner
+// may be a voter in the next configuration, or still act as one of the previous
+// configuration. Only a settled leader of the latest term rules out both.
+func (g *group) listRequiredNodes() []topology.NodeID {
+	newest, latestTerm := g.getNewestConfiguration(), g.getReportedTerm()
+	for _, report := range g.reports {
+		if report.isSettled && report.term == latestTerm && report.configuration.position == newest.position {
+			return listNodes(newest.voters, newest.outgoing)
+		}
+	}
+	return listNodes(newest.listMembers())
 }
 
-func (g *group) hasHeardFrom(node topology.NodeID) bool {
-	return node == g.host.config.Node || g.reports[node] != nil
+func (g *group) hasHeardFrom(node topology.NodeID) bool { return !g.isSilent(node) }
+
+func (g *group) isSilent(node topology.NodeID) bool {
+	return node != g.host.config.Node && g.reports[node] == nil
+}
+
+func (g *group) isReportOutdated(node topology.NodeID) bool {
+	report := g.reports[node]
+	return report != nil && report.probedAt < g.quarantine.minProbedAt
 }
 
 // isStateLossCredible guards the rule that a voter that reports state_lost
@@ -137,22 +152,31 @@ func (g *group) isStateLossCredible(newest configuration) bool {
 	return true
 }
 
+// getReportedFloor ignores a learner's log unless it leads: it may be the only
+// copy of an entry, and then no voter could ever reach the floor.
 func (g *group) getReportedFloor() position {
 	var floor position
 	newest := g.getNewestConfiguration()
 	for _, report := range g.reports {
-		if newest.isVoter(report.replica) && floor.isBefore(report.last) {
+		if (report.isLeader || newest.isVoter(report.replica)) && floor.isBefore(report.last) {
 			floor = report.last
 		}
 	}
 	return floor
 }
 
+func (g *group) getReportedTerm() uint64 {
+	term := g.term
+	for _, report := range g.reports {
+		term = max(term, report.term)
+	}
+	return term
+}
+
 func (g *group) endQuarantine() {
 	state, hasLeader := &g.quarantine, false
-	state.isActive, state.term, state.floor = false, g.term, g.getReportedFloor()
+	state.isActive, state.term, state.floor = false, g.getReportedTerm(), g.getReportedFloor()
 	for _, report := range g.reports {
-		state.term = max(state.term, report.term)
 		hasLeader = hasLeader || report.isLeader
 	}
 	g.raiseTerm(max(state.term, state.minimumTerm))
@@ -165,13 +189,29 @@ func (g *group) endQuarantine() {
 	g.logger.Debug("left quarantine", "term", g.term, "floor_index", state.floor.index)
 }
 
+// checkRecovery sets hasRecovered. An applied entry is committed and stored, and
+// one of the current term follows all that the replica may have forgotten. If the
+// replica replaces a lost one, the disk must also record that the replacement is
+// complete: until then every quorum needs a majority of the previous voters.
+func (g *group) checkRecovery() {
+	current := g.data.configuration
+	isJoining := !current.isVoter(g.replica) || current.isJoint() && !slices.Contains(current.outgoing, g.replica)
+	isStored := g.pendingResetCount == 0 && max(g.logUsage.commit, g.data.durableIndex) >= current.position.index
+	if g.leader != 0 && g.data.applied.term == g.term && !g.isBelowFloor() && !isJoining && isStored {
+		g.quarantine.hasRecovered = true
+	}
+}
+
 // listAwaitedNodes returns the nodes whose absence keeps the replica from
 // voting or campaigning.
 func (g *group) listAwaitedNodes() []topology.NodeID {
 	newest := g.getNewestConfiguration()
 	if g.quarantine.isActive {
-		if silent := g.listSilentVoters(newest); len(silent) > 0 {
+		if silent := slices.DeleteFunc(g.listRequiredNodes(), g.hasHeardFrom); len(silent) > 0 {
 			return silent
+		}
+		if g.hasHeardFromGroup() {
+			return slices.DeleteFunc(g.listRequiredNodes(), func(node topology.NodeID) bool { return !g.isReportOutdated(node) })
 		}
 		return slices.DeleteFunc(slices.Clone(g.placement), g.hasHeardFrom)
 	}

@@ -138,7 +138,9 @@ func TestOverrideUnblocksRestartedReplica(t *testing.T) {
 	}
 }
 
-func TestCellOfFiveRestartsWithOneNodeDown(t *testing.T) {
+// The silent node may be a leader or candidate that counts on what a restarted
+// replica has forgotten, however long it has been silent.
+func TestCellOfFiveAwaitsFifthNodeAfterPowerLoss(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 5)
 	for _, n := range c.nodes {
@@ -147,26 +149,77 @@ func TestCellOfFiveRestartsWithOneNodeDown(t *testing.T) {
 	for _, n := range c.nodes[1:] {
 		n.start()
 	}
+	c.requireNoLeaderFor(10 * time.Second)
+	if status := c.getNode(2).getReplicaStatus(); !status.IsBlocked || !slices.Equal(status.WaitingFor, []topology.NodeID{1}) {
+		c.failf("expected node=2 to report that it waits for node=1")
+	}
+	c.getNode(1).start()
+	c.waitUntilHealthy()
+}
+
+func TestCellOfFiveServesWithOneNodeDownAndOneRestarted(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 5)
+	c.getNode(1).kill()
+	c.getNode(2).kill()
+	c.getNode(2).start()
+	c.runFor(time.Second)
 	c.waitUntilWritable()
 }
 
-// The replica leaves quarantine without the leader's report, so the leader has
-// not yet been checked against the old disk when its heartbeats arrive.
-func TestOldDiskInCellOfFiveMeetsLeaderLater(t *testing.T) {
+// The cluster's comparison of the replicas fails if the leader commits.
+func TestPausedLeaderCannotCommitWithForgottenAcknowledgement(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 5)
-	damaged := c.getNode(2)
+	leader, damaged, fifth := c.getNode(1), c.getNode(2), c.getNode(5)
 	oldDisk := damaged.disk.copySynced()
-	c.runFor(time.Second)
-	c.cutBothWays(c.getNode(1), damaged)
+	c.isolate(fifth)
+	c.cutBothWays(leader, c.getNode(3))
+	c.cutBothWays(leader, c.getNode(4))
+	c.runFor(3 * loadInterval)
+	leader.pausedUntil = c.now + 5*time.Second
+	c.isolate(leader)
 	damaged.kill()
 	damaged.disk = oldDisk
 	damaged.start()
-	c.waitUntil("the quarantine ends", func() bool { return damaged.getReplicaStatus().State != replication.StateQuarantined })
-	c.runFor(time.Second)
-	delete(c.cutLinks, link{1, damaged.id})
-	c.runFor(time.Second)
+	// The fifth node reports, but never learns of a later term.
+	delete(c.cutLinks, link{damaged.id, fifth.id})
+	delete(c.cutLinks, link{fifth.id, damaged.id})
+	for c.now < leader.pausedUntil && damaged.getReplicaStatus().State == replication.StateQuarantined {
+		c.runFor(100 * time.Microsecond)
+	}
+	c.isolate(fifth)
+	delete(c.cutLinks, link{leader.id, fifth.id})
+	delete(c.cutLinks, link{fifth.id, leader.id})
+	c.runFor(6 * time.Second)
 	clear(c.cutLinks)
+	c.waitUntilHealthy()
+}
+
+// A second disk fault may follow as soon as the first node is ready. The group
+// must then still have a majority in each half of a joint configuration, also
+// after a power loss has discarded the commit indexes that were not stored.
+func TestSecondDiskLossAtMomentOfReadiness(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	first, second := c.getNode(2), c.getNode(3)
+	c.isIdle, c.diskLatency = true, 50*time.Millisecond
+	first.kill()
+	first.disk = newDisk()
+	first.start()
+	for deadline := c.now + 30*time.Second; !first.getReplicaStatus().IsReady; c.runFor(100 * time.Microsecond) {
+		if c.now > deadline {
+			c.failf("node=%d did not become ready", first.id)
+		}
+	}
+	for _, n := range c.nodes {
+		n.cutPower()
+	}
+	second.disk = newDisk()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.isIdle = false
 	c.waitUntilHealthy()
 }
 

@@ -124,7 +124,7 @@ func (h *Host) recoverGroup(log *recoveredLog) error {
 	}
 	group := newGroup(h, state, data, start, entries)
 	group.logUsage, group.mustResetLog = log.usage, mustResetLog
-	group.quarantine.begin(h.now)
+	group.quarantine.isActive = true
 	h.addGroup(group)
 	return nil
 }

@@ -61,11 +61,14 @@ type ReplicaStatus struct {
 	Shard   topology.ShardID
 	Replica uint64
 	State   ReplicaState
-	// IsReady means that the replica is a caught-up voter with a leader, so
-	// that another node of the cell may be stopped.
+	// IsReady means that the replica is a caught-up voter with a leader, so that
+	// another node of the cell may be stopped, or lose its disk.
 	IsReady bool
 	// IsPlaced means that the membership equals the world's placement.
 	IsPlaced bool
+	// IsChangingMembership means that this replica leads, and that Voters may be
+	// about to change, or that a quorum may not have stored their last change.
+	IsChangingMembership bool
 	// IsBlocked means that safety has kept the replica from voting for several
 	// seconds, and will until WaitingFor return or OverrideQuarantine is called.
 	IsBlocked  bool
@@ -136,9 +139,10 @@ func (g *group) getStatus() ReplicaStatus {
 		Voters:          listNodes(configuration.voters, configuration.outgoing),
 		Learners:        listNodes(configuration.learners),
 	}
-	status.IsReady = status.State == StateLeader || status.State == StateFollower
+	status.IsReady = g.quarantine.hasRecovered && (status.State == StateLeader || status.State == StateFollower)
 	status.IsBlocked = len(status.WaitingFor) > 0 && g.host.now-g.leaderContactAt >= blockedDelay
 	if g.leadership != nil {
+		status.IsChangingMembership = !g.isSettled() || g.lastChangeIndex > g.data.applied.index
 		for _, follower := range g.leadership.followers {
 			status.Followers = append(status.Followers, FollowerStatus{
 				Node:                follower.replica.getNode(),
@@ -165,6 +169,8 @@ func (g *group) getState() ReplicaState {
 		return StateCatchingUp
 	case g.leader == 0:
 		return StateLeaderless
+	case !g.quarantine.hasRecovered:
+		return StateCatchingUp
 	default:
 		return StateFollower
 	}

@@ -16,13 +16,15 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
-// scriptedNode is node 1 of three, with the test in the role of its peers. It
+// scriptedNode is node 1 of a cell, with the test in the role of its peers. It
 // covers the interleavings that are too narrow for random faults to hit.
 type scriptedNode struct {
 	t     *testing.T
 	host  *Host
 	tasks []func()
 	sent  []raftpb.MessageType
+	// probes has the latest unanswered probe to each peer.
+	probes map[topology.NodeID]*probe
 }
 
 type idleMachine struct{ Machine }
@@ -36,20 +38,33 @@ func (n *scriptedNode) Run(_ executor.Queue, work, done func()) {
 
 func (n *scriptedNode) RunParallel(int, func(int)) { n.t.Fatal("one shard needs no parallel apply") }
 
-func (n *scriptedNode) recordFrame(_ topology.NodeID, _ bool, frame []byte) {
+func (n *scriptedNode) recordFrame(to topology.NodeID, _ bool, frame []byte) {
 	_, messages, err := decodeFrame(frame)
 	mustSucceed(err)
 	for _, sent := range messages {
-		if raft, isRaft := sent.(raftMessage); isRaft {
-			n.sent = append(n.sent, raft.GetType())
+		switch sent := sent.(type) {
+		case raftMessage:
+			n.sent = append(n.sent, sent.GetType())
+		case *probe:
+			n.probes[to] = sent
 		}
 	}
 }
 
-// newScriptedNode returns a node whose quarantine has ended with reportedTerm.
-// Each peer's incarnation equals its ID.
+// newScriptedNode returns node 1 of three, whose quarantine has ended with reportedTerm.
 func newScriptedNode(t *testing.T, reportedTerm uint64) *scriptedNode {
-	world := &topology.World{Cells: []topology.Cell{{Shards: []topology.ShardID{0}, Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}}}}
+	n := newQuarantinedNode(t, 3)
+	n.answerProbesFor(tickInterval, report{term: reportedTerm, last: position{1, 1}}, 2, 3)
+	return n
+}
+
+// newQuarantinedNode returns a restarted node that has a session with each of
+// nodes 2 to 5. A peer's incarnation and replica ID equal its node ID.
+func newQuarantinedNode(t *testing.T, voterCount topology.NodeID) *scriptedNode {
+	world := &topology.World{Cells: []topology.Cell{{Shards: []topology.ShardID{0}}}}
+	for node := range voterCount {
+		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: node + 1})
+	}
 	fileSystem, store := vfs.NewMem(), memory.NewStore()
 	openLog := func() *wal.Log {
 		log, err := wal.Open(fileSystem, "log", wal.Options{SegmentSizeBytes: 4096})
@@ -57,7 +72,7 @@ func newScriptedNode(t *testing.T, reportedTerm uint64) *scriptedNode {
 		return log
 	}
 	mustSucceed(Bootstrap(openLog(), store, 1, world, func(topology.ShardID, func(*kv.Batch) error) (uint64, error) { return 0, nil }))
-	n := &scriptedNode{t: t}
+	n := &scriptedNode{t: t, probes: map[topology.NodeID]*probe{}}
 	var err error
 	n.host, err = NewHost(Config{
 		Node: 1, World: world, Log: openLog(), Store: store, Executor: n, Random: rand.New(rand.NewPCG(1, 1)), Send: n.recordFrame,
@@ -65,11 +80,36 @@ func newScriptedNode(t *testing.T, reportedTerm uint64) *scriptedNode {
 		OnMachine:   func(topology.ShardID, Machine) {},
 	})
 	mustSucceed(err)
-	for _, node := range []topology.NodeID{2, 3} {
-		n.deliver(node, uint64(node), n.host.getPeer(node).challenge, &report{recipient: 1, replica: replicaID(node), term: reportedTerm, last: position{1, 1}})
+	for node := topology.NodeID(2); node <= 5; node++ {
+		n.deliver(node, uint64(node), n.host.getPeer(node).challenge)
 	}
 	n.finishTasks()
 	return n
+}
+
+// answerProbe reports whether node had a probe to answer.
+func (n *scriptedNode) answerProbe(node topology.NodeID, answer report) bool {
+	received := n.probes[node]
+	if received != nil {
+		delete(n.probes, node)
+		answer.recipient, answer.probedAt, answer.replica = received.sender, received.sentAt, replicaID(node)
+		n.deliver(node, uint64(node), 0, &answer)
+	}
+	return received != nil
+}
+
+// answerProbesFor advances the time by duration, during which only nodes answer.
+func (n *scriptedNode) answerProbesFor(duration time.Duration, answer report, nodes ...topology.NodeID) {
+	for end := n.host.monotonic + duration; n.host.monotonic < end; n.finishTasks() {
+		n.advanceTime(tickInterval)
+		for slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return n.answerProbe(node, answer) }) {
+		}
+	}
+}
+
+func (n *scriptedNode) advanceTime(step time.Duration) {
+	n.host.Advance(n.host.monotonic+step, 1)
+	n.host.Flush()
 }
 
 func (n *scriptedNode) finishTasks() {
@@ -100,7 +140,7 @@ func (n *scriptedNode) requireSent(messageType raftpb.MessageType, isExpected bo
 
 func TestVoteRequestWaitsForDurableTerm(t *testing.T) {
 	n := newScriptedNode(t, 1)
-	n.host.Advance(time.Millisecond, 1)
+	n.advanceTime(time.Millisecond)
 	n.deliver(2, 2, 0, newMessageFromNode2(raftpb.MsgPreVoteResp, 2))
 	n.requireSent(raftpb.MsgVote, false, "before the log write")
 	n.finishTasks()
@@ -135,7 +175,7 @@ func TestReportCommitsMembershipChange(t *testing.T) {
 	n.deliver(2, 2, 0, appended)
 	n.finishTasks()
 	n.host.OnConnectionReset(2)
-	n.deliver(3, 3, 0, &report{recipient: 1, replica: 3, configuration: configuration{position: position{2, 2}, voters: []replicaID{1, 2, 3}}})
+	n.deliver(3, 3, 0, &report{recipient: 1, replica: 3, probedAt: n.host.now + time.Second, configuration: configuration{position: position{2, 2}, voters: []replicaID{1, 2, 3}}})
 	if status := n.host.GetGroupStatus(0); status.AppliedIndex != 2 || status.Leader != 0 {
 		t.Errorf("the status is %+v; expected index 2 to be applied, and no leader", status)
 	}
