@@ -192,7 +192,18 @@ func (c *cluster) runFor(duration time.Duration) {
 
 func (c *cluster) waitUntil(description string, isSatisfied func() bool) {
 	c.t.Helper()
-	for deadline := c.now + 30*time.Second; !isSatisfied(); c.runFor(loadInterval) {
+	c.repeatUntil(func() { c.runFor(loadInterval) }, description, isSatisfied)
+}
+
+// stepUntil is waitUntil that stops at the very event that satisfies the condition.
+func (c *cluster) stepUntil(description string, isSatisfied func() bool) {
+	c.t.Helper()
+	c.repeatUntil(func() { c.runFor(c.events[0].at - c.now) }, description, isSatisfied)
+}
+
+func (c *cluster) repeatUntil(advance func(), description string, isSatisfied func() bool) {
+	c.t.Helper()
+	for deadline := c.now + 30*time.Second; !isSatisfied(); advance() {
 		if c.now > deadline {
 			c.failf("timed out waiting until %s", description)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
 // requireSmoothChange waits for the placement to be reached, and checks that
@@ -57,6 +58,26 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 	replacement.start()
 	c.requireSmoothChange()
 	c.waitUntilBalanced()
+}
+
+func TestReplacementThatRestartsAsLearnerDoesNotAwaitDeadNode(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	c.getNode(2).kill()
+	replacement := c.addNode()
+	c.changeWorld(func(world *topology.World) { world.Cells[0].Nodes[1].ID = replacement.id })
+	replacement.world = c.world
+	replacement.start()
+	c.stepUntil("the replacement is a learner", func() bool { return replacement.getReplicaStatus().State == replication.StateLearner })
+	c.isolate(replacement)
+	c.runFor(time.Second)
+	replacement.kill()
+	replacement.start()
+	if state := replacement.getReplicaStatus().State; state != replication.StateQuarantined || len(c.getNode(1).getReplicaStatus().Learners) != 1 {
+		c.failf("the replacement has state=%s; expected a quarantined learner", state)
+	}
+	clear(c.cutLinks)
+	c.waitUntilHealthy()
 }
 
 func TestCellGrowsToFiveAndShrinks(t *testing.T) {

@@ -116,15 +116,35 @@ func (g *group) hasHeardFromGroup() bool {
 
 // listRequiredNodes returns the nodes whose reports the replica needs. A learner
 // may be a voter in the next configuration, or still act as one of the previous
-// configuration. Only a settled leader of the latest term rules out both.
+// configuration. Only a settled leader of the latest term rules out both. If this
+// replica is such a learner, nobody counts on it, and it must not wait for the
+// lost voter that it replaces: a quorum suffices to show which term is the latest.
 func (g *group) listRequiredNodes() []topology.NodeID {
-	newest, latestTerm := g.getNewestConfiguration(), g.getReportedTerm()
+	newest := g.getNewestConfiguration()
+	hasReported := func(voter replicaID) bool {
+		report := g.reports[voter.getNode()]
+		return report != nil && report.replica == voter
+	}
+	switch {
+	case !g.hasSettledLeader(newest):
+		return listNodes(newest.listMembers())
+	case !newest.isVoter(g.replica) && newest.hasQuorum(hasReported):
+		return nil
+	default:
+		return listNodes(newest.voters, newest.outgoing)
+	}
+}
+
+// hasSettledLeader reports whether the leader of the latest reported term has
+// reported that newest is settled.
+func (g *group) hasSettledLeader(newest configuration) bool {
+	latestTerm := g.getReportedTerm()
 	for _, report := range g.reports {
 		if report.isSettled && report.term == latestTerm && report.configuration.position == newest.position {
-			return listNodes(newest.voters, newest.outgoing)
+			return true
 		}
 	}
-	return listNodes(newest.listMembers())
+	return false
 }
 
 func (g *group) hasHeardFrom(node topology.NodeID) bool { return !g.isSilent(node) }

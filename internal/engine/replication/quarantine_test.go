@@ -185,9 +185,9 @@ func TestPausedLeaderCannotCommitWithForgottenAcknowledgement(t *testing.T) {
 	// The fifth node reports, but never learns of a later term.
 	delete(c.cutLinks, link{damaged.id, fifth.id})
 	delete(c.cutLinks, link{fifth.id, damaged.id})
-	for c.now < leader.pausedUntil && damaged.getReplicaStatus().State == replication.StateQuarantined {
-		c.runFor(100 * time.Microsecond)
-	}
+	c.stepUntil("the pause or the quarantine ends", func() bool {
+		return c.now >= leader.pausedUntil || damaged.getReplicaStatus().State != replication.StateQuarantined
+	})
 	c.isolate(fifth)
 	delete(c.cutLinks, link{leader.id, fifth.id})
 	delete(c.cutLinks, link{fifth.id, leader.id})
@@ -207,11 +207,7 @@ func TestSecondDiskLossAtMomentOfReadiness(t *testing.T) {
 	first.kill()
 	first.disk = newDisk()
 	first.start()
-	for deadline := c.now + 30*time.Second; !first.getReplicaStatus().IsReady; c.runFor(100 * time.Microsecond) {
-		if c.now > deadline {
-			c.failf("node=%d did not become ready", first.id)
-		}
-	}
+	c.stepUntil("the first node is ready", func() bool { return first.getReplicaStatus().IsReady })
 	for _, n := range c.nodes {
 		n.cutPower()
 	}
