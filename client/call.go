@@ -39,7 +39,8 @@ type Call struct {
 	Read  *sunreachv1.ReadRequest
 	// Session, if set, supplies and collects the consistency token.
 	Session *Session
-	// Timeout and AttemptTimeout, if positive, override those of Options.
+	// Timeout and AttemptTimeout, if positive, override those of Options. A
+	// watch's wait_ms is added to Timeout.
 	Timeout        time.Duration
 	AttemptTimeout time.Duration
 	// MaxAttemptCount, if positive, limits the attempts.
@@ -58,7 +59,8 @@ type Call struct {
 	// Key is the idempotency key of a write: the request's, or a generated one.
 	Key string
 	// WriteResponse is the result of a write. Its outcome is OUTCOME_UNKNOWN or
-	// OUTCOME_PENDING if any attempt's was and none had a final result.
+	// OUTCOME_PENDING if any attempt's was and none had a final result. Its error
+	// then has the code "unknown", or is nil for OUTCOME_PENDING.
 	WriteResponse sunreachv1.WriteResponse
 	// ReadResponse is the result of a read. It is never nil, and is not reused.
 	ReadResponse *sunreachv1.ReadResponse
@@ -72,6 +74,8 @@ type Call struct {
 
 	encoded     []byte
 	isCancelled atomic.Bool
+	// timeoutIncludesWatch is true if a watch's wait_ms does not extend Timeout.
+	timeoutIncludesWatch bool
 	callState
 }
 
@@ -122,8 +126,9 @@ func (c *Client) Submit(call *Call) {
 		key = routing.GetReadKey(call.Read)
 		call.encodeRead()
 		call.appendSessionToken()
-		serverWait = getWatchWait(call.Read)
-		call.deadline += serverWait
+		if serverWait = getWatchWait(call.Read); !call.timeoutIncludesWatch {
+			call.deadline += serverWait
+		}
 	}
 	call.shard, call.hasShard = key.FindShard(table.layout)
 	switch {
@@ -240,6 +245,22 @@ func (call *Call) recordOutcome() {
 		call.uncertainOutcome = outcome
 	default:
 		call.uncertainOutcome = cmp.Or(call.uncertainOutcome, sunreachv1.Outcome_OUTCOME_UNKNOWN)
+	}
+}
+
+// restoreUncertainOutcome replaces the response to a write's last attempt, whose
+// code may deny any effect, if an earlier attempt may have taken effect.
+func (call *Call) restoreUncertainOutcome() {
+	outcome, detail := call.getOutcome()
+	if call.kind != grpccodec.KindWrite || call.uncertainOutcome == sunreachv1.Outcome_OUTCOME_UNSPECIFIED || call.uncertainOutcome == outcome {
+		return
+	}
+	call.WriteResponse = sunreachv1.WriteResponse{Outcome: call.uncertainOutcome}
+	if call.uncertainOutcome == sunreachv1.Outcome_OUTCOME_UNKNOWN {
+		call.WriteResponse.Error = &sunreachv1.Error{
+			Code: codeUnknown, RetryAfterMs: detail.GetRetryAfterMs(),
+			Message: fmt.Sprintf("an earlier attempt may take effect; the last one got %s: %s", detail.GetCode(), detail.GetMessage()),
+		}
 	}
 }
 

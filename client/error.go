@@ -22,10 +22,11 @@ const (
 // Error describes a call that did not end with OUTCOME_OK.
 type Error struct {
 	Outcome sunreachv1.Outcome
-	// Code is stable, such as "insufficient_funds". It is empty for OUTCOME_PENDING.
+	// Code is stable, such as "insufficient_funds". It is empty for OUTCOME_PENDING,
+	// and "unknown" for OUTCOME_UNKNOWN.
 	Code    string
 	Message string
-	// Key is the idempotency key of a write, with which to retry it.
+	// Key is the idempotency key of a write, with which to retry it. It is never empty for a write.
 	Key        string
 	RetryAfter time.Duration
 	// Region is the unreachable region, for "region_unreachable".
@@ -37,8 +38,16 @@ type Error struct {
 func newError(ctx context.Context, outcome sunreachv1.Outcome, detail *sunreachv1.Error, key string) *Error {
 	return &Error{
 		Outcome: outcome, Code: detail.GetCode(), Message: detail.GetMessage(), Key: key,
-		RetryAfter: getRetryAfter(detail), Region: detail.GetRegion(), contextError: ctx.Err(),
+		RetryAfter: getRetryAfter(detail), Region: detail.GetRegion(), contextError: getContextError(ctx),
 	}
+}
+
+// getContextError is ctx.Err, without the delay of the deadline's timer.
+func getContextError(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); ctx.Err() == nil && hasDeadline && time.Until(deadline) <= 0 {
+		return context.DeadlineExceeded
+	}
+	return ctx.Err()
 }
 
 // Error formats the outcome, the code and the message.
@@ -47,6 +56,9 @@ func (e *Error) Error() string {
 	if e.Code == "" {
 		return fmt.Sprintf("outcome=%s: the result of idempotency_key=%q is not yet decided", outcome, e.Key)
 	}
+	if e.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN && e.Key != "" {
+		return fmt.Sprintf("outcome=%s code=%s: %s; retry with idempotency_key=%q", outcome, e.Code, e.Message, e.Key)
+	}
 	return fmt.Sprintf("outcome=%s code=%s: %s", outcome, e.Code, e.Message)
 }
 
@@ -54,7 +66,7 @@ func (e *Error) Error() string {
 func (e *Error) Unwrap() error { return e.contextError }
 
 func newCancellationError() *sunreachv1.Error {
-	return &sunreachv1.Error{Code: codeUnknown, Message: "the context was cancelled before a response arrived"}
+	return &sunreachv1.Error{Code: codeUnknown, Message: "the context ended before a response arrived"}
 }
 
 func getRetryAfter(detail *sunreachv1.Error) time.Duration {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -53,13 +54,18 @@ func (call *Call) appendSessionToken() {
 	call.encoded = grpccodec.AppendMessage(call.encoded, &addition)
 }
 
-// getMergedToken merges a request's own token into the session and returns the
-// result. It returns a malformed token as it is, for the node to reject.
+// getMergedToken returns the merge of the session's token and a request's own,
+// which may be forged and so never enters the session. It returns a malformed
+// token as it is, for the node to reject.
 func (s *Session) getMergedToken(requestToken string) string {
-	if requestToken != "" && s.MergeToken(requestToken) != nil {
+	merged, err := token.Parse(requestToken)
+	if err != nil {
 		return requestToken
 	}
-	return s.GetToken()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	merged.Merge(s.token)
+	return merged.String()
 }
 
 // SearchListings returns one page of open listings. It is at least as recent as

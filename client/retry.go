@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 const (
@@ -159,9 +158,7 @@ func getBackoff(attemptCount int) time.Duration {
 
 // completeCall hands call back to its owner.
 func (c *Client) completeCall(call *Call) {
-	if call.kind == grpccodec.KindWrite && call.uncertainOutcome != sunreachv1.Outcome_OUTCOME_UNSPECIFIED {
-		call.WriteResponse.Outcome = call.uncertainOutcome
-	}
+	call.restoreUncertainOutcome()
 	c.callCount.Add(-1)
 	call.Done(call)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,8 @@ func (s *Session) Write(ctx context.Context, request *sunreachv1.WriteRequest) (
 	if response.GetOutcome() == sunreachv1.Outcome_OUTCOME_OK {
 		return response, nil
 	}
-	return response, newError(ctx, response.GetOutcome(), response.GetError(), call.Key)
+	// A call that was never submitted has no key.
+	return response, newError(ctx, response.GetOutcome(), response.GetError(), cmp.Or(call.Key, request.GetIdempotencyKey(), NewKey()))
 }
 
 // Read executes request. It returns either a response or an *Error.
@@ -69,15 +71,15 @@ func (s *Session) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*s
 	return call.ReadResponse, nil
 }
 
-// runCall submits call and reports whether it completed before ctx was cancelled.
+// runCall submits call unless ctx has ended, and reports whether it completed.
 func (s *Session) runCall(ctx context.Context, call *Call) bool {
-	if errors.Is(ctx.Err(), context.Canceled) {
+	if getContextError(ctx) != nil {
 		return false
 	}
 	done := make(chan struct{})
 	call.Session, call.Done = s, func(*Call) { close(done) }
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		call.Timeout = max(time.Until(deadline), time.Nanosecond)
+		call.Timeout, call.timeoutIncludesWatch = max(time.Until(deadline), time.Nanosecond), true
 	}
 	s.client.Submit(call)
 	select {
