@@ -47,16 +47,21 @@ type commandLine struct {
 	Import  importCommand  `cmd:"" group:"Economy" help:"Import inventories from a CSV file."`
 }
 
-func main() {
+// newSignalContext runs only for a command that takes a context. A signal ends any other command at once.
+func newSignalContext() context.Context {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts an orderly shutdown. A second one ends the process.
 	context.AfterFunc(ctx, stop)
+	return ctx
+}
+
+func main() {
 	command := kong.Parse(&commandLine{},
 		kong.Name("sunreach"),
 		kong.Description("A multi-region game economy: wallets, inventories, an auction house and limited drops."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
 		kong.Vars{"version": version.Get(), "world_directory": defaultWorldDirectory},
-		kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.BindSingletonProvider(newSignalContext))
 	command.FatalIfErrorf(command.Run())
 }

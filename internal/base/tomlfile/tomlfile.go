@@ -3,12 +3,12 @@
 package tomlfile
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -18,12 +18,15 @@ import (
 	"golang.org/x/text/transform"
 )
 
+const maxSizeBytes = 64 << 20
+
 // Decode parses data into target. Keys that data omits keep their values.
 func Decode(data []byte, target any) error {
-	if _, err := DecodeTable(data); err != nil {
+	if err := decodeStrictly(data, target); err != nil {
 		return err
 	}
-	return decodeStrictly(data, target)
+	_, err := DecodeTable(data)
+	return err
 }
 
 // DecodeTable parses data without a schema, and returns its keys in lower case,
@@ -46,7 +49,7 @@ func convertKeysToLowerCase(value any) error {
 			child, lowerCaseKey := value[key], strings.ToLower(key)
 			delete(value, key)
 			if _, exists := value[lowerCaseKey]; exists {
-				return fmt.Errorf("key %q is repeated in another letter case", key)
+				return fmt.Errorf("key %.64q is repeated in another letter case", key)
 			}
 			value[lowerCaseKey], children = child, append(children, child)
 		}
@@ -60,15 +63,20 @@ func convertKeysToLowerCase(value any) error {
 }
 
 func decodeStrictly(data []byte, target any) error {
-	text := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
-	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(target)
-	if unknownKeys, found := errors.AsType[*toml.StrictMissingError](err); found {
-		line, _ := unknownKeys.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknownKeys.Errors[0].Key(), "."))
+	if len(data) > maxSizeBytes {
+		return fmt.Errorf("the document has %d bytes; the limit is %d", len(data), maxSizeBytes)
 	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return err
+	}
+	if err := checkStructure(text, reflect.TypeOf(target)); err != nil {
+		return err
+	}
+	err = toml.Unmarshal(text, target)
 	if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
 		line, column := decodeError.Position()
-		return fmt.Errorf("line %d, column %d: %w\n%s", line, column, err, decodeError.String())
+		return fmt.Errorf("line %d, column %d: %w\n%.2000s", line, column, err, decodeError.String())
 	}
 	return err
 }
