@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -95,6 +96,9 @@ type callState struct {
 	attemptTimeout time.Duration
 	// avoidedNode could not answer the previous attempt.
 	avoidedNode *node
+	// untrustedToken is the request's own token in a shared session. It may be
+	// forged, and the node echoes it, so its elements must not enter the session.
+	untrustedToken *token.Token
 	// hedge is set once an attempt has been superseded.
 	hedge *hedge
 	// holdsRetryToken is true if the attempt retries a refusal from the retry budget.
@@ -196,7 +200,7 @@ func (call *Call) decodeResponse(data []byte) {
 		consistencyToken = call.ReadResponse.GetConsistencyToken()
 	}
 	if err == nil && consistencyToken != "" && call.Session != nil {
-		err = call.Session.MergeToken(consistencyToken)
+		err = call.Session.observeToken(consistencyToken, call.untrustedToken)
 	}
 	if err != nil {
 		call.setFailure(sunreachv1.Outcome_OUTCOME_UNKNOWN, codeUnknown, "decode response: "+err.Error())

@@ -58,7 +58,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
 	client := &Client{options: options, startTime: time.Now(), refreshSignal: make(chan struct{}, 1)}
-	client.defaultSession = client.NewSession()
+	client.defaultSession = &Session{client: client, isShared: true}
 	client.lifetime, client.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	err = client.installRoutes(routes)
 	for class := laneWrite; class < laneCount && err == nil; class++ {

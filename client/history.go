@@ -28,7 +28,7 @@ type ledgerStream = grpc.ServerStreamingClient[sunreachv1.LedgerBatch]
 // the error of ctx or of handle, or an *Error if the request is invalid or no
 // node has served it for Options.Timeout.
 func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEventsRequest, handle LedgerHandler) error {
-	return c.followLedger(ctx, request.GetCursor(), handle,
+	return c.followLedger(ctx, request.GetCursor(), true, handle,
 		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
 			return service.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: request.GetPlayers(), Cursor: cursor})
 		})
@@ -37,7 +37,7 @@ func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEve
 // ExportLedger is like StreamEvents for all retained entries. Unless request
 // has Follow set, it returns nil after the last one.
 func (c *Client) ExportLedger(ctx context.Context, request *sunreachv1.ExportLedgerRequest, handle LedgerHandler) error {
-	return c.followLedger(ctx, request.GetCursor(), handle,
+	return c.followLedger(ctx, request.GetCursor(), request.GetFollow(), handle,
 		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
 			return service.ExportLedger(ctx, &sunreachv1.ExportLedgerRequest{Regions: request.GetRegions(), Follow: request.GetFollow(), Cursor: cursor})
 		})
@@ -49,17 +49,19 @@ type ledgerFollower struct {
 	open    func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error)
 	handle  LedgerHandler
 	cursor  string
+	// isEndless is true for a stream that has no last batch.
+	isEndless bool
 	// handlerErr is the error that handle returned.
 	handlerErr error
 }
 
-func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerHandler,
+func (c *Client) followLedger(ctx context.Context, cursor string, isEndless bool, handle LedgerHandler,
 	open func(context.Context, sunreachv1.HistoryServiceClient, string) (ledgerStream, error),
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor}
+	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, isEndless: isEndless}
 	deadline := c.getTime() + c.options.Timeout
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
 		nodes := c.routes.Load().localNodes
@@ -85,7 +87,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerH
 	}
 }
 
-// receiveBatches runs one stream on one node. The error is io.EOF at the stream's end.
+// receiveBatches runs one stream on one node. The error is io.EOF after the last batch.
 func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (hasReceived bool, err error) {
 	connection, err := Dial(address, f.options)
 	if err != nil {
@@ -100,8 +102,11 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 	if err != nil {
 		return false, status.Convert(err).Err()
 	}
-	for {
+	for mayEnd := false; ; {
 		batch, err := batches.Recv()
+		if errors.Is(err, io.EOF) && !mayEnd {
+			return hasReceived, errors.New("the stream ended before its last batch")
+		}
 		if err != nil {
 			return hasReceived, err
 		}
@@ -109,7 +114,11 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 		if f.handlerErr = f.handle(batch); f.handlerErr != nil {
 			return true, f.handlerErr
 		}
-		f.cursor, hasReceived = batch.GetCursor(), true
+		if batch.GetIsLast() {
+			return true, io.EOF
+		}
+		// A node of version 1 does not mark the last batch.
+		f.cursor, hasReceived, mayEnd = batch.GetCursor(), true, batch.IsLast == nil && !f.isEndless
 		silence.Reset(ledgerSilenceTimeout)
 	}
 }

@@ -38,33 +38,40 @@ func (call *Call) appendSessionToken() {
 	switch query := call.Read.GetQuery().(type) {
 	case *sunreachv1.ReadRequest_SearchListings:
 		addition.Query = &sunreachv1.ReadRequest_SearchListings{
-			SearchListings: &sunreachv1.SearchListingsRequest{ConsistencyToken: call.Session.getMergedToken(query.SearchListings.GetConsistencyToken())},
+			SearchListings: &sunreachv1.SearchListingsRequest{ConsistencyToken: call.mergeRequestToken(query.SearchListings.GetConsistencyToken())},
 		}
 	case *sunreachv1.ReadRequest_GetPriceHistory:
 		addition.Query = &sunreachv1.ReadRequest_GetPriceHistory{
-			GetPriceHistory: &sunreachv1.GetPriceHistoryRequest{ConsistencyToken: call.Session.getMergedToken(query.GetPriceHistory.GetConsistencyToken())},
+			GetPriceHistory: &sunreachv1.GetPriceHistoryRequest{ConsistencyToken: call.mergeRequestToken(query.GetPriceHistory.GetConsistencyToken())},
 		}
 	case *sunreachv1.ReadRequest_WatchListing:
 		addition.Query = &sunreachv1.ReadRequest_WatchListing{
-			WatchListing: &sunreachv1.WatchRequest{ConsistencyToken: call.Session.getMergedToken(query.WatchListing.GetConsistencyToken())},
+			WatchListing: &sunreachv1.WatchRequest{ConsistencyToken: call.mergeRequestToken(query.WatchListing.GetConsistencyToken())},
 		}
+	case *sunreachv1.ReadRequest_GetLeaderboard:
+		// A leaderboard gets only the request's own token.
+		call.mergeRequestToken(query.GetLeaderboard.GetConsistencyToken())
+		return
 	default:
 		return
 	}
 	call.encoded = grpccodec.AppendMessage(call.encoded, &addition)
 }
 
-// getMergedToken returns the merge of the session's token and a request's own,
-// which may be forged and so never enters the session. It returns a malformed
-// token as it is, for the node to reject.
-func (s *Session) getMergedToken(requestToken string) string {
+// mergeRequestToken returns the merge of the session's token and the request's
+// own. It returns a malformed token as it is, for the node to reject.
+func (call *Call) mergeRequestToken(requestToken string) string {
 	merged, err := token.Parse(requestToken)
 	if err != nil {
 		return requestToken
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	merged.Merge(s.token)
+	session := call.Session
+	if session.isShared && requestToken != "" {
+		call.untrustedToken = new(merged)
+	}
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	merged.Merge(session.token)
 	return merged.String()
 }
 

@@ -19,6 +19,8 @@ type mockNode struct {
 	sunreachv1.UnimplementedEconomyServiceServer
 	answerWrite func(*sunreachv1.WriteRequest) *sunreachv1.WriteResponse
 	answerRead  func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
+	// history, if set, is the node's HistoryService.
+	history sunreachv1.HistoryServiceServer
 }
 
 const mockAddress = "localhost:1"
@@ -52,6 +54,9 @@ func (n *mockNode) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequest, s
 func connectToMock(t *testing.T, node *mockNode) *client.Client {
 	listener, server := bufconn.Listen(1<<20), grpc.NewServer(grpc.WaitForHandlers(true))
 	sunreachv1.RegisterEconomyServiceServer(server, node)
+	if node.history != nil {
+		sunreachv1.RegisterHistoryServiceServer(server, node.history)
+	}
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(listener) })
 	t.Cleanup(func() {

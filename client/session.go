@@ -17,8 +17,10 @@ import (
 // It is safe for concurrent use.
 type Session struct {
 	client *Client
-	mutex  sync.Mutex
-	token  token.Token
+	// isShared is true for the session of Client.Read and Client.Write.
+	isShared bool
+	mutex    sync.Mutex
+	token    token.Token
 }
 
 // NewSession returns a session that has observed nothing.
@@ -32,14 +34,21 @@ func (s *Session) GetToken() string {
 }
 
 // MergeToken makes later reads of the session at least as fresh as text.
-func (s *Session) MergeToken(text string) error {
-	parsed, err := token.Parse(text)
+func (s *Session) MergeToken(text string) error { return s.observeToken(text, nil) }
+
+// observeToken merges the elements of text that exceed those of untrusted, which may be nil.
+func (s *Session) observeToken(text string, untrusted *token.Token) error {
+	observed, err := token.Parse(text)
 	if err != nil {
 		return fmt.Errorf("consistency token: %w", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.token.Merge(parsed)
+	for region, timestamp := range observed {
+		if untrusted == nil || timestamp > untrusted[region] {
+			s.token.Observe(uint8(region), timestamp)
+		}
+	}
 	return nil
 }
 

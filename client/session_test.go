@@ -46,7 +46,8 @@ func TestTokenOfOneRequestDoesNotConstrainOtherCallers(t *testing.T) {
 	receivedTokens := make(chan string, 2)
 	connected := connectToMock(t, &mockNode{answerRead: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 		receivedTokens <- request.GetSearchListings().GetConsistencyToken()
-		return &sunreachv1.ReadResponse{}
+		// A node's token is at least the request's.
+		return &sunreachv1.ReadResponse{ConsistencyToken: request.GetSearchListings().GetConsistencyToken()}
 	}})
 	for _, token := range []string{futureToken, ""} {
 		query := &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{ConsistencyToken: token}}

@@ -680,8 +680,12 @@ type LedgerBatch struct {
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Regions whose entries are delayed because a shard does not answer.
 	MissingRegions []string `protobuf:"bytes,3,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True on the last batch of a complete export, and false on every other batch.
+	// A stream that ends after false was cut short: resume it from the cursor.
+	// A node of version 1 omits the field.
+	IsLast        *bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3,oneof" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerBatch) Reset() {
@@ -733,6 +737,13 @@ func (x *LedgerBatch) GetMissingRegions() []string {
 		return x.MissingRegions
 	}
 	return nil
+}
+
+func (x *LedgerBatch) GetIsLast() bool {
+	if x != nil && x.IsLast != nil {
+		return *x.IsLast
+	}
+	return false
 }
 
 // ReadShardLedgerRequest is the query between nodes behind item histories and
@@ -969,11 +980,14 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x13ExportLedgerRequest\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06follow\x18\x03 \x01(\bR\x06follow\"\x82\x01\n" +
+	"\x06follow\x18\x03 \x01(\bR\x06follow\"\xac\x01\n" +
 	"\vLedgerBatch\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.sunreach.v1.LedgerEntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +
-	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\"t\n" +
+	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\x12\x1c\n" +
+	"\ais_last\x18\x04 \x01(\bH\x00R\x06isLast\x88\x01\x01B\n" +
+	"\n" +
+	"\b_is_last\"t\n" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
@@ -1052,6 +1066,7 @@ func file_sunreach_v1_history_proto_init() {
 		return
 	}
 	file_sunreach_v1_common_proto_init()
+	file_sunreach_v1_history_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -28,6 +28,8 @@ type stream struct {
 	accounts map[topology.ShardID]map[uint64]struct{}
 	// isEndless is false if a shard is done once it has sent what its first read saw.
 	isEndless bool
+	// isComplete is set before the last batch is sent.
+	isComplete bool
 
 	send func(*sunreachv1.LedgerBatch) error
 	// positions follows the entries that were sent or are in entries.
@@ -149,6 +151,7 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 	if err != nil {
 		return err
 	}
+	s.isComplete = true
 	return s.sendBatch()
 }
 
@@ -230,6 +233,7 @@ func (s *stream) sendBatch() error {
 	}
 	batch := &sunreachv1.LedgerBatch{
 		Entries: s.entries, Cursor: formatCursor(s.positions, s.world), MissingRegions: listRegionNames(s.world.Regions, missingRegions),
+		IsLast: new(s.isComplete),
 	}
 	s.entries = nil
 	return s.send(batch)

@@ -1,6 +1,7 @@
 import type { JsonObject } from "@bufbuild/protobuf";
 import { Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { type OpenResult, openStream, readMessages } from "./message-stream.js";
+import { clampDelay, watchAbort } from "./timing.js";
 import {
   type AttemptResult,
   classifyBody,
@@ -9,6 +10,7 @@ import {
   parseDetail,
   type ResponseBody,
   readResult,
+  readWriteResult,
   type Transport,
 } from "./transport.js";
 
@@ -19,7 +21,8 @@ const SILENCE_TIMEOUT_MS = 1000;
 
 interface Attempt {
   call: HttpCall;
-  timeoutMs: number;
+  /** On the clock of performance.now. */
+  deadline: number;
   /** Only the first call has an effect. */
   finish: (result: AttemptResult | Promise<AttemptResult>) => void;
 }
@@ -37,11 +40,11 @@ export class Batcher {
   ) {}
 
   /** Sends call once. A call with none other outstanding leaves without waiting for the send window. */
-  async attempt(call: HttpCall, timeoutMs: number): Promise<AttemptResult> {
-    if (call.element === undefined || call.signal?.aborted || !this.#isPermitted) {
-      return this.transport.attempt(call, timeoutMs, readResult);
+  async attempt(call: HttpCall, deadline: number): Promise<AttemptResult> {
+    if (call.element === undefined || !this.#isPermitted) {
+      return this.#sendAlone(call, deadline);
     }
-    const result = new Promise<AttemptResult>((finish) => this.#queue.push({ call, timeoutMs, finish }));
+    const result = new Promise<AttemptResult>((finish) => this.#queue.push({ call, deadline, finish }));
     if (++this.#outstandingCount === 1) {
       queueMicrotask(() => this.#flush());
     } else if (this.#queue.length === 1) {
@@ -51,15 +54,24 @@ export class Batcher {
   }
 
   #flush(): void {
-    while (this.#queue.length > 1) {
-      void this.#sendBatch(this.#queue.splice(0, MAX_BATCH_COUNT));
+    const [queued, now] = [this.#queue.splice(0), performance.now()];
+    const hasEnded = ({ call, deadline }: Attempt) => call.signal?.aborted || deadline <= now;
+    const live = queued.filter((attempt) => !hasEnded(attempt));
+    // The transport fails these without sending them.
+    this.#sendSingly(queued.filter(hasEnded));
+    while (live.length > 1) {
+      void this.#sendBatch(live.splice(0, MAX_BATCH_COUNT));
     }
-    this.#sendSingly(this.#queue.splice(0));
+    this.#sendSingly(live);
+  }
+
+  #sendAlone(call: HttpCall, deadline: number): Promise<AttemptResult> {
+    return this.transport.attempt(call, deadline - performance.now(), call.key ? readWriteResult : readResult);
   }
 
   #sendSingly(attempts: Attempt[]): void {
-    for (const { call, timeoutMs, finish } of attempts) {
-      finish(this.transport.attempt(call, timeoutMs, readResult));
+    for (const { call, deadline, finish } of attempts) {
+      finish(this.#sendAlone(call, deadline));
     }
   }
 
@@ -71,9 +83,9 @@ export class Batcher {
       [`${kind}_ids`]: [...attempts.keys()],
       [`${kind}s`]: attempts.map(({ call }) => call.element ?? null),
     };
-    const timeoutMs = Math.max(...attempts.map((attempt) => attempt.timeoutMs));
+    const timeoutMs = Math.max(...attempts.map((attempt) => attempt.deadline)) - performance.now();
     let result: OpenResult = await transport.attempt({ path: "/v1/batch", body }, timeoutMs, openStream);
-    if (result.outcome === Outcome.ERROR) {
+    if (result.outcome === Outcome.ERROR && result.detail?.code !== "unauthenticated") {
       // Nothing was executed. Alone, only the request at fault fails.
       this.#isPermitted &&= result.detail?.code !== "permission_denied";
       this.#sendSingly(attempts.filter((_, index) => finishers[index]?.()));
@@ -102,7 +114,7 @@ export class Batcher {
    * Enforces the timeout and the signal of an attempt in a batch. The returned function stops that, finishes the attempt
    * if it is given a result, and returns whether the attempt was still outstanding.
    */
-  #watchAttempt({ call, timeoutMs, finish }: Attempt, endpointIndex: number): (result?: AttemptResult) => boolean {
+  #watchAttempt({ call, deadline, finish }: Attempt, endpointIndex: number): (result?: AttemptResult) => boolean {
     let isOutstanding = true;
     const stop = (result?: AttemptResult) => {
       if (!isOutstanding) {
@@ -110,7 +122,7 @@ export class Batcher {
       }
       isOutstanding = false;
       clearTimeout(timer);
-      call.signal?.removeEventListener("abort", abort);
+      stopWatching();
       if (result) {
         if (!call.signal?.aborted) {
           this.transport.recordResult(endpointIndex, result);
@@ -119,9 +131,10 @@ export class Batcher {
       }
       return true;
     };
-    const abort = () => stop(describeFailure(call.signal?.reason, true));
-    const timer = setTimeout(() => stop(describeFailure("no response before the timeout", true)), timeoutMs);
-    call.signal?.addEventListener("abort", abort);
+    const expire = () => stop(describeFailure("no response before the timeout", true));
+    const timer = setTimeout(expire, clampDelay(deadline - performance.now()));
+    let stopWatching = () => {};
+    stopWatching = watchAbort(call.signal, () => stop(describeFailure(call.signal?.reason, true)));
     return stop;
   }
 }

@@ -1,9 +1,10 @@
-import type { JsonValue } from "@bufbuild/protobuf";
+import { create, type JsonValue } from "@bufbuild/protobuf";
 import { Batcher } from "./batcher.js";
 import { SunreachError } from "./error.js";
-import { Outcome } from "./generated/sunreach/v1/common_pb.js";
+import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { RetryBudget } from "./retry-budget.js";
-import { type AttemptResult, describeFailure, type HttpCall, sleep, type Transport } from "./transport.js";
+import { clampDelay, sleep, watchAbort } from "./timing.js";
+import { type AttemptResult, describeFailure, type HttpCall, type Transport } from "./transport.js";
 
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 80;
@@ -16,6 +17,8 @@ const MAX_BUDGET_BACKOFF_MS = 1000;
 const MAX_RETRY_QUEUE_LENGTH = 16_384;
 /** Lengthens a call's attempts after each timeout, so that a slow call makes few of them. */
 const ATTEMPT_TIMEOUT_FACTOR = 4;
+/** The errors that a request can get although an identical copy of it has just been executed. */
+const TRANSIENT_ERROR_CODES = ["unauthenticated", "internal"];
 
 /** The state of one call over its attempts. */
 interface Execution {
@@ -46,14 +49,16 @@ export class Caller {
   async execute(call: HttpCall, observeToken: (token: string) => void): Promise<JsonValue> {
     const completion = new AbortController();
     const execution: Execution = {
-      call: { ...call, signal: call.signal ? AbortSignal.any([call.signal, completion.signal]) : completion.signal },
+      call: { ...call, signal: completion.signal },
       deadline: performance.now() + (call.timeoutMs ?? this.transport.timeoutMs),
       attemptTimeoutMs: this.transport.getAttemptTimeoutMs(call),
       lateResults: [],
     };
+    const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
     try {
       return await this.#runAttempts(execution, observeToken);
     } finally {
+      stopWatching();
       if (execution.lateResults.length > 0) {
         completion.abort();
       }
@@ -65,8 +70,10 @@ export class Caller {
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
     let holdsToken = false;
+    let mayRefreshToken = this.transport.refreshesToken;
     for (let attemptCount = 1; ; attemptCount++) {
-      const { outcome, detail, body } = await this.#runAttempt(execution);
+      const result = await this.#runAttempt(execution);
+      const { outcome, detail, body } = result;
       const isOverloaded = detail?.code === "overloaded";
       if (body || isOverloaded) {
         this.#budget.recordAnswer(isOverloaded, holdsToken);
@@ -80,10 +87,15 @@ export class Caller {
       if (outcome === Outcome.REJECTED) {
         throw new SunreachError(outcome, detail, call.key);
       }
-      if (call.key && (outcome === Outcome.PENDING || (outcome === Outcome.UNKNOWN && !uncertainOutcome))) {
+      if (call.key && outcome === Outcome.PENDING) {
         uncertainOutcome = outcome;
+      } else if (call.key && (outcome === Outcome.UNKNOWN || this.#mayAnswerResentCopy(result))) {
+        uncertainOutcome ??= Outcome.UNKNOWN;
       }
-      const isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
+      let isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
+      if (detail?.code === "unauthenticated" && mayRefreshToken) {
+        [isRetryable, mayRefreshToken] = [true, false];
+      }
       holdsToken = isOverloaded;
       const delayMs = Math.max(detail?.retryAfterMs ?? 0, getBackoffMs(attemptCount, detail?.code));
       this.#retryQueueLength += Number(isOverloaded);
@@ -91,9 +103,17 @@ export class Caller {
       const canRetry = isRetryable && !isQueueFull && (await this.#waitForRetry(execution, delayMs, holdsToken));
       this.#retryQueueLength -= Number(isOverloaded);
       if (!canRetry) {
-        throw new SunreachError(uncertainOutcome ?? outcome, detail, call.key);
+        throw uncertainOutcome && uncertainOutcome !== outcome
+          ? new SunreachError(uncertainOutcome, describeUncertainty(uncertainOutcome, detail), call.key, detail)
+          : new SunreachError(outcome, detail, call.key);
       }
     }
+  }
+
+  /** Returns whether a node's denial may answer a second copy of a request, whose first copy took effect. */
+  #mayAnswerResentCopy({ outcome, detail, body }: AttemptResult): boolean {
+    const isTransient = outcome === Outcome.REFUSED || TRANSIENT_ERROR_CODES.includes(detail?.code ?? "");
+    return this.transport.resendsRequests && body !== undefined && isTransient;
   }
 
   /**
@@ -103,10 +123,10 @@ export class Caller {
   async #runAttempt(execution: Execution): Promise<AttemptResult> {
     const { call, deadline, lateResults } = execution;
     const { endpointIndex } = this.transport;
-    const attempt = (call.key ? this.#writes : this.#reads).attempt(call, deadline - performance.now());
+    const attempt = (call.key ? this.#writes : this.#reads).attempt(call, deadline);
     let timer: ReturnType<typeof setInterval> | undefined;
     const timeout = new Promise<undefined>((resolve) => {
-      timer = setInterval(() => this.#budget.takeToken() && resolve(undefined), execution.attemptTimeoutMs);
+      timer = setInterval(() => this.#budget.takeToken() && resolve(undefined), clampDelay(execution.attemptTimeoutMs));
     });
     const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => clearInterval(timer));
     if (result) {
@@ -132,6 +152,14 @@ export class Caller {
       }
     }
   }
+}
+
+/** Returns the detail of an uncertain outcome, which never has the code of the last attempt's denial. */
+function describeUncertainty(outcome: Outcome, last: ErrorDetail | undefined): ErrorDetail | undefined {
+  const message = `an earlier attempt may take effect; the last one got ${last?.code}: ${last?.message}`;
+  return outcome === Outcome.UNKNOWN
+    ? create(ErrorSchema, { code: "unknown", message, retryAfterMs: last?.retryAfterMs ?? 0 })
+    : undefined;
 }
 
 function getBackoffMs(attemptCount: number, code: string | undefined): number {

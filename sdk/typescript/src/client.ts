@@ -13,7 +13,7 @@ import { type CallOptions, type ClientOptions, Transport } from "./transport.js"
 /** A connection to one region of a world. It is also the default Session. */
 export class Client extends Session {
   constructor(options: ClientOptions) {
-    super(new Caller(new Transport(options)));
+    super(new Caller(new Transport(options)), true);
   }
 
   /** Returns a session with a consistency token of its own. */
@@ -29,7 +29,7 @@ export class Client extends Session {
     request: MessageInitShape<typeof StreamEventsRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
-    return followLedger(this.caller.transport, options, (cursor = request.cursor ?? "") =>
+    return followLedger(this.caller.transport, options, true, (cursor = request.cursor ?? "") =>
       buildCall("POST /v1/events", StreamEventsRequestSchema, { ...request, cursor }),
     );
   }
@@ -39,7 +39,7 @@ export class Client extends Session {
     request: MessageInitShape<typeof ExportLedgerRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
-    return followLedger(this.caller.transport, options, (cursor = request.cursor ?? "") =>
+    return followLedger(this.caller.transport, options, request.follow ?? false, (cursor = request.cursor ?? "") =>
       buildCall("GET /v1/ledger", ExportLedgerRequestSchema, { ...request, cursor }),
     );
   }

@@ -1,5 +1,6 @@
 import type { JsonObject } from "@bufbuild/protobuf";
 import { Outcome } from "./generated/sunreach/v1/common_pb.js";
+import { watchAbort } from "./timing.js";
 import { type AttemptResult, readResult } from "./transport.js";
 
 /** The start of a streaming response. It has a stream if the outcome is OK. */
@@ -11,12 +12,14 @@ export async function openStream(response: Response): Promise<OpenResult> {
     : readResult(response);
 }
 
-/** Yields the messages of a streaming RPC, and throws if it fails or is silent for silenceTimeoutMs. */
+/** Yields the messages of a streaming RPC, and throws if it fails, is aborted or is silent for silenceTimeoutMs. */
 export async function* readMessages(
   stream: ReadableStream<BufferSource>,
   silenceTimeoutMs: number,
+  signal?: AbortSignal,
 ): AsyncGenerator<JsonObject> {
-  for await (const line of readLines(stream, silenceTimeoutMs)) {
+  for await (const line of readLines(stream, silenceTimeoutMs, signal)) {
+    signal?.throwIfAborted();
     const { result } = JSON.parse(line) as { result?: JsonObject };
     if (!result) {
       throw new Error(`the stream ended with ${line}`);
@@ -26,10 +29,15 @@ export async function* readMessages(
 }
 
 /** Yields the complete lines of stream, and throws if it is silent or ends within a line. */
-async function* readLines(stream: ReadableStream<BufferSource>, silenceTimeoutMs: number): AsyncGenerator<string> {
+async function* readLines(
+  stream: ReadableStream<BufferSource>,
+  silenceTimeoutMs: number,
+  signal?: AbortSignal,
+): AsyncGenerator<string> {
   const reader = stream.pipeThrough(new TextDecoderStream()).getReader();
   // Cancelling fails only for a stream that has already failed.
   const cancel = () => reader.cancel().catch(() => {});
+  const stopWatching = watchAbort(signal, cancel);
   let partialLine = "";
   let isSilent = false;
   try {
@@ -48,8 +56,10 @@ async function* readLines(stream: ReadableStream<BufferSource>, silenceTimeoutMs
       yield* lines;
     }
   } finally {
+    stopWatching();
     await cancel();
   }
+  signal?.throwIfAborted();
   if (isSilent || partialLine) {
     throw new Error(isSilent ? `no message for ${silenceTimeoutMs} ms` : "the stream ended within a message");
   }

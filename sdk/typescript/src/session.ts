@@ -7,7 +7,7 @@ import { MarketService } from "./generated/sunreach/v1/search_pb.js";
 import type { WriteRequestSchema, WriteResponse } from "./generated/sunreach/v1/write_pb.js";
 import { newKey } from "./key.js";
 import { buildCall, type Method, parseResponse } from "./routes.js";
-import { mergeTokens } from "./token.js";
+import { mergeTokens, removeEchoedElements } from "./token.js";
 import type { CallOptions, HttpCall } from "./transport.js";
 
 const DEFAULT_WRITE_WAIT_MS = 2000;
@@ -24,7 +24,11 @@ const history = HistoryService.method;
 export class Session {
   #token = "";
 
-  constructor(protected readonly caller: Caller) {}
+  constructor(
+    protected readonly caller: Caller,
+    /** A session that unrelated callers share does not adopt a request's own token, which may be forged. */
+    private readonly isShared = false,
+  ) {}
 
   /** Returns the session's consistency token, to hand to another process. */
   getToken(): string {
@@ -74,12 +78,19 @@ export class Session {
   #bind<Input extends DescMessage, Output extends DescMessage>(method: Method<Input, Output>, route: string) {
     return async (request: MessageInitShape<Input>, options?: CallOptions): Promise<MessageShape<Output>> => {
       const fields = { ...request } as { consistencyToken?: string; waitMs?: number };
+      const untrustedToken = this.isShared ? fields.consistencyToken : "";
       if ("consistencyToken" in method.input.field) {
         fields.consistencyToken = mergeTokens(this.#token, fields.consistencyToken ?? "");
       }
       const waitMs = "waitMs" in method.input.field ? fields.waitMs || DEFAULT_WATCH_WAIT_MS : 0;
       const timeoutMs = options?.timeoutMs ?? this.caller.transport.timeoutMs + waitMs;
-      return this.#call(method, route, fields as MessageInitShape<Input>, { ...options, timeoutMs, waitMs });
+      return this.#call(
+        method,
+        route,
+        fields as MessageInitShape<Input>,
+        { ...options, timeoutMs, waitMs },
+        untrustedToken,
+      );
     };
   }
 
@@ -88,10 +99,12 @@ export class Session {
     route: string,
     request: MessageInitShape<Input>,
     options: Omit<HttpCall, "path">,
+    untrustedToken = "",
   ): Promise<MessageShape<Output>> {
     const { message, ...target } = buildCall(route, method.input, request);
     const query = ReadRequestSchema.field[method.localName as keyof typeof ReadRequestSchema.field];
     const call = { ...options, ...target, element: options.key ? message : query && { [query.name]: message } };
-    return parseResponse(method.output, await this.caller.execute(call, (token) => this.mergeToken(token)));
+    const observeToken = (token: string) => this.mergeToken(removeEchoedElements(token, untrustedToken));
+    return parseResponse(method.output, await this.caller.execute(call, observeToken));
   }
 }

@@ -16,3 +16,11 @@ function parseToken(token: string): string[] {
   }
   return token.split(".").map((element) => element.toLowerCase().replace(/^0+/, ""));
 }
+
+/** Returns token without the elements that equal those of requestToken, which a node echoes. */
+export function removeEchoedElements(token: string, requestToken: string): string {
+  const echoed = parseToken(requestToken);
+  return parseToken(token)
+    .map((element, region) => (element === echoed[region] ? "" : element))
+    .join(".");
+}

@@ -1,18 +1,24 @@
 import { create, fromJson, type JsonObject, type JsonValue } from "@bufbuild/protobuf";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
+import { clampDelay, watchAbort } from "./timing.js";
 
 export interface ClientOptions {
   /** The base URLs of nodes of one region, such as "https://europe-1-a.example.com:7402". */
   endpoints: string[];
   /** The bearer token, or a function that is called for each attempt and returns an unexpired one. */
   token: string | (() => string | Promise<string>);
-  /** Bounds a call over all of its attempts. The default is 10,000. */
+  /** Bounds a call over all of its attempts. The default is 10,000, and Infinity is allowed. */
   timeoutMs?: number;
   /**
    * The time after which an unanswered request is also sent to another node, if the retry budget allows. The default is
    * 1,000 plus the time that the server may wait for a result.
    */
   attemptTimeoutMs?: number;
+  /**
+   * Whether something below the client may send a write again after losing its response, as browsers do on a reused
+   * connection. A refusal then does not prove that the write had no effect. The default is false only in Node.js.
+   */
+  resendsRequests?: boolean;
   /** Replaces the global fetch. */
   fetch?: typeof fetch;
 }
@@ -72,6 +78,17 @@ export class Transport {
     return this.#options.timeoutMs ?? 10_000;
   }
 
+  get resendsRequests(): boolean {
+    // Node.js has no navigator before version 21.
+    const { navigator } = globalThis as { navigator?: { userAgent?: string } };
+    return this.#options.resendsRequests ?? (navigator !== undefined && !navigator.userAgent?.startsWith("Node.js/"));
+  }
+
+  /** Whether the next attempt may have another token. */
+  get refreshesToken(): boolean {
+    return typeof this.#options.token !== "string";
+  }
+
   /** Returns the timeout of one attempt at call. */
   getAttemptTimeoutMs(call: HttpCall): number {
     return this.#options.attemptTimeoutMs ?? (call.waitMs ?? 0) + ATTEMPT_TIMEOUT_MARGIN_MS;
@@ -88,12 +105,18 @@ export class Transport {
   ): Promise<Result | AttemptResult> {
     const { endpoints, token, fetch: send = fetch } = this.#options;
     const [index, timeout] = [this.#endpointIndex, new AbortController()];
-    const timer = setTimeout(() => timeout.abort(new Error("no response before the timeout")), timeoutMs);
-    const signal = call.signal ? AbortSignal.any([call.signal, timeout.signal]) : timeout.signal;
+    const { signal } = timeout;
+    const expire = () => timeout.abort(new Error("no response before the timeout"));
+    const timer = timeoutMs > 0 ? setTimeout(expire, clampDelay(timeoutMs)) : void expire();
+    const stopWatching = watchAbort(call.signal, () => timeout.abort(call.signal?.reason));
     let result: Result | AttemptResult;
     let isSent = false;
     try {
-      const authorization = `Bearer ${typeof token === "string" ? token : await token()}`;
+      const bearer =
+        typeof token === "string"
+          ? token
+          : await Promise.race([token(), new Promise<void>((end) => watchAbort(signal, end))]);
+      const authorization = `Bearer ${bearer}`;
       signal.throwIfAborted();
       isSent = true;
       const request: RequestInit =
@@ -104,11 +127,13 @@ export class Transport {
               headers: { authorization, "content-type": "application/json" },
               body: JSON.stringify(call.body),
             };
-      result = await consume(await send(endpoints[index] + call.path, { ...request, signal, cache: "no-store" }));
+      // Nodes forbid caching. The option cache: "no-store" would also bypass a browser's preflight cache.
+      result = await consume(await send(endpoints[index] + call.path, { ...request, signal }));
     } catch (error) {
       result = describeFailure(error, isSent);
     } finally {
       clearTimeout(timer);
+      stopWatching();
     }
     if (!call.signal?.aborted) {
       this.recordResult(index, result);
@@ -138,6 +163,11 @@ export async function readResult(response: Response): Promise<AttemptResult> {
   return classifyBody(body);
 }
 
+/** Is readResult for a write, whose success also has an outcome. */
+export async function readWriteResult(response: Response): Promise<AttemptResult> {
+  return classifyBody((await response.json()) as ResponseBody);
+}
+
 /** Classifies a WriteResponse, or the body of an error. */
 export function classifyBody(body: ResponseBody): AttemptResult {
   const outcome = Outcome[String(body.outcome).replace("OUTCOME_", "") as keyof typeof Outcome];
@@ -159,17 +189,4 @@ export function describeFailure(error: unknown, isSent: boolean): AttemptResult 
     return { outcome: Outcome.REFUSED, detail: create(ErrorSchema, { code: "unavailable", message }) };
   }
   return { outcome: Outcome.UNKNOWN, detail: create(ErrorSchema, { code: "unknown", message }) };
-}
-
-/** Waits for durationMs, and returns false as soon as signal is aborted. */
-export function sleep(durationMs: number, signal?: AbortSignal): Promise<boolean> {
-  return new Promise((resolve) => {
-    const finish = () => {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", finish);
-      resolve(!signal?.aborted);
-    };
-    const timer = setTimeout(finish, signal?.aborted ? 0 : durationMs);
-    signal?.addEventListener("abort", finish);
-  });
 }

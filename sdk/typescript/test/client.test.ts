@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { test } from "node:test";
 import { Client, type ClientOptions, deriveKey, Outcome, SunreachError } from "../src/index.js";
 import { RetryBudget } from "../src/retry-budget.js";
@@ -12,6 +13,7 @@ const REJECTED: Answer = [409, { outcome: "OUTCOME_REJECTED", error: { code: "so
 const REFUSED: Reply = [429, { outcome: "OUTCOME_REFUSED", error: { code: "overloaded", retry_after_ms: 1 } }];
 const LONG_REFUSAL: Reply = [503, { outcome: "OUTCOME_REFUSED", error: { code: "outbox_full", retry_after_ms: 1e6 } }];
 const KEY_EXPIRED: Reply = [422, { outcome: "OUTCOME_ERROR", error: { code: "key_expired" } }];
+const UNAUTHENTICATED: Reply = [401, { outcome: "OUTCOME_ERROR", error: { code: "unauthenticated" } }];
 const PROXY_ERROR: Reply = [502, "<h1>Bad Gateway</h1>"];
 const RESET = new TypeError("fetch failed", { cause: { code: "ECONNRESET" } });
 const CONNECTION_REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
@@ -26,6 +28,7 @@ function createClient(replies: Reply[], options?: Partial<ClientOptions>) {
     const authorization = new Headers(init?.headers).get("authorization");
     requests.push({ url: new URL(String(url)), authorization, body: JSON.parse(String(init?.body ?? "{}")) });
     const reply = planned instanceof Promise ? await planned : planned;
+    init?.signal?.throwIfAborted();
     if (reply === "silence") {
       return new Promise((_, reject) => init?.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
     }
@@ -126,6 +129,12 @@ test("a session merges the tokens of responses into its searches", async () => {
   assert.equal(requests[3]?.url.search, "");
 });
 
+test("a request's own token does not enter the client's shared session", async () => {
+  const { client } = createClient([[200, { consistency_token: "zzzzzzzzzzz.7" }]]);
+  await client.searchListings({ consistencyToken: "zzzzzzzzzzz.5" });
+  assert.equal(client.getToken(), ".7");
+});
+
 test("concurrent calls share a batch, and only unanswered ones are retried", async () => {
   const answers = { write_ids: ["2", "0"], writes: [REJECTED[1], OK[1]] };
   const { client, requests } = createClient([[200, `${JSON.stringify({ result: answers })}\n`], KEY_EXPIRED]);
@@ -162,6 +171,118 @@ test("an event stream resumes from its last complete batch", async () => {
     requests.map((request) => request.body.cursor),
     ["0", "1", "2"],
   );
+});
+
+test("an uncertain outcome never has the code of a later attempt", async () => {
+  const cases: [Reply[], Outcome, string][] = [
+    [[RESET, LONG_REFUSAL], Outcome.UNKNOWN, "unknown"],
+    [[RESET, UNAUTHENTICATED], Outcome.UNKNOWN, "unknown"],
+    [[[200, { status: "not a node" }], LONG_REFUSAL], Outcome.UNKNOWN, "unknown"],
+    [[PENDING, LONG_REFUSAL], Outcome.PENDING, ""],
+    [[PENDING, RESET, KEY_EXPIRED], Outcome.PENDING, ""],
+  ];
+  for (const [replies, outcome, code] of cases) {
+    await assert.rejects(createClient(replies).client.write(purchase), { outcome, code });
+  }
+});
+
+test("where requests are resent, a denial that may follow an executed copy is unknown", async () => {
+  const cases: [Reply, Outcome, string][] = [
+    [UNAUTHENTICATED, Outcome.UNKNOWN, "unauthenticated"],
+    [LONG_REFUSAL, Outcome.UNKNOWN, "outbox_full"],
+    [KEY_EXPIRED, Outcome.ERROR, "key_expired"],
+  ];
+  for (const [reply, outcome, lastCode] of cases) {
+    // Two concurrent writes share a batch.
+    for (const writeCount of [1, 2]) {
+      const { client } = createClient([reply, reply, reply], { resendsRequests: true });
+      const writes = Array.from({ length: writeCount }, () => client.write(purchase).catch((error) => error));
+      for (const error of await Promise.all(writes)) {
+        assert.deepEqual([error.outcome, error.lastAttemptDetail.code], [outcome, lastCode]);
+      }
+    }
+  }
+});
+
+test("an expired token is replaced once", async () => {
+  const options = { token: () => "t", resendsRequests: true };
+  assert.equal((await createClient([UNAUTHENTICATED, OK], options).client.write(purchase)).version, 3n);
+  const { client, requests } = createClient([UNAUTHENTICATED, UNAUTHENTICATED], options);
+  await assert.rejects(client.write(purchase), { outcome: Outcome.UNKNOWN });
+  assert.equal(requests.length, 2);
+});
+
+test("a write whose timeout has expired or whose signal is aborted is not sent", async () => {
+  const { client, requests } = createClient([]);
+  const controller = new AbortController();
+  const writes = [
+    { timeoutMs: 0 },
+    { timeoutMs: -5 },
+    { signal: controller.signal },
+    { signal: controller.signal },
+  ].map((options) => assert.rejects(client.write(purchase, options), { outcome: Outcome.REFUSED }));
+  controller.abort();
+  await Promise.all(writes);
+  assert.equal(requests.length, 0);
+});
+
+test("the timeout also bounds the wait for a token", { timeout: 10_000 }, async () => {
+  const { client } = createClient([], { token: () => new Promise(() => {}), timeoutMs: 20 });
+  await assert.rejects(client.write(purchase), { outcome: Outcome.REFUSED });
+});
+
+test("an infinite timeout waits for the response", async () => {
+  const late = new Promise<Answer>((resolve) => setTimeout(resolve, 50, OK));
+  const { client, requests } = createClient([late], { timeoutMs: Infinity, attemptTimeoutMs: Infinity });
+  assert.equal((await client.write(purchase)).version, 3n);
+  assert.equal(requests.length, 1);
+});
+
+test("calls that share a signal add one listener and no dependent signal to it", async (context) => {
+  const combine = context.mock.method(AbortSignal, "any");
+  const { signal } = new AbortController();
+  const { client } = createClient(Array<Reply>(20).fill(OK));
+  for (let index = 0; index < 20; index++) {
+    await client.write(purchase, { signal });
+  }
+  assert.deepEqual([getEventListeners(signal, "abort").length, combine.mock.callCount()], [1, 0]);
+});
+
+test("a stream resumes after a clean end unless its last batch has arrived", async () => {
+  const createReply = (cursor: string, is_last?: boolean): Reply => [
+    200,
+    `${JSON.stringify({ result: { cursor, is_last } })}\n`,
+  ];
+  const cases: [follow: boolean, Reply[], expected: string[]][] = [
+    [false, [[200, ""], createReply("1", false), createReply("2", true)], ["1", "2"]],
+    // A node of version 1 omits is_last.
+    [false, [createReply("1")], ["1"]],
+    [true, [createReply("1"), createReply("2", true)], ["1", "2"]],
+  ];
+  for (const [follow, replies, expected] of cases) {
+    const cursors: string[] = [];
+    for await (const batch of createClient(replies).client.exportLedger({ follow })) {
+      cursors.push(batch.cursor);
+    }
+    assert.deepEqual(cursors, expected);
+  }
+});
+
+test("aborting ends a stream that is waiting for a batch", async () => {
+  let isCancelled = false;
+  const body = new ReadableStream({
+    start: (stream) => stream.enqueue(new TextEncoder().encode('{"result":{"cursor":"1"}}\n')),
+    cancel: () => {
+      isCancelled = true;
+    },
+  });
+  const controller = new AbortController();
+  const { client } = createClient([], { fetch: async () => new Response(body) });
+  for await (const _ of client.streamEvents({ players: ["europe:1"] }, { signal: controller.signal })) {
+    setImmediate(() => controller.abort());
+  }
+  await new Promise(setImmediate);
+  assert.ok(isCancelled);
 });
 
 test("deriveKey equals the Go client's", async () => {

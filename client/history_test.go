@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// mockHistory answers an export with the batch that follows its cursor, if any, and then ends the stream cleanly.
+type mockHistory struct {
+	sunreachv1.UnimplementedHistoryServiceServer
+	nextBatches map[string]*sunreachv1.LedgerBatch
+}
+
+func (h mockHistory) ExportLedger(request *sunreachv1.ExportLedgerRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
+	return rpc.Send(h.nextBatches[request.GetCursor()])
+}
+
+func TestExportResumesUntilItsLastBatch(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		firstIsLast     *bool
+		follow          bool
+		expectedCursors []string
+	}{
+		"truncated":            {new(false), false, []string{"1", "2"}},
+		"version 1":            {nil, false, []string{"1"}},
+		"version 1, following": {nil, true, []string{"1", "2"}},
+	} {
+		connected := connectToMock(t, &mockNode{history: mockHistory{nextBatches: map[string]*sunreachv1.LedgerBatch{
+			"": {Cursor: "1", IsLast: testCase.firstIsLast}, "1": {Cursor: "2", IsLast: new(true)},
+		}}})
+		var cursors []string
+		err := connected.ExportLedger(t.Context(), &sunreachv1.ExportLedgerRequest{Follow: testCase.follow}, func(batch *sunreachv1.LedgerBatch) error {
+			cursors = append(cursors, batch.GetCursor())
+			return nil
+		})
+		if err != nil || !slices.Equal(cursors, testCase.expectedCursors) {
+			t.Errorf("%s: cursors = %q, error = %v; expected %q", name, cursors, err, testCase.expectedCursors)
+		}
+	}
+}
