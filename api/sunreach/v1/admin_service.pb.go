@@ -25,9 +25,11 @@ const (
 type GetNodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leave out the replicas' asset totals, which are nearly all of the response's size.
-	OmitTotals    bool `protobuf:"varint,1,opt,name=omit_totals,json=omitTotals,proto3" json:"omit_totals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OmitTotals bool `protobuf:"varint,1,opt,name=omit_totals,json=omitTotals,proto3" json:"omit_totals,omitempty"`
+	// Return only the totals of currencies, and of assets that violate conservation.
+	OmitBalancedItems bool `protobuf:"varint,2,opt,name=omit_balanced_items,json=omitBalancedItems,proto3" json:"omit_balanced_items,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -63,6 +65,13 @@ func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 func (x *GetNodeStatusRequest) GetOmitTotals() bool {
 	if x != nil {
 		return x.OmitTotals
+	}
+	return false
+}
+
+func (x *GetNodeStatusRequest) GetOmitBalancedItems() bool {
+	if x != nil {
+		return x.OmitBalancedItems
 	}
 	return false
 }
@@ -1488,10 +1497,11 @@ var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"7\n" +
+	"\x1fsunreach/v1/admin_service.proto\x12\vsunreach.v1\"g\n" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
-	"omitTotals\"\xa5\v\n" +
+	"omitTotals\x12.\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xa5\v\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +

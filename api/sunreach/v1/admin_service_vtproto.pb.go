@@ -51,6 +51,16 @@ func (m *GetNodeStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitBalancedItems {
+		i--
+		if m.OmitBalancedItems {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.OmitTotals {
 		i--
 		if m.OmitTotals {
@@ -1357,6 +1367,9 @@ func (m *GetNodeStatusRequest) SizeVT() (n int) {
 	if m.OmitTotals {
 		n += 2
 	}
+	if m.OmitBalancedItems {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1914,6 +1927,26 @@ func (m *GetNodeStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitTotals = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitBalancedItems", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitBalancedItems = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5045,6 +5078,26 @@ func (m *GetNodeStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitTotals = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitBalancedItems", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitBalancedItems = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,6 +17,8 @@ const (
 	QueueBulk
 	// QueueApply applies the entries of followers concurrently.
 	QueueApply
+	// QueueScan runs clients' long store reads concurrently.
+	QueueScan
 	// QueueCount is the number of queues.
 	QueueCount
 )

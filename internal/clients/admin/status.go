@@ -92,8 +92,8 @@ func (c *Client) GetStatus(ctx context.Context, world *topology.World) *WorldSta
 	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes(), withTotals))
 }
 
-// GetBriefStatus is GetStatus without the replicas' asset totals, which are
-// nearly all of its size, and so without their check.
+// GetBriefStatus is GetStatus without the replicas' asset totals, and so without
+// their check, for which a node scans every asset.
 func (c *Client) GetBriefStatus(ctx context.Context, world *topology.World) *WorldStatus {
 	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes(), withoutTotals))
 }
@@ -105,7 +105,10 @@ func (c *Client) GetRegionStatus(ctx context.Context, world *topology.World, reg
 	return summarizeShards(world, c.collectReports(ctx, world.ListRegionNodes(region), withTotals), shards)
 }
 
-var withTotals, withoutTotals = &sunreachv1.GetNodeStatusRequest{}, &sunreachv1.GetNodeStatusRequest{OmitTotals: true}
+var (
+	withTotals    = &sunreachv1.GetNodeStatusRequest{OmitBalancedItems: true}
+	withoutTotals = &sunreachv1.GetNodeStatusRequest{OmitTotals: true}
+)
 
 func (c *Client) collectReports(ctx context.Context, nodes []topology.Node, request *sunreachv1.GetNodeStatusRequest) []NodeReport {
 	statuses, errs := callNodes(ctx, c, listGRPCAddresses(nodes),

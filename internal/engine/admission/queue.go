@@ -16,7 +16,7 @@ import (
 // quantum is the cost that one key may dequeue per round.
 const quantum = 16
 
-// Limits bounds a Queue.
+// Limits bounds a Queue or a Scheduler.
 type Limits struct {
 	// MaxDelay is the longest that a request waits before it is shed.
 	MaxDelay time.Duration
@@ -24,6 +24,13 @@ type Limits struct {
 	MaxKeyLength int
 	// MaxLength bounds all waiting requests.
 	MaxLength int
+}
+
+// rejectsKey reports whether a key with keyLength of the totalLength waiting requests may not add one.
+// Keys with a backlog stop at half of MaxLength, which keeps the other half
+// for the remaining keys however many hot keys there are.
+func (l *Limits) rejectsKey(keyLength, totalLength int) bool {
+	return keyLength >= quantum && (keyLength >= l.MaxKeyLength || totalLength >= l.MaxLength/2)
 }
 
 type request[T any] struct {
@@ -80,6 +87,29 @@ func (q *Queue[T]) Dequeue(budget int, now time.Duration, admit func(T)) {
 		q.drainArrivals(func(arrival request[T]) { admit(arrival.value) })
 		return
 	}
+	q.serveKeys(budget, now, func(next request[T]) int {
+		admit(next.value)
+		return next.cost
+	})
+}
+
+// Serve is Dequeue for requests whose cost is known only once they have run.
+// It charges what execute returns, instead of the cost passed to Enqueue.
+func (q *Queue[T]) Serve(budget int, now time.Duration, execute func(T) (cost int)) {
+	if q.sortedLength == 0 {
+		q.drainArrivals(func(arrival request[T]) {
+			if budget > 0 {
+				budget -= execute(arrival.value)
+			} else {
+				q.sortArrival(arrival)
+			}
+		})
+		return
+	}
+	q.serveKeys(budget, now, func(next request[T]) int { return execute(next.value) })
+}
+
+func (q *Queue[T]) serveKeys(budget int, now time.Duration, admit func(request[T]) (cost int)) {
 	q.sortArrivals()
 	// New keys go first but cannot take the whole budget: a flood of distinct
 	// keys must not starve a key with two requests.
@@ -111,7 +141,7 @@ func (q *Queue[T]) Drain(visit func(T)) {
 }
 
 // serveKey gives queue one round and returns the cost that it admitted.
-func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(T)) int {
+func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(request[T]) (cost int)) int {
 	queue.deficit += quantum
 	admittedCost := 0
 	for queue.requests.Len() > 0 && queue.deficit > 0 {
@@ -121,9 +151,9 @@ func (q *Queue[T]) serveKey(queue *keyQueue[T], now time.Duration, admit func(T)
 			q.shed(next.value)
 			continue
 		}
-		queue.deficit -= next.cost
-		admittedCost += next.cost
-		admit(next.value)
+		cost := admit(next)
+		queue.deficit -= cost
+		admittedCost += cost
 	}
 	if queue.requests.Len() > 0 {
 		q.oldKeys.PushBack(queue)
@@ -141,11 +171,7 @@ func (q *Queue[T]) sortArrivals() { q.drainArrivals(q.sortArrival) }
 
 func (q *Queue[T]) sortArrival(arrival request[T]) {
 	queue := q.keyQueues[arrival.key]
-	// Keys with a backlog stop at half of MaxLength, which keeps the other half
-	// for the remaining keys however many hot keys there are.
-	hasBacklog := queue != nil && queue.requests.Len() >= quantum
-	if q.sortedLength >= q.limits.MaxLength ||
-		hasBacklog && (queue.requests.Len() >= q.limits.MaxKeyLength || q.sortedLength >= q.limits.MaxLength/2) {
+	if q.sortedLength >= q.limits.MaxLength || queue != nil && q.limits.rejectsKey(queue.requests.Len(), q.sortedLength) {
 		q.shed(arrival.value)
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/deque"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/admission"
 	"github.com/sulvane/sunreach/internal/engine/relay"
@@ -91,7 +90,7 @@ func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 	}
 	l.limiter = admission.NewLimiter(engine.world.Regions[replica.shard.Region()].ShardCount, l.getKeyStatus)
 	l.queue = admission.NewQueue(admissionLimits, l.shedCall)
-	l.reads.confirmed = admission.NewQueue(admissionLimits, func(call *Call) { engine.failCall(call, command.CodeOverloaded) })
+	l.initializeReads()
 	return l
 }
 

@@ -17,10 +17,12 @@ import (
 
 const (
 	maxQueuedReadCount = 1 << 16
-	// maxReadCostPerCycle bounds how long one shard's reads delay the next commit
-	// round. A read costs one unit, and one more per rowsPerCostUnit that it may return.
-	maxReadCostPerCycle = 1024
-	rowsPerCostUnit     = 50
+	// maxReadCostPerCycle bounds how long one shard's reads delay the next commit round.
+	// A read costs one unit, and one more for each readCostUnitSizeBytes of its
+	// response and each skippedRowsPerCostUnit that it has examined and left out.
+	maxReadCostPerCycle    = 1024
+	readCostUnitSizeBytes  = 1 << 10
+	skippedRowsPerCostUnit = 16
 	// parallelReadCount is the number of reads from which waking other threads pays off.
 	parallelReadCount = 96
 	// readRetryTimeout covers ReadIndex requests that Raft drops silently.
@@ -32,7 +34,7 @@ type ticketedRead struct {
 	ticket uint64
 }
 
-type admittedRead struct {
+type servedRead struct {
 	call     *Call
 	response *sunreachv1.ReadResponse
 	readDisk economy.DiskQuery
@@ -46,11 +48,24 @@ type readQueue struct {
 	requestedAt time.Duration
 	// confirmed is fair between keys, as the queue of writes is.
 	confirmed *admission.Queue[*Call]
-	// admitted is empty between cycles.
-	admitted []admittedRead
+	// These are empty between cycles. executeReads takes arrived, and leaves the others to finishReads.
+	arrived, shed []*Call
+	served        []servedRead
+
+	pointReads, scans *diskReadQueue
+}
+
+func (l *leader) initializeReads() {
+	reads := &l.reads
+	reads.confirmed = admission.NewQueue(admissionLimits, func(call *Call) { reads.shed = append(reads.shed, call) })
+	reads.pointReads = newDiskReadQueue(l, executor.QueueLookup, pointReadConcurrency)
+	reads.scans = newDiskReadQueue(l, executor.QueueScan, scanConcurrency)
 }
 
 func (q *readQueue) drain(visit func(*Call)) {
+	for _, queue := range [...]*diskReadQueue{q.pointReads, q.scans} {
+		queue.Drain(func(read *servedRead) { visit(read.call) })
+	}
 	q.confirmed.Drain(visit)
 	for q.requested.Len() > 0 {
 		visit(q.requested.PopFront().call)
@@ -88,22 +103,18 @@ func (l *leader) requestReads() {
 	reads.unrequested = truncate(reads.unrequested)
 }
 
-// admitReads selects the reads that serveReads answers in this cycle.
+// admitReads passes the confirmed reads on to serveReads.
 func (l *leader) admitReads(confirmedTicket uint64) {
 	reads := &l.reads
 	for reads.requested.Len() > 0 && reads.requested.At(0).ticket <= confirmedTicket {
 		call := reads.requested.PopFront().call
 		if call.Command != nil {
 			l.readRecordedResult(call)
-			continue
+		} else {
+			reads.arrived = append(reads.arrived, call)
 		}
-		key := routing.GetReadKey(call.Query)
-		reads.confirmed.Enqueue(call, key.ObjectID^xxhash.Sum64String(key.Player), estimateReadCost(call.Query), l.engine.now)
 	}
 	l.engine.drainCalls(l.replica)
-	reads.confirmed.Dequeue(maxReadCostPerCycle, l.engine.now, func(call *Call) {
-		reads.admitted = append(reads.admitted, admittedRead{call: call})
-	})
 }
 
 // readRecordedResult resolves a duplicate write, once leadership is confirmed.
@@ -116,27 +127,23 @@ func (l *leader) readRecordedResult(call *Call) {
 	l.replica.resolveCall(call)
 }
 
-func estimateReadCost(request *sunreachv1.ReadRequest) int {
-	var rowCount uint32
-	switch query := request.GetQuery().(type) {
-	case *sunreachv1.ReadRequest_GetPlayer:
-		if len(query.GetPlayer.GetAssets()) == 0 {
-			rowCount = cmp.Or(query.GetPlayer.GetPageSize(), economy.DefaultInventoryPageSize)
-		}
-	case *sunreachv1.ReadRequest_ListPlayerListings:
-		rowCount = query.ListPlayerListings.GetPageSize()
-	case *sunreachv1.ReadRequest_ListPlayerBids:
-		rowCount = query.ListPlayerBids.GetPageSize()
+// getFairnessKey returns the hash of what a query is about.
+func getFairnessKey(query *sunreachv1.ReadRequest) uint64 {
+	if request := query.GetReadShardLedger(); request != nil {
+		return cmp.Or(request.GetSerial(), request.GetFirstSequence())
 	}
-	return 1 + int(rowCount/rowsPerCostUnit)
+	key := routing.GetReadKey(query)
+	return key.ObjectID ^ xxhash.Sum64String(key.Player)
 }
 
 // serveReads answers the confirmed reads of the shards that this node leads.
 func (e *Engine) serveReads() {
 	leaders, readCount := e.readingLeaders, 0
 	for _, replica := range e.replicas {
-		if leader := replica.leader; leader != nil && len(leader.reads.admitted) > 0 {
-			leaders, readCount = append(leaders, leader), readCount+len(leader.reads.admitted)
+		if leader := replica.leader; leader != nil {
+			if count := len(leader.reads.arrived) + leader.reads.confirmed.Len(); count > 0 {
+				leaders, readCount = append(leaders, leader), readCount+count
+			}
 		}
 	}
 	if len(leaders) > 1 && readCount >= parallelReadCount {
@@ -152,53 +159,43 @@ func (e *Engine) serveReads() {
 	e.readingLeaders = truncate(leaders)
 }
 
-// executeReads touches nothing of the Engine, so shards may run it concurrently.
+// executeReads changes nothing of the Engine, so shards may run it concurrently.
 func (l *leader) executeReads() {
-	l.replica.PrefetchQueries(len(l.reads.admitted), func(index int) *sunreachv1.ReadRequest { return l.reads.admitted[index].call.Query })
-	for index := range l.reads.admitted {
-		read := &l.reads.admitted[index]
-		read.response, read.readDisk = l.replica.Query(read.call.Query)
+	reads := &l.reads
+	l.replica.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
+	for _, call := range reads.arrived {
+		reads.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, l.engine.now)
 	}
+	reads.arrived = truncate(reads.arrived)
+	reads.confirmed.Serve(maxReadCostPerCycle, l.engine.now, l.executeRead)
+}
+
+func (l *leader) executeRead(call *Call) (cost int) {
+	skippedBefore := l.replica.GetSkippedRowCount()
+	response, readDisk := l.replica.Query(call.Query)
+	l.reads.served = append(l.reads.served, servedRead{call, response, readDisk})
+	return 1 + response.SizeVT()/readCostUnitSizeBytes + (l.replica.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
 }
 
 func (l *leader) finishReads() {
-	for _, read := range l.reads.admitted {
+	reads := &l.reads
+	for _, read := range reads.served {
 		switch lookup := l.replica.PrepareDropLookup(read.call.Query.GetGetListing().GetListingId()); {
 		case lookup != nil && !read.call.isTargetAbsent:
 			l.engine.startDropLookup(read.call, lookup)
 		case read.readDisk == nil:
 			l.completeRead(read.call, read.response)
 		default:
-			l.startDiskRead(read.call, read.readDisk)
+			reads.enqueueDiskRead(read, l.engine.now)
 		}
 	}
-	l.reads.admitted = truncate(l.reads.admitted)
+	for _, call := range reads.shed {
+		l.engine.failCall(call, command.CodeOverloaded)
+	}
+	reads.served, reads.shed = truncate(reads.served), truncate(reads.shed)
 }
 
 func (l *leader) completeRead(call *Call, response *sunreachv1.ReadResponse) {
 	call.Result, call.Response, call.Leader = command.Result{Code: command.CodeOK}, response, l.engine.self
 	l.engine.completeCall(call)
-}
-
-func (l *leader) startDiskRead(call *Call, readDisk economy.DiskQuery) {
-	if l.lookupCount >= maxLookupCount {
-		l.engine.failCall(call, command.CodeOverloaded)
-		return
-	}
-	l.lookupCount++
-	reader := l.engine.host.GetReader(l.replica.shard)
-	var response *sunreachv1.ReadResponse
-	var err error
-	l.engine.executor.Run(executor.QueueLookup, func() { response, err = readDisk(reader) }, func() {
-		l.lookupCount--
-		switch {
-		case l.replica.leader != l:
-			l.engine.routeCall(call)
-		case err != nil:
-			l.engine.logger.Error("disk read failed", "shard", l.replica.shard, "error", err)
-			l.engine.failCall(call, command.CodeUnavailable)
-		default:
-			l.completeRead(call, response)
-		}
-	})
 }

@@ -56,7 +56,18 @@ func (e *Engine) GetState(shard topology.ShardID) *economy.State {
 // GetUnreachableRegions returns the regions that this node cannot reach.
 func (e *Engine) GetUnreachableRegions() topology.RegionSet { return e.unreachable }
 
-// GetStatus describes the node, except for its process's resource usage.
+// GetReadiness returns the part of the status that says whether the node can serve: its ID, whether
+// it drains, and its replicas' Raft state. It does not touch the shards' data.
+func (e *Engine) GetReadiness() *sunreachv1.NodeStatus {
+	hostStatus := e.host.GetStatus()
+	status := &sunreachv1.NodeStatus{NodeId: uint32(e.self), Draining: hostStatus.IsDraining}
+	for _, replicaStatus := range hostStatus.Replicas {
+		status.Replicas = append(status.Replicas, describeRaftState(replicaStatus))
+	}
+	return status
+}
+
+// GetStatus describes the node, except for its process's resource usage and its replicas' totals.
 func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 	hostStatus := e.host.GetStatus()
 	status := &sunreachv1.NodeStatus{
@@ -104,7 +115,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
-func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.ReplicaStatus {
+func describeRaftState(source replication.ReplicaStatus) *sunreachv1.ReplicaStatus {
 	status := &sunreachv1.ReplicaStatus{
 		Shard:           uint32(source.Shard),
 		State:           string(source.State),
@@ -122,8 +133,13 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	if source.IsBlocked {
 		status.BlockedReason = fmt.Sprintf("the restarted replica cannot vote until nodes %v answer", source.WaitingFor)
 	}
+	return status
+}
+
+func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.ReplicaStatus {
+	status := describeRaftState(source)
 	if state := e.GetState(source.Shard); state != nil {
-		status.Outbox, status.Totals = e.describeOutbox(state.Outbox()), describeTotals(state)
+		status.Outbox = e.describeOutbox(state.Outbox())
 		clock := state.GetClock()
 		status.TimeLeadMs, status.RetentionDelayMs = toMilliseconds(max(0, clock.Now.Sub(e.GetCellTime()))), toMilliseconds(clock.UnconfirmedGap)
 		dropID, opensAt := state.FindLatestDrop(clock.Now.Add(time.Minute))
@@ -171,15 +187,4 @@ func (e *Engine) describeOutbox(messages *outbox.Outbox) []*sunreachv1.OutboxSta
 		}
 	}
 	return statuses
-}
-
-func describeTotals(state *economy.State) []*sunreachv1.AssetTotals {
-	var described []*sunreachv1.AssetTotals
-	for _, totals := range state.GetTotals() {
-		described = append(described, &sunreachv1.AssetTotals{
-			Asset: state.GetCatalog().GetAssetName(totals.Asset), Minted: totals.Minted.String(), Sunk: totals.Sunk.String(),
-			Sent: totals.Sent.String(), Received: totals.Received.String(), Held: totals.GetHeld().String(),
-		})
-	}
-	return described
 }

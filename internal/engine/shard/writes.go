@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxLookupCount bounds a shard's disk lookups, queued and running.
+	// maxLookupCount bounds a shard's key lookups, queued and running.
 	maxLookupCount = 1 << 16
 	// maxOverLimitLookupCount is that bound for a hot key's excess, so that other keys do not wait behind it.
 	maxOverLimitLookupCount = 1 << 10

@@ -29,7 +29,9 @@ type collector struct{ source Source }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
-	status, err := getStatus(context.Background(), c.source)
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	status, err := c.source.GetStatus(ctx, &sunreachv1.GetNodeStatusRequest{OmitBalancedItems: true})
 	if err != nil {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return

@@ -27,8 +27,10 @@ const (
 
 // Source is the node.
 type Source interface {
-	// GetStatus fails if the node's event loop does not answer before ctx ends.
-	GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error)
+	// GetStatus and GetReadiness fail if the node's event loop does not answer before ctx ends.
+	GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error)
+	// GetReadiness returns the fields that checkReadiness uses, at a cost that does not depend on the data.
+	GetReadiness(ctx context.Context) (*sunreachv1.NodeStatus, error)
 	GetWorld() *topology.World
 }
 
@@ -60,15 +62,11 @@ func newHandler(source Source) http.Handler {
 	return mux
 }
 
-func getStatus(ctx context.Context, source Source) (*sunreachv1.NodeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	return source.GetStatus(ctx)
-}
-
 func newCheckHandler(source Source, check func(*sunreachv1.NodeStatus) error) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		status, err := getStatus(request.Context(), source)
+		ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
+		defer cancel()
+		status, err := source.GetReadiness(ctx)
 		if err == nil {
 			err = check(status)
 		}

@@ -2,6 +2,8 @@ package monitoring
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,7 +18,14 @@ import (
 // fixedSource is a node whose event loop is stalled if status is nil.
 type fixedSource struct{ status *sunreachv1.NodeStatus }
 
-func (s fixedSource) GetStatus(context.Context) (*sunreachv1.NodeStatus, error) {
+func (s fixedSource) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	if request.GetOmitTotals() || !request.GetOmitBalancedItems() {
+		return nil, fmt.Errorf("request={%v}, expected the totals without those of balanced items", request)
+	}
+	return s.GetReadiness(ctx)
+}
+
+func (s fixedSource) GetReadiness(context.Context) (*sunreachv1.NodeStatus, error) {
 	if s.status == nil {
 		return nil, context.DeadlineExceeded
 	}
@@ -41,6 +50,23 @@ func createStatus() *sunreachv1.NodeStatus {
 			Shard: 1, State: "leader", Ready: true, Outbox: []*sunreachv1.OutboxStatus{{Region: "oceania", BacklogCount: 7}},
 			Totals: []*sunreachv1.AssetTotals{{Asset: "gold", Minted: "5", Sunk: "0", Sent: "0", Received: "0", Held: "6"}},
 		}},
+	}
+}
+
+// readinessSource fails if it is asked for the full status.
+type readinessSource struct{ fixedSource }
+
+func (readinessSource) GetStatus(context.Context, *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func TestHealthChecksDoNotReadTheFullStatus(t *testing.T) {
+	for _, path := range []string{"/healthz", "/readyz"} {
+		response := httptest.NewRecorder()
+		newHandler(readinessSource{fixedSource{createStatus()}}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+		if response.Code != http.StatusOK {
+			t.Errorf("%s has status %d, expected 200", path, response.Code)
+		}
 	}
 }
 

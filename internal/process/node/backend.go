@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"time"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -15,7 +14,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/shard"
-	"github.com/sulvane/sunreach/internal/process/version"
 )
 
 // Submit starts calls. It does not retain the slice.
@@ -33,24 +31,6 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalog.Load() }
 // GetLeader returns the presumed leader of a shard, or zero.
 func (n *Node) GetLeader(id topology.ShardID) topology.NodeID {
 	return topology.NodeID(n.leaders[id.Region()][id.Index()].Load())
-}
-
-// GetStatus describes the node.
-func (n *Node) GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error) {
-	var status *sunreachv1.NodeStatus
-	if err := n.loop.execute(ctx, func() { status = n.loop.engine.GetStatus() }); err != nil {
-		return nil, err
-	}
-	status.Version, status.StartedAt = version.Get(), n.startedAt.UnixMicro()
-	for _, replica := range status.Replicas {
-		replica.Ready = replica.Ready && n.isStoreTrusted.Load()
-	}
-	statistics := n.transport.GetStatistics()
-	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
-	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)
-	status.ShedRequestCount, status.QueueDelayMs = n.apiServer.GetShedCount(), n.GetQueueDelay().Seconds()*1000
-	n.derived.AddStatus(status)
-	return status, addProcessUsage(status)
 }
 
 // InspectShard calls inspect on the event loop with the local replica's state,

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/cputime"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -43,6 +45,7 @@ type Node struct {
 	transport *transport.Transport
 	derived   *derived.Service
 
+	totalsStepSlots *semaphore.Weighted
 	// isStoreTrusted is set by startScrubbing.
 	isStoreTrusted atomic.Bool
 
@@ -171,6 +174,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 
 func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	n := &Node{config: config, logger: logger, startedAt: time.Now(), loop: newEventLoop()}
+	n.totalsStepSlots = semaphore.NewWeighted(maxTotalsStepCount)
 	n.workers = startWorkerPool(n.loop.post)
 	n.derived = derived.New(world.Regions, n, logger)
 	n.world.Store(world)

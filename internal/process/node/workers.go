@@ -14,6 +14,8 @@ var workerCounts = [executor.QueueCount]int{
 	executor.QueueLookup: 8,
 	executor.QueueBulk:   8,
 	executor.QueueApply:  8,
+	// A scan of cached pages keeps a core busy, and scans must leave cores for writes.
+	executor.QueueScan: 4,
 }
 
 type task struct{ work, done func() }

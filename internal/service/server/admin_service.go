@@ -27,13 +27,7 @@ type adminService struct {
 }
 
 func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	status, err := a.backend.GetStatus(ctx)
-	if request.GetOmitTotals() {
-		for _, replica := range status.GetReplicas() {
-			replica.Totals = nil
-		}
-	}
-	return status, err
+	return a.backend.GetStatus(ctx, request)
 }
 
 func (a *adminService) GetWorld(context.Context, *sunreachv1.GetWorldRequest) (*sunreachv1.WorldDocument, error) {

@@ -55,6 +55,9 @@ type batchStream struct {
 	// The outstanding calls are those whose response has not been sent.
 	outstandingCount, outstandingSizeBytes int
 	unsentReadCount, unsentReadSizeBytes   int
+	// measuredResponse is the last one that was measured, which the next reads may share.
+	measuredResponse  *sunreachv1.ReadResponse
+	measuredSizeBytes int
 	// isReaderDone is set when the client half-closes, or with readerError.
 	isReaderDone bool
 	readerError  error
@@ -89,7 +92,10 @@ func (s *batchStream) Complete(calls []*shard.Call) {
 		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
 			call.Response = slowClientResponse
 		} else if s.unsentReadCount > unmeasuredReadCount {
-			s.unsentReadSizeBytes += call.Response.SizeVT()
+			if call.Response != s.measuredResponse {
+				s.measuredResponse, s.measuredSizeBytes = call.Response, call.Response.SizeVT()
+			}
+			s.unsentReadSizeBytes += s.measuredSizeBytes
 		}
 	}
 	s.completed = append(s.completed, calls...)

@@ -25,6 +25,8 @@ type batchWriter struct {
 	write   sunreachv1.WriteResponse
 	control sunreachv1.BatchResponse
 	region  topology.RegionID
+	// sharedResponse is the encoding of a response that consecutive reads share.
+	sharedResponse []byte
 	// leaders are the hints for the current message.
 	leaders map[topology.ShardID]topology.NodeID
 }
@@ -80,14 +82,22 @@ func (s *batchStream) runWriter() error {
 // sendResponses sends at least one message.
 func (w *batchWriter) sendResponses(calls []*shard.Call, refused *refusedIDs) error {
 	w.builder.loadConfiguration()
+	var previous *sunreachv1.ReadResponse
 	for _, call := range shard.IterateCalls(calls, false) {
 		if err := w.sendFullMessage(); err != nil {
 			return err
 		}
-		if call.Query == nil {
+		switch {
+		case call.Query == nil:
 			w.builder.fillWriteResponse(&w.write, call)
 			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindWrite, call.Tag, &w.write)
-		} else {
+		case call.Response != nil && call.Response == previous:
+			if len(w.sharedResponse) == 0 {
+				w.sharedResponse = grpccodec.AppendMessage(w.sharedResponse, previous)
+			}
+			w.frame.Data = grpccodec.AppendElement(w.frame.Data, grpccodec.KindRead, call.Tag, w.sharedResponse)
+		default:
+			previous, w.sharedResponse = call.Response, w.sharedResponse[:0]
 			w.frame.Data = grpccodec.AppendElementMessage(w.frame.Data, grpccodec.KindRead, call.Tag, w.builder.getReadResponse(call))
 		}
 		// A client sends to nodes of one region only, so it cannot use other hints.

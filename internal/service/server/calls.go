@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
@@ -81,7 +83,7 @@ func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error
 	if failure != nil {
 		return nil, failure
 	}
-	if handler := b.server.findReadHandler(call.Query); handler != nil {
+	if handler := b.server.findReadHandler(call.Query); handler != nil && (handler.Accepts == nil || handler.Accepts(call.Query)) {
 		return handler, nil
 	}
 	if !hasShard {
@@ -169,6 +171,8 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		s.startReadHandler(ctx, handler, call, done)
 		select {
 		case <-done:
+			// The response is shared with callers that may have other rights, and an RPC may modify its own.
+			call.Response = proto.CloneOf(call.Response)
 		case <-ctx.Done():
 			return nil, convertError(ctx.Err())
 		}

@@ -15,6 +15,8 @@ const (
 	bucketTimeout = 750 * time.Millisecond
 	// reportPollInterval separates the reads that wait for a report.
 	reportPollInterval = 20 * time.Millisecond
+	// maxKnownDropCount bounds dropReader.bucketShards.
+	maxKnownDropCount = 1024
 )
 
 // dropReader answers get_drop.
@@ -25,6 +27,11 @@ const (
 // A bucket for which that cannot be confirmed is marked stale.
 type dropReader struct {
 	readShard func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+
+	mutex sync.Mutex
+	// bucketShards has, by ID, the buckets of drops that were not sold out when last read. They
+	// never change, so they are read together with the creator, in one round trip.
+	bucketShards map[uint64][]topology.ShardID
 }
 
 func (s *Server) readShard(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
@@ -36,13 +43,24 @@ func (s *Server) readShard(ctx context.Context, id topology.ShardID, request *su
 	return builder.getReadResponse(call), nil
 }
 
-func (r dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	creator := topology.GetObjectShard(request.GetGetDrop().GetDropId())
+func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	id := request.GetGetDrop().GetDropId()
+	r.mutex.Lock()
+	knownShards := r.bucketShards[id]
+	r.mutex.Unlock()
+	waitForSoldCounts := r.startBucketReads(ctx, request, knownShards)
+	creator := topology.GetObjectShard(id)
 	response, err := r.readShard(ctx, creator, request)
-	if drop := response.GetDrop(); drop.GetSoldCount() == drop.GetTerms().GetStockCount() {
+	shards := r.rememberBuckets(id, response.GetDrop())
+	if shards == nil {
 		return response, err // The read failed, or no further sale is possible.
 	}
-	soldCounts := r.readSoldCounts(ctx, request, response.GetDrop().GetBuckets())
+	if knownShards == nil {
+		waitForSoldCounts = r.startBucketReads(ctx, request, shards)
+	}
+	soldCounts := waitForSoldCounts()
 	for deadline := time.Now().Add(bucketTimeout); markStaleBuckets(response.GetDrop(), soldCounts) && time.Now().Before(deadline); {
 		time.Sleep(reportPollInterval)
 		if response, err = r.readShard(ctx, creator, request); response.GetDrop() == nil {
@@ -52,22 +70,42 @@ func (r dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReques
 	return response, err
 }
 
-// readSoldCounts asks each bucket for its own sales. The count of one that does not answer is -1.
-func (r dropReader) readSoldCounts(ctx context.Context, request *sunreachv1.ReadRequest, buckets []*sunreachv1.DropBucket) []int64 {
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
-	defer cancel()
-	soldCounts := make([]int64, len(buckets))
+// rememberBuckets returns the shards of drop's buckets, or nil if drop is nil or sold out.
+func (r *dropReader) rememberBuckets(id uint64, drop *sunreachv1.Drop) (shards []topology.ShardID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if drop.GetSoldCount() == drop.GetTerms().GetStockCount() {
+		delete(r.bucketShards, id)
+		return nil
+	}
+	for _, bucket := range drop.GetBuckets() {
+		shards = append(shards, topology.ShardID(bucket.GetShard()))
+	}
+	if r.bucketShards == nil || len(r.bucketShards) >= maxKnownDropCount {
+		r.bucketShards = map[uint64][]topology.ShardID{}
+	}
+	r.bucketShards[id] = shards
+	return shards
+}
+
+// startBucketReads asks each bucket for its own sales. The count of one that does not answer is -1.
+func (r *dropReader) startBucketReads(ctx context.Context, request *sunreachv1.ReadRequest, shards []topology.ShardID) (wait func() []int64) {
+	soldCounts := make([]int64, len(shards))
 	var group sync.WaitGroup
-	for index, bucket := range buckets {
+	for index, id := range shards {
 		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+			defer cancel()
 			soldCounts[index] = -1
-			if response, err := r.readShard(ctx, topology.ShardID(bucket.GetShard()), request); err == nil && response.GetDrop() != nil {
+			if response, err := r.readShard(ctx, id, request); err == nil && response.GetDrop() != nil {
 				soldCounts[index] = int64(response.GetDrop().GetBuckets()[index].GetSoldCount())
 			}
 		})
 	}
-	group.Wait()
-	return soldCounts
+	return func() []int64 {
+		group.Wait()
+		return soldCounts
+	}
 }
 
 // markStaleBuckets reports whether drop lacks a sale that soldCounts has.

@@ -25,7 +25,7 @@ func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
 func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
 	for laggingReadCount, expected := range map[int]string{0: "2 false true", 3: "2 false true", 1000: "0 true true"} {
 		synctest.Test(t, func(t *testing.T) {
-			reader := dropReader{func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+			reader := dropReader{readShard: func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 				if id == 2 {
 					return nil, errors.New("shard 2 is unreachable")
 				}

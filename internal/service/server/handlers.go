@@ -18,6 +18,8 @@ const maxRunningHandlerCount = 1 << 16
 // a search index. It reports a failure in ReadResponse.Error, or as an error
 // (a *protocol.Error keeps its code).
 type ReadHandler struct {
+	// Accepts, if set, is called once for each query, and returns false to leave it to the Backend.
+	Accepts func(request *sunreachv1.ReadRequest) bool
 	// Read runs on a goroutine of its own and may block until ctx ends.
 	Read func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
 	// TryRead, if set, runs first and must not wait for anything. It returns nil
@@ -26,7 +28,8 @@ type ReadHandler struct {
 	TryRead func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 	// Start replaces Read for a query that waits without a goroutine, and bounds
 	// the number of those itself. It must not block. It calls answer once: with a
-	// response, or with nil soon after isCancelled has become true.
+	// response, or with nil soon after isCancelled has become true. Calls may
+	// share a response, so whoever adapts it to a caller's rights copies it first.
 	Start func(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
 }
 
@@ -51,7 +54,7 @@ func (h *ReadHandler) tryRead(call *shard.Call) bool {
 // startReadHandler passes call to receiver once handler.Start has answered it.
 func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *shard.Call, receiver shard.Receiver) {
 	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
-	// A watch is no load while it waits.
+	// A watch or a shared read is no load while it waits.
 	s.shedder.runningCount.Add(-1)
 	handler.Start(call.Query, isCancelled, func(response *sunreachv1.ReadResponse) {
 		s.shedder.runningCount.Add(1)

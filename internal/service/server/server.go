@@ -61,7 +61,7 @@ type Backend interface {
 	GetCatalog() *catalog.Catalog
 	// GetLeader returns the last known leader of a shard, or zero.
 	GetLeader(id topology.ShardID) topology.NodeID
-	GetStatus(ctx context.Context) (*sunreachv1.NodeStatus, error)
+	GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error)
 	// CaptureShard returns the local replica's records and applied index at cut.
 	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error)
 	UpdateWorld(world *topology.World) error
@@ -138,7 +138,7 @@ func New(config Config) *Server {
 		Handler: s.httpRoutes, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSizeBytes,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{Read: dropReader{s.readShard}.readDrop})
+	s.registerSharedReads()
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)

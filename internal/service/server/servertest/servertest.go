@@ -237,7 +237,7 @@ func (*Node) OverrideQuarantine(context.Context, topology.ShardID) error { retur
 func (*Node) GetLeader(topology.ShardID) topology.NodeID { return 0 }
 
 // GetStatus returns only the node's ID.
-func (n *Node) GetStatus(context.Context) (*sunreachv1.NodeStatus, error) {
+func (n *Node) GetStatus(context.Context, *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
 	return &sunreachv1.NodeStatus{NodeId: uint32(n.ID)}, nil
 }
 

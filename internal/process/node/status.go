@@ -1,0 +1,115 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/process/version"
+)
+
+// Whatever the number of callers, one cycle of the event loop runs at most
+// maxTotalsStepCount steps, each of which scans totalsStepAssetCount assets.
+const maxTotalsStepCount, totalsStepAssetCount = 4, 2048
+
+// GetReadiness returns what shard.Engine.GetReadiness does.
+func (n *Node) GetReadiness(ctx context.Context) (*sunreachv1.NodeStatus, error) {
+	return n.readStatus(ctx, n.loop.engine.GetReadiness)
+}
+
+func (n *Node) readStatus(ctx context.Context, read func() *sunreachv1.NodeStatus) (*sunreachv1.NodeStatus, error) {
+	var status *sunreachv1.NodeStatus
+	if err := n.loop.execute(ctx, func() { status = read() }); err != nil {
+		return nil, err
+	}
+	for _, replica := range status.Replicas {
+		replica.Ready = replica.Ready && n.isStoreTrusted.Load()
+	}
+	return status, nil
+}
+
+// GetStatus describes the node.
+func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	status, err := n.readStatus(ctx, n.loop.engine.GetStatus)
+	if err != nil {
+		return nil, err
+	}
+	status.Version, status.StartedAt = version.Get(), n.startedAt.UnixMicro()
+	statistics := n.transport.GetStatistics()
+	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
+	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)
+	status.ShedRequestCount, status.QueueDelayMs = n.apiServer.GetShedCount(), n.GetQueueDelay().Seconds()*1000
+	n.derived.AddStatus(status)
+	if err := addProcessUsage(status); err != nil || request.GetOmitTotals() {
+		return status, err
+	}
+	var group errgroup.Group
+	for _, replica := range status.Replicas {
+		inspect := func(step func(*economy.State)) error {
+			return n.runTotalsStep(ctx, topology.ShardID(replica.Shard), step)
+		}
+		group.Go(func() (err error) {
+			replica.Totals, err = collectTotals(inspect, request.GetOmitBalancedItems())
+			return err
+		})
+	}
+	return status, group.Wait()
+}
+
+func (n *Node) runTotalsStep(ctx context.Context, id topology.ShardID, step func(*economy.State)) error {
+	if err := n.totalsStepSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.totalsStepSlots.Release(1)
+	return n.InspectShard(ctx, id, func(state *economy.State, _ uint64) { step(state) })
+}
+
+// collectTotals returns one replica's totals by asset ID. inspect runs a step on the event loop, so the
+// totals of one asset are consistent, and those of two assets may be from different log entries.
+func collectTotals(inspect func(step func(*economy.State)) error, omitsBalancedItems bool) ([]*sunreachv1.AssetTotals, error) {
+	var copied []economy.Totals
+	var scanned *economy.State
+	var assets *catalog.Catalog
+	copyTotals := func(totals *economy.Totals) {
+		if !omitsBalancedItems || !totals.IsBalanced() || isCurrency(assets, totals.Asset) {
+			copied = append(copied, *totals)
+		}
+	}
+	for cursor := 0; scanned == nil || cursor != 0; {
+		copied = slices.Grow(copied, totalsStepAssetCount)
+		err := inspect(func(state *economy.State) {
+			if state != scanned { // A snapshot has replaced the State, and with it the cursor's meaning.
+				scanned, cursor, copied = state, 0, copied[:0]
+			}
+			assets = state.GetCatalog()
+			cursor = state.ScanTotals(cursor, totalsStepAssetCount, copyTotals)
+		})
+		if errors.Is(err, replication.ErrNoReplica) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(copied, func(a, b economy.Totals) int { return cmp.Compare(a.Asset, b.Asset) })
+	described := make([]*sunreachv1.AssetTotals, len(copied))
+	for index, totals := range copied {
+		described[index] = &sunreachv1.AssetTotals{
+			Asset: assets.GetAssetName(totals.Asset), Minted: totals.Minted.String(), Sunk: totals.Sunk.String(),
+			Sent: totals.Sent.String(), Received: totals.Received.String(), Held: totals.FormatHeld(),
+		}
+	}
+	return described, nil
+}
+
+func isCurrency(assets *catalog.Catalog, id catalog.AssetID) bool {
+	asset := assets.GetAsset(id)
+	return asset != nil && asset.Kind == catalog.KindCurrency
+}

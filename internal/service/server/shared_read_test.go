@@ -1,0 +1,145 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/auth"
+)
+
+const testRoundTrip = 200 * time.Millisecond
+
+// remoteBackend answers after testRoundTrip, with the version from when the read was submitted.
+type remoteBackend struct {
+	Backend
+	version, readCount atomic.Uint64
+}
+
+func (*remoteBackend) GetQueueDelay() time.Duration { return 0 }
+
+func (*remoteBackend) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }
+
+func (*remoteBackend) GetWorld() *topology.World {
+	return &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 6}}}
+}
+
+func (b *remoteBackend) Submit(calls []*shard.Call) {
+	for _, call := range calls {
+		b.readCount.Add(1)
+		if call.Query.GetGetDrop() != nil {
+			call.Response = newDropResponse(1, 1, 1, 1, 1)
+			call.Response.GetDrop().Version = b.version.Load()
+		} else {
+			call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Listing{Listing: &sunreachv1.Listing{Version: b.version.Load()}}}
+		}
+		time.AfterFunc(testRoundTrip, func() { call.Receiver.Complete([]*shard.Call{call}) })
+	}
+}
+
+// runWithRemoteBackend gives test a function that reads as an operator.
+func runWithRemoteBackend(t *testing.T, test func(*testing.T, *Server, *remoteBackend, func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)) {
+	principal := newTestPrincipal(t)
+	synctest.Test(t, func(t *testing.T) {
+		backend := new(remoteBackend)
+		server := New(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)})
+		test(t, server, backend, func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+			response, err := server.Read(auth.NewContext(context.Background(), principal), request)
+			if err != nil {
+				t.Error(err)
+			}
+			return response
+		})
+		time.Sleep(time.Second)
+		if count := server.shedder.runningCount.Load(); count != 0 {
+			t.Errorf("running_count=%d at the end, expected 0", count)
+		}
+	})
+}
+
+func newTestPrincipal(t *testing.T) *auth.Principal {
+	keys, path := auth.NewKeyRing(), t.TempDir()+"/keys.toml"
+	token, issueErr := keys.Issue(auth.Claims{Role: auth.RoleOperator, Subject: "tester"}, time.Hour)
+	saveErr := keys.Save(path)
+	verifier, err := auth.NewVerifier(path)
+	if err := errors.Join(issueErr, saveErr, err); err != nil {
+		t.Fatal(err)
+	}
+	principal, err := verifier.Verify(token)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return principal
+}
+
+var dropQuery = &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: 1}}}
+
+func newListingQuery(id uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}}
+}
+
+func TestPollsOfAHotKeyShareARefreshThatStartsAfterThem(t *testing.T) {
+	const callCount, duration = 5000, time.Second
+	for _, testCase := range []struct {
+		query        *sunreachv1.ReadRequest
+		maxReadCount time.Duration
+	}{
+		{dropQuery, 6 * (duration/(50*time.Millisecond) + 1)},
+		{newListingQuery(1), 3 * (duration/(20*time.Millisecond) + 1)},
+	} {
+		runWithRemoteBackend(t, func(t *testing.T, server *Server, backend *remoteBackend, read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
+			var callers sync.WaitGroup
+			var responses sync.Map
+			for range callCount {
+				written := backend.version.Add(1)
+				callers.Go(func() {
+					response := read(testCase.query)
+					if version := response.GetDrop().GetVersion() + response.GetListing().GetVersion(); version < written {
+						t.Errorf("version=%d is older than %d, which was written before the read", version, written)
+					}
+					if _, isShared := responses.LoadOrStore(response, true); isShared {
+						t.Error("two callers got the same message, so adapting it to one's rights would change the other's")
+					}
+				})
+				time.Sleep(duration / callCount)
+			}
+			if count := server.shedder.runningCount.Load(); count > 50 {
+				t.Errorf("{%v}: running_count=%d, expected only the refreshes to be load", testCase.query, count)
+			}
+			callers.Wait()
+			if count := backend.readCount.Load(); count > uint64(testCase.maxReadCount) {
+				t.Errorf("{%v}: %d calls caused %d reads, expected at most %d", testCase.query, callCount, count, testCase.maxReadCount)
+			}
+		})
+	}
+}
+
+func TestKnownDropAndColdListingsTakeOneRoundTrip(t *testing.T) {
+	runWithRemoteBackend(t, func(t *testing.T, _ *Server, _ *remoteBackend, read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
+		read(dropQuery)
+		queries := []*sunreachv1.ReadRequest{dropQuery}
+		for id := range uint64(1000) {
+			queries = append(queries, newListingQuery(1+id/2))
+		}
+		var callers sync.WaitGroup
+		for _, query := range queries {
+			callers.Go(func() {
+				startedAt := time.Now()
+				if read(query); time.Since(startedAt) != testRoundTrip {
+					t.Errorf("{%v} took %v of simulated time, expected %v", query, time.Since(startedAt), testRoundTrip)
+				}
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
+	})
+}
