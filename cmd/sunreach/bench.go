@@ -13,16 +13,19 @@ import (
 	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/bench"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/load"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 )
 
 type benchCommand struct {
-	Scenario string   `arg:"" optional:"" help:"A built-in scenario or a .toml file. Without one, list the built-in scenarios."`
-	Scale    *float64 `placeholder:"F" help:"Multiplies players, listings and background rates; 1 is the full scale (default: 0.1)."`
-	Seed     uint64   `default:"1" placeholder:"N" help:"Determines the traffic and the chaos."`
-	Set      []string `sep:"none" placeholder:"PATH=VALUE" help:"Override a key of the scenario, such as drops.0.stock_count=20."`
-	Print    bool     `help:"Print the scenario with all of its keys instead of running it."`
+	Scenario       string   `arg:"" optional:"" help:"A built-in scenario or a .toml file. Without one, list the built-in scenarios."`
+	Scale          *float64 `placeholder:"F" help:"Multiplies players, listings and background rates; 1 is the full scale (default: 0.1)."`
+	Seed           uint64   `default:"1" placeholder:"N" help:"Determines the traffic and the chaos."`
+	Set            []string `sep:"none" placeholder:"PATH=VALUE" help:"Override a key of the scenario, such as drops.0.stock_count=20."`
+	Print          bool     `help:"Print the scenario with all of its keys instead of running it."`
+	PrintCatalog   bool     `help:"Print the catalog that the scenario's world needs instead of running it."`
+	NodeExecutable string   `type:"existingfile" xor:"executable" placeholder:"FILE" help:"Run the nodes of the new world from this sunreach binary (default: this one)."`
 
 	Report       string        `group:"Output" placeholder:"FILE" help:"Write the report as JSON."`
 	Windows      bool          `group:"Output" help:"Include each second's figures in the report."`
@@ -32,9 +35,9 @@ type benchCommand struct {
 	Quiet        bool          `group:"Output" help:"Print no progress."`
 	Keep         string        `group:"Output" xor:"world" placeholder:"DIRECTORY" help:"Create the world in this new directory, and keep its data and logs."`
 
-	Directory    string `group:"Running world" xor:"world" placeholder:"DIRECTORY" help:"Use the world that sunreach dev runs in this directory."`
-	Profile      string `group:"Running world" xor:"world" placeholder:"FILE" help:"Use the world of this client profile."`
-	Catalog      string `group:"Running world" placeholder:"FILE" help:"The world's catalog (default: the sample catalog)."`
+	Directory    string `group:"Running world" xor:"world,executable" placeholder:"DIRECTORY" help:"Use the world that sunreach dev runs in this directory."`
+	Profile      string `group:"Running world" xor:"world,executable" placeholder:"FILE" help:"Use the world of this client profile."`
+	Catalog      string `group:"Running world" placeholder:"FILE" help:"The world's catalog (default: that of --print-catalog)."`
 	ReusePlayers bool   `group:"Running world" help:"Skip seeding the players, which an earlier run of at least this scale has done."`
 	DeferCheck   bool   `group:"Running world" help:"Leave the final export and the check to a later run with --append."`
 	Append       bool   `group:"Running world" help:"Continue the --history of a run with --defer-check, on its players."`
@@ -60,6 +63,10 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		fmt.Printf("%s", encoded)
 		return err
 	}
+	if c.PrintCatalog {
+		_, err := os.Stdout.Write(load.GenerateCatalog(options.Scenario.Population.ItemTypeCount))
+		return err
+	}
 	// A path that cannot be written should not fail only after a long run.
 	if c.Report != "" && c.PartIndex == 0 {
 		if err := os.WriteFile(c.Report, nil, 0o644); err != nil {
@@ -75,7 +82,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 
 func (c *benchCommand) newOptions() (options bench.Options, err error) {
 	options = bench.Options{
-		Seed: c.Seed, LatencyLimit: c.LatencyLimit, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep}, ReusesPlayers: c.ReusePlayers,
+		Seed: c.Seed, LatencyLimit: c.LatencyLimit, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep, Executable: c.NodeExecutable}, ReusesPlayers: c.ReusePlayers,
 		SkipsCheck: c.SkipCheck, DefersCheck: c.DeferCheck, AppendsHistory: c.Append, ExportsOneReplica: c.OneReplica,
 		Part: bench.Part{Index: c.PartIndex, Count: c.PartCount, Region: c.PartRegion}, CoordinatorAddress: c.Coordinator, HasPartAffinity: c.PartAffinity,
 	}

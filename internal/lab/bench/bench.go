@@ -30,6 +30,7 @@ type run struct {
 	generator *load.Generator
 	monitor   *monitor
 	faults    *faultRunner
+	scraper   *scraper
 	// undecided describes the requests that had no final result at the end.
 	undecided string
 	// cores is the mean CPU use of this process over the scenario's duration.
@@ -64,6 +65,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		}
 		stopWatching()
 	}()
+	r.scraper = newScraper(r.scenario.Monitoring, r.target.world.ListNodes())
 	if err := r.connectGenerator(ctx); err != nil {
 		return nil, err
 	}
@@ -85,6 +87,7 @@ func (r *run) generateLoad(ctx context.Context) error {
 	r.monitor = newMonitor(r.target, r.clock)
 	if r.Part.Index == 0 {
 		defer r.monitor.start(ctx)()
+		defer r.scraper.start(ctx, r.clock, r.scenario.Duration.Duration)()
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
@@ -116,6 +119,10 @@ func (r *run) measureOwnCores(ctx context.Context) float64 {
 // printWindows prints each window once most of its requests have completed.
 func (r *run) printWindows(ctx context.Context) {
 	const completionDelay = 600 * time.Millisecond
+	const warmupInterval = time.Minute
+	for left := (r.scenario.Warmup.Duration - 1).Truncate(warmupInterval); left > 0 && r.clock.SleepUntil(ctx, -left); left -= warmupInterval {
+		r.printf("  %v of warm-up left", left)
+	}
 	table := newWindowTable(r.scenario)
 	for window := range measure.GetWindows(0, r.scenario.Duration.Duration).End {
 		if !r.clock.SleepUntil(ctx, time.Duration(window+1)*time.Second+completionDelay) {

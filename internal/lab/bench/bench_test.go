@@ -261,3 +261,19 @@ func TestPartsShareRunsOnOneWorld(t *testing.T) {
 		t.Errorf("parts with different seeds ended with %v, expected an error that names part 1", err)
 	}
 }
+
+func TestLaunchDayTrafficIsAnsweredAndChecked(t *testing.T) {
+	report, err := bench.Run(t.Context(), bench.Options{
+		Scenario: loadScenario(t, "testdata/launch.toml"), Local: cluster.Config{Executable: clustertest.BuildExecutable(t)},
+	})
+	requireSafe(t, report, err)
+	for _, operation := range []string{"purchase_search", "buy", "bid", "login_inventory", "login_ledger", "get_drop", "watch_drop", "metrics", "healthz", "readyz"} {
+		if report.Results[operation]["ok"] == 0 {
+			t.Errorf("operation %s has results %v, expected some that are ok", operation, report.Results[operation])
+		}
+	}
+	if sumResults(report, "login_inventory") <= sumResults(report, "login_ledger") || report.EventsPerSecond == 0 || report.Coverage.DropSoldCount != 5 {
+		t.Errorf("results %v, events_per_second=%g and %d copies sold, expected logins of several pages, events and 5 copies",
+			report.Results, report.EventsPerSecond, report.Coverage.DropSoldCount)
+	}
+}

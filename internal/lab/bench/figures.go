@@ -32,7 +32,8 @@ func (r *run) newReport(measurements *measure.Measurements) *Report {
 		FormatVersion: reportFormatVersion, Scenario: r.scenario.Name, Scale: r.Scenario.Scale, Seed: r.Seed,
 		LatencyLimit: roundMilliseconds(r.LatencyLimit), NodeCount: len(r.target.world.ListNodes()), InvalidReasons: r.faults.failures,
 		DuplicateAttemptCount: measurements.SumCounts(measure.DuplicateAttempts, measure.AllWindows),
-		Results:               map[string]map[string]uint64{},
+		ViolationCount:        len(measurements.Violations), Violations: measurements.Violations,
+		Results: map[string]map[string]uint64{},
 	}
 	f := figures{r, measurements, report, measure.Windows{End: int(r.scenario.Duration.Duration / time.Second)}}
 	f.addThroughput()
@@ -74,6 +75,7 @@ func (f figures) addThroughput() {
 	writeCount, seconds, cpuSeconds := f.countDeliveredWrites(f.measured), float64(f.measured.End), f.monitor.sumCPUSeconds(f.measured)
 	f.report.WritesPerSecond = roundTo(writeCount/seconds, 0)
 	f.report.ReadsPerSecond = roundTo(float64(f.SumCounts(measure.AnsweredReads, f.measured))/seconds, 0)
+	f.report.EventsPerSecond = roundTo(float64(f.SumCounts(measure.StreamedEvents, f.measured))/seconds, 0)
 	f.report.NodeCores, f.report.PeakRSSBytes = roundTo(cpuSeconds/seconds, 2), f.monitor.sumPeakRSS()
 	if cpuSeconds > 0 {
 		f.report.WritesPerCPUSecond = roundTo(writeCount/cpuSeconds, 0)
@@ -95,6 +97,9 @@ func (f figures) addLatencies() {
 	f.report.SearchP99 = getQuantile(measure.Search, 0.99)
 	f.report.SearchLagP99 = getQuantile(measure.SearchLag, 0.99)
 	f.report.LeaderboardLagMax = getQuantile(measure.LeaderboardLag, 1)
+	f.report.DropPollP99 = getQuantile(measure.DropPoll, 0.99)
+	f.report.EventLagP99 = getQuantile(measure.EventLag, 0.99)
+	f.report.MonitoringP99 = getQuantile(measure.Monitoring, 0.99)
 }
 
 // addBystanders splits the run at its event. Without one, both figures cover all of it.
@@ -106,13 +111,28 @@ func (f figures) addBystanders() {
 		after.Start = before.End
 	}
 	worst := f.FindWorstP99(measure.BystanderKinds, after)
-	f.report.BaselineP99 = getOptionalMilliseconds(f.GetBaseline(measure.BystanderKinds, before))
+	baseline := f.GetBaseline(measure.BystanderKinds, before)
+	f.report.BaselineP99 = getOptionalMilliseconds(baseline)
+	f.addRecovery(baseline)
 	if f.report.BystanderP99 = getOptionalMilliseconds(worst.P99); worst.P99 > 0 {
 		f.report.BystanderWorst = fmt.Sprintf("%s in second %d", f.describeSeries(worst), worst.Window)
 	}
 	probes := []measure.LatencyKind{measure.HotShardProbe}
 	f.report.HotShardBaselineP99 = getOptionalMilliseconds(f.GetBaseline(probes, before))
 	f.report.HotShardP99 = getOptionalMilliseconds(f.FindWorstP99(probes, after).P99)
+}
+
+func (f figures) addRecovery(baseline time.Duration) {
+	end, hasDisturbance := f.scenario.GetDisturbanceEnd()
+	if !hasDisturbance || baseline == 0 {
+		return
+	}
+	after := measure.Windows{Start: min(measure.GetWindows(0, end).End, f.measured.End), End: f.measured.End}
+	f.report.RecoverySeconds = new(Infinite)
+	if window, isFound := f.FindRecovery(measure.BystanderKinds, after, baseline); isFound {
+		f.report.RecoverySeconds = new(roundSeconds(time.Duration(window)*time.Second - end))
+		f.report.RecoveredP99 = getOptionalMilliseconds(f.FindWorstP99(measure.BystanderKinds, measure.Windows{Start: window, End: after.End}).P99)
+	}
 }
 
 func (f figures) describeSeries(worst measure.WindowP99) string {

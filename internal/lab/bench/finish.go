@@ -49,7 +49,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	if r.Part.Index != 0 {
 		return nil, r.recordFinalState(ctx)
 	}
-	measurements := measure.NewMeasurements()
+	measurements := r.scraper.measurements
 	for _, result := range results {
 		measurements.Merge(result.Measurements)
 	}

@@ -8,10 +8,10 @@ import (
 	"io"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/lab/load"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 )
@@ -36,7 +36,7 @@ type Options struct {
 	LatencyLimit time.Duration
 	// Progress receives a line for each phase and each second.
 	Progress io.Writer
-	// Catalog is the world's catalog. The default is catalog.GetDefault's file.
+	// Catalog is the world's catalog. The default is that of load.GenerateCatalog.
 	Catalog []byte
 
 	// Local configures the world that the run starts. The scenario sets its
@@ -90,7 +90,7 @@ func newRun(options Options) (*run, error) {
 	}
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	if options.Catalog == nil {
-		options.Catalog = catalog.GetDefaultFile()
+		options.Catalog = load.GenerateCatalog(scaled.Population.ItemTypeCount)
 	}
 	if options.Part.Count > 1 && options.Profile == nil {
 		return nil, fmt.Errorf("part_count=%d needs a running world's profile", options.Part.Count)

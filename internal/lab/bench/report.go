@@ -42,6 +42,7 @@ type Report struct {
 
 	WritesPerSecond    float64  `json:"writes_per_second"`
 	ReadsPerSecond     float64  `json:"reads_per_second"`
+	EventsPerSecond    float64  `json:"events_per_second,omitempty"`
 	WritesPerCPUSecond float64  `json:"writes_per_cpu_second"`
 	NodeCores          float64  `json:"node_cores"`
 	PeakRSSBytes       uint64   `json:"peak_rss_bytes"`
@@ -63,6 +64,14 @@ type Report struct {
 	SearchP99               *float64 `json:"search_p99_ms,omitempty"`
 	SearchLagP99            *float64 `json:"search_lag_p99_ms,omitempty"`
 	LeaderboardLagMax       *float64 `json:"leaderboard_lag_max_ms,omitempty"`
+	DropPollP99             *float64 `json:"drop_poll_p99_ms,omitempty"`
+	EventLagP99             *float64 `json:"event_lag_p99_ms,omitempty"`
+	MonitoringP99           *float64 `json:"monitoring_p99_ms,omitempty"`
+
+	// RecoverySeconds runs from the end of the last fault or surge until latency is back at its
+	// baseline. RecoveredP99 is the worst bystander p99 from then on.
+	RecoverySeconds *float64 `json:"recovery_seconds,omitempty"`
+	RecoveredP99    *float64 `json:"recovered_p99_ms,omitempty"`
 
 	// LatencyLimit decides which steps are sustained, and which requests are slow.
 	LatencyLimit float64 `json:"latency_limit_ms"`

@@ -79,7 +79,7 @@ func (r *run) connectGenerator(ctx context.Context) error {
 		return err
 	}
 	background := r.scenario.Background
-	readCount := background.WritesPerSecond * background.ReadsPerWrite * r.scenario.Duration.Seconds()
+	readCount := background.WritesPerSecond * background.ReadsPerWrite * (r.scenario.Warmup.Seconds() + r.scenario.Duration.Seconds())
 	population := r.generator.GetPopulation()
 	if r.AppendsHistory {
 		population = previous.Population
@@ -134,6 +134,9 @@ func (r *run) createEvents(ctx context.Context) error {
 	if r.Part.Index == 0 {
 		if err := r.target.waitForStatus(ctx, checkReadiness); err != nil {
 			return fmt.Errorf("wait for a healthy world: %w", err)
+		}
+		if err := r.scraper.checkAccess(ctx); err != nil {
+			return err
 		}
 	}
 	// Each exchange between parts, and each read of a remote drop, takes round trips.

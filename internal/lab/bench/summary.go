@@ -66,11 +66,17 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	for _, window := range r.listSlowWindows() {
 		addRow(fmt.Sprintf("  second %d", window.Second), "%s", window.describeSlowRequests(r.LatencyLimit))
 	}
+	if r.RecoveredP99 != nil {
+		addRow("Recovery", "back at the baseline after %g s; worst p99 from then on %s", *r.RecoverySeconds, formatMilliseconds(*r.RecoveredP99))
+	} else if r.RecoverySeconds != nil {
+		addRow("Recovery", "not back at the baseline by the end of the run")
+	}
 	addRow("Hot shard p99", "%s", formatFigures(figure{"baseline", r.HotShardBaselineP99}, figure{"worst", r.HotShardP99}))
 	addRow("Over round trip, p99", "%s", formatFigures(figure{"remote buys and bids", r.RemoteExcessP99},
 		figure{"deliveries", r.DeliveryExcessP99}, figure{"after a heal", r.HealedLinkExcessP99}))
 	addRow("Derived data", "%s", formatFigures(figure{"search p99", r.SearchP99},
 		figure{"search lag p99", r.SearchLagP99}, figure{"leaderboard lag max", r.LeaderboardLagMax}))
+	addRow("Observers, p99", "%s", formatFigures(figure{"drop polls", r.DropPollP99}, figure{"event lag", r.EventLagP99}, figure{"monitoring", r.MonitoringP99}))
 	if r.DropReport != nil {
 		addRow("Drop", "%d of %d copies sold to %s requests; %s", r.DropSoldCount, r.DropStockCount, formatCount(r.DropRequestCount),
 			formatFigures(figure{"result p99", &r.DropResultP99}, figure{"max", &r.DropResultMax}))

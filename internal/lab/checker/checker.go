@@ -202,9 +202,15 @@ func (c *checker) scanReads() error {
 		case *sunreachv1.ReadRequest_GetPlayer:
 			c.addPlayerRead(query.GetPlayer, read)
 		case *sunreachv1.ReadRequest_GetListing:
-			c.addListingRead(query.GetListing.GetListingId(), read)
+			c.addListingRead(query.GetListing.GetListingId(), read.Response.GetListing(), read)
 		case *sunreachv1.ReadRequest_GetDrop:
 			c.addDropRead(query.GetDrop.GetDropId(), read)
+		case *sunreachv1.ReadRequest_WatchDrop:
+			c.addDropRead(query.WatchDrop.GetId(), read)
+		case *sunreachv1.ReadRequest_ListLedgerEntries:
+			c.checkLedgerPage(query.ListLedgerEntries, read.Response.GetLedgerEntryPage())
+		case *sunreachv1.ReadRequest_ListPlayerListings:
+			c.addOwnListings(query.ListPlayerListings, read)
 		case *sunreachv1.ReadRequest_GetTrade:
 			c.addTradeRead(read)
 		case *sunreachv1.ReadRequest_GetRequestStatus:

@@ -185,7 +185,21 @@ var plantedDefects = []struct{ name, original, replacement, expected string }{
 	{"search older than its token", `consistency_token:"2x"`, `consistency_token:"3h"`, "G6: older than its token"},
 	{"search older than its watermark", `"3g" listing_page{`, `"3g" listing_page{watermarks:125 `, "G6: older than its token or watermark"},
 	{"search newer than its token", `consistency_token:"4m"`, `consistency_token:"4k"`, "G6: newer than the token"},
-	{"search without own listing", "listings{listing_id:6 state:LISTING_STATE_OPEN item{quantity:1}}", "", "G6: but lacks {id:6"},
+	{"search without own listing", `listings{listing_id:6 state:LISTING_STATE_OPEN item{asset:"ore" quantity:1} unit_price:2}`, "", "G6: but lacks {id:6"},
+	{"search shows another item type", `assets:"ore" consistency_token:"2x"`, `assets:"sword" consistency_token:"2x"`, "rules: does not match its assets"},
+	{"search ignores the name", `name:"OR"`, `name:"sword"`, "rules: does not match its name"},
+	{"search ignores the category", `name:"OR"`, `category:"wood"`, "rules: does not match its category"},
+	{"search ignores the currency", `name:"OR"`, `currency:"gems"`, "rules: does not match its currency"},
+	{"search ignores the price range", "min_unit_price:2", "min_unit_price:3", "rules: does not match its price range"},
+	{"search ignores the type", `type:"fixed_price"`, `type:"auction"`, "rules: does not match its type"},
+	{"search ignores the region", `{region:"east" name`, `{region:"west" name`, "rules: does not match its region"},
+	{"search ignores the order", `order:"price_descending"`, `order:"price"`, "rules: out of order at index=1"},
+	{"another seller's listing", `listings{seller:"east:1"`, `listings{seller:"east:2"`, "rules: the listings of player=east:1 include"},
+	{"stale own listing", "listing_id:1 item{quantity:2}", "listing_id:1 item{quantity:5}", "G6: listing=1: a call"},
+	{"gap in a ledger page", "balance:893", "balance:890", "G3: does not follow balance=900"},
+	{"repeated ledger entry", "entries{id:9", "entries{id:4", "G3: repeated or out of order"},
+	{"another player's ledger entry", `id:9 player:"east:1"`, `id:9 player:"east:2"`, "G3: is of another player"},
+	{"stale watch", "watch_drop{id:3} | drop{version:1}", `watch_drop{id:3} | error{code:"drop_not_found"}`, "G6: version of drop=3: a call"},
 	{"rejection from the future", "amount:159}", "amount:160}", "G6: listing=2: a call"},
 	{"stale lease accepted", `"repair" lease_epoch:2`, `"repair" lease_epoch:1`, "G6: succeeded with a stale lease"},
 	{"expected_version ignored", "expected_version:12", "expected_version:11", "G6: other than expected_version"},
@@ -278,6 +292,21 @@ func TestLatencyLimitIsReportedApartFromSafety(t *testing.T) {
 		var text strings.Builder
 		if err := report.WriteText(&text); err != nil || report.ViolationCount != 0 || !strings.Contains(text.String(), expected) {
 			t.Errorf("the report has error %v and text:\n%s\nexpected %q", err, &text, expected)
+		}
+	}
+}
+
+func TestStreamVerifierFindsWrongEntries(t *testing.T) {
+	const first = `entries{id:1 player:"east:1" version:1 holding:"available" asset:"gold" quantity:5 balance:5}`
+	for second, expected := range map[string]string{
+		`id:2 player:"east:1" version:2 holding:"available" asset:"gold" quantity:3 balance:8`: "<nil>",
+		`id:3 player:"east:1" version:3 holding:"available" asset:"gold" quantity:3 balance:9`: "does not follow balance=5",
+		`id:1 player:"east:1" version:1`: "repeated or out of order",
+		`id:2 player:"east:2" version:2`: "of another player",
+	} {
+		batch := parseMessage[sunreachv1.LedgerBatch](first + "entries{" + second + "}")
+		if err := NewStreamVerifier([]string{"east:1"}, "gold").CheckEntries(batch.Entries); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("second entry {%s} gave error %v, expected %q", second, err, expected)
 		}
 	}
 }

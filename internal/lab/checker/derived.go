@@ -131,6 +131,7 @@ func (c *checker) checkSearch(query *sunreachv1.SearchListingsRequest, read hist
 	if page == nil {
 		return
 	}
+	c.checkFilters(query, page.Listings)
 	required, covered := c.addCachedViews(read, query.GetConsistencyToken(), page.Listings)
 	if query.GetPageToken() != "" || query.GetName() != "" || query.GetCategory() != "" || query.GetType() == "auction" {
 		return

@@ -152,8 +152,17 @@ func (c *checker) isListingSampled(id uint64) bool {
 	return history.HashObject(id)%c.samplingInterval == 0
 }
 
-func (c *checker) addListingRead(id uint64, read history.Read) {
-	source := read.Response.GetListing()
+func (c *checker) addOwnListings(query *sunreachv1.ListPlayerListingsRequest, read history.Read) {
+	for _, shown := range read.Response.GetListingPage().GetListings() {
+		if shown.GetSeller() != query.GetPlayer() {
+			c.addViolation(Rules, "the listings of player=%s include {%v}", query.GetPlayer(), shown)
+		}
+		c.addListingRead(shown.GetListingId(), shown, read)
+	}
+}
+
+// addListingRead adds source, which is nil if read has an error, as the state of listing id.
+func (c *checker) addListingRead(id uint64, source *sunreachv1.Listing, read history.Read) {
 	if !c.isListingSampled(id) || source == nil && !hasCode(read.Response.Error, command.CodeListingNotFound) {
 		return
 	}

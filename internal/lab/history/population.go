@@ -1,10 +1,14 @@
 package history
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
+
+// maxTailStackCount is the largest inventory of a long-tailed population.
+const maxTailStackCount = 10_000
 
 // Stack is a quantity of one currency or item type, by its catalog ID.
 type Stack struct {
@@ -25,6 +29,9 @@ type Population struct {
 	// MeanStackCount is the mean of a uniform count of item stacks per player.
 	// The count is at most len(Items).
 	MeanStackCount int `json:"mean_stack_count"`
+	// StackCountTailExponent, if positive, makes the count a Pareto variable instead,
+	// cut off at maxTailStackCount, which lowers its mean slightly.
+	StackCountTailExponent float64 `json:"stack_count_tail_exponent,omitempty"`
 	// StackQuantity is the quantity in each item stack.
 	StackQuantity int64 `json:"stack_quantity"`
 }
@@ -43,8 +50,14 @@ func (p *Population) GetItemRange(player topology.PlayerID) (firstIndex, count i
 	}
 	var generator rand.PCG
 	generator.Seed(p.Seed^uint64(player.Region)<<56, player.Account)
-	count = 1 + int(generator.Uint64()%uint64(2*p.MeanStackCount-1))
-	fraction := float64(generator.Uint64()>>11) / (1 << 53)
+	drawFraction := func() float64 { return float64(generator.Uint64()>>11) / (1 << 53) }
+	if exponent := p.StackCountTailExponent; exponent > 0 {
+		scale := (float64(p.MeanStackCount) - 0.5) * (exponent - 1)
+		count = int(min(1+float64(scale*(math.Pow(1-drawFraction(), -1/exponent)-1)), maxTailStackCount))
+	} else {
+		count = 1 + int(generator.Uint64()%uint64(2*p.MeanStackCount-1))
+	}
+	fraction := drawFraction()
 	return int(fraction * fraction * fraction * float64(len(p.Items))), min(count, len(p.Items))
 }
 

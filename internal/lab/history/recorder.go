@@ -127,8 +127,6 @@ func (w *Writer) hashReadSubject(request *sunreachv1.ReadRequest) uint32 {
 		return HashPlayer(query.GetPlayer.GetPlayer())
 	case *sunreachv1.ReadRequest_GetListing:
 		return HashObject(query.GetListing.GetListingId())
-	case *sunreachv1.ReadRequest_GetDrop:
-		return HashObject(query.GetDrop.GetDropId())
 	case *sunreachv1.ReadRequest_GetTrade:
 		return HashObject(query.GetTrade.GetTradeId())
 	default:

@@ -16,7 +16,7 @@ type Setup struct {
 	Catalog    []byte     `json:"catalog"`
 	Population Population `json:"population"`
 	// ReadSamplingInterval records the reads of one in this many players,
-	// listings, drops and trades, and one in this many other reads. Zero and
+	// listings and trades, and one in this many other reads. Zero and
 	// one record all. Use a power of two.
 	ReadSamplingInterval uint32 `json:"read_sampling_interval"`
 	// ClockErrorMicroseconds bounds the difference between the clocks of the

@@ -37,7 +37,7 @@ var (
 	}
 	readBuilders = []operationBuilder{
 		buildWalletRead, buildInventoryRead, buildListingRead, buildSearch, buildPriceHistoryRead, buildLeaderboardRead,
-		buildOwnListingsRead, buildOwnBidsRead, buildLedgerRead,
+		buildOwnListingsRead, buildOwnBidsRead, buildLedgerRead, buildLogin,
 	}
 )
 
@@ -79,8 +79,13 @@ func (p *plan) planBackground() {
 		if settings.UnfundedShare > 0 {
 			region.unfunded = p.addAccountRange(region.id, unfundedPlayerCount, newCreatePlayer)
 		}
-		p.addBackgroundWrites(region, arrivals.multiply(region.share))
-		p.addBackgroundReads(region, arrivals.multiply(region.share*settings.ReadsPerWrite))
+		writes, reads := arrivals.multiply(region.share), arrivals.multiply(region.share*settings.ReadsPerWrite)
+		if p.hasPlayerState() {
+			p.addOnlineTraffic(region, writes, reads)
+		} else {
+			p.addBackgroundWrites(region, writes)
+			p.addBackgroundReads(region, reads)
+		}
 	}
 }
 
@@ -96,9 +101,7 @@ func (p *plan) addBackgroundWrites(region *regionPlan, arrivals schedule) {
 		return home.drawActivePlayer(random)
 	}
 	p.addLoad(region.id, arrivals, func(w *worker, index int, scheduled time.Duration) {
-		r := &request{scheduled: scheduled, player: getPlayer(w, index)}
-		writeBuilders[mix.draw(w.random)](w, r)
-		w.sendWrite(r)
+		w.sendBackground(writeBuilders[mix.draw(w.random)], getPlayer(w, index), scheduled)
 	}).routeByPlayer(getPlayer)
 }
 
@@ -111,9 +114,7 @@ func (p *plan) addBackgroundReads(region *regionPlan, arrivals schedule) {
 	}
 	p.addLoad(region.id, arrivals, func(w *worker, index int, scheduled time.Duration) {
 		player, builderIndex := drawRead(w, index)
-		r := &request{scheduled: scheduled, player: player}
-		readBuilders[builderIndex](w, r)
-		w.sendFirstCall(r)
+		w.sendBackground(readBuilders[builderIndex], player, scheduled)
 	}).findShard = func(w *worker, index int) topology.ShardID {
 		player, builderIndex := drawRead(w, index)
 		if builderIndex == listingReadIndex {
@@ -121,6 +122,16 @@ func (p *plan) addBackgroundReads(region *regionPlan, arrivals schedule) {
 			return topology.NewShardID(region.id, w.indexedRandom.IntN(p.layout[region.id].ShardCount))
 		}
 		return p.layout.GetPlayerShard(player)
+	}
+}
+
+// sendBackground sends the request that build makes. A write can start with a read.
+func (w *worker) sendBackground(build operationBuilder, player topology.PlayerID, scheduled time.Duration) {
+	r := &request{scheduled: scheduled, player: player}
+	if build(w, r); r.write != nil {
+		w.sendWrite(r)
+	} else {
+		w.sendFirstCall(r)
 	}
 }
 
@@ -176,7 +187,11 @@ func (w *worker) drawShortDuration(scheduled time.Duration) time.Duration {
 }
 
 func buildList(w *worker, r *request) {
-	w.setListing(r, w.drawListingTerms(r.player, 1+w.random.Int64N(5), w.drawShortDuration(r.scheduled)))
+	terms := w.drawListingTerms(r.player, 1+w.random.Int64N(5), w.drawShortDuration(r.scheduled))
+	if !terms.isAuction && w.drawChance(w.scenario.Background.LongListingShare) {
+		terms.duration = w.drawLongDuration()
+	}
+	w.setListing(r, terms)
 }
 
 // setListing makes r create a listing, which other requests then buy, bid on and cancel.
@@ -228,14 +243,18 @@ func (w *worker) setMarketTarget(r *request, isAuction bool) (hasTarget bool) {
 	return r.target != 0
 }
 
-func buildBuy(w *worker, r *request) {
+func buildBuy(w *worker, r *request) { w.buildPurchase(r, false) }
+
+func buildBid(w *worker, r *request) { w.buildPurchase(r, true) }
+
+func buildKnownBuy(w *worker, r *request) {
 	if w.setMarketTarget(r, false) {
-		r.operation, r.write = "buy", newBuy(r.target)
+		r.operation, r.write = "buy", newBuy(r.target, 1, maxListingPrice)
 	}
 }
 
-// buildBid bids an amount that rises with time, so that most bids displace the leader.
-func buildBid(w *worker, r *request) {
+// buildKnownBid bids an amount that rises with time, so that most bids displace the leader.
+func buildKnownBid(w *worker, r *request) {
 	const incrementInterval = 250 * time.Millisecond
 	if w.setMarketTarget(r, true) {
 		r.operation = "bid"
@@ -250,6 +269,10 @@ func buildCancel(w *worker, r *request) {
 	}
 	index, lastIndex := w.random.IntN(len(w.ownListings)), len(w.ownListings)-1
 	listing := w.ownListings[index]
+	if listing.seller != r.player && !w.reserveWrite(listing.seller, r.scheduled) {
+		buildList(w, r)
+		return
+	}
 	w.ownListings[index] = w.ownListings[lastIndex]
 	w.ownListings = w.ownListings[:lastIndex]
 	r.operation, r.player, r.write = "cancel", listing.seller, newCancelListing(listing.id)

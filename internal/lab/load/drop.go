@@ -35,6 +35,9 @@ const (
 func (p *plan) divideParticipants(drop scenario.Drop) []int {
 	remainingCount, flexibleWeights := drop.ParticipantCount, slices.Clone(p.regionWeights)
 	for index, region := range p.layout {
+		if weight, isSet := drop.ParticipantWeights[region.Name]; isSet {
+			flexibleWeights[index] = float64(weight)
+		}
 		if count, isFixed := drop.RegionParticipantCounts[region.Name]; isFixed {
 			remainingCount, flexibleWeights[index] = remainingCount-count, 0
 		}
@@ -93,6 +96,7 @@ func (p *plan) planDrop(index int, drop scenario.Drop) error {
 			return region.getPlayer(roamingCount+participant, seed)
 		})
 	}
+	p.planViewers(index, drop)
 	closes := newCountedSchedule(drop.At.Duration+getDropAuctionDuration(drop), auctionPollInterval, drop.AuctionCount)
 	p.addLoad(home.id, closes, func(w *worker, copyIndex int, _ time.Duration) {
 		w.pollAuctionWinner(w.fixtures.DropAuctions[index][copyIndex])

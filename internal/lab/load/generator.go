@@ -110,7 +110,7 @@ func (g *Generator) addWorkers() {
 		for _, w := range workers {
 			if workerCount++; owner == g.config.PartIndex {
 				w.Generator, w.history, w.measurements = g, g.config.Recorder.NewWriter(), measure.NewMeasurements()
-				w.attemptMeasurements = measure.NewMeasurements()
+				w.attemptMeasurements, w.players = measure.NewMeasurements(), map[topology.PlayerID]playerState{}
 				w.random, w.groupSize = rand.New(rand.NewPCG(g.config.Seed, workerCount)), len(workers)
 			}
 		}
@@ -253,6 +253,7 @@ func (g *Generator) Run(ctx context.Context) error {
 	for _, w := range g.workers {
 		workers.Go(func() error {
 			if w.ownTraffic == nil {
+				defer w.startEventStreams(ctx)()
 				return w.run(ctx, g.loadTraffics)
 			}
 			defer w.client.Close()

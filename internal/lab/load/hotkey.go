@@ -83,7 +83,7 @@ func (p *plan) planHotListing(key *hotKeyPlan) {
 		if r.target = w.fixtures.HotObjects[key.index]; terms.isAuction {
 			r.operation, r.write = "hot_bid", newBid(r.target, terms.price+int64((r.scheduled-key.At.Duration)/hotBidInterval))
 		} else {
-			r.operation, r.write = "hot_buy", newBuy(r.target)
+			r.operation, r.write = "hot_buy", newBuy(r.target, 1, maxListingPrice)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 const (
 	searchPollInterval      = 20 * time.Millisecond
 	leaderboardPollInterval = 100 * time.Millisecond
+	maxSearchPageSize       = 200
 	// lagTimeout is the lag that counts as infinite.
 	lagTimeout = 30 * time.Second
 	// probeListingPrice is above what any buyer pays, so that probe listings stay open.

@@ -71,10 +71,9 @@ func newCancelListing(listingID uint64) *sunreachv1.WriteRequest {
 	}}
 }
 
-// newBuy buys one unit at any price that a scenario's listing may have.
-func newBuy(listingID uint64) *sunreachv1.WriteRequest {
+func newBuy(listingID uint64, quantity, maxUnitPrice int64) *sunreachv1.WriteRequest {
 	return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Buy{
-		Buy: &sunreachv1.Buy{ListingId: listingID, Quantity: 1, Currency: currency, MaxUnitPrice: maxListingPrice},
+		Buy: &sunreachv1.Buy{ListingId: listingID, Quantity: quantity, Currency: currency, MaxUnitPrice: maxUnitPrice},
 	}}
 }
 
@@ -96,10 +95,9 @@ func newGetWallet(player string) *sunreachv1.ReadRequest {
 	}}
 }
 
-func newGetInventory(player string) *sunreachv1.ReadRequest {
-	const pageSize = 50
+func newGetInventory(player string, pageSize int, pageToken string) *sunreachv1.ReadRequest {
 	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{
-		GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, PageSize: pageSize},
+		GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, PageSize: uint32(pageSize), PageToken: pageToken},
 	}}
 }
 

@@ -61,7 +61,10 @@ func emitByPart(t *testing.T, hasAffinity bool, name string, overrides ...string
 		t.Fatal(err)
 	}
 	described.ApplyScale()
-	config := Config{Scenario: described, World: &topology.World{}, Catalog: catalog.GetDefault(), FirstAccount: 1 << 40}
+	config := Config{Scenario: described, World: &topology.World{}, FirstAccount: 1 << 40}
+	if config.Catalog, err = catalog.Parse(GenerateCatalog(described.Population.ItemTypeCount)); err != nil {
+		t.Fatal(err)
+	}
 	config.HasPartAffinity = hasAffinity
 	for index, region := range described.World.Regions {
 		id := topology.RegionID(index)
@@ -91,12 +94,15 @@ func emitByPart(t *testing.T, hasAffinity bool, name string, overrides ...string
 		generator := &Generator{plan: planned, config: config, clock: measure.NewClock(0)}
 		w := &worker{
 			Generator: generator, region: topology.RegionID(workerIndex / workerCount), index: workerIndex % workerCount,
-			count: workerCount, random: rand.New(rand.NewPCG(1, uint64(workerIndex))),
+			count: workerCount, random: rand.New(rand.NewPCG(1, uint64(workerIndex))), players: map[topology.PlayerID]playerState{},
 		}
 		for w.startCursors(planned.loadTraffics); len(w.cursors) > 0; {
 			w.emitDue(time.Hour)
 		}
 		for _, sent := range w.outgoing {
+			if session := w.players[sent.request.player].session; sent.request.class < classPoll && (sent.Session != session || (session != nil) != described.Client.HasSessions) {
+				t.Fatalf("%s of player %v has session %p, expected %p", sent.request.operation, sent.request.player, sent.Session, session)
+			}
 			requests[config.PartIndex] = append(requests[config.PartIndex], sent.request)
 		}
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
 
@@ -57,9 +59,10 @@ func (p *plan) describePopulation() error {
 		return fmt.Errorf("the catalog has no currency named %q", currency)
 	}
 	p.population = history.Population{
-		Balances:       []history.Stack{{Asset: uint32(gold.ID), Quantity: settings.Balance}},
-		MeanStackCount: settings.MeanStackCount,
-		StackQuantity:  settings.StackQuantity,
+		Balances:               []history.Stack{{Asset: uint32(gold.ID), Quantity: settings.Balance}},
+		MeanStackCount:         settings.MeanStackCount,
+		StackQuantity:          settings.StackQuantity,
+		StackCountTailExponent: settings.StackCountTailExponent,
 	}
 	for _, asset := range p.listTradableAssets(catalog.KindStackable) {
 		p.population.Items, p.itemNames = append(p.population.Items, uint32(asset.ID)), append(p.itemNames, asset.Name)
@@ -67,6 +70,9 @@ func (p *plan) describePopulation() error {
 	if len(p.itemNames) == 0 || settings.MeanStackCount > (len(p.itemNames)+1)/2 {
 		return fmt.Errorf("population.mean_stack_count=%d needs twice as many stackable item types, and the catalog has %d",
 			settings.MeanStackCount, len(p.itemNames))
+	}
+	if len(p.itemNames) < settings.ItemTypeCount {
+		return fmt.Errorf("population.item_type_count=%d exceeds the catalog's %d tradable stackable item types", settings.ItemTypeCount, len(p.itemNames))
 	}
 	if p.uniqueItems = p.listTradableAssets(catalog.KindUnique); len(p.uniqueItems) == 0 {
 		return errors.New("the catalog has no unique item type")
@@ -104,11 +110,20 @@ func (p *plan) listTradableAssets(kind catalog.Kind) []catalog.Asset {
 
 // drawOwnedItem returns an item type that player was seeded with, if there is one.
 func (w *worker) drawOwnedItem(player topology.PlayerID) string {
+	return w.itemNames[w.drawOwnedRank(player)]
+}
+
+// drawListedRank returns the index in itemNames of an item type, as often as that type is listed.
+func (w *worker) drawListedRank() int {
+	return w.drawOwnedRank(w.regions[w.region].drawAnyPlayer(w.random))
+}
+
+func (w *worker) drawOwnedRank(player topology.PlayerID) int {
 	rank := w.itemRanks.draw(w.random)
 	if firstIndex, count := w.population.GetItemRange(player); count > 0 {
 		rank = (firstIndex + rank%count) % len(w.itemNames)
 	}
-	return w.itemNames[rank]
+	return rank
 }
 
 func (p *plan) planGrants() {
@@ -132,7 +147,9 @@ func (p *plan) planGrants() {
 			for position, holding := range holdings {
 				amounts[position] = amountsByAsset[holding.Asset]
 			}
-			w.sendRequired(&request{class: classPopulation, player: player, write: newMint("import", amounts)}, nil)
+			for part := range slices.Chunk(amounts, command.MaxAmountCount) {
+				w.sendRequired(&request{class: classPopulation, player: player, write: newMint("import", part)}, nil)
+			}
 		})
 		grants.routeByPlayer(getPlayer)
 		p.playerTraffics = append(p.playerTraffics, grants)
@@ -142,7 +159,11 @@ func (p *plan) planGrants() {
 // planListings seeds listings that outlast the run, with enough units that few sell out.
 func (p *plan) planListings() {
 	const minQuantity, maxQuantity = 20, 60
-	for index, count := range p.regionWeights.divide(p.scenario.Population.ListingCount) {
+	var listingWeights weights
+	for _, region := range p.scenario.World.Regions {
+		listingWeights = append(listingWeights, cmp.Or(region.ListingWeight, region.Weight))
+	}
+	for index, count := range listingWeights.divide(p.scenario.Population.ListingCount) {
 		region, seed := p.regions[index], p.seeds.Uint64()
 		getSeller := func(w *worker, index int) topology.PlayerID {
 			return region.drawAnyPlayer(w.getIndexedRandom(seed, index))

@@ -2,14 +2,7 @@ package load
 
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
-)
-
-const (
-	// shortPageSize is one screen of a leaderboard or a ledger.
-	shortPageSize     = 20
-	maxSearchPageSize = 200
 )
 
 func buildWalletRead(w *worker, r *request) {
@@ -17,7 +10,7 @@ func buildWalletRead(w *worker, r *request) {
 }
 
 func buildInventoryRead(w *worker, r *request) {
-	r.operation, r.read = "get_inventory", newGetInventory(w.layout.FormatPlayer(r.player))
+	r.operation, r.read = "get_inventory", newGetInventory(w.layout.FormatPlayer(r.player), w.scenario.Background.InventoryPageSize, "")
 }
 
 func buildListingRead(w *worker, r *request) {
@@ -26,28 +19,6 @@ func buildListingRead(w *worker, r *request) {
 		return
 	}
 	r.operation, r.read = "get_listing", newGetListing(r.target)
-}
-
-// buildSearch mostly looks for the cheapest listings of one item type.
-func buildSearch(w *worker, r *request) {
-	const categoryShare, priceRangeShare, auctionShare, fixedPriceShare = 0.15, 0.3, 0.2, 0.4
-	rank := w.itemRanks.draw(w.random)
-	query := &sunreachv1.SearchListingsRequest{Currency: currency, Assets: w.itemNames[rank : rank+1], PageSize: uint32(w.scenario.Background.SearchPageSize)}
-	if w.drawChance(categoryShare) {
-		query.Assets, query.Category = nil, w.catalog.GetAsset(catalog.AssetID(w.population.Items[rank])).Category
-	}
-	if w.drawChance(priceRangeShare) {
-		query.MinUnitPrice = minListingPrice + w.random.Int64N(maxListingPrice/2)
-		query.MaxUnitPrice = query.MinUnitPrice + w.random.Int64N(maxListingPrice/2)
-	}
-	switch fraction := w.random.Float64(); {
-	case fraction < auctionShare:
-		query.Type, query.Order = "auction", "closing"
-	case fraction < auctionShare+fixedPriceShare:
-		query.Type = "fixed_price"
-	}
-	r.operation, r.class = "search", classSearch
-	r.setDerivedRead(newSearch(query))
 }
 
 // setDerivedRead makes r a read that any node answers without a shard's leader.
@@ -76,7 +47,7 @@ func buildPriceHistoryRead(w *worker, r *request) {
 }
 
 func buildLeaderboardRead(w *worker, r *request) {
-	query := &sunreachv1.GetLeaderboardRequest{Kind: "richest", Currency: currency, Limit: shortPageSize}
+	query := &sunreachv1.GetLeaderboardRequest{Kind: "richest", Currency: currency, Limit: uint32(w.scenario.Background.ListPageSize)}
 	if w.drawChance(0.5) {
 		query.Kind = "top_sellers"
 	}
@@ -89,18 +60,40 @@ func buildLeaderboardRead(w *worker, r *request) {
 
 func buildOwnListingsRead(w *worker, r *request) {
 	r.operation, r.read = "list_own_listings", &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListPlayerListings{
-		ListPlayerListings: &sunreachv1.ListPlayerListingsRequest{Player: w.layout.FormatPlayer(r.player), PageSize: shortPageSize},
+		ListPlayerListings: &sunreachv1.ListPlayerListingsRequest{Player: w.layout.FormatPlayer(r.player), PageSize: uint32(w.scenario.Background.ListPageSize)},
 	}}
 }
 
 func buildOwnBidsRead(w *worker, r *request) {
 	r.operation, r.read = "list_own_bids", &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListPlayerBids{
-		ListPlayerBids: &sunreachv1.ListPlayerBidsRequest{Player: w.layout.FormatPlayer(r.player), PageSize: shortPageSize},
+		ListPlayerBids: &sunreachv1.ListPlayerBidsRequest{Player: w.layout.FormatPlayer(r.player), PageSize: uint32(w.scenario.Background.ListPageSize)},
 	}}
 }
 
 func buildLedgerRead(w *worker, r *request) {
 	r.operation, r.read = "list_ledger", &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{
-		ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: w.layout.FormatPlayer(r.player), PageSize: shortPageSize},
+		ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: w.layout.FormatPlayer(r.player), PageSize: uint32(w.scenario.Background.ListPageSize)},
 	}}
+}
+
+// buildLogin reads a whole inventory and a page of the ledger. Any active player is equally likely to log in.
+func buildLogin(w *worker, r *request) {
+	region := w.regions[r.player.Region]
+	r.player = w.getOwnPlayer(region, w.random.IntN(region.activeRanks.count))
+	ledger := &request{scheduled: r.scheduled, player: r.player}
+	buildLedgerRead(w, ledger)
+	ledger.operation = "login_ledger"
+	w.sendFirstCall(ledger)
+	w.setLoginPage(r, "")
+}
+
+func (w *worker) setLoginPage(r *request, pageToken string) {
+	r.operation, r.read = "login_inventory", newGetInventory(w.layout.FormatPlayer(r.player), w.scenario.Background.InventoryPageSize, pageToken)
+	r.onRead = func(response *sunreachv1.ReadResponse) {
+		if nextToken := response.GetPlayer().GetNextPageToken(); nextToken != "" {
+			next := &request{scheduled: w.lastCompleted, player: r.player}
+			w.setLoginPage(next, nextToken)
+			w.sendFirstCall(next)
+		}
+	}
 }

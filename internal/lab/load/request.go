@@ -36,6 +36,9 @@ const (
 	classHot
 	// classLoad is counted, but is no bystander: a backlog's transfer or a replayed event.
 	classLoad
+	// classViewer is a viewer's read of a drop, and classWatch its long poll, which is not timed.
+	classViewer
+	classWatch
 	// classPoll is a poll, which its onRead times or counts.
 	classPoll
 	// classSetup is sent until it has a final result, and is not measured.
@@ -92,6 +95,8 @@ type call struct {
 	request            *request
 	role               callRole
 	invoked, completed time.Duration
+	// sessionToken is at most the token that the client adds to a search.
+	sessionToken string
 }
 
 // sendWrite sends r.write for r.player, and the duplicates that the scenario asks for.
@@ -146,6 +151,9 @@ func (w *worker) sendCall(r *request, role callRole) *call {
 	next.request, next.role = r, role
 	next.Write, next.Read, next.KeepsResultEncoded = r.write, r.read, r.onRead == nil
 	next.AttemptTimeout, next.Timeout, next.MaxAttemptCount, next.Node = 0, 0, 0, 0
+	if next.Session, next.sessionToken = w.getSession(r), ""; next.Session != nil && r.read.GetSearchListings() != nil {
+		next.sessionToken = next.Session.GetToken()
+	}
 	if r.class < classSetup && role != roleResolve {
 		next.AttemptTimeout = w.scenario.Client.AttemptTimeout.Duration
 		next.Timeout = w.scenario.Client.Timeout.Duration
@@ -211,6 +219,10 @@ func (w *worker) completeCall(c *call) {
 
 func (w *worker) completeRead(c *call, now time.Duration) {
 	r, response := c.request, c.ReadResponse
+	if query := r.read.GetSearchListings(); query != nil && c.sessionToken != "" {
+		// The checker holds the answer to the session's token.
+		query.ConsistencyToken = c.sessionToken
+	}
 	if invoked, completed := w.clock.GetTimestamp(c.invoked), w.clock.GetTimestamp(now); c.KeepsResultEncoded {
 		w.history.RecordEncodedRead(r.read, c.EncodedReadResponse, invoked, completed)
 	} else {

@@ -42,6 +42,8 @@ func (w *worker) timeRequest(r *request, code string, isAnswered bool, now time.
 	switch r.class {
 	case classDrop:
 		w.measurements.RecordLatency(measure.DropResult, int(r.player.Region), r.scheduled, latency)
+	case classViewer:
+		w.measurements.RecordLatency(measure.DropPoll, 0, r.scheduled, latency)
 	case classHot:
 		w.measurements.RecordLatency(measure.HotRequest, r.hotKeyIndex, r.scheduled, latency)
 	case classHotShardProbe:

@@ -11,6 +11,9 @@ const (
 	minWindowSampleCount = 300
 	// minBaselineWindowCount is the number of seconds that a baseline needs.
 	minBaselineWindowCount = 10
+	// recoveredRatio allows for the baseline being a median, which half of all undisturbed windows exceed.
+	recoveredRatio       = 1.5
+	recoveredWindowCount = 5
 )
 
 // Windows is the 1 s windows from Start up to, and excluding, End.
@@ -77,6 +80,20 @@ func (m *Measurements) GetMedianP99(kinds []LatencyKind, windows Windows) time.D
 	}
 	slices.Sort(p99s)
 	return p99s[(len(p99s)-1)/2]
+}
+
+// FindRecovery returns the first of windows from which recoveredWindowCount in a row have a worst p99 of at
+// most recoveredRatio times baseline. isFound is false if there is none.
+func (m *Measurements) FindRecovery(kinds []LatencyKind, windows Windows, baseline time.Duration) (window int, isFound bool) {
+	runLength := 0
+	for offset, worst := range m.ListWorstP99s(kinds, windows) {
+		if runLength++; float64(worst.P99) > recoveredRatio*float64(baseline) {
+			runLength = 0
+		} else if runLength == recoveredWindowCount {
+			return windows.Start + offset + 1 - runLength, true
+		}
+	}
+	return 0, false
 }
 
 // listExtendedP99s returns a p99 for each of windows. Consecutive windows share

@@ -163,3 +163,18 @@ func TestLinkStateFollowsOutages(t *testing.T) {
 		t.Errorf("heal = %v, expected 40s", heal)
 	}
 }
+
+func TestRecoveryNeedsConsecutiveWindowsAtTheBaseline(t *testing.T) {
+	m := NewMeasurements()
+	for window, milliseconds := range []time.Duration{900, 20, 20, 40, 25, 20, 20, 28, 20} {
+		for range minWindowSampleCount {
+			m.RecordLatency(BystanderRead, 0, time.Duration(window)*time.Second, milliseconds*time.Millisecond)
+		}
+	}
+	if window, isFound := m.FindRecovery(BystanderKinds, Windows{0, 9}, 20*time.Millisecond); window != 4 || !isFound {
+		t.Errorf("recovery at window=%d with isFound=%t, expected window 4", window, isFound)
+	}
+	if window, isFound := m.FindRecovery(BystanderKinds, Windows{0, 8}, 20*time.Millisecond); isFound {
+		t.Errorf("recovery at window=%d, expected none in four windows", window)
+	}
+}

@@ -44,6 +44,12 @@ const (
 	LeaderboardLag
 	// SendLag is the time from a request's scheduled time until it was sent.
 	SendLag
+	// DropPoll is a viewer's read of a drop.
+	DropPoll
+	// EventLag is the time from the oldest ledger entry of a stream's batch until its receipt.
+	EventLag
+	// Monitoring is a scrape or a health probe.
+	Monitoring
 	latencyKindCount
 )
 
@@ -65,6 +71,8 @@ const (
 	HotAnswers
 	// HotOwnerAnswers is the part of HotAnswers that the key's own sequencer decided.
 	HotOwnerAnswers
+	// StreamedEvents counts the ledger entries that event streams delivered.
+	StreamedEvents
 	counterKindCount
 )
 
@@ -100,6 +108,8 @@ type Measurements struct {
 	ShardActivity map[topology.ShardID]Activity
 	// DrainEnds has the time at which each backlog's last transfer was spendable.
 	DrainEnds []time.Duration
+	// Violations describes the first wrong entry of each event stream that had one.
+	Violations []string
 }
 
 // NewMeasurements returns empty Measurements.
@@ -164,6 +174,7 @@ func (m *Measurements) Merge(other *Measurements) {
 	for result, count := range other.Results {
 		m.Results[result] += count
 	}
+	m.Violations = append(m.Violations, other.Violations...)
 	for key, count := range other.SlowCounts {
 		m.SlowCounts[key] += count
 	}

@@ -6,6 +6,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"time"
@@ -48,6 +49,9 @@ type Scenario struct {
 	Probes     Probes     `toml:"probes"`
 	Chaos      Chaos      `toml:"chaos"`
 
+	EventStreams EventStreams `toml:"event_streams"`
+	Monitoring   Monitoring   `toml:"monitoring"`
+
 	Drops    []Drop    `toml:"drops,omitempty"`
 	HotKeys  []HotKey  `toml:"hot_keys,omitempty"`
 	Backlogs []Backlog `toml:"backlogs,omitempty"`
@@ -73,6 +77,8 @@ type Region struct {
 	Name      string  `toml:"name"`
 	Weight    float64 `toml:"weight"`
 	CellCount int     `toml:"cell_count"`
+	// ListingWeight, if positive, replaces Weight in the division of the seeded listings.
+	ListingWeight float64 `toml:"listing_weight"`
 }
 
 // Link sets the conditions between two regions.
@@ -101,6 +107,10 @@ type Population struct {
 	ListingCount      int   `toml:"listing_count"`
 	// AuctionShare is the share of listings, seeded or new, that are auctions.
 	AuctionShare float64 `toml:"auction_share"`
+	// ItemTypeCount is the least number of tradable stackable item types in the catalog.
+	ItemTypeCount int `toml:"item_type_count"`
+	// StackCountTailExponent is the Pareto exponent of the inventory sizes. Zero is uniform.
+	StackCountTailExponent float64 `toml:"stack_count_tail_exponent"`
 }
 
 // Step is one interval of an arrival curve.
@@ -127,12 +137,69 @@ type Background struct {
 	// RoamingShare of requests enter at a node outside the player's home region.
 	RoamingShare float64 `toml:"roaming_share"`
 	// UnfundedShare of writes come from players that own nothing.
-	UnfundedShare  float64 `toml:"unfunded_share"`
-	SearchPageSize int     `toml:"search_page_size"`
+	UnfundedShare float64 `toml:"unfunded_share"`
+	// MaxPlayerWritesPerSecond, if positive, limits each player's writes, and its reads in proportion.
+	MaxPlayerWritesPerSecond int `toml:"max_player_writes_per_second"`
+	// A page size of zero is the node's default. ListPageSize is that of ledgers,
+	// leaderboards, and a player's own listings and bids.
+	SearchPageSize    int `toml:"search_page_size"`
+	InventoryPageSize int `toml:"inventory_page_size"`
+	ListPageSize      int `toml:"list_page_size"`
+	// SearchedPurchaseShare of buys and bids select their listing from a search of their own.
+	SearchedPurchaseShare float64 `toml:"searched_purchase_share"`
+	// LongListingShare of new fixed-price listings last for hours instead of up to a minute.
+	LongListingShare float64 `toml:"long_listing_share"`
 	// OwnSearchShare of new listings are searched for at once, with their consistency token.
 	OwnSearchShare float64  `toml:"own_search_share"`
 	Writes         WriteMix `toml:"writes"`
 	Reads          ReadMix  `toml:"reads"`
+	Searches       Searches `toml:"searches"`
+}
+
+// Searches describes the background's searches. Each share is independent of the others.
+type Searches struct {
+	Subjects        SearchSubjectMix `toml:"subjects"`
+	Types           SearchTypeMix    `toml:"types"`
+	PriceRangeShare float64          `toml:"price_range_share"`
+	// RegionShare of searches name a region, mostly the player's own.
+	RegionShare float64 `toml:"region_share"`
+	// AnyCurrencyShare of searches name no currency.
+	AnyCurrencyShare float64 `toml:"any_currency_share"`
+	// AnyOrderShare of searches have a uniformly random order. The others list
+	// auctions by their close, and anything else by price.
+	AnyOrderShare float64 `toml:"any_order_share"`
+	// NextPageShare of pages are followed by a request for the next one.
+	NextPageShare float64 `toml:"next_page_share"`
+}
+
+// SearchSubjectMix has the relative weight of each way to select item types.
+type SearchSubjectMix struct {
+	Item     float64 `toml:"item"`
+	Items    float64 `toml:"items"`
+	Name     float64 `toml:"name"`
+	Category float64 `toml:"category"`
+	All      float64 `toml:"all"`
+}
+
+// SearchTypeMix has the relative weight of each filter on the type of listing.
+type SearchTypeMix struct {
+	Any        float64 `toml:"any"`
+	FixedPrice float64 `toml:"fixed_price"`
+	Auction    float64 `toml:"auction"`
+}
+
+// EventStreams describes the streams that follow the active players' ledger entries.
+type EventStreams struct {
+	// PlayersPerStream is zero for no streams.
+	PlayersPerStream int `toml:"players_per_stream"`
+}
+
+// Monitoring has the intervals of the requests to each node's monitoring port. Zero sends none.
+type Monitoring struct {
+	// ScrapeInterval applies to /metrics.
+	ScrapeInterval Duration `toml:"scrape_interval"`
+	// ProbeInterval applies to each of /healthz and /readyz.
+	ProbeInterval Duration `toml:"probe_interval"`
 }
 
 // WriteMix has the relative weight of each background write.
@@ -169,6 +236,8 @@ type ReadMix struct {
 	OwnListings  float64 `toml:"own_listings"`
 	OwnBids      float64 `toml:"own_bids"`
 	Ledger       float64 `toml:"ledger"`
+	// Login reads every page of an inventory, and one page of the ledger.
+	Login float64 `toml:"login"`
 }
 
 // ClosedLoop is saturating traffic: gold transfers between two players of one
@@ -184,7 +253,10 @@ type Client struct {
 	// CountPerRegion is the number of game servers. Zero derives it from the peak rate.
 	CountPerRegion int      `toml:"count_per_region"`
 	SendWindow     Duration `toml:"send_window"`
+	// AttemptTimeout is zero for the client's default, as SendWindow is.
 	AttemptTimeout Duration `toml:"attempt_timeout"`
+	// HasSessions sends each player's requests through a client.Session of its own.
+	HasSessions bool `toml:"sessions"`
 	// Timeout covers all attempts of one request.
 	Timeout Duration `toml:"timeout"`
 	// MaxAttemptCount limits the attempts of one request. Zero is unlimited.
@@ -231,6 +303,8 @@ type Drop struct {
 	BucketsPerRegion int    `toml:"buckets_per_region"`
 	// StockWeights divide the stock by region name. The default is the regions' weights.
 	StockWeights map[string]uint32 `toml:"stock_weights,omitempty"`
+	// ParticipantWeights divide the participants by region name. The default is the regions' weights.
+	ParticipantWeights map[string]uint32 `toml:"participant_weights,omitempty"`
 	// RegionParticipantCounts fix some regions' counts. The other participants
 	// are divided among the other regions by weight.
 	RegionParticipantCounts map[string]int `toml:"region_participant_counts,omitempty"`
@@ -241,6 +315,11 @@ type Drop struct {
 	// RepeatShare of participants send RepeatCount more requests, with new keys.
 	RepeatShare float64 `toml:"repeat_share"`
 	RepeatCount int     `toml:"repeat_count"`
+	// ViewerCount players follow the drop from ViewerLead before At until the end of
+	// Curve. WatcherShare of them watch it, and the others read it once a second.
+	ViewerCount  int      `toml:"viewer_count"`
+	ViewerLead   Duration `toml:"viewer_lead"`
+	WatcherShare float64  `toml:"watcher_share"`
 }
 
 // HotKeyKind is what a hot key's requests do.
@@ -322,12 +401,13 @@ func (s *Scenario) ApplyScale() {
 	s.Scale = 1
 }
 
-// ScaleEvents multiplies what Scale leaves alone by factor: participants, hot
+// ScaleEvents multiplies what Scale leaves alone by factor: participants, viewers, hot
 // rates, backlogs, expiries, replayed events and the probes.
 func (s *Scenario) ScaleEvents(factor float64) {
 	scaleCount := func(count *int) { *count = max(int(float64(*count)*factor), 1) }
 	for index := range s.Drops {
 		scaleCount(&s.Drops[index].ParticipantCount)
+		s.Drops[index].ViewerCount = int(float64(s.Drops[index].ViewerCount) * factor)
 	}
 	for index := range s.HotKeys {
 		s.HotKeys[index].RequestsPerSecond *= factor
@@ -359,7 +439,7 @@ func (s *Scenario) GetEventStart() (start time.Duration, hasEvent bool) {
 		}
 	}
 	for _, drop := range s.Drops {
-		include(drop.At.Duration)
+		include(drop.At.Duration - drop.ViewerLead.Duration)
 	}
 	for _, hotKey := range s.HotKeys {
 		include(hotKey.At.Duration)
@@ -387,6 +467,20 @@ func (s *Scenario) GetEventStart() (start time.Duration, hasEvent bool) {
 	return start, hasEvent
 }
 
+// GetDisturbanceEnd returns the time by which every fault and every step of the background above
+// its normal rate has ended. hasDisturbance is false without any, and if one lasts until the run ends.
+func (s *Scenario) GetDisturbanceEnd() (end time.Duration, hasDisturbance bool) {
+	for _, fault := range s.Faults {
+		end = max(end, fault.At.Duration+cmp.Or(fault.Duration.Duration, s.Duration.Duration))
+	}
+	for index, step := range s.Background.Curve {
+		if step.RelativeRate > 1 {
+			end = max(end, GetCurveDuration(s.Background.Curve[:index+1]))
+		}
+	}
+	return end, end > 0 && end < s.Duration.Duration && len(s.Chaos.Kinds) == 0
+}
+
 // ListHotKeyNames returns the names by which faults and reports refer to the
 // drops and then the hot keys: "drops.INDEX" and "hot_keys.INDEX".
 func (s *Scenario) ListHotKeyNames() []string {
@@ -410,5 +504,13 @@ func (m WriteMix) ListWeights() []float64 {
 
 // ListWeights returns the weights in the order of the fields.
 func (m ReadMix) ListWeights() []float64 {
-	return []float64{m.Wallet, m.Inventory, m.Listing, m.Search, m.PriceHistory, m.Leaderboard, m.OwnListings, m.OwnBids, m.Ledger}
+	return []float64{m.Wallet, m.Inventory, m.Listing, m.Search, m.PriceHistory, m.Leaderboard, m.OwnListings, m.OwnBids, m.Ledger, m.Login}
 }
+
+// ListWeights returns the weights in the order of the fields.
+func (m SearchSubjectMix) ListWeights() []float64 {
+	return []float64{m.Item, m.Items, m.Name, m.Category, m.All}
+}
+
+// ListWeights returns the weights in the order of the fields.
+func (m SearchTypeMix) ListWeights() []float64 { return []float64{m.Any, m.FixedPrice, m.Auction} }

@@ -28,6 +28,9 @@ func TestBuiltinsLoadAndRoundTrip(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if len(builtin.Drops) == 0 {
+			builtin.Drops = nil // A file may clear those of its base, and Encode omits an empty array.
+		}
 		reloaded, err := Load(writeFile(t, t.TempDir(), name+".toml", string(encoded)))
 		if err != nil || !reflect.DeepEqual(reloaded, builtin) {
 			t.Errorf("%s: reloaded as %+v with error %v, expected %+v", name, reloaded, err, builtin)

@@ -9,16 +9,19 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // The limits of a scenario, which are far above the full scale.
 const (
-	maxCount    = 1_000_000_000
-	maxRate     = 100_000_000
-	maxAmount   = 1_000_000_000_000
-	maxSkew     = 4
-	maxDuration = 7 * 24 * time.Hour
+	maxCount  = 1_000_000_000
+	maxRate   = 100_000_000
+	maxAmount = 1_000_000_000_000
+	maxSkew   = 4
+	// maxItemTypeCount leaves room for the sample catalog's other assets.
+	maxItemTypeCount = catalog.MaxAssetCount - 1000
+	maxDuration      = 7 * 24 * time.Hour
 )
 
 // validator collects one error for each invalid key.
@@ -39,6 +42,7 @@ func (s *Scenario) Validate() error {
 	v.checkBackground()
 	v.checkClient()
 	v.checkChaos()
+	v.checkObservers()
 	checkEach("drops", s.Drops, v.checkDrop)
 	checkEach("hot_keys", s.HotKeys, v.checkHotKey)
 	checkEach("backlogs", s.Backlogs, v.checkBacklog)
@@ -136,6 +140,7 @@ func (v *validator) checkWorld() {
 		}
 		names[region.Name] = true
 		checkRange(v, prefix+"weight", region.Weight, 1e-6, maxCount)
+		checkRange(v, prefix+"listing_weight", region.ListingWeight, 0, maxCount)
 		checkRange(v, prefix+"cell_count", region.CellCount, 0, topology.MaxShardsPerRegion)
 	})
 	checkEach("world.links", world.Links, func(prefix string, link Link) {
@@ -153,6 +158,10 @@ func (v *validator) checkPopulation() {
 	checkRange(v, "population.stack_quantity", population.StackQuantity, 1, maxAmount)
 	checkRange(v, "population.listing_count", population.ListingCount, 0, maxCount)
 	v.checkShare("population.auction_share", population.AuctionShare)
+	checkRange(v, "population.item_type_count", population.ItemTypeCount, 0, maxItemTypeCount)
+	if population.StackCountTailExponent != 0 {
+		checkRange(v, "population.stack_count_tail_exponent", population.StackCountTailExponent, 1.1, 10)
+	}
 }
 
 func (v *validator) checkBackground() {
@@ -167,12 +176,59 @@ func (v *validator) checkBackground() {
 	v.checkShare("background.market_cross_region_share", background.MarketCrossRegionShare)
 	v.checkShare("background.roaming_share", background.RoamingShare)
 	v.checkShare("background.unfunded_share", background.UnfundedShare)
-	checkRange(v, "background.search_page_size", background.SearchPageSize, 1, 200)
+	checkRange(v, "background.search_page_size", background.SearchPageSize, 0, 200)
+	checkRange(v, "background.inventory_page_size", background.InventoryPageSize, 0, 10_000)
+	checkRange(v, "background.list_page_size", background.ListPageSize, 0, 100)
+	v.checkShare("background.searched_purchase_share", background.SearchedPurchaseShare)
+	v.checkShare("background.long_listing_share", background.LongListingShare)
+	v.checkPlayerLimit()
+	v.checkSearches()
 	v.checkShare("background.own_search_share", background.OwnSearchShare)
 	v.checkMix("background.writes", background.Writes)
 	v.checkMix("background.reads", background.Reads)
 	checkRange(v, "closed_loop.in_flight_count", v.scenario.ClosedLoop.InFlightCount, 0, 1_000_000)
 	checkRange(v, "closed_loop.player_skew", v.scenario.ClosedLoop.PlayerSkew, 0, maxSkew)
+}
+
+// checkPlayerLimit requires enough active players to find one below its limit in a few draws.
+func (v *validator) checkPlayerLimit() {
+	background := v.scenario.Background
+	limit := background.MaxPlayerWritesPerSecond
+	if limit == 0 {
+		return
+	}
+	checkRange(v, "background.max_player_writes_per_second", limit, 2, maxRate)
+	if background.RoamingShare > 0 || background.UnfundedShare > 0 {
+		v.addError("background.roaming_share=%v and background.unfunded_share=%v must be 0, because max_player_writes_per_second=%d",
+			background.RoamingShare, background.UnfundedShare, limit)
+	}
+	const minCapacityRatio = 4
+	peakRate, playerCount := background.WritesPerSecond, v.scenario.Population.ActivePlayerCount
+	for _, step := range background.Curve {
+		peakRate = max(peakRate, background.WritesPerSecond*step.RelativeRate)
+	}
+	if float64(limit-1)*float64(playerCount) < minCapacityRatio*peakRate {
+		v.addError("population.active_player_count=%d at background.max_player_writes_per_second=%d must allow %d times the peak of %v writes/s",
+			playerCount, limit, minCapacityRatio, peakRate)
+	}
+}
+
+func (v *validator) checkSearches() {
+	const prefix = "background.searches."
+	searches := v.scenario.Background.Searches
+	v.checkMix(prefix+"subjects", searches.Subjects)
+	v.checkMix(prefix+"types", searches.Types)
+	v.checkShare(prefix+"price_range_share", searches.PriceRangeShare)
+	v.checkShare(prefix+"region_share", searches.RegionShare)
+	v.checkShare(prefix+"any_currency_share", searches.AnyCurrencyShare)
+	v.checkShare(prefix+"any_order_share", searches.AnyOrderShare)
+	checkRange(v, prefix+"next_page_share", searches.NextPageShare, 0, 0.9)
+}
+
+func (v *validator) checkObservers() {
+	checkRange(v, "event_streams.players_per_stream", v.scenario.EventStreams.PlayersPerStream, 0, 20_000)
+	checkRange(v, "monitoring.scrape_interval", v.scenario.Monitoring.ScrapeInterval.Duration, 0, time.Hour)
+	checkRange(v, "monitoring.probe_interval", v.scenario.Monitoring.ProbeInterval.Duration, 0, time.Hour)
 }
 
 func (v *validator) checkMix(key string, mix interface{ ListWeights() []float64 }) {
@@ -187,7 +243,10 @@ func (v *validator) checkClient() {
 	client := v.scenario.Client
 	checkRange(v, "client.count_per_region", client.CountPerRegion, 0, 1000)
 	checkRange(v, "client.send_window", client.SendWindow.Duration, 0, time.Second)
-	checkRange(v, "client.attempt_timeout", client.AttemptTimeout.Duration, time.Millisecond, time.Hour)
+	checkRange(v, "client.attempt_timeout", client.AttemptTimeout.Duration, 0, time.Hour)
+	if client.AttemptTimeout.Duration == 0 && client.LostResponseShare > 0 {
+		v.addError("client.attempt_timeout=%v must be positive, because client.lost_response_share=%v", client.AttemptTimeout, client.LostResponseShare)
+	}
 	checkRange(v, "client.timeout", client.Timeout.Duration, time.Millisecond, time.Hour)
 	checkRange(v, "client.max_attempt_count", client.MaxAttemptCount, 0, maxCount)
 	v.checkShare("client.opaque_key_share", client.OpaqueKeyShare)
@@ -216,6 +275,16 @@ func (v *validator) checkDrop(prefix string, drop Drop) {
 	for _, name := range slices.Sorted(maps.Keys(drop.StockWeights)) {
 		v.checkRegion(prefix+"stock_weights", name)
 	}
+	for _, name := range slices.Sorted(maps.Keys(drop.ParticipantWeights)) {
+		v.checkRegion(prefix+"participant_weights", name)
+		checkRange(v, prefix+"participant_weights."+name, int64(drop.ParticipantWeights[name]), 1, maxCount)
+	}
+	if count := len(drop.ParticipantWeights); count > 0 && count != len(v.scenario.World.Regions) {
+		v.addError("%sparticipant_weights=%v must name every region", prefix, drop.ParticipantWeights)
+	}
+	checkRange(v, prefix+"viewer_count", drop.ViewerCount, 0, maxCount)
+	checkRange(v, prefix+"viewer_lead", drop.ViewerLead.Duration, 0, max(drop.At.Duration, 0))
+	v.checkShare(prefix+"watcher_share", drop.WatcherShare)
 	remainingCount := drop.ParticipantCount
 	for _, name := range slices.Sorted(maps.Keys(drop.RegionParticipantCounts)) {
 		v.checkRegion(prefix+"region_participant_counts", name)

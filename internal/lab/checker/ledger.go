@@ -1,0 +1,95 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// ledgerPosition is the latest of a player's entries that a reader has seen.
+type ledgerPosition struct{ id, version uint64 }
+
+// advance returns an error unless entry is later.
+func (p *ledgerPosition) advance(entry *sunreachv1.LedgerEntry) error {
+	if entry.GetId() <= p.id || entry.GetVersion() < p.version {
+		return fmt.Errorf("entry {%v} is repeated or out of order after id=%d and version=%d", entry, p.id, p.version)
+	}
+	*p = ledgerPosition{entry.GetId(), entry.GetVersion()}
+	return nil
+}
+
+// runningBalance follows a player's available quantity of one asset. A missing entry breaks its sum.
+type runningBalance struct {
+	quantity int64
+	isKnown  bool
+}
+
+// advance returns an error unless the balance of entry, which is of the same asset, follows.
+func (b *runningBalance) advance(entry *sunreachv1.LedgerEntry) error {
+	if entry.GetHolding() != "available" || entry.GetSerial() != 0 {
+		return nil
+	}
+	if b.isKnown && b.quantity+entry.GetQuantity() != entry.GetBalance() {
+		return fmt.Errorf("entry {%v} does not follow balance=%d", entry, b.quantity)
+	}
+	*b = runningBalance{entry.GetBalance(), true}
+	return nil
+}
+
+// checkLedgerPage requires a page to be consecutive entries of its player, newest first.
+func (c *checker) checkLedgerPage(query *sunreachv1.ListLedgerEntriesRequest, page *sunreachv1.LedgerEntryPage) {
+	var position ledgerPosition
+	balances := map[string]runningBalance{}
+	for _, entry := range slices.Backward(page.GetEntries()) {
+		balance, err := balances[entry.GetAsset()], position.advance(entry)
+		if entry.GetPlayer() != query.GetPlayer() {
+			err = fmt.Errorf("entry {%v} is of another player", entry)
+		} else if err == nil {
+			err = balance.advance(entry)
+		}
+		if balances[entry.GetAsset()] = balance; err != nil {
+			c.addViolation(Conservation, "ledger of player=%s: %v", query.GetPlayer(), err)
+			return
+		}
+	}
+}
+
+// StreamVerifier checks an event stream as it arrives, because its entries are too many to record.
+type StreamVerifier struct {
+	currency string
+	indexes  map[string]int
+	players  []streamedPlayer
+}
+
+type streamedPlayer struct {
+	position ledgerPosition
+	balance  runningBalance
+}
+
+// NewStreamVerifier returns a verifier for a stream of players, which follows their balances of currency.
+func NewStreamVerifier(players []string, currency string) *StreamVerifier {
+	v := &StreamVerifier{currency, make(map[string]int, len(players)), make([]streamedPlayer, len(players))}
+	for index, player := range players {
+		v.indexes[player] = index
+	}
+	return v
+}
+
+// CheckEntries returns an error if the next entries include another player's, repeat one, or follow a gap.
+func (v *StreamVerifier) CheckEntries(entries []*sunreachv1.LedgerEntry) error {
+	for _, entry := range entries {
+		index, isFollowed := v.indexes[entry.GetPlayer()]
+		if !isFollowed {
+			return fmt.Errorf("event stream: entry {%v} is of another player", entry)
+		}
+		err := v.players[index].position.advance(entry)
+		if err == nil && entry.GetAsset() == v.currency {
+			err = v.players[index].balance.advance(entry)
+		}
+		if err != nil {
+			return fmt.Errorf("event stream: %w", err)
+		}
+	}
+	return nil
+}
