@@ -17,10 +17,15 @@ build:
 release:
 	@[ -n "$(VERSION)" ] || { echo "usage: make release VERSION=v1.2.3"; exit 1; }
 	for platform in $(RELEASE_PLATFORMS); do \
-	  export GOOS=$${platform%/*} GOARCH=$${platform#*/}; \
+	  export GOTOOLCHAIN=auto GOOS=$${platform%/*} GOARCH=$${platform#*/}; \
 	  $(BUILD) -pgo=cmd/sunreach/node.pgo -o dist/sunreach-$(VERSION)-$$GOOS-$$GOARCH ./cmd/sunreach || exit 1; \
 	done
 	cd dist && sha256sum sunreach-$(VERSION)-* > SHA256SUMS
+
+# Needs the Go vulnerability database, so it is not part of .ci/run.
+.PHONY: check-advisories
+check-advisories:
+	GOTOOLCHAIN=auto go run golang.org/x/vuln/cmd/govulncheck@v1.11.0 $(GOVULNCHECK_FLAGS) ./cmd/... ./client/...
 
 test:
 	go test -race $(PACKAGES)
