@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 )
 
@@ -87,19 +87,23 @@ type Rules struct {
 }
 
 // denseIDCount bounds the table that resolves small IDs without hashing.
-const denseIDCount = 1 << 16
+const denseIDCount = 1 << 18
 
 // Catalog is an immutable, validated set of assets and rules. It is safe for
 // concurrent use. Callers must not modify what its methods return.
 type Catalog struct {
-	rules      Rules
-	assets     []Asset // Sorted by ID.
-	byDenseID  []*Asset
-	bySparseID map[AssetID]*Asset
+	rules Rules
+	// assets is sorted by ID. ids has the same order.
+	assets []Asset
+	ids    []AssetID
+	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
+	byDenseID  []int32
+	bySparseID map[AssetID]int32
 	byName     map[string]*Asset
-	// byCategory and searchTexts are in lower case. searchTexts is parallel to assets.
-	byCategory  map[string][]AssetID
-	searchTexts []string
+	// categories and names are built at their first use, so only a catalog that serves searches has them.
+	categories                map[string]*Selection
+	names                     *nameIndex
+	categoriesOnce, namesOnce sync.Once
 }
 
 // New validates rules and a copy of assets and returns their Catalog.
@@ -113,21 +117,18 @@ func New(rules Rules, assets []Asset) (*Catalog, error) {
 	catalog := &Catalog{
 		rules:      rules,
 		assets:     slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) }),
-		bySparseID: map[AssetID]*Asset{},
+		ids:        make([]AssetID, len(assets)),
+		bySparseID: map[AssetID]int32{},
 		byName:     make(map[string]*Asset, len(assets)),
-		byCategory: map[string][]AssetID{},
 	}
-	catalog.byDenseID = make([]*Asset, min(catalog.assets[len(assets)-1].ID, denseIDCount-1)+1)
+	catalog.byDenseID = make([]int32, min(catalog.assets[len(assets)-1].ID, denseIDCount-1)+1)
 	for index := range catalog.assets {
 		asset := &catalog.assets[index]
-		catalog.byName[asset.Name] = asset
-		category := strings.ToLower(asset.Category)
-		catalog.byCategory[category] = append(catalog.byCategory[category], asset.ID)
-		catalog.searchTexts = append(catalog.searchTexts, strings.ToLower(asset.Name+"\n"+asset.DisplayName))
+		catalog.byName[asset.Name], catalog.ids[index] = asset, asset.ID
 		if asset.ID < denseIDCount {
-			catalog.byDenseID[asset.ID] = asset
+			catalog.byDenseID[asset.ID] = int32(index + 1)
 		} else {
-			catalog.bySparseID[asset.ID] = asset
+			catalog.bySparseID[asset.ID] = int32(index + 1)
 		}
 	}
 	return catalog, nil
@@ -138,10 +139,18 @@ func (c *Catalog) GetRules() Rules { return c.rules }
 
 // GetAsset returns the asset with the given ID, or nil.
 func (c *Catalog) GetAsset(id AssetID) *Asset {
-	if id < AssetID(len(c.byDenseID)) {
-		return c.byDenseID[id]
+	if index := c.findIndex(id); index >= 0 {
+		return &c.assets[index]
 	}
-	return c.bySparseID[id]
+	return nil
+}
+
+// findIndex returns the index in assets of the asset with the given ID, or -1.
+func (c *Catalog) findIndex(id AssetID) int32 {
+	if id < AssetID(len(c.byDenseID)) {
+		return c.byDenseID[id] - 1
+	}
+	return c.bySparseID[id] - 1
 }
 
 // FindAsset returns the asset with the given name, or nil.
@@ -161,24 +170,6 @@ func (c *Catalog) GetAssetName(id AssetID) string {
 
 // ListAssets returns all assets in ascending order of ID.
 func (c *Catalog) ListAssets() []Asset { return c.assets }
-
-// ListCategory returns the IDs of a category's assets in ascending order. It ignores letter case.
-func (c *Catalog) ListCategory(category string) []AssetID {
-	return c.byCategory[strings.ToLower(category)]
-}
-
-// SearchNames returns, in ascending order, the IDs of the assets whose name or
-// display name contains text. It ignores letter case.
-func (c *Catalog) SearchNames(text string) []AssetID {
-	text = strings.ToLower(text)
-	var ids []AssetID
-	for index, searchText := range c.searchTexts {
-		if strings.Contains(searchText, text) {
-			ids = append(ids, c.assets[index].ID)
-		}
-	}
-	return ids
-}
 
 // CheckUpdate returns an error unless next can replace c. Stored balances,
 // listings and ledger entries refer to assets by ID, so an update cannot

@@ -12,48 +12,41 @@ const (
 	slotHeaderSizeBytes = 2
 )
 
-// location addresses a byte string in an arena. The zero value addresses none.
-type location struct {
-	slot uint32
-	// class is the slot's size in units of sizeClassStepBytes.
-	class uint16
-}
+// location addresses a byte string in an arena: it is the number of its slot,
+// counted through all chunks, plus one. The zero value addresses none.
+type location uint32
 
 // arena stores short, non-empty byte strings in size classes, without a pointer per string.
 type arena struct {
-	classes [(maxListingSizeBytes+slotHeaderSizeBytes)/sizeClassStepBytes + 2]sizeClass
+	// Each chunk has arenaChunkSlotCount slots of one size.
+	chunks [][]byte
+	// freeSlots is indexed by the size of a slot, in units of sizeClassStepBytes.
+	freeSlots [(maxListingSizeBytes+slotHeaderSizeBytes)/sizeClassStepBytes + 2][]location
 }
 
-type sizeClass struct {
-	chunks    [][]byte
-	freeSlots []uint32
-	slotCount uint32
-}
-
-func (a *arena) allocate(classIndex uint16) location {
-	class := &a.classes[classIndex]
-	if freeCount := len(class.freeSlots); freeCount > 0 {
-		slot := class.freeSlots[freeCount-1]
-		class.freeSlots = class.freeSlots[:freeCount-1]
-		return location{slot, classIndex}
+func (a *arena) allocate(class int) location {
+	freeSlots := a.freeSlots[class]
+	if len(freeSlots) == 0 {
+		a.chunks = append(a.chunks, make([]byte, arenaChunkSlotCount*class*sizeClassStepBytes))
+		for offset := range arenaChunkSlotCount {
+			freeSlots = append(freeSlots, location(len(a.chunks)*arenaChunkSlotCount-offset))
+		}
 	}
-	if class.slotCount%arenaChunkSlotCount == 0 {
-		class.chunks = append(class.chunks, make([]byte, arenaChunkSlotCount*int(classIndex)*sizeClassStepBytes))
-	}
-	class.slotCount++
-	return location{class.slotCount - 1, classIndex}
+	last := len(freeSlots) - 1
+	a.freeSlots[class] = freeSlots[:last]
+	return freeSlots[last]
 }
 
 func (a *arena) free(stored location) {
-	if stored.class != 0 {
-		binary.LittleEndian.PutUint16(a.getSlot(stored), 0)
-		a.classes[stored.class].freeSlots = append(a.classes[stored.class].freeSlots, stored.slot)
-	}
+	slot := a.getSlot(stored)
+	binary.LittleEndian.PutUint16(slot, 0)
+	a.freeSlots[len(slot)/sizeClassStepBytes] = append(a.freeSlots[len(slot)/sizeClassStepBytes], stored)
 }
 
 func (a *arena) getSlot(stored location) []byte {
-	chunk, sizeBytes := a.classes[stored.class].chunks[stored.slot/arenaChunkSlotCount], int(stored.class)*sizeClassStepBytes
-	return chunk[int(stored.slot%arenaChunkSlotCount)*sizeBytes:][:sizeBytes]
+	chunk := a.chunks[(stored-1)/arenaChunkSlotCount]
+	sizeBytes := len(chunk) / arenaChunkSlotCount
+	return chunk[int((stored-1)%arenaChunkSlotCount)*sizeBytes:][:sizeBytes]
 }
 
 // prefetchSlots loads the first, middle and last byte of each slot, in a loop
@@ -70,7 +63,9 @@ func prefetchSlots(slots [][]byte) (checksum byte) {
 // store replaces the string at stored, if any, with a copy of data, which has at
 // most maxListingSizeBytes. The location changes only with the size class.
 func (a *arena) store(stored location, data []byte) location {
-	if class := uint16((slotHeaderSizeBytes + len(data) + sizeClassStepBytes - 1) / sizeClassStepBytes); class != stored.class {
+	if class := (slotHeaderSizeBytes + len(data) + sizeClassStepBytes - 1) / sizeClassStepBytes; stored == 0 {
+		stored = a.allocate(class)
+	} else if len(a.getSlot(stored)) != class*sizeClassStepBytes {
 		a.free(stored)
 		stored = a.allocate(class)
 	}
@@ -90,11 +85,9 @@ func readSlot(slot []byte) []byte {
 // iterateStrings iterates over the stored strings in memory order.
 func (a *arena) iterateStrings() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for classIndex := range a.classes {
-			for slot := range a.classes[classIndex].slotCount {
-				if data := a.get(location{slot, uint16(classIndex)}); len(data) > 0 && !yield(data) {
-					return
-				}
+		for index := range location(len(a.chunks) * arenaChunkSlotCount) {
+			if data := a.get(index + 1); len(data) > 0 && !yield(data) {
+				return
 			}
 		}
 	}

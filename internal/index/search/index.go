@@ -10,13 +10,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
-// book holds the listings of one item type, currency and listing type.
-type book struct {
-	currency           catalog.AssetID
-	isAuction          bool
-	byPrice, byClosing sortedList
-}
-
 type storedListing struct {
 	location
 	// generation is that of the last snapshot that contained the listing.
@@ -35,22 +28,28 @@ type shardContents struct {
 type Index struct {
 	layout topology.Layout
 
-	// Writers and wide searches, which take milliseconds, take wideMutex before
-	// mutex. A writer that waited for one on mutex would block all other searches.
-	wideMutex, mutex sync.RWMutex
+	// writerMutex admits one writer at a time, which may read everything without
+	// lock. It holds both to modify what searches read.
+	writerMutex sync.Mutex
+	lock        feedLock
 	// shards is indexed by region, then by shard index.
 	shards [][]shardContents
-	books  map[catalog.AssetID][]*book
-	// allBooks has the elements of books.
-	allBooks []*book
-	prices   priceTable
-	// edits is empty unless a writer holds mutex.
-	edits editBatch
+	assets flat.Map[catalog.AssetID, *assetBooks]
+	// categories is keyed by catalog.Asset.GetCategoryKey. It agrees with
+	// categoryCatalog, unless that is nil.
+	categories      map[string]*bookSet
+	categoryCatalog *catalog.Catalog
+	world           bookSet
+	prices          priceTable
+	editor          treeEditor
+	prefetcher      pathPrefetcher
 }
 
 // NewIndex returns an empty Index.
 func NewIndex(layout topology.Layout) *Index {
-	index := &Index{layout: layout, books: map[catalog.AssetID][]*book{}, prices: priceTable{}}
+	index := &Index{layout: layout, categories: map[string]*bookSet{}, prices: priceTable{}}
+	index.lock.initialize()
+	index.editor.numbering = newShardNumbering(layout)
 	for _, region := range layout {
 		shards := make([]shardContents, region.ShardCount)
 		for shardIndex := range shards {
@@ -81,7 +80,7 @@ func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
 	hadListings := contents.listings.Len() > 0
 	contents.generation++
 	write.queuePayload(shard, snapshot)
-	if write.applyItems(); hadListings && len(write.failures) == 0 {
+	if write.finishWrite(); hadListings && len(write.failures) == 0 {
 		var removals []byte
 		for body := range contents.arena.iterateStrings() {
 			if stored, _ := contents.listings.Get(getListingID(body)); stored.generation != contents.generation {
@@ -111,8 +110,8 @@ func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
 	if !x.layout.HasShard(shard) {
 		return nil, false
 	}
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
+	x.lock.lockForReader()
+	defer x.lock.unlockForReader()
 	stored, exists := x.getShard(shard).listings.Get(listingID)
 	if !exists {
 		return nil, false
@@ -122,8 +121,8 @@ func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
 
 // CountListings returns the number of open listings.
 func (x *Index) CountListings() int {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
+	x.lock.lockForReader()
+	defer x.lock.unlockForReader()
 	count := 0
 	for _, shards := range x.shards {
 		for index := range shards {

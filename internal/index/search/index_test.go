@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -19,6 +20,24 @@ import (
 )
 
 var testLayout = topology.Layout{{Name: "east", ShardCount: 2}, {Name: "west", ShardCount: 2}}
+
+// createCatalog returns the assets with IDs from 1 to assetCount. Each is in the category of its ID modulo categoryCount.
+func createCatalog(t testing.TB, assetCount, categoryCount int) *catalog.Catalog {
+	t.Helper()
+	assets := make([]catalog.Asset, assetCount)
+	for index := range assets {
+		name := fmt.Sprint("item_", index+1)
+		assets[index] = catalog.Asset{
+			ID: catalog.AssetID(index + 1), Name: name, DisplayName: name, Category: fmt.Sprint("category_", (index+1)%categoryCount),
+			Kind: catalog.KindCurrency, BalanceLimit: 1,
+		}
+	}
+	created, err := catalog.New(catalog.GetDefault().GetRules(), assets)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return created
+}
 
 func newTestIndex() *Index { return NewIndex(testLayout) }
 
@@ -50,11 +69,12 @@ func searchPage(index *Index, query *Query) (page []Result, next *Key) {
 // searchByFullScan is the reference implementation, without pagination.
 func searchByFullScan(listings map[uint64]Listing, query *Query) (results []Result) {
 	matches := slices.DeleteFunc(slices.Collect(maps.Values(listings)), func(l Listing) bool {
-		return !query.MatchesAllAssets && !slices.Contains(query.Assets, l.Asset) ||
+		return query.Assets != nil && !query.Assets.Contains(l.Asset) ||
 			query.Currency != 0 && query.Currency != l.Currency ||
 			l.IsAuction && query.ExcludesAuctions || !l.IsAuction && query.ExcludesFixedPrice ||
 			l.UnitPrice < query.MinPrice || l.UnitPrice > query.MaxPrice ||
-			query.IsShardExcluded != nil && query.IsShardExcluded(topology.GetObjectShard(l.ID))
+			query.ExcludedRegions.Contains(topology.GetObjectShard(l.ID).Region()) ||
+			slices.Contains(query.ExcludedShards, topology.GetObjectShard(l.ID))
 	})
 	slices.SortFunc(matches, func(a, b Listing) int {
 		if query.IsSortedByClosing {
@@ -71,9 +91,28 @@ func searchByFullScan(listings map[uint64]Listing, query *Query) (results []Resu
 	return results
 }
 
-func generateQuery(random *rand.Rand) *Query {
+func generateSelection(random *rand.Rand, assets *catalog.Catalog) (selected *catalog.Selection) {
+	if random.IntN(2) == 0 {
+		ids := make([]catalog.AssetID, 1+random.IntN(1<<random.IntN(11)))
+		for index := range ids {
+			ids[index] = drawAsset(random, len(assets.ListAssets()))
+		}
+		selected = assets.SelectAssets(ids...)
+	}
+	if random.IntN(2) == 0 {
+		selected = selected.Intersect(assets.SelectCategory(fmt.Sprint("category_", random.IntN(2))))
+	}
+	return selected
+}
+
+// drawAsset returns an ID from 1 to assetCount, with a Zipf exponent of 1.
+func drawAsset(random *rand.Rand, assetCount int) catalog.AssetID {
+	return catalog.AssetID(0.5*math.Pow(2*float64(assetCount), random.Float64()) + 0.5)
+}
+
+func generateQuery(random *rand.Rand, layout topology.Layout, assets *catalog.Catalog) *Query {
 	query := &Query{
-		Assets: []catalog.AssetID{1, 2, 3, 4}[random.IntN(3):][:1+random.IntN(2)], MatchesAllAssets: random.IntN(4) == 0,
+		Assets:   generateSelection(random, assets),
 		Currency: catalog.AssetID(random.IntN(3)), ExcludesAuctions: random.IntN(4) == 0, ExcludesFixedPrice: random.IntN(4) == 0,
 		MaxPrice: math.MaxInt64, IsSortedByClosing: random.IntN(2) == 0, IsDescending: random.IntN(2) == 0, Limit: 1 + random.IntN(150),
 	}
@@ -82,15 +121,19 @@ func generateQuery(random *rand.Rand) *Query {
 		query.MaxPrice = query.MinPrice + random.Int64N(1<<random.IntN(9))
 	}
 	if random.IntN(4) == 0 {
-		query.IsShardExcluded = func(shard topology.ShardID) bool { return shard.Index() == 1 }
+		query.ExcludedRegions = query.ExcludedRegions.With(topology.RegionID(random.IntN(len(layout))))
+	}
+	if random.IntN(3) == 0 {
+		includedShare := math.Pow(random.Float64(), 3)
+		query.ExcludedShards = slices.DeleteFunc(layout.ListShards(), func(topology.ShardID) bool { return random.Float64() < includedShare })
 	}
 	return query
 }
 
-func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings map[uint64]Listing) {
+func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings map[uint64]Listing, assets *catalog.Catalog) {
 	t.Helper()
-	for range 25 {
-		query := generateQuery(random)
+	for range 30 {
+		query := generateQuery(random, index.layout, assets)
 		var actual []Result
 		for {
 			page, next := searchPage(index, query)
@@ -107,42 +150,83 @@ func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings 
 	}
 }
 
+// checkSummaries returns the number of entries below current. A summary that is
+// wider than its entries would cost searches time, but change no result.
+func checkSummaries(t *testing.T, index *Index, current *node) (entryCount int) {
+	t.Helper()
+	for childIndex := range current.children {
+		entryCount += checkSummaries(t, index, &current.children[childIndex])
+	}
+	expected := node{entries: current.entries, children: current.children}
+	index.editor.recomputeSummary(&expected)
+	for wordIndex := range uint(len(current.shards.listOtherWords()) + 2) {
+		if current.ranges != expected.ranges || current.shards.getWord(wordIndex) != expected.shards.getWord(wordIndex) {
+			t.Fatalf("a node has ranges=%v and shard word %d=%x, expected %v and %x",
+				current.ranges, wordIndex, current.shards.getWord(wordIndex), expected.ranges, expected.shards.getWord(wordIndex))
+		}
+	}
+	return entryCount + len(current.entries)
+}
+
+func checkBooks(t *testing.T, index *Index, set *bookSet, expectedCount int) {
+	t.Helper()
+	for by := range orderCount {
+		entryCount := 0
+		for bookIndex := range set.books {
+			entryCount += checkSummaries(t, index, &set.books[bookIndex].trees[by])
+		}
+		if entryCount != expectedCount {
+			t.Fatalf("the trees of order=%d have %d entries, expected %d", by, entryCount, expectedCount)
+		}
+	}
+}
+
 func TestSearchMatchesFullScan(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	shards := testLayout.ListShards()
-	index, lagging, listings := newTestIndex(), newTestIndex(), map[uint64]Listing{}
-	// The index grows, churns, shrinks until leaves merge, and grows again.
-	for _, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
+	for _, layout := range []topology.Layout{testLayout, {{Name: "east", ShardCount: 70}, {Name: "west", ShardCount: 130}}} {
+		t.Run(fmt.Sprint(len(layout.ListShards()), "_shards"), func(t *testing.T) { checkSearchesDuringChurn(t, layout) })
+	}
+}
+
+func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
+	const assetCount, listingIDCount = 600, 8000
+	random, shards := rand.New(rand.NewPCG(1, 2)), layout.ListShards()
+	index, lagging, listings := NewIndex(layout), NewIndex(layout), map[uint64]Listing{}
+	// The index grows, churns, shrinks until nodes merge, and grows again.
+	for round, removalPercent := range []int{0, 30, 80, 99, 100, 100, 10} {
 		payloads := map[topology.ShardID][]byte{}
-		for range 8000 {
-			shard := shards[random.IntN(len(shards))]
-			listingID := topology.NewObjectID(shard, 1+random.Uint64N(1200))
+		for range 2 * listingIDCount {
+			sequence := random.IntN(listingIDCount)
+			shard := shards[sequence%len(shards)]
+			listingID := topology.NewObjectID(shard, uint64(1+sequence))
 			if random.IntN(100) < removalPercent {
 				delete(listings, listingID)
 				payloads[shard] = AppendRemoval(payloads[shard], listingID)
 				continue
 			}
-			listing := generateListing(random, listingID, catalog.AssetID(1+random.IntN(1+random.IntN(4))), 400)
-			if random.IntN(20) == 0 {
-				// These make more books than one group holds.
-				listing.Asset = catalog.AssetID(5 + random.IntN(bookGroupSize))
-			}
+			// Some listings are of item types that only a later catalog defines.
+			listing := generateListing(random, listingID, drawAsset(random, 2*assetCount), 400)
 			if random.IntN(10) == 0 {
 				listing.Document = append(listing.Document, make([]byte, random.IntN(1500))...)
 			}
 			listings[listingID] = listing
 			payloads[shard] = AppendListing(payloads[shard], &listing)
 		}
-		if failures := index.ApplyChanges(maps.All(payloads)); len(failures) > 0 {
+		// The item types change their categories while the changes are applied. lagging never gets a catalog.
+		assets := createCatalog(t, assetCount+10*round, 2+round%3)
+		var group sync.WaitGroup
+		group.Go(func() { index.InstallCatalog(t.Context(), assets) })
+		failures := index.ApplyChanges(maps.All(payloads))
+		if group.Wait(); len(failures) > 0 {
 			t.Fatal(failures)
 		}
-		checkRandomQueries(t, random, index, listings)
+		checkBooks(t, index, &index.world, len(listings))
+		checkRandomQueries(t, random, index, listings, assets)
 		for _, shard := range shards {
 			if err := lagging.ApplySnapshot(shard, index.EncodeSnapshot(shard)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		checkRandomQueries(t, random, lagging, listings)
+		checkRandomQueries(t, random, lagging, listings, assets)
 	}
 }
 
@@ -187,7 +271,7 @@ func FuzzApplySnapshot(f *testing.F) {
 		if index.ApplySnapshot(0, payload) != nil {
 			return
 		}
-		searchPage(index, &Query{MatchesAllAssets: true, MaxPrice: math.MaxInt64, Limit: 10})
+		searchPage(index, &Query{MaxPrice: math.MaxInt64, Limit: 10})
 		restored := newTestIndex()
 		if err := restored.ApplySnapshot(0, index.EncodeSnapshot(0)); err != nil || restored.CountListings() != index.CountListings() {
 			t.Fatalf("snapshot of %d listings restored %d: err=%v", index.CountListings(), restored.CountListings(), err)
@@ -198,7 +282,7 @@ func FuzzApplySnapshot(f *testing.F) {
 func TestSearchesRunDuringSnapshots(t *testing.T) {
 	random, index := rand.New(rand.NewPCG(7, 8)), newTestIndex()
 	// The two snapshots share half of their listings, which every search must find.
-	const listingCount = 2 * wideLockedItemCount
+	const listingCount = 128 * groupItemCount
 	var snapshots [2][]byte
 	for sequence := range uint64(listingCount) {
 		listing := generateListing(random, 1+sequence, catalog.AssetID(1+sequence%2), 400)
@@ -219,8 +303,9 @@ func TestSearchesRunDuringSnapshots(t *testing.T) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { applySnapshots(10) })
+	selections := [...]*catalog.Selection{nil, createCatalog(t, 2, 1).SelectAssets(1)}
 	for round := range 20 {
-		listings, _ := searchPage(index, &Query{Assets: []catalog.AssetID{1}, MatchesAllAssets: round%2 == 0, MaxPrice: math.MaxInt64, Limit: listingCount})
+		listings, _ := searchPage(index, &Query{Assets: selections[round%2], MaxPrice: math.MaxInt64, Limit: listingCount})
 		if count := len(slices.DeleteFunc(listings, func(r Result) bool { return r.ListingID%2 == 0 })); count != listingCount/2 {
 			t.Errorf("search found %d of the %d listings that are in both snapshots", count, listingCount/2)
 		}

@@ -61,13 +61,13 @@ func (w *writer) putPriceRow(contents *shardContents, body []byte) error {
 // first. Each row covers intervalHourCount hours; one without sales is omitted.
 func (x *Index) GetPriceHistory(market prices.Market, firstHour, intervalHourCount prices.Hour) []prices.Row {
 	var hourly []prices.Row
-	x.mutex.RLock()
+	x.lock.lockForReader()
 	for hour, markets := range x.prices {
 		if statistics, exists := markets[market]; exists && hour >= firstHour {
 			hourly = append(hourly, prices.Row{Hour: hour - hour%intervalHourCount, Market: market, Statistics: statistics})
 		}
 	}
-	x.mutex.RUnlock()
+	x.lock.unlockForReader()
 	slices.SortFunc(hourly, func(a, b prices.Row) int { return cmp.Compare(a.Hour, b.Hour) })
 	var rows []prices.Row
 	for _, row := range hourly {

@@ -3,22 +3,19 @@ package search
 import (
 	"bytes"
 	"fmt"
-	"slices"
+	"time"
 
-	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 )
 
 const (
-	// lockedItemCount is the number of items that a writer applies before it lets
-	// searches run. It bounds their wait to a few hundred microseconds.
-	lockedItemCount = 64
-	// wideLockedItemCount is the same for wide searches. It is larger, so that a
-	// stream of them cannot starve the writers.
-	wideLockedItemCount = 64 * lockedItemCount
+	// groupItemCount is the number of items whose cache misses overlap. Searches
+	// wait for about 0.1 ms while a group is applied.
+	groupItemCount = 64
+	// maxLockExtension bounds how long a writer keeps the lock to make up for its wait.
+	maxLockExtension = 25 * time.Millisecond
 )
 
 // queuedItem is an item of a payload, which its body aliases.
@@ -30,29 +27,41 @@ type queuedItem struct {
 	listings *flat.Map[uint64, storedListing]
 }
 
-// writer applies items in groups, and holds the Index's mutex only during each.
-// Nothing else modifies its shards, so it reads their contents without it.
+// writer applies items in groups. It warms the cache for a group while searches
+// run, and then locks them out to apply it.
+//
+// A writer that had to wait for searches keeps the lock for as long as it has
+// waited. So a backlog gets half of the time, however slow or many they are.
 type writer struct {
 	*Index
 	items      []queuedItem
-	itemBuffer [lockedItemCount]queuedItem
-	groupCount int
+	itemBuffer [groupItemCount]queuedItem
 	failures   map[topology.ShardID]error
-	prefetches prefetch.Queue
+	// lockedUntil is zero unless the writer holds writerMutex and lock.
+	lockedUntil time.Time
 }
 
 func (x *Index) beginWrite() *writer {
-	x.wideMutex.Lock()
 	write := &writer{Index: x}
 	write.items = write.itemBuffer[:0]
 	return write
 }
 
-// finishWrite returns an error for each shard that had a malformed item.
+// finishWrite applies the queued items. It returns an error for each shard that had a malformed one.
 func (w *writer) finishWrite() map[topology.ShardID]error {
-	w.applyItems()
-	w.wideMutex.Unlock()
+	if len(w.items) > 0 {
+		w.applyItems()
+	}
+	if !w.lockedUntil.IsZero() {
+		w.releaseLocks()
+	}
 	return w.failures
+}
+
+func (w *writer) releaseLocks() {
+	w.lockedUntil = time.Time{}
+	w.lock.unlockForWriter()
+	w.writerMutex.Unlock()
 }
 
 func (w *writer) recordFailure(shard topology.ShardID, err error) {
@@ -72,7 +81,7 @@ func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
 		}
 		if err := decoder.Err(); err != nil {
 			w.recordFailure(shard, err)
-		} else if w.items = append(w.items, item); len(w.items) == lockedItemCount {
+		} else if w.items = append(w.items, item); len(w.items) == groupItemCount {
 			w.applyItems()
 		}
 	}
@@ -82,11 +91,11 @@ func (w *writer) queuePayload(shard topology.ShardID, payload []byte) {
 func (w *writer) prefetchListings() {
 	for index := range w.items {
 		if item := &w.items[index]; item.listings != nil {
-			item.listings.Prefetch(&w.prefetches, getListingID(item.body))
+			item.listings.Prefetch(&w.prefetcher.queue, getListingID(item.body))
 		}
 	}
-	w.prefetches.Flush()
-	slots := make([][]byte, 0, lockedItemCount)
+	w.prefetcher.queue.Flush()
+	slots := make([][]byte, 0, groupItemCount)
 	for index := range w.items {
 		if item := &w.items[index]; item.listings != nil {
 			if stored, exists := item.listings.Get(getListingID(item.body)); exists {
@@ -97,21 +106,61 @@ func (w *writer) prefetchListings() {
 	prefetchSlots(slots)
 }
 
-// applyItems applies the queued items, and admits the searches that are waiting.
-func (w *writer) applyItems() {
+// prefetchEdits warms the cache with the paths that the items will probably edit.
+func (w *writer) prefetchEdits() {
 	w.prefetchListings()
-	w.mutex.Lock()
+	for index := range w.items {
+		item := &w.items[index]
+		if item.listings == nil {
+			continue
+		}
+		if stored, exists := item.listings.Get(getListingID(item.body)); exists {
+			previousBody := w.getShard(item.shard).arena.get(stored.location)
+			if bytes.Equal(previousBody, item.body) {
+				continue
+			}
+			w.addPaths(previousBody, 0)
+		}
+		if item.kind == itemListing {
+			w.addPaths(item.body, 1)
+		}
+	}
+	w.prefetcher.prefetchPaths()
+}
+
+// addPaths adds the paths of a listing's insertion, or of its removal if stored is zero.
+func (w *writer) addPaths(body []byte, stored location) {
+	listing, err := decodeListing(body)
+	source, exists := w.assets.Get(listing.Asset)
+	if err != nil || !exists {
+		return
+	}
+	changed := newPlacement(&listing, stored)
+	w.visitBookSets(source, &changed, func(set *bookSet, key bookKey) {
+		if target := set.findBook(key); target != nil {
+			w.prefetcher.addBook(target, &changed.entry)
+		}
+	})
+}
+
+func (w *writer) applyItems() {
+	if w.lockedUntil.IsZero() {
+		w.writerMutex.Lock()
+		w.prefetchEdits()
+		requestedAt := time.Now()
+		w.lock.lockForWriter()
+		lockedAt := time.Now()
+		w.lockedUntil = lockedAt.Add(min(lockedAt.Sub(requestedAt), maxLockExtension))
+	} else {
+		w.prefetchEdits()
+	}
 	for _, item := range w.items {
 		if err := w.applyItem(item); err != nil {
 			w.recordFailure(item.shard, err)
 		}
 	}
-	w.edits.apply()
-	w.mutex.Unlock()
-	w.items = w.items[:0]
-	if w.groupCount++; w.groupCount%(wideLockedItemCount/lockedItemCount) == 0 {
-		w.wideMutex.Unlock()
-		w.wideMutex.Lock()
+	if w.items = w.items[:0]; !time.Now().Before(w.lockedUntil) {
+		w.releaseLocks()
 	}
 }
 
@@ -151,9 +200,9 @@ func (w *writer) putListing(shard topology.ShardID, body []byte) error {
 	updated := contents.arena.store(stored.location, body)
 	if updated != stored.location || !hasSameEntries(&previous, &listing) {
 		if exists {
-			w.queueEdits(&previous, location{})
+			w.editListing(&previous, 0)
 		}
-		w.queueEdits(&listing, updated)
+		w.editListing(&listing, updated)
 	}
 	contents.listings.Set(listing.ID, storedListing{updated, contents.generation})
 	return nil
@@ -165,7 +214,7 @@ func (w *writer) removeListing(contents *shardContents, listingID uint64) {
 		return
 	}
 	listing, _ := decodeListing(contents.arena.get(stored.location)) // It was validated when it was stored.
-	w.queueEdits(&listing, location{})
+	w.editListing(&listing, 0)
 	contents.arena.free(stored.location)
 	contents.listings.Delete(listingID)
 }
@@ -173,22 +222,4 @@ func (w *writer) removeListing(contents *shardContents, listingID uint64) {
 func hasSameEntries(a, b *Listing) bool {
 	return a.Asset == b.Asset && a.Currency == b.Currency && a.IsAuction == b.IsAuction &&
 		a.UnitPrice == b.UnitPrice && a.ClosesAt == b.ClosesAt
-}
-
-// queueEdits queues the insertion of listing's entries, or their removal if stored is zero.
-func (w *writer) queueEdits(listing *Listing, stored location) {
-	target := w.findOrCreateBook(listing.Asset, listing.Currency, listing.IsAuction)
-	price, closesAt := listing.UnitPrice, int64(listing.ClosesAt)
-	w.edits.add(&target.byPrice, entry{Key{price, listing.ID}, closesAt, stored})
-	w.edits.add(&target.byClosing, entry{Key{closesAt, listing.ID}, price, stored})
-}
-
-func (w *writer) findOrCreateBook(asset, currency catalog.AssetID, isAuction bool) *book {
-	books := w.books[asset]
-	if index := slices.IndexFunc(books, func(b *book) bool { return b.currency == currency && b.isAuction == isAuction }); index >= 0 {
-		return books[index]
-	}
-	created := &book{currency: currency, isAuction: isAuction}
-	w.books[asset], w.allBooks = append(books, created), append(w.allBooks, created)
-	return created
 }

@@ -30,6 +30,8 @@ const (
 	// silenceThreshold is how long a region's feed may stand still before its
 	// data is marked like that of an unreachable region.
 	silenceThreshold = 2 * time.Second
+	// catalogPollInterval is how long the index may take to notice a new catalog.
+	catalogPollInterval = 50 * time.Millisecond
 )
 
 // Backend is the node that a Service runs in.
@@ -98,12 +100,21 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 			s.floors.Store(new(s.getFloors(ctx)))
 		})
 	})
+	group.Go(func() { runPeriodically(ctx, catalogPollInterval, func(time.Time) { s.installCatalog(ctx) }) })
 	return func() {
 		cancel()
 		_ = config.Listener.Close()
 		relayServer.Stop()
 		group.Wait()
 		s.role.Load().closePeers(nil)
+	}
+}
+
+// installCatalog prepares an index node for searches by the names and categories of the current catalog.
+func (s *Service) installCatalog(ctx context.Context) {
+	if assets := s.backend.GetCatalog(); assets != nil && s.role.Load().isIndexNode {
+		s.index.InstallCatalog(ctx, assets)
+		assets.PrepareNameSearch()
 	}
 }
 

@@ -91,22 +91,12 @@ func (t *Translator) TranslateSearch(request *sunreachv1.SearchListingsRequest) 
 	if request.GetCurrency() != "" {
 		result.Currency = t.findCurrency(request.GetCurrency())
 	}
-	t.selectAssets(request, &result.Query)
+	result.Assets, result.ExcludedRegions = t.selectAssets(request), ^result.Regions
 	return result, t.failure
 }
 
-// selectAssets intersects the request's filters on the item type.
-func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest, query *search.Query) {
-	query.MatchesAllAssets = true
-	restrict := func(sortedIDs []catalog.AssetID) {
-		if !query.MatchesAllAssets {
-			sortedIDs = slices.DeleteFunc(slices.Clone(sortedIDs), func(id catalog.AssetID) bool {
-				_, found := slices.BinarySearch(query.Assets, id)
-				return !found
-			})
-		}
-		query.Assets, query.MatchesAllAssets = sortedIDs, false
-	}
+// selectAssets intersects the request's filters on the item type. It returns nil if there is none.
+func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest) (selected *catalog.Selection) {
 	if names := request.GetAssets(); len(names) > command.MaxAmountCount {
 		t.failField("assets", " has %d elements; the limit is %d", len(names), command.MaxAmountCount)
 	} else if len(names) > 0 {
@@ -116,19 +106,19 @@ func (t *Translator) selectAssets(request *sunreachv1.SearchListingsRequest, que
 				ids = append(ids, asset.ID)
 			}
 		}
-		slices.Sort(ids)
-		restrict(slices.Compact(ids))
+		selected = t.Catalog.SelectAssets(ids...)
 	}
 	if category := request.GetCategory(); category != "" && t.checkRequiredText("category", category, maxSearchTextSizeBytes) {
-		ids := t.Catalog.ListCategory(category)
-		if len(ids) == 0 {
+		if members := t.Catalog.SelectCategory(category); members == nil {
 			t.failField("category", "=%s is not in the catalog", quote(category))
+		} else {
+			selected = selected.Intersect(members)
 		}
-		restrict(ids)
 	}
 	if name := strings.TrimSpace(request.GetName()); name != "" && t.checkRequiredText("name", name, maxSearchTextSizeBytes) {
-		restrict(t.Catalog.SearchNames(name))
+		selected = selected.Intersect(t.Catalog.SelectName(name))
 	}
+	return selected
 }
 
 // FormatPageToken returns the page_token of the page that begins at start, which may be nil.

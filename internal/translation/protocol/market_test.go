@@ -19,8 +19,9 @@ func TestTranslateSearchIntersectsAssetFilters(t *testing.T) {
 	query, failure := newMarketTranslator().TranslateSearch(&sunreachv1.SearchListingsRequest{
 		Assets: []string{"tin_ore", "copper_ingot", "copper_ore", "copper_ore"}, Category: "Ore", Name: " COPPER ",
 	})
-	if expected := []catalog.AssetID{100}; failure != nil || query.MatchesAllAssets || !slices.Equal(query.Assets, expected) {
-		t.Errorf("assets = %v, failure = %v; expected %v", query.Assets, failure, expected)
+	actual, _ := query.Assets.AppendIDs(make([]catalog.AssetID, 0, 4), 0)
+	if expected := []catalog.AssetID{100}; failure != nil || !slices.Equal(actual, expected) {
+		t.Errorf("assets = %v, failure = %v; expected %v", actual, failure, expected)
 	}
 }
 
