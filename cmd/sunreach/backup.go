@@ -15,7 +15,7 @@ import (
 
 type backupCommand struct {
 	connectionFlags
-	Output string `arg:"" help:"Directory to create for the backup."`
+	Output string `arg:"" placeholder:"DIRECTORY" help:"Directory to create for the backup."`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {

@@ -1,11 +1,10 @@
 package main
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -67,7 +66,12 @@ type ledgerEventsCommand struct {
 
 func (c *ledgerEventsCommand) Run(ctx context.Context) error {
 	region, _, _ := strings.Cut(c.Players[0], ":")
-	return c.printStream(ctx, region, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
+	players := slices.Compact(slices.Sorted(slices.Values(c.Players)))
+	selection := "ledger events " + players[0]
+	if len(players) > 1 {
+		selection += fmt.Sprintf(" and %d more with sha256=%.8x", len(players)-1, sha256.Sum256([]byte(strings.Join(players, " "))))
+	}
+	return c.printStream(ctx, region, selection, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
 		return ignoreInterrupt(economy.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: c.Players, Cursor: cursor}, handle))
 	})
 }
@@ -79,7 +83,11 @@ type ledgerExportCommand struct {
 }
 
 func (c *ledgerExportCommand) Run(ctx context.Context) error {
-	return c.printStream(ctx, c.Region, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
+	selection := "ledger export"
+	if c.Region != "" {
+		selection += " --region " + c.Region
+	}
+	return c.printStream(ctx, c.Region, selection, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
 		request := &sunreachv1.ExportLedgerRequest{Regions: strings.Fields(c.Region), Cursor: cursor, Follow: c.Follow}
 		err := economy.ExportLedger(ctx, request, handle)
 		if c.Follow {
@@ -103,11 +111,11 @@ type ledgerStreamFlags struct {
 	CursorFile string `placeholder:"FILE" help:"Resume from the cursor in this file, if it exists, and keep it up to date."`
 }
 
-func (f *ledgerStreamFlags) printStream(ctx context.Context, region string,
+func (f *ledgerStreamFlags) printStream(ctx context.Context, region, selection string,
 	runStream func(economy *client.Client, cursor string, handle client.LedgerHandler) error,
 ) error {
-	cursor, err := os.ReadFile(f.CursorFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	cursor, err := loadCursorFile(f.CursorFile, selection, os.Stdout)
+	if err != nil {
 		return err
 	}
 	economy, err := f.connectClient(ctx, region)
@@ -116,21 +124,18 @@ func (f *ledgerStreamFlags) printStream(ctx context.Context, region string,
 	}
 	defer economy.Close()
 	var missingRegions string
-	return runStream(economy, string(bytes.TrimSpace(cursor)), func(batch *sunreachv1.LedgerBatch) error {
+	err = runStream(economy, cursor.cursor, func(batch *sunreachv1.LedgerBatch) error {
 		if names := strings.Join(batch.GetMissingRegions(), ", "); names != missingRegions {
 			if missingRegions = names; names != "" {
 				fmt.Fprintln(os.Stderr, "waiting for regions:", names)
 			}
 		}
-		if err := printEntries(batch.GetEntries()); err != nil || f.CursorFile == "" {
+		if err := printEntries(batch.GetEntries()); err != nil {
 			return err
 		}
-		temporaryPath := f.CursorFile + ".tmp"
-		if err := os.WriteFile(temporaryPath, []byte(batch.GetCursor()+"\n"), 0o600); err != nil {
-			return err
-		}
-		return os.Rename(temporaryPath, f.CursorFile)
+		return cursor.advanceCursor(batch.GetCursor())
 	})
+	return errors.Join(err, cursor.saveCursor())
 }
 
 // printEntries encodes groups of entries in parallel, because JSON encoding

@@ -2,6 +2,8 @@ package main
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,12 +29,21 @@ func TestLedgerCommands(t *testing.T) {
 		t.Errorf("expected the compensation without the grant in:\n%s", output)
 	}
 
-	sunreach.runCommand("player grant europe:7 gold=1 --reason refund")
-	for _, commandLine := range []string{"ledger export --follow", "ledger events europe:7 --cursor-file cursor"} {
-		stream := sunreach.startCommand(commandLine)
-		waitForText(t, `"refund"`, stream.getOutput)
+	for _, commandLine := range []string{export + " --region europe", "ledger events europe:7 --cursor-file cursor"} {
+		sunreach.expectFailure(commandLine, `belongs to "ledger export"`)
+	}
+
+	for cursorName, commandLine := range map[string]string{"followed": "ledger export --follow", "events": "ledger events europe:7"} {
+		stream := sunreach.startCommand(commandLine + " --cursor-file " + cursorName)
+		waitForText(t, "ledger", func() string {
+			content, _ := os.ReadFile(filepath.Join(sunreach.directory, cursorName))
+			return string(content)
+		})
+		sunreach.runCommand("player grant europe:7 gold=1 --reason " + cursorName)
+		waitForText(t, `"`+cursorName+`"`, stream.getOutput)
 		if err := stream.stopWithSignal(syscall.SIGINT); err != nil {
 			t.Errorf("sunreach %s: %v after SIGINT:\n%s", commandLine, err, stream.getOutput())
 		}
 	}
+	sunreach.expectFailure("ledger events europe:7 europe:8 --cursor-file events", `belongs to "ledger events europe:7"`)
 }

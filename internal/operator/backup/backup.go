@@ -18,8 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
@@ -83,7 +82,7 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := wal.CreateDirectory(vfs.Default, filepath.Dir(directory)); err != nil {
+	if err := durable.CreateDirectory(filepath.Dir(directory)); err != nil {
 		return nil, err
 	}
 	partial, err := os.MkdirTemp(filepath.Dir(directory), filepath.Base(directory)+partialSuffix)
@@ -92,12 +91,12 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 	}
 	manifest, err := writeContents(ctx, client, world, partial, reportShard)
 	if err == nil {
-		err = os.Rename(partial, directory)
+		err = durable.Rename(partial, directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(partial))
 	}
-	return &Backup{Manifest: manifest, World: world, directory: directory}, wal.SyncDirectory(vfs.Default, filepath.Dir(directory))
+	return &Backup{Manifest: manifest, World: world, directory: directory}, nil
 }
 
 func writeContents(ctx context.Context, client *admin.Client, world *topology.World, directory string, reportShard func(ShardFile)) (Manifest, error) {
@@ -125,8 +124,7 @@ func writeContents(ctx context.Context, client *admin.Client, world *topology.Wo
 func saveDescription(directory string, manifest Manifest, world *topology.World) error {
 	return errors.Join(
 		topology.SaveWorld(filepath.Join(directory, worldName), world),
-		tomlfile.Save(filepath.Join(directory, manifestName), manifest, 0o600),
-		wal.SyncDirectory(vfs.Default, directory))
+		tomlfile.Save(filepath.Join(directory, manifestName), manifest, 0o600))
 }
 
 // Open reads the description of the backup in directory. Each shard file is

@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
@@ -24,7 +25,7 @@ type recordSource func(visit func(key, value []byte) error) error
 
 // write creates the file, syncs it, and fills in its count, size and checksum.
 func (f *ShardFile) write(directory string, readRecords recordSource) (err error) {
-	file, err := os.OpenFile(getShardPath(directory, f.Shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(getShardPath(directory, f.Shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) //nolint:forbidigo // It is streamed, and synced below.
 	if err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func (f *ShardFile) write(directory string, readRecords recordSource) (err error
 		_, err := compressor.Write(record)
 		return err
 	})
-	if err := errors.Join(err, compressor.Close(), file.Sync()); err != nil {
+	if err := errors.Join(err, compressor.Close(), durable.Sync(file.Name())); err != nil {
 		return err
 	}
 	f.SHA256 = hex.EncodeToString(hash.Sum(nil))

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -72,7 +73,7 @@ func (d Directory) Initialize(world *topology.World, options Options) error {
 	if len(entries) > 0 {
 		return fmt.Errorf("directory %q is not empty; a new world needs an empty directory", d)
 	}
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := durable.CreateDirectory(string(d)); err != nil {
 		return err
 	}
 	if err := d.writeWorld(world, options); err != nil {
@@ -152,7 +153,7 @@ func (d Directory) writeNodes(world *topology.World, nodes []topology.Node, opti
 }
 
 func (d Directory) writeNode(world *topology.World, member topology.Node, options Options) error {
-	if err := os.MkdirAll(d.GetNodePath(member.Name), 0o700); err != nil {
+	if err := durable.CreateDirectory(d.GetNodePath(member.Name)); err != nil {
 		return err
 	}
 	config := node.NewConfig(member.ID)

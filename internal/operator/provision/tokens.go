@@ -2,11 +2,11 @@ package provision
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/process/node"
@@ -89,7 +89,7 @@ func (d Directory) changeKeyRing(change func(*auth.KeyRing) error) (err error) {
 	}
 	for _, member := range world.ListNodes() {
 		// The operator may have moved the node's directory to its machine.
-		if err := os.MkdirAll(d.GetNodePath(member.Name), 0o700); err != nil {
+		if err := durable.CreateDirectory(d.GetNodePath(member.Name)); err != nil {
 			return err
 		}
 		if err := ring.Save(filepath.Join(d.GetNodePath(member.Name), node.TokenKeysFileName)); err != nil {

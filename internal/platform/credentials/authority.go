@@ -17,7 +17,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/sulvane/sunreach/internal/base/durable"
 )
 
 const (
@@ -114,8 +114,8 @@ func encodeCertificate(certificate []byte) []byte {
 }
 
 func writeFile(path string, content []byte, permissions os.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, permissions)
+	return durable.WriteFile(path, content, permissions)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/platform/credentials"
@@ -80,6 +81,9 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	for _, field := range append(config.TLS.ListPaths(), &config.DataDirectory, &config.WorldFile, &config.Auth.TokenKeysFile) {
+		if err := durable.CheckLocalPath("path", *field); err != nil {
+			return Config{}, fmt.Errorf("%s: %w", path, err)
+		}
 		if !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
