@@ -46,6 +46,7 @@ lint-go:
 
 lint-api:
 	cd api && $(BUF) lint && $(BUF) format --diff --exit-code
+	cd api && for release in released/*.binpb; do $(BUF) breaking --exclude-imports --against $$release || exit 1; done
 	@before=$$($(GENERATED_FILES) | sort | xargs cksum) && $(MAKE) --no-print-directory generate && \
 	  [ "$$before" = "$$($(GENERATED_FILES) | sort | xargs cksum)" ] || \
 	  { echo "generated code was out of date: commit the result of make generate"; exit 1; }

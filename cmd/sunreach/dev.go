@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 )
@@ -42,6 +43,11 @@ func (c *devStartCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, running.Close()) }()
+	if running.GetWorld().GetClusterVersion() < format.Latest {
+		if err := running.GetAdmin().FinalizeUpgrade(ctx, format.Latest, func(string) {}); err != nil {
+			return err
+		}
+	}
 	if err := running.ServeFaults(); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type commandLine struct {
 	Topology topologyCommand `cmd:"" group:"Deploy" help:"Add, drain and remove cells, and replace machines."`
 	Token    tokenCommand    `cmd:"" group:"Deploy" help:"Issue tokens and rotate their keys."`
 	Restart  restartCommand  `cmd:"" group:"Deploy" help:"Restart or upgrade all nodes, one at a time."`
+	Upgrade  upgradeCommand  `cmd:"" group:"Deploy" help:"Show or finalize an upgrade of the cluster version."`
 
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show health, leaders, links and backlog."`
 	Audit    auditCommand    `cmd:"" group:"Operate" help:"Verify conservation and replica equality on a running world."`

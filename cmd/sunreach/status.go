@@ -64,6 +64,7 @@ func (c *statusCommand) printStatus(status *admin.WorldStatus) {
 		}
 		output.print()
 	}
+	fmt.Printf("cluster version: %d\n", status.ClusterVersion)
 	fmt.Printf("health: %s (%d nodes, %d shards, topology version %d)\n",
 		status.Health, len(status.Nodes), len(status.Shards), status.TopologyVersion)
 	for _, problem := range status.Problems {
@@ -75,10 +76,10 @@ func (c *statusCommand) printStatus(status *admin.WorldStatus) {
 }
 
 func printNodes(status *admin.WorldStatus) {
-	output := newTable("NODE", "GRPC", "STATE", "REPLICAS", "LEADERS", "OUTBOX", "RSS")
+	output := newTable("NODE", "GRPC", "STATE", "REPLICAS", "LEADERS", "OUTBOX", "RSS", "SUPPORTS")
 	for _, node := range status.Nodes {
 		if node.Status == nil {
-			output.addRow(node.Name, node.GRPCAddress, "down", "-", "-", "-", "-")
+			output.addRow(node.Name, node.GRPCAddress, "down", "-", "-", "-", "-", "-")
 			continue
 		}
 		var leaderCount, messageCount uint64
@@ -95,7 +96,7 @@ func printNodes(status *admin.WorldStatus) {
 			state = "slow"
 		}
 		output.addRow(node.Name, node.GRPCAddress, state, len(node.Status.Replicas), leaderCount, messageCount,
-			fmt.Sprintf("%d MiB", node.Status.RssBytes>>20))
+			fmt.Sprintf("%d MiB", node.Status.RssBytes>>20), node.GetVersions().FormatRange())
 	}
 	output.print()
 }

@@ -131,8 +131,16 @@ type NodeStatus struct {
 	// The open listings of the whole world in the node's search index.
 	IndexedListingCount uint64        `protobuf:"varint,40,opt,name=indexed_listing_count,json=indexedListingCount,proto3" json:"indexed_listing_count,omitempty"`
 	Feeds               []*FeedStatus `protobuf:"bytes,41,rep,name=feeds,proto3" json:"feeds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The range of cluster versions that the binary supports. A binary that has
+	// only version 1 leaves all cluster versions zero.
+	MinClusterVersion uint32 `protobuf:"varint,90,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,91,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// The data directory opens only with a binary that supports this cluster version.
+	PromisedClusterVersion uint32 `protobuf:"varint,92,opt,name=promised_cluster_version,json=promisedClusterVersion,proto3" json:"promised_cluster_version,omitempty"`
+	// The cluster version that the node knows to be finalized.
+	ClusterVersion uint32 `protobuf:"varint,93,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -431,6 +439,34 @@ func (x *NodeStatus) GetFeeds() []*FeedStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPromisedClusterVersion() uint32 {
+	if x != nil {
+		return x.PromisedClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // FeedStatus says how much of one region the node's search index has.
 type FeedStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -576,8 +612,13 @@ type ReplicaStatus struct {
 	TimeLeadMs float64 `protobuf:"fixed64,70,opt,name=time_lead_ms,json=timeLeadMs,proto3" json:"time_lead_ms,omitempty"`
 	// The gaps in the shard's time by which key expiry and pruning are delayed.
 	RetentionDelayMs float64 `protobuf:"fixed64,71,opt,name=retention_delay_ms,json=retentionDelayMs,proto3" json:"retention_delay_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster version whose rules the replica applies.
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// If not empty, the shard has lost entries that another shard depends on, and has
+	// stopped. The text names that shard.
+	HaltReason    string `protobuf:"bytes,91,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -748,6 +789,20 @@ func (x *ReplicaStatus) GetRetentionDelayMs() float64 {
 		return x.RetentionDelayMs
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetHaltReason() string {
+	if x != nil {
+		return x.HaltReason
+	}
+	return ""
 }
 
 // HotKey is a player, listing or drop with a high request rate.
@@ -1493,6 +1548,88 @@ func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
+// ClusterVersionRequest names a cluster version.
+type ClusterVersionRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClusterVersionRequest) Reset() {
+	*x = ClusterVersionRequest{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterVersionRequest) ProtoMessage() {}
+
+func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterVersionRequest.ProtoReflect.Descriptor instead.
+func (*ClusterVersionRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ClusterVersionRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+// ClusterVersionResponse has no fields.
+type ClusterVersionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterVersionResponse) Reset() {
+	*x = ClusterVersionResponse{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterVersionResponse) ProtoMessage() {}
+
+func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterVersionResponse.ProtoReflect.Descriptor instead.
+func (*ClusterVersionResponse) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
+}
+
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_admin_service_proto_rawDesc = "" +
@@ -1501,7 +1638,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xa5\v\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xe8\f\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1546,7 +1683,11 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x12shed_request_count\x182 \x01(\x04R\x10shedRequestCount\x12$\n" +
 	"\x0equeue_delay_ms\x183 \x01(\x01R\fqueueDelayMs\x122\n" +
 	"\x15indexed_listing_count\x18( \x01(\x04R\x13indexedListingCount\x12-\n" +
-	"\x05feeds\x18) \x03(\v2\x17.sunreach.v1.FeedStatusR\x05feeds\"S\n" +
+	"\x05feeds\x18) \x03(\v2\x17.sunreach.v1.FeedStatusR\x05feeds\x12.\n" +
+	"\x13min_cluster_version\x18Z \x01(\rR\x11minClusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18[ \x01(\rR\x11maxClusterVersion\x128\n" +
+	"\x18promised_cluster_version\x18\\ \x01(\rR\x16promisedClusterVersion\x12'\n" +
+	"\x0fcluster_version\x18] \x01(\rR\x0eclusterVersion\"S\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
@@ -1554,7 +1695,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x03 \x01(\x01R\x05lagMs\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf0\x05\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xba\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -1578,7 +1719,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\x12 \n" +
 	"\ftime_lead_ms\x18F \x01(\x01R\n" +
 	"timeLeadMs\x12,\n" +
-	"\x12retention_delay_ms\x18G \x01(\x01R\x10retentionDelayMs\"h\n" +
+	"\x12retention_delay_ms\x18G \x01(\x01R\x10retentionDelayMs\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x12\x1f\n" +
+	"\vhalt_reason\x18[ \x01(\tR\n" +
+	"haltReason\"h\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12\x1c\n" +
@@ -1621,7 +1765,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x1aOverrideQuarantineResponse\"7\n" +
 	"\x12AcceptClockRequest\x12!\n" +
 	"\fcurrent_time\x18\x01 \x01(\x03R\vcurrentTime\"\x15\n" +
-	"\x13AcceptClockResponse2\xc4\x04\n" +
+	"\x13AcceptClockResponse\"@\n" +
+	"\x15ClusterVersionRequest\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x18\n" +
+	"\x16ClusterVersionResponse2\x86\x06\n" +
 	"\fAdminService\x12K\n" +
 	"\rGetNodeStatus\x12!.sunreach.v1.GetNodeStatusRequest\x1a\x17.sunreach.v1.NodeStatus\x12R\n" +
 	"\vExportShard\x12\x1f.sunreach.v1.ExportShardRequest\x1a .sunreach.v1.ExportShardResponse0\x01\x12D\n" +
@@ -1630,7 +1777,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"GetCatalog\x12\x1e.sunreach.v1.GetCatalogRequest\x1a\x1f.sunreach.v1.GetCatalogResponse\x12e\n" +
 	"\x12OverrideQuarantine\x12&.sunreach.v1.OverrideQuarantineRequest\x1a'.sunreach.v1.OverrideQuarantineResponse\x12P\n" +
-	"\vAcceptClock\x12\x1f.sunreach.v1.AcceptClockRequest\x1a .sunreach.v1.AcceptClockResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
+	"\vAcceptClock\x12\x1f.sunreach.v1.AcceptClockRequest\x1a .sunreach.v1.AcceptClockResponse\x12`\n" +
+	"\x15PromiseClusterVersion\x12\".sunreach.v1.ClusterVersionRequest\x1a#.sunreach.v1.ClusterVersionResponse\x12^\n" +
+	"\x13RaiseClusterVersion\x12\".sunreach.v1.ClusterVersionRequest\x1a#.sunreach.v1.ClusterVersionResponseB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
 	file_sunreach_v1_admin_service_proto_rawDescOnce sync.Once
@@ -1644,7 +1793,7 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
@@ -1665,6 +1814,8 @@ var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*OverrideQuarantineResponse)(nil), // 16: sunreach.v1.OverrideQuarantineResponse
 	(*AcceptClockRequest)(nil),         // 17: sunreach.v1.AcceptClockRequest
 	(*AcceptClockResponse)(nil),        // 18: sunreach.v1.AcceptClockResponse
+	(*ClusterVersionRequest)(nil),      // 19: sunreach.v1.ClusterVersionRequest
+	(*ClusterVersionResponse)(nil),     // 20: sunreach.v1.ClusterVersionResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
@@ -1681,15 +1832,19 @@ var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	13, // 11: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
 	15, // 12: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
 	17, // 13: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	1,  // 14: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	10, // 15: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	12, // 16: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	12, // 17: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	14, // 18: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	16, // 19: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	18, // 20: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	19, // 14: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	19, // 15: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	1,  // 16: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	10, // 17: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	12, // 18: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	12, // 19: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	14, // 20: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	16, // 21: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	18, // 22: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	20, // 23: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	20, // 24: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	16, // [16:25] is the sub-list for method output_type
+	7,  // [7:16] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1706,7 +1861,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

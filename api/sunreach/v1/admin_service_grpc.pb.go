@@ -19,13 +19,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_GetNodeStatus_FullMethodName      = "/sunreach.v1.AdminService/GetNodeStatus"
-	AdminService_ExportShard_FullMethodName        = "/sunreach.v1.AdminService/ExportShard"
-	AdminService_GetWorld_FullMethodName           = "/sunreach.v1.AdminService/GetWorld"
-	AdminService_UpdateWorld_FullMethodName        = "/sunreach.v1.AdminService/UpdateWorld"
-	AdminService_GetCatalog_FullMethodName         = "/sunreach.v1.AdminService/GetCatalog"
-	AdminService_OverrideQuarantine_FullMethodName = "/sunreach.v1.AdminService/OverrideQuarantine"
-	AdminService_AcceptClock_FullMethodName        = "/sunreach.v1.AdminService/AcceptClock"
+	AdminService_GetNodeStatus_FullMethodName         = "/sunreach.v1.AdminService/GetNodeStatus"
+	AdminService_ExportShard_FullMethodName           = "/sunreach.v1.AdminService/ExportShard"
+	AdminService_GetWorld_FullMethodName              = "/sunreach.v1.AdminService/GetWorld"
+	AdminService_UpdateWorld_FullMethodName           = "/sunreach.v1.AdminService/UpdateWorld"
+	AdminService_GetCatalog_FullMethodName            = "/sunreach.v1.AdminService/GetCatalog"
+	AdminService_OverrideQuarantine_FullMethodName    = "/sunreach.v1.AdminService/OverrideQuarantine"
+	AdminService_AcceptClock_FullMethodName           = "/sunreach.v1.AdminService/AcceptClock"
+	AdminService_PromiseClusterVersion_FullMethodName = "/sunreach.v1.AdminService/PromiseClusterVersion"
+	AdminService_RaiseClusterVersion_FullMethodName   = "/sunreach.v1.AdminService/RaiseClusterVersion"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -51,6 +53,12 @@ type AdminServiceClient interface {
 	// AcceptClock confirms the node's wall clock: the node follows a step that it
 	// was holding, and its shards resume the expiry and pruning that a gap delayed.
 	AcceptClock(ctx context.Context, in *AcceptClockRequest, opts ...grpc.CallOption) (*AcceptClockResponse, error)
+	// PromiseClusterVersion is the first phase of finalizing an upgrade. It marks the
+	// node's data directory, so that a binary without the version refuses it.
+	PromiseClusterVersion(ctx context.Context, in *ClusterVersionRequest, opts ...grpc.CallOption) (*ClusterVersionResponse, error)
+	// RaiseClusterVersion is the second phase, and needs the promise of every node
+	// of the world. The version then spreads to all nodes.
+	RaiseClusterVersion(ctx context.Context, in *ClusterVersionRequest, opts ...grpc.CallOption) (*ClusterVersionResponse, error)
 }
 
 type adminServiceClient struct {
@@ -140,6 +148,26 @@ func (c *adminServiceClient) AcceptClock(ctx context.Context, in *AcceptClockReq
 	return out, nil
 }
 
+func (c *adminServiceClient) PromiseClusterVersion(ctx context.Context, in *ClusterVersionRequest, opts ...grpc.CallOption) (*ClusterVersionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterVersionResponse)
+	err := c.cc.Invoke(ctx, AdminService_PromiseClusterVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) RaiseClusterVersion(ctx context.Context, in *ClusterVersionRequest, opts ...grpc.CallOption) (*ClusterVersionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterVersionResponse)
+	err := c.cc.Invoke(ctx, AdminService_RaiseClusterVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -163,6 +191,12 @@ type AdminServiceServer interface {
 	// AcceptClock confirms the node's wall clock: the node follows a step that it
 	// was holding, and its shards resume the expiry and pruning that a gap delayed.
 	AcceptClock(context.Context, *AcceptClockRequest) (*AcceptClockResponse, error)
+	// PromiseClusterVersion is the first phase of finalizing an upgrade. It marks the
+	// node's data directory, so that a binary without the version refuses it.
+	PromiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error)
+	// RaiseClusterVersion is the second phase, and needs the promise of every node
+	// of the world. The version then spreads to all nodes.
+	RaiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -193,6 +227,12 @@ func (UnimplementedAdminServiceServer) OverrideQuarantine(context.Context, *Over
 }
 func (UnimplementedAdminServiceServer) AcceptClock(context.Context, *AcceptClockRequest) (*AcceptClockResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptClock not implemented")
+}
+func (UnimplementedAdminServiceServer) PromiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PromiseClusterVersion not implemented")
+}
+func (UnimplementedAdminServiceServer) RaiseClusterVersion(context.Context, *ClusterVersionRequest) (*ClusterVersionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseClusterVersion not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -334,6 +374,42 @@ func _AdminService_AcceptClock_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_PromiseClusterVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClusterVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).PromiseClusterVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_PromiseClusterVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).PromiseClusterVersion(ctx, req.(*ClusterVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_RaiseClusterVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClusterVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RaiseClusterVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RaiseClusterVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RaiseClusterVersion(ctx, req.(*ClusterVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -364,6 +440,14 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptClock",
 			Handler:    _AdminService_AcceptClock_Handler,
+		},
+		{
+			MethodName: "PromiseClusterVersion",
+			Handler:    _AdminService_PromiseClusterVersion_Handler,
+		},
+		{
+			MethodName: "RaiseClusterVersion",
+			Handler:    _AdminService_RaiseClusterVersion_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -63,7 +63,7 @@ func (w *World) Validate() error {
 	if w.Epoch == 0 || w.Version == 0 {
 		return fmt.Errorf("epoch=%d and version=%d must not be zero", w.Epoch, w.Version)
 	}
-	if err := w.Regions.Validate(); err != nil {
+	if err := errors.Join(w.GetClusterVersion().Check(), w.Regions.Validate()); err != nil {
 		return err
 	}
 	validator := worldValidator{
@@ -90,6 +90,8 @@ func (w *World) ValidateSuccessor(next *World) error {
 		return fmt.Errorf("epoch=%d differs from the current epoch %d", next.Epoch, w.Epoch)
 	case next.Version <= w.Version:
 		return fmt.Errorf("version=%d must exceed the current version %d", next.Version, w.Version)
+	case next.GetClusterVersion() > w.GetClusterVersion():
+		return fmt.Errorf("cluster_version=%d exceeds the current %d; only `sunreach upgrade finalize` raises it", next.ClusterVersion, w.GetClusterVersion())
 	case !slices.Equal(next.Regions, w.Regions):
 		return errors.New("regions and their shard_count cannot change after init")
 	}

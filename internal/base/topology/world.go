@@ -48,6 +48,17 @@ type Node struct {
 // and send. A peer may have learned of a later one, so a node reads them all.
 func (w *World) GetClusterVersion() format.Version { return max(w.ClusterVersion, format.Version1) }
 
+// WithClusterVersion returns the same version of the topology with a cluster
+// version of at least version. The two advance independently.
+func (w *World) WithClusterVersion(version format.Version) *World {
+	if version <= w.GetClusterVersion() {
+		return w
+	}
+	raised := *w
+	raised.ClusterVersion = version
+	return &raised
+}
+
 // FindNode returns the node with the given ID and its cell, or two nils. It
 // scans the world; callers on a request path cache the result.
 func (w *World) FindNode(id NodeID) (*Node, *Cell) {

@@ -15,6 +15,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 )
@@ -111,20 +112,24 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 			return document.GetWorldToml(), err
 		})
 	var newest *topology.World
+	var clusterVersion format.Version
 	for index, document := range documents {
 		// Hundreds of nodes send the same large document.
 		if errs[index] != nil || slices.Index(documents, document) < index {
 			continue
 		}
 		var world *topology.World
-		if world, errs[index] = topology.ParseWorld([]byte(document)); errs[index] == nil && (newest == nil || world.Version > newest.Version) {
+		if world, errs[index] = topology.ParseWorld([]byte(document)); errs[index] != nil {
+			continue
+		}
+		if clusterVersion = max(clusterVersion, world.ClusterVersion); newest == nil || world.Version > newest.Version {
 			newest = world
 		}
 	}
 	if newest == nil {
 		return nil, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), c.profile.Addresses[0], errs[0])
 	}
-	return newest, nil
+	return newest.WithClusterVersion(clusterVersion), nil
 }
 
 // PublishWorld sends world to nodes. One node is enough for all that know it, because nodes spread the highest version.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -32,6 +33,8 @@ type WorldStatus struct {
 	World           *topology.World `json:"-"`
 	Health          Health          `json:"health"`
 	TopologyVersion uint64          `json:"topology_version"`
+	// ClusterVersion is the highest that any node knows to be finalized.
+	ClusterVersion format.Version `json:"cluster_version"`
 	// Problems are sentences for an operator. There is none if Health is HealthOK.
 	Problems []string `json:"problems"`
 	// Notices are sentences about what needs attention but impairs no request.

@@ -31,6 +31,10 @@ func summarizeShards(world *topology.World, nodes []NodeReport, shards []topolog
 		World: world, Health: HealthOK, TopologyVersion: world.Version, Nodes: nodes,
 		Problems: []string{}, Notices: []string{}, Links: []LinkReport{}, HotKeys: []HotKeyReport{},
 	}
+	summary.ClusterVersion = world.GetClusterVersion()
+	for index := range nodes {
+		summary.ClusterVersion = max(summary.ClusterVersion, nodes[index].GetVersions().Finalized)
+	}
 	replicas := map[topology.ShardID][]replicaReport{}
 	for index := range nodes {
 		summary.addNode(&nodes[index])
@@ -68,6 +72,9 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 	switch {
 	case node.Status == nil:
 		s.addProblem("node %s does not answer: %s", node.Name, node.Error)
+	case s.hasIncompatibleBinary(node):
+		s.addProblem("node %s has a binary for cluster versions %s, but the world is finalized at version %d; install a later binary on it",
+			node.Name, node.GetVersions().FormatRange(), s.ClusterVersion)
 	case node.Status.Draining:
 		s.addProblem("node %s is shutting down", node.Name)
 	case node.Status.DiskStalled:
@@ -98,6 +105,13 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 			s.addProblem("shard %s on node %s violates conservation of %v; run `sunreach audit`", report.Name, replica.node.Name, assets)
 		}
 		switch {
+		case replica.HaltReason != "":
+			s.addProblem("shard %s has stopped on node %s: %s. Put its cell's latest disks back, or restore the world from a backup",
+				report.Name, replica.node.Name, replica.HaltReason)
+			s.Health = HealthUnavailable
+		case replica.BlockedReason != "" && slices.ContainsFunc(replicas, func(other replicaReport) bool { return s.hasIncompatibleBinary(other.node) }):
+			s.addProblem("shard %s is blocked on node %s until every node of its cell has a binary for cluster version %d",
+				report.Name, replica.node.Name, s.ClusterVersion)
 		case replica.BlockedReason != "":
 			s.addProblem("shard %s is blocked on node %s: %s. If the missing replicas are lost for good, run "+
 				"`sunreach override --node %[2]s --shard %[1]s --accept-data-loss`",

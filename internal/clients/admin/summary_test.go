@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -32,7 +33,7 @@ func createHealthyReports(t *testing.T) (*topology.World, []NodeReport) {
 				replica.State = StateLeader
 			}
 			reports = append(reports, NodeReport{Node: node, Status: &sunreachv1.NodeStatus{
-				Region: world.Regions[cell.Region].Name, TopologyVersion: 1, Replicas: []*sunreachv1.ReplicaStatus{replica},
+				Region: world.Regions[cell.Region].Name, TopologyVersion: 1, MaxClusterVersion: uint32(format.Latest), Replicas: []*sunreachv1.ReplicaStatus{replica},
 				Links: []*sunreachv1.LinkStatus{{Region: otherRegion, Reachable: true}},
 			}})
 		}
@@ -68,6 +69,8 @@ func TestSummaryNamesEachProblem(t *testing.T) {
 		{HealthUnavailable, "shard east/0 has no leader", func(n []NodeReport) { n[0].Status = nil }},
 		{HealthDegraded, "region west cannot reach region east", func(n []NodeReport) { n[4].Status.Links[0].Reachable = false }},
 		{HealthDegraded, "topology version 2", func(n []NodeReport) { n[1].Status.TopologyVersion = 2 }},
+		{HealthDegraded, "node east-1-b has a binary for cluster versions 1-1", func(n []NodeReport) { n[1].Status.MaxClusterVersion = 0 }},
+		{HealthUnavailable, "shard east/0 has stopped", func(n []NodeReport) { n[0].Status.Replicas[0].HaltReason = "behind" }},
 		{HealthDegraded, "stalled disk", func(n []NodeReport) { n[1].Status.DiskStalled = true }},
 		{HealthDegraded, "on node east-1-b is not ready", func(n []NodeReport) { n[1].Status.Replicas[0].Ready = false }},
 		{HealthDegraded, "no replica on node east-1-c", func(n []NodeReport) { n[2].Status.Replicas = nil }},

@@ -73,6 +73,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 	status := &sunreachv1.NodeStatus{
 		NodeId:              uint32(e.self),
 		Region:              e.world.Regions[e.region].Name,
+		ClusterVersion:      uint32(e.world.GetClusterVersion()),
 		TopologyVersion:     e.world.Version,
 		Timestamp:           int64(e.hybridClock.Now()),
 		ReadCount:           e.statistics.readCount,
@@ -140,6 +141,7 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	status := describeRaftState(source)
 	if state := e.GetState(source.Shard); state != nil {
 		status.Outbox = e.describeOutbox(state.Outbox())
+		status.ClusterVersion = uint32(state.GetVersion())
 		clock := state.GetClock()
 		status.TimeLeadMs, status.RetentionDelayMs = toMilliseconds(max(0, clock.Now.Sub(e.GetCellTime()))), toMilliseconds(clock.UnconfirmedGap)
 		dropID, opensAt := state.FindLatestDrop(clock.Now.Add(time.Minute))

@@ -5,6 +5,12 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
+// RaiseClusterVersion lets the world use version, which every node must have
+// promised. It spreads by gossip, and each shard logs it with its next entry.
+func (e *Engine) RaiseClusterVersion(version format.Version) {
+	e.adoptWorld(e.world.WithClusterVersion(version))
+}
+
 // checkCommandVersion keeps a command out of the log unless every replica can
 // apply it. If it returns false, it has set the call's Result.
 func (e *Engine) checkCommandVersion(call *Call) bool {
@@ -14,6 +20,11 @@ func (e *Engine) checkCommandVersion(call *Call) bool {
 	}
 	version := e.world.GetClusterVersion()
 	if version == format.Latest || e.decodedCommand.Decode(call.Command) != nil || e.decodedCommand.GetMinVersion() <= version {
+		return true
+	}
+	if call.origin != 0 {
+		// The node that forwarded the call has learned of the finalization first.
+		e.RaiseClusterVersion(e.decodedCommand.GetMinVersion())
 		return true
 	}
 	call.Result = command.Result{Code: command.CodeUpgradeNotFinalized, Value: int64(e.decodedCommand.GetMinVersion()), Region: call.Shard.Region()}

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
@@ -12,14 +13,28 @@ import (
 // The topology spreads by gossip on the pings that measure link health. A ping
 // carries the sender's world rank, and a receiver with a higher one sends its world.
 
-// encodeWorld returns world's encoding and rank. The checksum in the rank's low
-// bits makes all nodes agree if two operators publish the same version.
+// A rank has the cluster version above topologyRankBits, then the topology's version, then a checksum.
+const topologyRankBits = 56
+
+// encodeWorld returns world's encoding and rank.
 func encodeWorld(world *topology.World) (encoded []byte, rank uint64) {
+	return marshalWorld(world), uint64(world.GetClusterVersion()-format.Version1)<<topologyRankBits | rankTopology(world)
+}
+
+// rankTopology ignores the cluster version. The checksum in the low bits makes all
+// nodes agree if two operators publish the same version.
+func rankTopology(world *topology.World) uint64 {
+	placement := *world
+	placement.ClusterVersion = 0
+	return world.Version<<32 | uint64(crc32.ChecksumIEEE(marshalWorld(&placement)))
+}
+
+func marshalWorld(world *topology.World) []byte {
 	encoded, err := json.Marshal(world)
 	if err != nil {
 		panic(err) // A World has only strings, integers and slices.
 	}
-	return encoded, world.Version<<32 | uint64(crc32.ChecksumIEEE(encoded))
+	return encoded
 }
 
 // GetWorld returns the current topology.
@@ -38,11 +53,17 @@ func (e *Engine) PublishWorld(world *topology.World) {
 	e.adoptWorld(world)
 }
 
+// adoptWorld keeps the later topology and the higher cluster version, which may
+// come from different worlds. So a topology change never undoes a finalization.
 func (e *Engine) adoptWorld(world *topology.World) {
-	if _, rank := encodeWorld(world); rank <= e.worldRank {
+	clusterVersion := max(world.GetClusterVersion(), e.world.GetClusterVersion())
+	if rankTopology(world) <= e.worldRank&(1<<topologyRankBits-1) {
+		world = e.world
+	}
+	if world = world.WithClusterVersion(clusterVersion); world == e.world {
 		return
 	}
-	e.logger.Info("adopted a topology", "version", world.Version)
+	e.logger.Info("adopted a topology", "version", world.Version, "cluster_version", clusterVersion)
 	e.health.SetWorld(world, e.now)
 	e.installWorld(world)
 	e.host.SetWorld(world)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -42,6 +43,8 @@ type Config struct {
 	Directory string
 	// Executable is the sunreach binary. The default is the running one.
 	Executable string
+	// ClusterVersion is that of a new world. The default is format.Latest.
+	ClusterVersion format.Version
 	// Regions defaults to topology.DefaultRegionNames.
 	Regions []Region
 	Catalog *catalog.Catalog
@@ -152,6 +155,9 @@ func (c *Cluster) initializeWorld() (err error) {
 	}
 	if c.world, err = topology.BuildWorld(specifications); err != nil {
 		return err
+	}
+	if c.config.ClusterVersion == format.Version1 {
+		c.world.ClusterVersion = 0
 	}
 	options := provision.Options{ConfigureNode: c.configureNode, BootstrapNode: c.config.BootstrapNode}
 	if options.BootstrapNode == nil {

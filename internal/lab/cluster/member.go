@@ -21,10 +21,12 @@ type member struct {
 	node   topology.Node
 	config node.Config
 
-	mutex    sync.Mutex
-	process  *process
-	random   *rand.Rand
-	isClosed bool
+	mutex sync.Mutex
+	// executable, if set, replaces Config.Executable.
+	executable string
+	process    *process
+	random     *rand.Rand
+	isClosed   bool
 	// previousCPUTime is the total of the runs before process.
 	previousCPUTime time.Duration
 }
@@ -105,6 +107,14 @@ func (c *Cluster) Restart(id topology.NodeID) error {
 		target.previousCPUTime = target.getExitedCPUTime()
 		target.process, err = c.startProcess(target)
 		return err
+	})
+}
+
+// SetExecutable selects the binary of a node's next runs.
+func (c *Cluster) SetExecutable(id topology.NodeID, path string) error {
+	return c.lockMember(id, func(target *member) error {
+		target.executable = path
+		return nil
 	})
 }
 

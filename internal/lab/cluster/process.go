@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -29,7 +30,7 @@ func (c *Cluster) startProcess(owner *member) (*process, error) {
 		return nil, err
 	}
 	defer logFile.Close()
-	command := exec.Command(c.config.Executable, "node", "--config", c.directory.GetConfigPath(owner.node.Name))
+	command := exec.Command(cmp.Or(owner.executable, c.config.Executable), "node", "--config", c.directory.GetConfigPath(owner.node.Name))
 	command.Env = append(os.Environ(), c.config.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	child := &process{command: command, exited: make(chan struct{})}

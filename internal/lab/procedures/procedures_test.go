@@ -22,6 +22,11 @@ const procedureTimeout = 4 * time.Minute
 // runDuringDrop starts procedure one second into a drop. It checks that there is
 // no violation, that every copy sells, and that every request gets a final result.
 func runDuringDrop(t *testing.T, procedure func(context.Context, *cluster.Cluster) error) {
+	runDuringDropOn(t, cluster.Config{Executable: clustertest.BuildExecutable(t)}, procedure)
+}
+
+// runDuringDropOn is runDuringDrop on a cluster with the given configuration.
+func runDuringDropOn(t *testing.T, config cluster.Config, procedure func(context.Context, *cluster.Cluster) error) {
 	t.Parallel()
 	described, err := scenario.Load("testdata/long-drop.toml")
 	if err != nil {
@@ -29,7 +34,7 @@ func runDuringDrop(t *testing.T, procedure func(context.Context, *cluster.Cluste
 	}
 	report, err := bench.Run(t.Context(), bench.Options{
 		Scenario: described, Seed: 1, Progress: t.Output(),
-		Local: cluster.Config{Executable: clustertest.BuildExecutable(t)},
+		Local: config,
 		Action: func(ctx context.Context, environment *bench.Environment) error {
 			environment.Clock.SleepUntil(ctx, time.Second)
 			ctx, cancel := context.WithTimeout(ctx, procedureTimeout)

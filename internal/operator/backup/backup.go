@@ -18,11 +18,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/sulvane/sunreach/internal/base/durable"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
-	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
 const (
@@ -145,9 +147,9 @@ func Open(directory string) (*Backup, error) {
 		return nil, fmt.Errorf("backup %q: the %d shards of %s are not the %d shards of %s", directory, len(opened.Shards), manifestName, len(expected), worldName)
 	}
 	for _, file := range opened.Shards {
-		if file.DataFormatVersion > wal.FormatVersion {
+		if file.DataFormatVersion > uint32(format.Latest) {
 			return nil, fmt.Errorf("backup %q has data_format_version=%d, but this binary reads up to version %d; run a newer binary",
-				directory, file.DataFormatVersion, wal.FormatVersion)
+				directory, file.DataFormatVersion, format.Latest)
 		}
 	}
 	return opened, nil

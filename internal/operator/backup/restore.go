@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -34,7 +35,7 @@ func (b *Backup) Audit() (*audit.Report, error) {
 // cannot exchange messages with those of the original world.
 func (b *Backup) NewWorld() *topology.World {
 	world := b.World.Clone()
-	world.Epoch, world.Version = topology.NewEpoch(), 1
+	world.Epoch, world.Version, world.ClusterVersion = topology.NewEpoch(), 1, format.Latest
 	return world
 }
 

@@ -8,14 +8,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-const (
-	protocolMagic = 0x43524e53 // "SNRC"
-	// protocolVersion covers the framing and the content of all frames.
-	protocolVersion = 1
-)
+const protocolMagic = 0x43524e53 // "SNRC"
 
 // errIncompatiblePeer prefixes handshake failures that need an operator.
 var errIncompatiblePeer = errors.New("incompatible peer")
@@ -28,7 +25,9 @@ func GetCertificateName(node topology.NodeID) string {
 // hello is the first message in each direction. The acceptor sends its own
 // even if it rejects the dialer's, so that both sides can log the mismatch.
 type hello struct {
-	Magic   uint32
+	Magic uint32
+	// Version is the highest cluster version that the sender knows to be finalized.
+	// A binary that lacks it refuses the hello, and its own hello is refused.
 	Version uint16
 	Epoch   int64
 	From    topology.NodeID
@@ -38,7 +37,7 @@ type hello struct {
 
 func (t *Transport) writeHello(writer io.Writer, to topology.NodeID, class Class) error {
 	return binary.Write(writer, binary.LittleEndian, hello{
-		Magic: protocolMagic, Version: protocolVersion, Epoch: t.epoch,
+		Magic: protocolMagic, Version: uint16(t.clusterVersion.Load()), Epoch: t.epoch,
 		From: t.config.Node, To: to, Class: class,
 	})
 }
@@ -53,9 +52,9 @@ func (t *Transport) validateHello(message hello) error {
 	switch {
 	case message.Magic != protocolMagic:
 		return fmt.Errorf("%w: magic=%#x is not the Sunreach peer protocol", errIncompatiblePeer, message.Magic)
-	case message.Version != protocolVersion:
-		return fmt.Errorf("%w: protocol version %d is not supported; this binary uses version %d",
-			errIncompatiblePeer, message.Version, protocolVersion)
+	case message.Version > uint16(format.Latest):
+		return fmt.Errorf("%w: cluster version=%d is not supported: this binary supports versions %d to %d",
+			errIncompatiblePeer, message.Version, format.Oldest, format.Latest)
 	case message.Epoch != t.epoch:
 		return fmt.Errorf("%w: epoch=%d differs from this world's epoch %d",
 			errIncompatiblePeer, message.Epoch, t.epoch)
@@ -65,6 +64,26 @@ func (t *Transport) validateHello(message hello) error {
 		return fmt.Errorf("%w: class=%d is unknown", errIncompatiblePeer, message.Class)
 	}
 	return nil
+}
+
+// adoptPeerVersion compares the version in an authenticated peer's hello with this
+// node's. A peer that is behind is refused, since it may run an older binary. If it
+// does not, it has adopted the version from this node's hello, and its redial succeeds.
+func (t *Transport) adoptPeerVersion(message hello) error {
+	if own := t.raiseClusterVersion(uint32(message.Version)); uint32(message.Version) < own {
+		return fmt.Errorf("%w: node %d has cluster version=%d, but the world is finalized at version %d",
+			errIncompatiblePeer, message.From, message.Version, own)
+	}
+	return nil
+}
+
+// raiseClusterVersion returns the resulting version.
+func (t *Transport) raiseClusterVersion(version uint32) uint32 {
+	for {
+		if current := t.clusterVersion.Load(); version <= current || t.clusterVersion.CompareAndSwap(current, version) {
+			return max(version, current)
+		}
+	}
 }
 
 // startHandshake sends the hello, or closes dialed. It does not wait for the
@@ -118,6 +137,9 @@ func (t *Transport) readHelloReply(current *connection, remote *peer) error {
 	if err := t.validateHello(message); err != nil {
 		return err
 	}
+	if err := t.adoptPeerVersion(message); err != nil {
+		return err
+	}
 	current.isEstablished.Store(true)
 	return current.SetDeadline(time.Time{})
 }
@@ -146,7 +168,8 @@ func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
 	if remote == nil {
 		return nil, 0, fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From)
 	}
-	if err := t.writeHello(current, message.From, message.Class); err != nil {
+	versionErr := t.adoptPeerVersion(message)
+	if err := errors.Join(versionErr, t.writeHello(current, message.From, message.Class)); err != nil {
 		return nil, 0, err
 	}
 	current.isEstablished.Store(true)

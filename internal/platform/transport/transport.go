@@ -102,6 +102,8 @@ type Transport struct {
 	streams    *streamListener
 
 	handshakeWarnings rate.Sometimes
+	// clusterVersion is the highest of any World and of any peer's hello.
+	clusterVersion atomic.Uint32
 
 	// peers is replaced, never changed, so that Send takes no shared lock.
 	peers atomic.Pointer[map[topology.NodeID]*peer]
@@ -144,6 +146,7 @@ func New(config Config) *Transport {
 func (t *Transport) SetWorld(world *topology.World) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.raiseClusterVersion(uint32(world.GetClusterVersion()))
 	previousPeers := *t.peers.Load()
 	peers := map[topology.NodeID]*peer{}
 	_, ownCell := world.FindNode(t.config.Node)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/wan"
 	"github.com/sulvane/sunreach/internal/platform/credentials"
@@ -286,6 +287,16 @@ func TestStreamCarriesBothDirections(t *testing.T) {
 	}
 	if reply, _ := io.ReadAll(stream); string(reply) != "echo" {
 		t.Errorf("reply = %q", reply)
+	}
+}
+
+func TestNodeThatMissedFinalizationAdoptsItFromHello(t *testing.T) {
+	for finalizedIndex := range 2 {
+		n := newNetwork(t)
+		n.enableTLS(t)
+		n.configs[finalizedIndex].World = n.configs[finalizedIndex].World.WithClusterVersion(format.Latest)
+		first, second := n.startEndpoints(t)
+		sendUntil(t, first, "a frame arrives", second.hasFrame)
 	}
 }
 

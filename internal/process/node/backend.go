@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"time"
@@ -85,6 +86,7 @@ func (n *Node) OverrideQuarantine(ctx context.Context, id topology.ShardID) erro
 // UpdateWorld publishes the successor of the current topology.
 func (n *Node) UpdateWorld(world *topology.World) error {
 	return n.executeWithError(context.Background(), func() error {
+		world = world.WithClusterVersion(n.GetWorld().GetClusterVersion())
 		if reflect.DeepEqual(world, n.GetWorld()) {
 			return nil // Gossip was faster than the caller.
 		}
@@ -110,7 +112,8 @@ func (n *Node) installWorld(world *topology.World) {
 	n.world.Store(world)
 	n.transport.SetWorld(world)
 	n.workers.Run(executor.QueueStore, func() {
-		if err := topology.SaveWorld(n.config.WorldFile, world); err != nil {
+		// An old or empty disk has not made the promise of a version that is finalized.
+		if err := errors.Join(n.log.RaiseVersion(world.GetClusterVersion()), topology.SaveWorld(n.config.WorldFile, world)); err != nil {
 			n.logger.Error("could not save the topology", "error", err)
 		}
 	}, func() {})

@@ -43,6 +43,7 @@ type Node struct {
 	loop      *eventLoop
 	workers   *workerPool
 	transport *transport.Transport
+	log       *wal.Log
 	derived   *derived.Service
 
 	totalsStepSlots *semaphore.Weighted
@@ -70,7 +71,10 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 	if err != nil {
 		return err
 	}
-	return errors.Join(replication.Bootstrap(disk.Log, disk.Store, config.NodeID, world, source), disk.Close())
+	if err = disk.Log.RaiseVersion(world.GetClusterVersion()); err == nil {
+		err = replication.Bootstrap(disk.Log, disk.Store, config.NodeID, world, source)
+	}
+	return errors.Join(err, disk.Close())
 }
 
 // Run serves until ctx is done, and then hands its leaderships over and answers
@@ -103,6 +107,9 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		return err
 	}
 	defer disk.Close()
+	if err := disk.Log.RaiseVersion(world.GetClusterVersion()); err != nil {
+		return err
+	}
 
 	addresses := config.ResolveListenAddresses(world)
 	var listeners [3]net.Listener
@@ -114,6 +121,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	}
 
 	n := newNode(config, world, logger)
+	n.log = disk.Log
 	n.transport = transport.New(transport.Config{
 		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
 		Handler: n.loop, Logger: logger,

@@ -48,6 +48,7 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)
 	status.ShedRequestCount, status.QueueDelayMs = n.apiServer.GetShedCount(), n.GetQueueDelay().Seconds()*1000
 	n.derived.AddStatus(status)
+	n.addVersionStatus(status)
 	if err := addProcessUsage(status); err != nil || request.GetOmitTotals() {
 		return status, err
 	}

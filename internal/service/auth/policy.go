@@ -49,6 +49,9 @@ var methodRoles = map[string][]Role{
 	"AdminService/UpdateWorld":        operatorRole,
 	"AdminService/OverrideQuarantine": operatorRole,
 	"AdminService/AcceptClock":        operatorRole,
+
+	"AdminService/PromiseClusterVersion": operatorRole,
+	"AdminService/RaiseClusterVersion":   operatorRole,
 }
 
 // IsPublicMethod reports whether an RPC needs no token. Health checks and

@@ -10,11 +10,11 @@ import (
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -80,6 +80,26 @@ func (a *adminService) AcceptClock(ctx context.Context, request *sunreachv1.Acce
 	return &sunreachv1.AcceptClockResponse{}, a.backend.AcceptClock(ctx)
 }
 
+func (a *adminService) PromiseClusterVersion(_ context.Context, request *sunreachv1.ClusterVersionRequest) (*sunreachv1.ClusterVersionResponse, error) {
+	return changeClusterVersion(request, a.backend.PromiseClusterVersion)
+}
+
+func (a *adminService) RaiseClusterVersion(_ context.Context, request *sunreachv1.ClusterVersionRequest) (*sunreachv1.ClusterVersionResponse, error) {
+	return changeClusterVersion(request, a.backend.RaiseClusterVersion)
+}
+
+func changeClusterVersion(request *sunreachv1.ClusterVersionRequest, change func(format.Version) error) (*sunreachv1.ClusterVersionResponse, error) {
+	version := format.Version(min(request.GetClusterVersion(), math.MaxUint8))
+	err := version.Check()
+	if err == nil {
+		err = change(version)
+	}
+	if err != nil {
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "cluster_version=%d: %v", request.GetClusterVersion(), err)
+	}
+	return &sunreachv1.ClusterVersionResponse{}, nil
+}
+
 func (a *adminService) parseShard(value uint32) (topology.ShardID, error) {
 	if value > math.MaxUint16 || !a.backend.GetWorld().Regions.HasShard(topology.ShardID(value)) {
 		return 0, protocol.NewErrorf(command.CodeInvalidArgument, "shard=%d is not a shard of this world", value)
@@ -97,7 +117,7 @@ func (a *adminService) ExportShard(request *sunreachv1.ExportShardRequest, strea
 		return protocol.NewErrorf(command.CodeUnavailable, "capture shard %v at cut_timestamp=%d: %v", id, request.GetCutTimestamp(), err)
 	}
 	defer snapshot.Close()
-	if err := stream.Send(&sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex, FormatVersion: wal.FormatVersion}); err != nil {
+	if err := stream.Send(&sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex, FormatVersion: uint32(a.backend.GetWorld().GetClusterVersion())}); err != nil {
 		return err
 	}
 	lower, upper := []byte{kv.SpaceState}, []byte{kv.SpaceState + 1}

@@ -38,6 +38,7 @@ var methodPermissions = map[string]string{
 	"ListLedgerEntries": "OGRP", "StreamEvents": "OGRP", "GetItemHistory": "OGR", "ExportLedger": "OR",
 	"GetCatalog": "OGR", "GetNodeStatus": "OR", "GetWorld": "OR", "ExportShard": "OR", "UpdateWorld": "O", "OverrideQuarantine": "O",
 	"AcceptClock": "O",
+	"PromiseClusterVersion": "O", "RaiseClusterVersion": "O",
 }
 
 var operationPermissions = map[string]string{

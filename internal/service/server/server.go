@@ -26,6 +26,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -65,6 +66,8 @@ type Backend interface {
 	// CaptureShard returns the local replica's records and applied index at cut.
 	CaptureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error)
 	UpdateWorld(world *topology.World) error
+	PromiseClusterVersion(version format.Version) error
+	RaiseClusterVersion(version format.Version) error
 	OverrideQuarantine(ctx context.Context, id topology.ShardID) error
 	// AcceptClock confirms the node's wall clock.
 	AcceptClock(ctx context.Context) error

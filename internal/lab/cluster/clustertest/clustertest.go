@@ -16,14 +16,7 @@ import (
 // checkout, where all tests share one link step. It skips the test in short mode.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("multi-process test")
-	}
-	modulePath, err := exec.CommandContext(t.Context(), "go", "env", "GOMOD").Output()
-	if err != nil {
-		t.Fatalf("go env GOMOD: %v", err)
-	}
-	directory := filepath.Join(filepath.Dir(string(modulePath)), "bin", "test")
+	_, directory := locateBuildDirectory(t)
 	defer lockDirectory(t, directory).Close()
 	path := filepath.Join(directory, "sunreach")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path,
@@ -32,6 +25,20 @@ func BuildExecutable(t testing.TB) string {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	return path
+}
+
+// locateBuildDirectory returns the checkout and its directory of test binaries.
+func locateBuildDirectory(t testing.TB) (root, directory string) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("multi-process test")
+	}
+	modulePath, err := exec.CommandContext(t.Context(), "go", "env", "GOMOD").Output()
+	if err != nil {
+		t.Fatalf("go env GOMOD: %v", err)
+	}
+	root = filepath.Dir(string(modulePath))
+	return root, filepath.Join(root, "bin", "test")
 }
 
 // lockDirectory creates a directory and locks it against other tests and test processes.

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // A segment is a header followed by batches. All integers are little-endian.
@@ -25,14 +27,15 @@ const (
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 type segmentHeader struct {
-	number uint64
-	salt   [saltSizeBytes]byte
+	version format.Version
+	number  uint64
+	salt    [saltSizeBytes]byte
 	// previousLength is the number of synced bytes in the preceding segment.
 	previousLength int
 }
 
 func (h segmentHeader) encode() []byte {
-	buffer := binary.LittleEndian.AppendUint32([]byte(segmentMagic), FormatVersion)
+	buffer := binary.LittleEndian.AppendUint32([]byte(segmentMagic), uint32(h.version))
 	buffer = append(binary.LittleEndian.AppendUint64(buffer, h.number), h.salt[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.previousLength))
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer, checksumTable))
@@ -44,11 +47,13 @@ func decodeSegmentHeader(data []byte) (segmentHeader, error) {
 		crc32.Checksum(data[:checksumOffset], checksumTable) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
 		return segmentHeader{}, fmt.Errorf("%w: invalid segment header", ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint32(data[8:]); version > FormatVersion {
+	version := binary.LittleEndian.Uint32(data[8:])
+	if version > uint32(format.Latest) {
 		return segmentHeader{}, fmt.Errorf("%w: format_version=%d, but this binary reads up to format_version=%d; run a newer binary",
-			ErrNewerFormat, version, FormatVersion)
+			ErrNewerFormat, version, format.Latest)
 	}
 	return segmentHeader{
+		version:        format.Version(version),
 		number:         binary.LittleEndian.Uint64(data[12:]),
 		salt:           [saltSizeBytes]byte(data[20:]),
 		previousLength: int(binary.LittleEndian.Uint64(data[28:])),

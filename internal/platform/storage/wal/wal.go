@@ -11,17 +11,17 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-// FormatVersion is the version of the whole data directory. The log is opened
-// first, so its segment headers carry the version for the store too.
-const FormatVersion = 1
+	"github.com/sulvane/sunreach/internal/base/format"
+)
 
 const (
 	defaultSegmentSizeBytes = 16 << 20
@@ -50,14 +50,18 @@ type Batch struct {
 }
 
 // Log is an open write-ahead log. One goroutine may call Append while another
-// calls Recycle.
+// calls Recycle, and any may call GetVersion and RaiseVersion.
 type Log struct {
 	fileSystem       vfs.FS
 	directory        string
 	segmentSizeBytes int
 	recovered        []Batch
 
-	// Append owns these fields.
+	// version is that of the last durable segment header.
+	version atomic.Uint32
+
+	// appendMutex guards the fields below it.
+	appendMutex sync.Mutex
 	file        vfs.File
 	header      segmentHeader
 	length      int
@@ -107,7 +111,7 @@ func (l *Log) open() error {
 		if err := l.prepareSpare(); err != nil {
 			return err
 		}
-		return l.startSegment()
+		return l.startSegment(format.Oldest)
 	}
 	l.firstSegment = segments[0]
 	for index, number := range segments {
@@ -152,6 +156,7 @@ func (l *Log) recoverSegment(number uint64, isFirst bool) error {
 		l.recovered = append(l.recovered, Batch{Segment: number, Payload: payload})
 	}
 	l.header, l.length = header, contents.length
+	l.version.Store(uint32(header.version))
 	return nil
 }
 
@@ -180,11 +185,13 @@ func (l *Log) TakeRecovered() []Batch {
 // of its segment. After a failure every call fails, because a repeated fsync
 // can succeed without having written the data.
 func (l *Log) Append(payload []byte) (segment uint64, err error) {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
 	if l.appendError != nil {
 		return 0, l.appendError
 	}
 	if l.length > segmentHeaderSizeBytes && l.length+batchHeaderSizeBytes+len(payload) > l.segmentSizeBytes {
-		err = l.startSegment()
+		err = l.startSegment(l.header.version)
 	}
 	if err == nil {
 		err = l.writeBatch(payload)
@@ -193,6 +200,26 @@ func (l *Log) Append(payload []byte) (segment uint64, err error) {
 		l.appendError = fmt.Errorf("append to log in %s: %w", l.directory, err)
 	}
 	return l.header.number, l.appendError
+}
+
+// GetVersion returns the cluster version of the whole data directory. The log is
+// opened first, so its segment headers carry the version for the store too.
+func (l *Log) GetVersion() format.Version { return format.Version(l.version.Load()) }
+
+// RaiseVersion durably makes every binary that lacks version refuse the data
+// directory. It does nothing if the directory has that version or a later one.
+func (l *Log) RaiseVersion(version format.Version) error {
+	if err := version.Check(); err != nil || version <= l.GetVersion() {
+		return err
+	}
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if l.appendError == nil && version > l.header.version {
+		if err := l.startSegment(version); err != nil {
+			l.appendError = fmt.Errorf("raise the version of the log in %s: %w", l.directory, err)
+		}
+	}
+	return l.appendError
 }
 
 func (l *Log) writeBatch(payload []byte) error {
@@ -206,11 +233,11 @@ func (l *Log) writeBatch(payload []byte) error {
 
 // startSegment syncs the new header before the file gets a segment's name, so
 // an invalid header in a segment is always corruption.
-func (l *Log) startSegment() error {
-	if err := l.Close(); err != nil {
+func (l *Log) startSegment(version format.Version) error {
+	if err := l.closeFile(); err != nil {
 		return err
 	}
-	header := segmentHeader{number: l.header.number + 1, previousLength: l.length}
+	header := segmentHeader{version: version, number: l.header.number + 1, previousLength: l.length}
 	if _, err := rand.Read(header.salt[:]); err != nil {
 		return err
 	}
@@ -226,7 +253,11 @@ func (l *Log) startSegment() error {
 	if err := file.SyncData(); err != nil {
 		return err
 	}
-	return l.renameFile(sparePath, l.getPath(header.number, segmentSuffix))
+	if err := l.renameFile(sparePath, l.getPath(header.number, segmentSuffix)); err != nil {
+		return err
+	}
+	l.version.Store(uint32(version))
+	return nil
 }
 
 func (l *Log) renameFile(oldPath, newPath string) error {
@@ -236,8 +267,15 @@ func (l *Log) renameFile(oldPath, newPath string) error {
 	return SyncDirectory(l.fileSystem, l.directory)
 }
 
-// Close closes the current segment. No other call may be in progress.
+// Close closes the current segment. Later writes fail.
 func (l *Log) Close() error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	l.appendError = cmp.Or(l.appendError, fs.ErrClosed)
+	return l.closeFile()
+}
+
+func (l *Log) closeFile() error {
 	if l.file == nil {
 		return nil
 	}

@@ -2,9 +2,7 @@ package wal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 const testDirectory = "data/log"
@@ -159,11 +159,37 @@ func TestFailedSyncIsNotRetried(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	header := segmentHeader{number: 1}.encode()
-	binary.LittleEndian.PutUint32(header[8:], FormatVersion+1)
-	binary.LittleEndian.PutUint32(header[36:], crc32.Checksum(header[:36], checksumTable))
-	if _, err := decodeSegment(header); !errors.Is(err, ErrNewerFormat) || !strings.Contains(err.Error(), "format_version=2") {
-		t.Errorf("decodeSegment returned %v; expected ErrNewerFormat with format_version=2", err)
+	header := segmentHeader{version: 99, number: 1}.encode()
+	if _, err := decodeSegment(header); !errors.Is(err, ErrNewerFormat) || !strings.Contains(err.Error(), "format_version=99") {
+		t.Errorf("decodeSegment returned %v; expected ErrNewerFormat with format_version=99", err)
+	}
+}
+
+func TestRaisedVersionIsDurableAndSurvivesRecycling(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	log := openLog(t, disk, 4096)
+	_, err := log.Append([]byte("before"))
+	if err != nil || log.GetVersion() != format.Oldest {
+		t.Fatalf("a new log has version=%d, error=%v", log.GetVersion(), err)
+	}
+	if err := log.RaiseVersion(format.Latest + 1); err == nil {
+		t.Error("RaiseVersion accepted an unknown version")
+	}
+	if err := errors.Join(log.RaiseVersion(format.Latest), log.RaiseVersion(format.Oldest)); err != nil {
+		t.Fatal(err)
+	}
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	if log = openLog(t, disk, 4096); log.GetVersion() != format.Latest || len(log.TakeRecovered()) != 1 {
+		t.Fatalf("after a power loss the log has version=%d, or lacks its batch", log.GetVersion())
+	}
+	for range 3 {
+		segment, err := log.Append(make([]byte, 3000))
+		if err = errors.Join(err, log.Recycle(segment)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if version := openLog(t, disk.CrashClone(vfs.CrashCloneCfg{}), 4096).GetVersion(); version != format.Latest {
+		t.Errorf("later segments have version=%d, expected %d", version, format.Latest)
 	}
 }
 

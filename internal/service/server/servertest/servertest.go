@@ -224,6 +224,14 @@ func (n *Node) UpdateWorld(world *topology.World) error {
 	return nil
 }
 
+// PromiseClusterVersion does nothing, because the node has no data directory.
+func (*Node) PromiseClusterVersion(format.Version) error { return nil }
+
+// RaiseClusterVersion raises the cluster version of all nodes.
+func (n *Node) RaiseClusterVersion(version format.Version) error {
+	return n.UpdateWorld(n.GetWorld().WithClusterVersion(version))
+}
+
 // GetCatalog returns the default catalog.
 func (*Node) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }
 

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+)
+
+// createReleasedWorld returns shells of the released and the current binary,
+// in a directory with a stopped world that the released one has written.
+func createReleasedWorld(t *testing.T) (released, current *shell) {
+	current = newShell(t)
+	released = &shell{t: t, executable: clustertest.BuildReleasedExecutable(t), directory: current.directory}
+	dev, _ := released.startDev("--region europe")
+	released.runCommand("player grant europe:77 gold=5")
+	requireNoError(t, dev.stopWithSignal(syscall.SIGINT))
+	return released, current
+}
+
+func requireNoError(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFinalizeUpgrade(t *testing.T) {
+	t.Parallel()
+	released, sunreach := createReleasedWorld(t)
+	running := clustertest.Start(t, cluster.Config{Directory: filepath.Join(sunreach.directory, defaultWorldDirectory), Executable: sunreach.executable})
+	first, last := running.GetWorld().Cells[0].Nodes[0], running.GetWorld().Cells[0].Nodes[2]
+	restartLast := func(executable string) {
+		requireNoError(t, running.SetExecutable(last.ID, executable), running.Restart(last.ID))
+	}
+	lastWorldPath := filepath.Join(running.GetDirectory().GetNodePath(last.Name), "world.toml")
+	oldWorldFile, err := os.ReadFile(lastWorldPath)
+	requireNoError(t, err, running.SaveDisk(last.ID))
+	sunreach.expectFailure("upgrade finalize", "node europe-1-c does not answer")
+	restartLast(released.executable)
+	sunreach.runCommand("status --wait 2m")
+	sunreach.expectFailure("upgrade finalize", "node europe-1-c has a binary for cluster versions 1-1")
+	released.runCommand("audit")
+
+	// A run that is interrupted after one promise leaves a world that both binaries serve.
+	service, err := running.GetAdmin().GetService(first.GRPCAddress)
+	requireNoError(t, err)
+	request := &sunreachv1.ClusterVersionRequest{ClusterVersion: uint32(format.Latest)}
+	if _, err := service.RaiseClusterVersion(t.Context(), request); err == nil || !strings.Contains(err.Error(), "has promised only cluster version 1") {
+		t.Errorf("the second phase without the first returned %v", err)
+	}
+	_, err = service.PromiseClusterVersion(t.Context(), request)
+	requireNoError(t, err, running.Kill(first.ID))
+	released.expectFailure("node --config "+running.GetDirectory().GetConfigPath(first.Name), "data directory has a newer format")
+	requireNoError(t, running.Restart(first.ID))
+	restartLast(sunreach.executable)
+	sunreach.waitForOutput("status --wait 2m", "cluster version: 1\nhealth: ok")
+	sunreach.waitForOutput("upgrade status", "1 nodes can no longer roll back")
+	for range 2 {
+		sunreach.runCommand("upgrade finalize")
+	}
+	sunreach.runCommand("player grant europe:77 gold=2")
+
+	// An old copy of a node's directory has forgotten the promise, so its peers must refuse the old binary.
+	requireNoError(t, running.RestoreDisk(last.ID), os.WriteFile(lastWorldPath, oldWorldFile, 0o644))
+	restartLast(released.executable)
+	output := sunreach.waitForOutput("status", "is blocked on node europe-1-c")
+	if !strings.Contains(output, "node europe-1-c has a binary for cluster versions 1-1") || strings.Contains(output, "override") {
+		t.Errorf("status must name the binary, and not recommend an override:\n%s", output)
+	}
+	restartLast(sunreach.executable)
+	sunreach.runCommand("status --wait 2m")
+	sunreach.runCommand("upgrade finalize")
+	sunreach.runCommand("audit")
+	if actual := formatAvailable(t, sunreach.runCommand("player show europe:77")); actual != "gold=7" {
+		t.Errorf("the player has %q, expected gold=7", actual)
+	}
+}
+
+func TestDevFinalizesReleasedWorld(t *testing.T) {
+	t.Parallel()
+	_, sunreach := createReleasedWorld(t)
+	sunreach.startDev("")
+	if output := sunreach.runCommand("upgrade status"); !strings.HasSuffix(output, "Cluster version 2 is finalized.\n") {
+		t.Errorf("upgrade status printed:\n%s", output)
+	}
+}
