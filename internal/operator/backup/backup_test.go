@@ -77,7 +77,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		{"truncated file", "0.0.zst", func(data []byte) []byte { return data[:len(data)/2] }, "0.0.zst"},
 		{"empty file", "0.0.zst", func([]byte) []byte { return nil }, "but the manifest has"},
 		{"newer backup", manifestName, replace("format_version = 1", "format_version = 2"), "format_version=2"},
-		{"newer records", manifestName, replace("data_format_version = 1", "data_format_version = 2"), "data_format_version=2"},
+		{"newer records", manifestName, replace("data_format_version = 1", "data_format_version = 99"), "data_format_version=99"},
 		{"other shard", manifestName, replace("shard = 0", "shard = 1"), "are not the 1 shards"},
 	}
 	for _, testCase := range cases {
