@@ -18,7 +18,7 @@ import (
 	"github.com/google/renameio/v2/maybe"
 )
 
-// SyncObserver, if set, is called after each sync. Package durabletest sets it.
+// SyncObserver is called after each sync, once package durabletest has set it.
 var SyncObserver atomic.Pointer[func(file *os.File)]
 
 // A scheme has two characters at least, so that a Windows drive is not one.

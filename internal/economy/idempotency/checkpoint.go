@@ -45,6 +45,7 @@ type run struct {
 func (t *Table) BeginCheckpoint(batch *kv.Batch) {
 	writer := &t.writer
 	writer.batch = batch
+	t.keyCounts.dropExpired(t.firstRetained)
 	batch.Set(watermarksKey, t.encode())
 	t.deleteObsoleteRecords()
 	t.pending.dirty.BeginCheckpoint()

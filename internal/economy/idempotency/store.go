@@ -66,7 +66,7 @@ func (w *watermarks) encode() []byte {
 	} {
 		value = binary.AppendUvarint(value, field)
 	}
-	return value
+	return w.keyCounts.append(value)
 }
 
 func (w *watermarks) decode(value []byte) error {
@@ -74,6 +74,7 @@ func (w *watermarks) decode(value []byte) error {
 	w.now, w.retention = hlc.Timestamp(decoder.ReadUvarint()), time.Duration(decoder.ReadUvarint())
 	w.firstInMemory, w.firstRetained = decoder.ReadUvarint(), decoder.ReadUvarint()
 	w.epoch, w.epochStart, w.hash = decoder.ReadUvarint(), hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadUvarint()
+	w.keyCounts = readKeyCounts(&decoder)
 	return decoder.Err()
 }
 

@@ -134,7 +134,8 @@ type watermarks struct {
 	epoch                        uint64
 	epochStart                   hlc.Timestamp
 	// hash covers every change to a key.
-	hash uint64
+	hash      uint64
+	keyCounts keyCounts
 }
 
 // Table holds one shard's keys. It is not safe for concurrent use.
@@ -297,6 +298,9 @@ func (t *Table) InsertFinal(key command.KeyID, origin Origin, result *command.Re
 		t.unstored = append(t.unstored, target)
 	}
 	target.insertRecord(key, origin, result)
+	if origin.HasAccount {
+		t.keyCounts.addKey(key)
+	}
 	t.updateHash(key, origin, result)
 }
 

@@ -3,7 +3,8 @@
 // It counts all value in inventories, escrow and undelivered messages, and
 // compares the counts with two independent records: each shard's running
 // totals and its ledger. It also checks that each unique item is in one
-// location, that both ends of each channel agree, and that replicas are equal.
+// location, that both ends of each channel agree, that no stored key or
+// provenance is missing, and that replicas are equal.
 //
 // Memory is bounded by the compressed records of the replicas being read, plus
 // a few words for each unique item and each unacknowledged message. The ledger
@@ -76,20 +77,20 @@ func (a *Auditor) AddExports(ctx context.Context, client *admin.Client, world *t
 }
 
 // AddReplica reads a replica. For the first of a shard, it runs the checks that
-// need no other shard. Each further one must have the same hash, which covers
+// need no other shard. Each further one must have the same hashes, which cover
 // everything that those checks read.
 func (a *Auditor) AddReplica(replica Replica) (err error) {
 	var findings Findings
 	result := &replicaAudit{}
 	if !a.claimShard(replica.Shard) {
-		result.hash, err = readReplica(replica, &sortedRecords{}, nil, false)
+		result.hash, err = readReplica(replica, &sortedRecords{}, &result.history, nil, false)
 	} else if result, err = auditReplica(replica, a.VisitPart); err == nil {
 		findings.Shards, findings.ViolationCount = []ShardSummary{result.ShardSummary}, len(result.violations)
 	}
 	if err != nil {
 		return err
 	}
-	findings.Replicas = []ReplicaHash{{replica.Shard, replica.Node, replica.Index, fmt.Sprintf("%016x", result.hash)}}
+	findings.Replicas = []ReplicaHash{{replica.Shard, replica.Node, replica.Index, formatHash(result.hash), result.history.formatHashes()}}
 	for _, violation := range result.violations {
 		findings.Violations = append(findings.Violations, fmt.Sprintf("shard=%s node=%d: %s", replica.Shard, replica.Node, violation))
 	}

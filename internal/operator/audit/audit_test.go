@@ -2,16 +2,19 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -29,6 +32,8 @@ type testShard struct {
 	state   *economy.State
 	records *kv.Memory
 	index   uint64
+	version format.Version
+	elapsed time.Duration
 }
 
 func newTestShard(t *testing.T, region topology.RegionID) *testShard {
@@ -41,10 +46,20 @@ func newTestShard(t *testing.T, region topology.RegionID) *testShard {
 	return &testShard{T: t, state: state, records: records}
 }
 
-func (s *testShard) getTimestamp() hlc.Timestamp { return hlc.Timestamp(1e15 + s.index*1000) }
+func (s *testShard) getTimestamp() hlc.Timestamp {
+	return hlc.Timestamp(1e15 + s.index*1000).Add(s.elapsed)
+}
+
+// advanceTime applies an empty entry every minute, as a clock that does not jump would.
+func (s *testShard) advanceTime(duration time.Duration) {
+	for range duration / time.Minute {
+		s.elapsed += time.Minute
+		s.applyEntry(func(*economy.EntryBuilder) {})
+	}
+}
 
 func (s *testShard) applyEntry(build func(*economy.EntryBuilder)) []command.Result {
-	var builder economy.EntryBuilder
+	builder := economy.EntryBuilder{Version: s.version}
 	var output economy.Output
 	builder.Reset()
 	build(&builder)
@@ -54,13 +69,20 @@ func (s *testShard) applyEntry(build func(*economy.EntryBuilder)) []command.Resu
 }
 
 func (s *testShard) applyWrite(request *sunreachv1.WriteRequest) command.Result {
-	request.IdempotencyKey = client.DeriveKey(s.getTimestamp().Time(), "")
+	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, client.DeriveKey(s.getTimestamp().Time(), ""))
 	translator := protocol.Translator{Layout: testLayout, Catalog: catalog.GetDefault()}
 	translated, failure := translator.TranslateWrite(request)
 	if failure != nil {
 		s.Fatal(failure)
 	}
-	result := s.applyEntry(func(builder *economy.EntryBuilder) { builder.AddCommand(translated.Append(nil), nil) })[0]
+	var evidence []byte
+	if lookUpKey := s.state.PrepareLookup(command.Peek(translated.Append(nil))); lookUpKey != nil {
+		var err error
+		if evidence, err = lookUpKey(s.records); err != nil {
+			s.Fatal(err)
+		}
+	}
+	result := s.applyEntry(func(builder *economy.EntryBuilder) { builder.AddCommand(translated.Append(nil), evidence) })[0]
 	if result.Code != command.CodeOK {
 		s.Fatalf("request {%v} has code=%s", request, result.Code)
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -50,6 +51,8 @@ type ReplicaHash struct {
 	Node  topology.NodeID  `json:"node"`
 	Index uint64           `json:"index"`
 	Hash  string           `json:"hash"`
+	// HistoryHashes has a hash for each kind of stored record that Hash does not cover.
+	HistoryHashes map[string]string `json:"history_hashes"`
 }
 
 func (r *Report) addViolation(format string, arguments ...any) {
@@ -63,9 +66,15 @@ func (r *Report) checkReplicas() {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Node, b.Node))
 	})
 	for index := 1; index < len(r.Replicas); index++ {
-		if a, b := r.Replicas[index-1], r.Replicas[index]; a.Shard == b.Shard && (a.Index != b.Index || a.Hash != b.Hash) {
+		a, b := r.Replicas[index-1], r.Replicas[index]
+		if a.Shard != b.Shard {
+			continue
+		}
+		if a.Index != b.Index || a.Hash != b.Hash {
 			r.addViolation("shard=%s: replicas differ: node=%d has index=%d hash=%s, node=%d has index=%d hash=%s",
 				a.Shard, a.Node, a.Index, a.Hash, b.Node, b.Index, b.Hash)
+		} else if kinds := listDifferentKinds(a.HistoryHashes, b.HistoryHashes); len(kinds) > 0 {
+			r.addViolation("shard=%s: replicas differ: node=%d and node=%d store different %s", a.Shard, a.Node, b.Node, strings.Join(kinds, ", "))
 		}
 	}
 }

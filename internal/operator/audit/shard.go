@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -34,6 +35,10 @@ type replicaAudit struct {
 	hash       uint64
 	violations []string
 	replay     ledgerReplay
+	history    historyAudit
+	// timestamp is that of the shard's last entry.
+	timestamp        hlc.Timestamp
+	pendingHoldCount int
 	// catalog and retained are those of the first part.
 	catalog  *catalog.Catalog
 	retained *ledger.Ledger
@@ -59,6 +64,7 @@ type ledgerReplay struct {
 	totals                      ledger.Totals
 	firstSequence, nextSequence uint64
 	gapCount                    int
+	lastKeyedWrite              hlc.Timestamp
 	// fingerprints has each account's entries minus its holdings.
 	fingerprints accountSums
 }
@@ -71,6 +77,9 @@ func (r *ledgerReplay) addEntry(entry *ledger.Entry) {
 	}
 	r.nextSequence = entry.Sequence + 1
 	r.totals.AddEntry(entry)
+	if isKeyedWrite(entry) {
+		r.lastKeyedWrite = entry.Timestamp
+	}
 	if entry.Holding != ledger.HoldingEscrow {
 		r.fingerprints.add(entry.Account, FingerprintHolding(entry.Asset, entry.Serial, entry.Holding == ledger.HoldingClaimable, entry.Amount))
 	}
@@ -120,9 +129,13 @@ func FingerprintHolding(asset uint32, serial uint64, isSetAside bool, quantity i
 }
 
 // readReplica returns a hash of a replica's state and ledger. It passes the ledger's
-// entries to replay, and adds the state to records. Without replay, it leaves out the rows.
-func readReplica(replica Replica, records *sortedRecords, replay *ledgerReplay, keepsArchive bool) (hash uint64, err error) {
+// entries to replay and all records to history, and adds the state to records.
+// Without replay, it leaves out the rows.
+func readReplica(replica Replica, records *sortedRecords, history *historyAudit, replay *ledgerReplay, keepsArchive bool) (hash uint64, err error) {
 	err = replica.ReadRecords(func(key, value []byte) error {
+		if err := history.addRecord(key, value); err != nil {
+			return fmt.Errorf("record key=%x: %w", key, err)
+		}
 		isPage := ledger.IsPageKey(key)
 		if isPage || economy.IsRowKey(key) {
 			if hash += economy.HashRecord(key, value); replay == nil {
@@ -149,7 +162,7 @@ func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) 
 	var records sortedRecords
 	s := &replicaAudit{ShardSummary: ShardSummary{Shard: replica.Shard, Assets: map[catalog.AssetID]*assetSums{}}}
 	s.replay.fingerprints.sums = map[uint64]uint64{}
-	if s.hash, err = readReplica(replica, &records, &s.replay, visit != nil); err != nil {
+	if s.hash, err = readReplica(replica, &records, &s.history, &s.replay, visit != nil); err != nil {
 		return nil, err
 	}
 	err = economy.LoadParts(replica.Shard, &records, func(part *economy.State, source kv.Reader) error {
@@ -163,6 +176,7 @@ func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) 
 	}
 	s.checkAssets()
 	s.checkLedger()
+	s.checkHistory()
 	return s, nil
 }
 
@@ -182,6 +196,12 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.catalog, s.retained = part.GetCatalog(), part.Ledger()
 	s.Catalog, s.AssetCount = s.catalog.Append(nil), len(s.catalog.ListAssets())
 	s.Inbound, s.Outbound = slices.Collect(part.Inbox().Channels()), slices.Collect(part.Outbox().Channels())
+	s.timestamp = part.GetTimestamp()
+	for hold := range part.Holds() {
+		if hold.IsPending {
+			s.pendingHoldCount++
+		}
+	}
 	if err := s.retained.VisitOpenPage(s.replay.addEntry); err != nil {
 		return err
 	}

@@ -1,0 +1,67 @@
+package simulator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/operator/audit"
+)
+
+// captureAtLeader asks the leader of shard for its records at cut.
+func (s *script) captureAtLeader(shard topology.ShardID, cut hlc.Timestamp, done func(audit.Replica, error)) {
+	leader := s.findLeader(shard)
+	leader.process.post(func() {
+		leader.process.engine.CaptureShard(shard, cut, func(snapshot kv.Snapshot, index uint64, err error) {
+			done(newAuditReplica(shard, leader.id, index, snapshot), err)
+		})
+	})
+}
+
+// The receiver's clock is ahead, so by the sender's clock the acknowledgement precedes the credit.
+// A cut between those two timestamps would have the transfer in neither shard.
+func TestNoCutSeparatesACreditFromItsAcknowledgement(t *testing.T) {
+	const receiverClockLead, transferCount = 3 * time.Second, 20
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		s.cellClockLead = receiverClockLead
+		for _, member := range s.machines[6:] {
+			member.clockOffset = receiverClockLead
+		}
+		s.runFor(10 * time.Second)
+		destination := s.getShard(s.receiver)
+		sender, receiver := s.findLeader(s.shard).process.engine.GetState(s.shard), s.findLeader(destination).process.engine.GetState(destination)
+		for range transferCount {
+			_, firstSequence := receiver.Ledger().GetRange()
+			s.beginWrite(s.sender, transferFormat, s.receiver, 1)
+			s.runUntil(s.now+recoveryTimeout, func() bool {
+				_, nextSequence := receiver.Ledger().GetRange()
+				return nextSequence > firstSequence
+			})
+			creditedAt := receiver.GetTimestamp()
+			for sender.Outbox().Len() > 0 { // One of these entries carries the acknowledgement.
+				s.beginWrite(s.sender, `mint{reason:"loot" amounts{asset:"ore" quantity:1}}`)
+				s.runUntil(s.now+5*time.Millisecond, func() bool { return sender.Outbox().Len() == 0 })
+			}
+			if acknowledgedAt := sender.GetTimestamp(); acknowledgedAt <= creditedAt {
+				s.failRun("the outbox was trimmed at timestamp=%d, before the credit at timestamp=%d", acknowledgedAt, creditedAt)
+			}
+			s.runFor(330 * time.Millisecond)
+		}
+	}))
+}
+
+func TestShardThatIsPastTheCutIsNotCaptured(t *testing.T) {
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		debitedAt := hlc.Timestamp(s.requireWrite(s.sender, transferFormat, s.receiver, 100).GetTimestamp())
+		var errs []error
+		s.captureAtLeader(s.shard, debitedAt-1, func(_ audit.Replica, err error) { errs = append(errs, err) })
+		s.requireWrite(s.sender, transferFormat, s.receiver, 100)
+		s.runUntil(s.now+recoveryTimeout, func() bool { return len(errs) > 0 })
+		if len(errs) != 1 || errs[0] == nil || !strings.Contains(errs[0].Error(), "already past cut_timestamp") {
+			t.Errorf("the capture ended with errors=%v; expected one that says that the shard is past the cut", errs)
+		}
+	}))
+}
