@@ -45,12 +45,12 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 	if b.failure != nil {
 		return b.failure
 	}
+	if failure := authorizeWrite(b.principal.Role, request); failure != nil {
+		return failure
+	}
 	translated, failure := b.translator.TranslateWrite(request)
 	if failure != nil {
 		return failure
-	}
-	if role := b.principal.Role; !role.CanWrite(translated.Operation) {
-		return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot %v", role, translated.Operation)
 	}
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetPlayerShard(translated.Player), protocol.GetWait(request)

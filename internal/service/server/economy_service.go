@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -16,10 +15,6 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// idempotencyKeyHeader is the HTTP header and the gRPC metadata key that can
-// replace WriteRequest.idempotency_key.
-const idempotencyKeyHeader = "idempotency-key"
-
 // economyService adapts the unary RPCs to Server.Write and Server.Read.
 type economyService struct {
 	sunreachv1.UnsafeEconomyServiceServer
@@ -27,17 +22,10 @@ type economyService struct {
 }
 
 func (e *economyService) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
-	for _, key := range metadata.ValueFromIncomingContext(ctx, idempotencyKeyHeader) {
-		// The header's specification makes it a quoted string; most clients omit the quotes.
-		if len(key) >= 2 && strings.HasPrefix(key, `"`) && strings.HasSuffix(key, `"`) {
-			key = key[1 : len(key)-1]
-		}
-		if request.GetIdempotencyKey() != "" && request.GetIdempotencyKey() != key {
-			failure := protocol.NewErrorf(command.CodeInvalidArgument,
-				"idempotency_key=%.128q differs from the Idempotency-Key header %.128q", request.GetIdempotencyKey(), key)
+	for _, header := range metadata.ValueFromIncomingContext(ctx, idempotencyKeyHeader) {
+		if failure := applyKeyHeader(request, header); failure != nil {
 			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_ERROR, Error: failure.BuildDetail()}, nil
 		}
-		request.IdempotencyKey = key
 	}
 	return e.server.Write(ctx, request)
 }

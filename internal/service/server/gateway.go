@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -27,7 +28,20 @@ import (
 const httpWriteTimeout = 30 * time.Second
 
 // jsonMarshaler uses the schema's field names, and rejects unknown fields.
-var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}
+var jsonMarshaler = strictMarshaler{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}
+
+// strictMarshaler rejects text after a body's JSON object, which JSONPb ignores.
+type strictMarshaler struct{ *runtime.JSONPb }
+
+func (strictMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(request any) error {
+		data, err := io.ReadAll(body)
+		if err != nil || len(bytes.TrimSpace(data)) == 0 {
+			return err
+		}
+		return protojson.Unmarshal(data, request.(proto.Message))
+	})
+}
 
 // RegisterHTTPRoutes serves a registered gRPC service over HTTP/JSON, given its
 // generated RegisterXHandlerClient and NewXClient functions.
@@ -38,9 +52,10 @@ func RegisterHTTPRoutes[Client any](s *Server, register func(context.Context, *r
 	}
 }
 
-func newGateway() *runtime.ServeMux {
+func (s *Server) newGateway() *runtime.ServeMux {
 	return runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler),
+		runtime.WithMiddlewares(s.guardRoute),
 		// An idempotency key in a path may contain an escaped slash or percent sign.
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithDisablePathLengthFallback(),
@@ -48,6 +63,7 @@ func newGateway() *runtime.ServeMux {
 			return idempotencyKeyHeader, strings.EqualFold(header, idempotencyKeyHeader)
 		}),
 		runtime.WithForwardResponseOption(setWriteStatus),
+		runtime.WithForwardResponseOption(disableProxyBuffering),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
 			detail := describeError(err)
 			writeHTTPError(w, getHTTPStatus(detail), detail)
@@ -71,32 +87,36 @@ func (s *Server) registerHTTPRoutes() {
 	}).Handler(http.HandlerFunc(s.serveGateway)))
 }
 
+func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	s.httpRoutes.ServeHTTP(deadlineWriter{w, http.NewResponseController(w)}, r)
+}
+
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
-	// The interceptor authenticates too, but only after the body has been parsed.
+	w.Header().Set("Cache-Control", "no-store")
 	principal, err := s.AuthenticateHTTP(r)
 	if err != nil {
-		writeHTTPError(w, http.StatusUnauthorized, describeError(err))
-		return
-	}
-	// The gateway would drop such a header silently.
-	if key := r.Header.Get(idempotencyKeyHeader); strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }) {
-		message := fmt.Sprintf("the Idempotency-Key header %.128q is not printable ASCII; put such a key in the body", key)
-		writeHTTPError(w, http.StatusBadRequest, protocol.BuildError(command.CodeInvalidArgument, message))
+		rejectRequest(w, r, err)
 		return
 	}
 	maxBodySizeBytes := int64(grpccodec.MaxMessageSizeBytes)
 	if principal.Role == auth.RolePlayer {
 		maxBodySizeBytes = maxPlayerRequestSizeBytes
 	}
-	controller := http.NewResponseController(w)
-	if r.Method == http.MethodPost {
-		// The server clears the deadline when it has read the body.
-		_ = controller.SetReadDeadline(time.Now().Add(httpReadTimeout))
-	}
+	r = r.WithContext(auth.NewContext(r.Context(), principal))
 	// Without a RawPath, the gateway would unescape the path a second time.
 	r.URL.RawPath = r.URL.EscapedPath()
 	r.Body = http.MaxBytesReader(w, r.Body, maxBodySizeBytes)
-	s.gateway.ServeHTTP(deadlineWriter{w, controller}, r)
+	s.gateway.ServeHTTP(w, r)
+}
+
+// rejectRequest answers a request whose body has not been read.
+func rejectRequest(w http.ResponseWriter, r *http.Request, err error) {
+	detail := describeError(err)
+	if r.ContentLength != 0 && detail.GetCode() == command.CodeUnauthenticated.String() {
+		// To reuse the connection, the HTTP server would wait for the body before it answers.
+		w.Header().Set("Connection", "close")
+	}
+	writeHTTPError(w, getHTTPStatus(detail), detail)
 }
 
 // deadlineWriter bounds each write, where http.Server.WriteTimeout would bound
@@ -119,6 +139,15 @@ func (d deadlineWriter) Unwrap() http.ResponseWriter { return d.ResponseWriter }
 func getHTTPStatus(detail *sunreachv1.Error) int {
 	_, httpStatus := getTransportStatus(protocol.FindCode(detail.GetCode()))
 	return httpStatus
+}
+
+// disableProxyBuffering makes nginx and compatible proxies pass on each message of
+// a stream at once. The gateway calls it without a message when a stream starts.
+func disableProxyBuffering(_ context.Context, w http.ResponseWriter, message proto.Message) error {
+	if message == nil {
+		w.Header().Set("X-Accel-Buffering", "no")
+	}
+	return nil
 }
 
 // setWriteStatus makes the HTTP status of a write reflect its outcome.

@@ -8,11 +8,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/platform/connlimit"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -28,7 +31,8 @@ const (
 
 var errNoToken = protocol.NewErrorf(command.CodeUnauthenticated, `the request has no "Authorization: Bearer TOKEN" header`)
 
-func (s *Server) authenticate(authorization string) (*auth.Principal, error) {
+// authenticate verifies an Authorization header that arrived on the connection of ctx.
+func (s *Server) authenticate(ctx context.Context, authorization string) (*auth.Principal, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, errNoToken
@@ -37,34 +41,51 @@ func (s *Server) authenticate(authorization string) (*auth.Principal, error) {
 	if err != nil {
 		return nil, protocol.NewErrorf(command.CodeUnauthenticated, "%v", err)
 	}
+	if caller, found := peer.FromContext(ctx); found {
+		connlimit.MarkAuthenticated(caller.Addr)
+	}
 	return principal, nil
 }
 
 // AuthenticateHTTP returns the holder of the request's bearer token.
 func (s *Server) AuthenticateHTTP(r *http.Request) (*auth.Principal, error) {
-	return s.authenticate(r.Header.Get(authorizationHeader))
+	return s.authenticate(r.Context(), r.Header.Get(authorizationHeader))
 }
 
-// admitCaller checks the token, the role and the rate of an RPC. Unless it
-// fails, call releaseCaller when the RPC ends.
-func (s *Server) admitCaller(ctx context.Context, fullMethod string) (*auth.Principal, error) {
+// serveAdmitted calls serve with a context that has the caller's auth.Principal,
+// if the token, the role and the rate allow the RPC. No request has been read by then.
+func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve func(context.Context) error) error {
+	// A context has a principal if the gateway has admitted the call.
+	if auth.IsPublicMethod(fullMethod) || auth.FromContext(ctx) != nil {
+		return convertError(serve(ctx))
+	}
 	values := metadata.ValueFromIncomingContext(ctx, authorizationHeader)
 	if len(values) == 0 {
-		return nil, errNoToken
+		return convertError(errNoToken)
 	}
-	principal, err := s.authenticate(values[0])
+	principal, err := s.authenticate(ctx, values[0])
+	if err == nil {
+		err = s.admitCaller(principal, fullMethod)
+	}
 	if err != nil {
-		return nil, err
+		return convertError(err)
 	}
+	defer s.releaseCaller(principal)
+	return convertError(serve(auth.NewContext(ctx, principal)))
+}
+
+// admitCaller checks the role and the rate of an RPC. Unless it fails, call
+// releaseCaller when the RPC ends.
+func (s *Server) admitCaller(principal *auth.Principal, fullMethod string) error {
 	if !principal.Role.CanCall(fullMethod) {
-		return nil, protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot call %s", principal.Role, fullMethod)
+		return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot call %s", principal.Role, fullMethod)
 	}
 	if principal.Role == auth.RolePlayer {
 		if err := s.playerLimiter.Acquire(principal.Subject); err != nil {
-			return nil, protocol.NewErrorf(command.CodeRateLimited, "%v", err)
+			return protocol.NewErrorf(command.CodeRateLimited, "%v", err)
 		}
 	}
-	return principal, nil
+	return nil
 }
 
 func (s *Server) releaseCaller(principal *auth.Principal) {
@@ -73,15 +94,36 @@ func (s *Server) releaseCaller(principal *auth.Principal) {
 	}
 }
 
+// receiveRequest reads a request for principal, which is nil for a public RPC.
+// It checks the size of an untrusted request first, because a decoded message
+// can be fifty times as large.
+func receiveRequest(principal *auth.Principal, receive func(any) error, request any) error {
+	maxSizeBytes := maxPublicRequestSizeBytes
+	if principal != nil {
+		if principal.Role != auth.RolePlayer {
+			return receive(request)
+		}
+		maxSizeBytes = maxPlayerRequestSizeBytes
+	}
+	var frame grpccodec.Frame
+	if err := receive(&frame); err != nil {
+		return err
+	}
+	if len(frame.Data) > maxSizeBytes {
+		return protocol.NewErrorf(command.CodeInvalidArgument, "request size %d exceeds the caller's limit of %d bytes", len(frame.Data), maxSizeBytes)
+	}
+	if err := proto.Unmarshal(frame.Data, request.(proto.Message)); err != nil {
+		return protocol.NewErrorf(command.CodeInvalidArgument, "the request is not a valid protobuf message: %v", err)
+	}
+	if principal == nil {
+		return nil
+	}
+	return checkPlayerScope(principal, request)
+}
+
 // checkPlayerScope confines a player token to its own player. It applies to
 // every request with a player or players field, so that no RPC can omit it.
 func checkPlayerScope(principal *auth.Principal, request any) error {
-	if principal.Role != auth.RolePlayer {
-		return nil
-	}
-	if sizeBytes := proto.Size(request.(proto.Message)); sizeBytes > maxPlayerRequestSizeBytes {
-		return protocol.NewErrorf(command.CodeInvalidArgument, "request size %d exceeds a player's limit of %d bytes", sizeBytes, maxPlayerRequestSizeBytes)
-	}
 	var players []string
 	switch named := request.(type) {
 	case interface{ GetPlayer() string }:
@@ -97,74 +139,66 @@ func checkPlayerScope(principal *auth.Principal, request any) error {
 	return nil
 }
 
-func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if auth.IsPublicMethod(info.FullMethod) {
-		return handler(ctx, request)
+// guardUnary admits a unary RPC. A grpc.UnaryServerInterceptor would run only
+// after the request has been read and decoded.
+func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
+		err = s.serveAdmitted(ctx, fullMethod, func(ctx context.Context) (err error) {
+			response, err = handler(service, ctx, func(request any) error { return receiveRequest(auth.FromContext(ctx), receive, request) }, nil)
+			return err
+		})
+		return response, err
 	}
-	principal, err := s.admitCaller(ctx, info.FullMethod)
-	if err != nil {
-		return nil, convertError(err)
-	}
-	defer s.releaseCaller(principal)
-	if err := checkPlayerScope(principal, request); err != nil {
-		return nil, convertError(err)
-	}
-	response, err := handler(auth.NewContext(ctx, principal), request)
-	return response, convertError(err)
 }
 
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	guarded := &guardedStream{ServerStream: stream, ctx: stream.Context()}
-	if !auth.IsPublicMethod(info.FullMethod) {
-		principal, err := s.admitCaller(guarded.ctx, info.FullMethod)
-		if err != nil {
-			return convertError(err)
+	return s.serveAdmitted(stream.Context(), info.FullMethod, func(ctx context.Context) error {
+		guarded := &guardedStream{ServerStream: stream, ctx: ctx}
+		if principal := auth.FromContext(ctx); principal != nil {
+			slots := s.serviceStreamSlots
+			if principal.Role == auth.RolePlayer {
+				slots = s.playerStreamSlots
+			}
+			if !slots.TryAcquire(1) {
+				return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of open streams for role=%s", principal.Role)
+			}
+			defer slots.Release(1)
+			guarded.principal = principal
+			// A batch answers its outstanding requests before it ends for a drain or an expiry.
+			if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
+				guarded.isBatch = true
+				return handler(service, guarded)
+			}
 		}
-		defer s.releaseCaller(principal)
-		slots := s.serviceStreamSlots
-		if principal.Role == auth.RolePlayer {
-			slots = s.playerStreamSlots
+		var cancel context.CancelFunc
+		guarded.ctx, cancel = s.cancelOnDrain(ctx)
+		defer cancel()
+		err := handler(service, guarded)
+		if guarded.ctx.Err() != nil && s.serving.Err() != nil {
+			return errDraining
 		}
-		if !slots.TryAcquire(1) {
-			return convertError(protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of open streams for role=%s", principal.Role))
-		}
-		defer slots.Release(1)
-		guarded.ctx = auth.NewContext(guarded.ctx, principal)
-		// A batch answers its outstanding requests before it ends for a drain or an expiry.
-		if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
-			return handler(service, guarded)
-		}
-		guarded.principal = principal
-	}
-	var cancel context.CancelFunc
-	guarded.ctx, cancel = s.cancelOnDrain(guarded.ctx)
-	defer cancel()
-	err := handler(service, guarded)
-	if guarded.ctx.Err() != nil && s.serving.Err() != nil {
-		return errDraining
-	}
-	return convertError(err)
+		return err
+	})
 }
 
-// guardedStream has a derived context. If it has a principal, it checks the
-// scope of each request, and sends nothing once the token is no longer valid.
+// guardedStream has a derived context, and checks each request. Unless it is a
+// batch, it sends nothing once the token is no longer valid.
 type guardedStream struct {
 	grpc.ServerStream
-	ctx       context.Context
+	ctx context.Context
+	// principal is nil for a public RPC.
 	principal *auth.Principal
+	isBatch   bool
 }
 
 func (g *guardedStream) Context() context.Context { return g.ctx }
 
 func (g *guardedStream) RecvMsg(message any) error {
-	if err := g.ServerStream.RecvMsg(message); err != nil || g.principal == nil {
-		return err
-	}
-	return convertError(checkPlayerScope(g.principal, message))
+	return receiveRequest(g.principal, g.ServerStream.RecvMsg, message)
 }
 
 func (g *guardedStream) SendMsg(message any) error {
-	if g.principal != nil {
+	if g.principal != nil && !g.isBatch {
 		if failure := checkValidity(g.principal); failure != nil {
 			return convertError(failure)
 		}

@@ -8,7 +8,7 @@ import (
 	"net"
 	"sync"
 
-	"golang.org/x/net/netutil"
+	"github.com/sulvane/sunreach/internal/platform/connlimit"
 )
 
 // tlsHandshakeRecord is the first byte of every TLS connection, and of no HTTP request.
@@ -21,12 +21,15 @@ type secureListener struct {
 	config *tls.Config
 }
 
+// getConnectionLimit leaves half of the file descriptors to the rest of the node.
+func getConnectionLimit() int { return connlimit.GetDescriptorShare(4, maxConnectionCount) }
+
 // newSecureListener negotiates protocol with ALPN, and bounds the connection count.
 func newSecureListener(listener net.Listener, config *tls.Config, protocol string) net.Listener {
 	if config = config.Clone(); config != nil {
 		config.NextProtos = []string{protocol}
 	}
-	return secureListener{netutil.LimitListener(listener, maxConnectionCount), config}
+	return secureListener{connlimit.NewListener(listener, connlimit.NewPool(getConnectionLimit(), anonymousTimeout)), config}
 }
 
 func (l secureListener) Accept() (net.Conn, error) {

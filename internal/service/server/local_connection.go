@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 // localConnection is a grpc.ClientConnInterface that calls the server's
@@ -18,7 +20,6 @@ import (
 // double the cost of an HTTP request.
 type localConnection struct {
 	methods         map[string]localMethod
-	interceptUnary  grpc.UnaryServerInterceptor
 	interceptStream grpc.StreamServerInterceptor
 }
 
@@ -47,7 +48,11 @@ func newHandlerContext(ctx context.Context) context.Context {
 	return metadata.NewIncomingContext(ctx, headers)
 }
 
-func copyMessage(destination, source any) error {
+func copyMessage(destination, source any) (err error) {
+	if frame, isFrame := destination.(*grpccodec.Frame); isFrame {
+		frame.Data, err = proto.Marshal(source.(proto.Message))
+		return err
+	}
 	proto.Merge(destination.(proto.Message), source.(proto.Message))
 	return nil
 }
@@ -59,7 +64,7 @@ func (l *localConnection) Invoke(ctx context.Context, name string, request, repl
 		return status.Errorf(codes.Unimplemented, "method %s is not registered", name)
 	}
 	decode := func(target any) error { return copyMessage(target, request) }
-	response, err := method.unaryHandler(method.service, newHandlerContext(ctx), decode, l.interceptUnary)
+	response, err := method.unaryHandler(method.service, newHandlerContext(ctx), decode, nil)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -47,6 +48,10 @@ const (
 	handshakeTimeout      = 10 * time.Second
 	httpReadTimeout       = 30 * time.Second
 	idleTimeout           = 2 * time.Minute
+	// anonymousTimeout is how long a connection may stay open without presenting a valid token.
+	anonymousTimeout = 30 * time.Second
+	// lowConnectionCount is the connection limit below which the server logs a warning.
+	lowConnectionCount = 1024
 
 	defaultPlayerRequestsPerSecond = 20
 )
@@ -123,7 +128,7 @@ func New(config Config) *Server {
 	s.logsEveryWrite = config.Logger.Enabled(s.serving, slog.LevelDebug)
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
-		grpc.UnaryInterceptor(s.interceptUnary),
+		grpc.InTapHandle(new(publicCalls).admitCall),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxRecvMsgSize(grpccodec.MaxMessageSizeBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -134,11 +139,16 @@ func New(config Config) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 	)
-	s.localConnection = &localConnection{methods: map[string]localMethod{}, interceptUnary: s.interceptUnary, interceptStream: s.interceptStream}
-	s.gateway = newGateway()
+	s.localConnection = &localConnection{methods: map[string]localMethod{}, interceptStream: s.interceptStream}
+	s.gateway = s.newGateway()
 	s.registerHTTPRoutes()
 	s.httpServer = &http.Server{
-		Handler: s.httpRoutes, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSizeBytes,
+		Handler: http.HandlerFunc(s.serveHTTP), MaxHeaderBytes: maxHeaderSizeBytes,
+		// The server clears the read deadline when it has read the body, so that does not end a stream.
+		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: httpReadTimeout, IdleTimeout: idleTimeout,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return peer.NewContext(ctx, &peer.Peer{Addr: connection.RemoteAddr()})
+		},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	s.registerSharedReads()
@@ -147,7 +157,7 @@ func New(config Config) *Server {
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)
 	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
-	grpc_health_v1.RegisterHealthServer(s.grpcServer, s.healthServer)
+	grpc_health_v1.RegisterHealthServer(s, s.healthServer)
 	reflection.Register(s.grpcServer)
 	return s
 }
@@ -155,12 +165,21 @@ func New(config Config) *Server {
 // RegisterService adds a gRPC service, as grpc.ServiceRegistrar specifies. Like
 // the other registration methods, it must be called before Serve.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	s.grpcServer.RegisterService(description, implementation)
-	s.localConnection.addService(description, implementation)
+	guarded := *description
+	guarded.Methods = nil
+	for _, method := range description.Methods {
+		method.Handler = s.guardUnary("/"+description.ServiceName+"/"+method.MethodName, method.Handler)
+		guarded.Methods = append(guarded.Methods, method)
+	}
+	s.grpcServer.RegisterService(&guarded, implementation)
+	s.localConnection.addService(&guarded, implementation)
 }
 
 // Serve accepts connections until Shutdown, or until a listener fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
+	if limit := getConnectionLimit(); limit < lowConnectionCount {
+		s.config.Logger.Warn("RLIMIT_NOFILE is low, so each client port accepts few connections", "connection_limit", limit)
+	}
 	group, ctx := errgroup.WithContext(s.serving)
 	group.Go(func() error {
 		s.config.Verifier.WatchFile(ctx, s.config.Logger)

@@ -1,0 +1,106 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+
+	"github.com/sulvane/sunreach/api"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// httpRoute is what the OpenAPI document says about a route. The generated
+// handlers parse the body before they name their RPC, and ignore any query
+// parameter that they do not expect.
+type httpRoute struct {
+	fullMethod string
+	// fieldNames maps both spellings of each query parameter to the schema's.
+	fieldNames map[string]string
+}
+
+// getHTTPRoutes is keyed by method and pattern, such as "GET /v1/players/{player=*}".
+var getHTTPRoutes = sync.OnceValue(func() map[string]httpRoute {
+	var document struct {
+		Paths map[string]map[string]struct {
+			OperationID string
+			Parameters  []struct{ Name, In string }
+		}
+	}
+	if err := json.Unmarshal([]byte(api.OpenAPIDocument), &document); err != nil {
+		panic(fmt.Sprintf("the embedded OpenAPI document is invalid: %v", err))
+	}
+	routes := map[string]httpRoute{}
+	for path, operations := range document.Paths {
+		for method, operation := range operations {
+			route := httpRoute{"/sunreach.v1." + strings.Replace(operation.OperationID, "_", "/", 1), map[string]string{}}
+			for _, parameter := range operation.Parameters {
+				if parameter.In == "query" {
+					route.fieldNames[parameter.Name], route.fieldNames[convertToCamelCase(parameter.Name)] = parameter.Name, parameter.Name
+				}
+			}
+			routes[strings.ToUpper(method)+" "+strings.ReplaceAll(path, "}", "=*}")] = route
+		}
+	}
+	return routes
+})
+
+func convertToCamelCase(name string) string {
+	words := strings.Split(name, "_")
+	for index, word := range words[1:] {
+		words[index+1] = strings.ToUpper(word[:1]) + word[1:]
+	}
+	return strings.Join(words, "")
+}
+
+// guardRoute is a runtime.Middleware that admits the caller, and checks the
+// parameters, before the body is read.
+func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request, pathParameters map[string]string) {
+		pattern, _ := runtime.HTTPPattern(r.Context())
+		route, principal := getHTTPRoutes()[r.Method+" "+pattern.String()], auth.FromContext(r.Context())
+		if err := s.admitCaller(principal, route.fullMethod); err != nil {
+			rejectRequest(w, r, err)
+			return
+		}
+		defer s.releaseCaller(principal)
+		if err := route.checkParameters(r); err != nil {
+			rejectRequest(w, r, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err))
+			return
+		}
+		next(w, r, pathParameters)
+	}
+}
+
+// checkParameters rejects the parts of a request that the gateway would drop silently.
+func (route httpRoute) checkParameters(r *http.Request) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return fmt.Errorf("the query string is malformed: %w", err)
+	}
+	for parameter := range query {
+		switch name, isKnown := route.fieldNames[parameter]; {
+		case !isKnown && r.Method == http.MethodPost:
+			return fmt.Errorf("query parameter %.64q is unknown; a POST has its fields in the body", parameter)
+		case !isKnown:
+			return fmt.Errorf("query parameter %.64q is unknown", parameter)
+		case name != parameter && query.Has(name):
+			return fmt.Errorf("query parameter %q is repeated as %q", name, parameter)
+		}
+	}
+	if r.Method == http.MethodGet && r.ContentLength != 0 {
+		return fmt.Errorf("GET %.200q has a body; its fields belong in the query string", r.URL.Path)
+	}
+	for _, key := range r.Header.Values(idempotencyKeyHeader) {
+		if strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }) {
+			return fmt.Errorf("the Idempotency-Key header %.128q is not printable ASCII; put such a key in the body", key)
+		}
+	}
+	return nil
+}
