@@ -19,9 +19,7 @@ const (
 	minShareCount           = 8
 	// maxAnonymousCount bounds the memory of a Pool's unauthenticated connections.
 	maxAnonymousCount = 2048
-	// gracePeriod is the time that a connection has to authenticate before a new
-	// one may replace it. It also bounds the rate at which a flood is accepted.
-	gracePeriod = 100 * time.Millisecond
+	pollInterval      = 10 * time.Millisecond
 )
 
 // GetDescriptorShare returns the process's unreserved file descriptors divided
@@ -37,19 +35,17 @@ func GetDescriptorShare(divisor, maxCount int) int {
 // Pool has a fixed number of slots for connections. When it is full, a new
 // connection replaces the oldest unauthenticated one, or else waits.
 type Pool struct {
-	maxCount         int
-	anonymousTimeout time.Duration
+	MaxCount int
+	// GracePeriod is the time that a connection has to authenticate before a new
+	// one may replace it. It also bounds the rate at which a flood is accepted.
+	GracePeriod time.Duration
+	// AnonymousTimeout, unless zero, is the age at which an unauthenticated connection is closed.
+	AnonymousTimeout time.Duration
 
 	mutex sync.Mutex
 	count int
 	// anonymous holds the unauthenticated *Slot values, oldest first.
 	anonymous list.List
-}
-
-// NewPool returns a Pool of maxCount slots. It closes a connection that has not
-// authenticated after anonymousTimeout, unless that is zero.
-func NewPool(maxCount int, anonymousTimeout time.Duration) *Pool {
-	return &Pool{maxCount: maxCount, anonymousTimeout: anonymousTimeout}
 }
 
 // Slot is one connection's share of a Pool.
@@ -70,10 +66,10 @@ func (p *Pool) Admit(ctx context.Context, socket net.Conn) *Slot {
 		switch slot, oldest := p.acquireSlot(socket); {
 		case slot != nil:
 			return slot
-		case oldest != nil && time.Since(oldest.admittedAt) >= gracePeriod:
+		case oldest != nil && time.Since(oldest.admittedAt) >= p.GracePeriod:
 			oldest.closeIfAnonymous()
 		default:
-			time.Sleep(gracePeriod / 10)
+			time.Sleep(pollInterval)
 		}
 	}
 	_ = socket.Close()
@@ -84,7 +80,7 @@ func (p *Pool) Admit(ctx context.Context, socket net.Conn) *Slot {
 func (p *Pool) acquireSlot(socket net.Conn) (slot, oldest *Slot) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.count >= p.maxCount || p.anonymous.Len() >= maxAnonymousCount {
+	if p.count >= p.MaxCount || p.anonymous.Len() >= maxAnonymousCount {
 		if front := p.anonymous.Front(); front != nil {
 			oldest = front.Value.(*Slot)
 		}
@@ -92,8 +88,8 @@ func (p *Pool) acquireSlot(socket net.Conn) (slot, oldest *Slot) {
 	}
 	p.count++
 	slot = &Slot{pool: p, socket: socket, admittedAt: time.Now()}
-	if slot.element = p.anonymous.PushBack(slot); p.anonymousTimeout > 0 {
-		slot.timer = time.AfterFunc(p.anonymousTimeout, slot.closeIfAnonymous)
+	if slot.element = p.anonymous.PushBack(slot); p.AnonymousTimeout > 0 {
+		slot.timer = time.AfterFunc(p.AnonymousTimeout, slot.closeIfAnonymous)
 	}
 	return slot, nil
 }

@@ -39,12 +39,12 @@ func admitSocket(t *testing.T, pool *Pool, isAuthenticated bool) (*mockSocket, *
 
 func TestFullPoolReplacesOnlyAnonymousConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, startedAt := NewPool(3, 0), time.Now()
+		pool, startedAt := &Pool{MaxCount: 3, GracePeriod: 100 * time.Millisecond}, time.Now()
 		authenticated, first := admitSocket(t, pool, true)
 		older, _ := admitSocket(t, pool, false)
 		newer, _ := admitSocket(t, pool, false)
 		admitSocket(t, pool, true)
-		if authenticated.isClosed.Load() || !older.isClosed.Load() || newer.isClosed.Load() || time.Since(startedAt) < gracePeriod {
+		if authenticated.isClosed.Load() || !older.isClosed.Load() || newer.isClosed.Load() || time.Since(startedAt) < pool.GracePeriod {
 			t.Fatal("expected only the oldest anonymous connection to be closed, after its grace period")
 		}
 		admitSocket(t, pool, true)
@@ -61,7 +61,7 @@ func TestFullPoolReplacesOnlyAnonymousConnections(t *testing.T) {
 
 func TestAnonymousConnectionsAreBoundedInTimeAndCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := NewPool(2*maxAnonymousCount, time.Minute)
+		pool := &Pool{MaxCount: 2 * maxAnonymousCount, AnonymousTimeout: time.Minute}
 		authenticated, _ := admitSocket(t, pool, true)
 		oldest, _ := admitSocket(t, pool, false)
 		var newest *mockSocket

@@ -14,9 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/platform/connlimit"
 )
 
 const (
+	// maxOpenFileCount is Pebble's default.
+	maxOpenFileCount = 1000
 	// Pebble counts its memtables, of which it keeps two or three, against the
 	// cache. Only reads fill the rest.
 	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
@@ -52,6 +55,7 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 		Logger:                      pebbleLogger{logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
+		MaxOpenFiles:                connlimit.GetDescriptorShare(4, maxOpenFileCount),
 		CacheSize:                   cacheSizeBytes,
 		MemTableSize:                memTableSizeBytes,
 		MemTableStopWritesThreshold: 16,

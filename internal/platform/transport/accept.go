@@ -5,11 +5,20 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/platform/connlimit"
 )
 
-const acceptRetryDelay = 250 * time.Millisecond
+const (
+	acceptRetryDelay = 250 * time.Millisecond
+	// maxHandshakeCount bounds the accepted connections that have not proven to be a peer's.
+	maxHandshakeCount = 1024
+	// handshakeGracePeriod allows for three round trips between regions.
+	handshakeGracePeriod = time.Second
+)
 
 func (t *Transport) acceptConnections() {
+	handshakes := &connlimit.Pool{MaxCount: connlimit.GetDescriptorShare(8, maxHandshakeCount), GracePeriod: handshakeGracePeriod}
 	for {
 		socket, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -23,14 +32,17 @@ func (t *Transport) acceptConnections() {
 		if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 			_ = tcpSocket.SetKeepAlive(false) // A failure costs two packets every 15 s.
 		}
-		t.goroutines.Go(func() { t.serveAccepted(newConnection(socket)) })
+		if slot := handshakes.Admit(t.context, socket); slot != nil {
+			t.goroutines.Go(func() { t.serveAccepted(newConnection(socket), slot) })
+		}
 	}
 }
 
-func (t *Transport) serveAccepted(accepted *connection) {
+func (t *Transport) serveAccepted(accepted *connection, slot *connlimit.Slot) {
 	stopAbort := context.AfterFunc(t.context, accepted.abort)
 	remote, class, err := t.acceptHandshake(accepted)
 	stopAbort()
+	slot.Release()
 	if err == nil && class == classSpare {
 		var spare *spareSession
 		if spare, err = accepted.detachSession(); err == nil {

@@ -18,11 +18,15 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/connlimit"
 )
 
 const (
 	statusTimeout            = 5 * time.Second
 	maxConcurrentScrapeCount = 4
+	// A connection beyond maxConnectionCount replaces the oldest, once that is older than connectionGracePeriod.
+	maxConnectionCount    = 256
+	connectionGracePeriod = time.Second
 )
 
 // Source is the node.
@@ -40,7 +44,8 @@ func StartServer(address string, source Source) (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen.monitoring_address: %w", err)
 	}
-	server := &http.Server{Handler: newHandler(source), ReadHeaderTimeout: statusTimeout, IdleTimeout: 5 * time.Minute}
+	server := &http.Server{Handler: newHandler(source), ReadTimeout: statusTimeout, IdleTimeout: 5 * time.Minute}
+	listener = connlimit.NewListener(listener, &connlimit.Pool{MaxCount: connlimit.GetDescriptorShare(32, maxConnectionCount), GracePeriod: connectionGracePeriod})
 	go func() { _ = server.Serve(listener) }() // Serve retries failed accepts and returns on Close.
 	return server, nil
 }

@@ -121,13 +121,12 @@ func registerOtherServices(s *server.Server) {
 			continue
 		}
 		description.Methods = append(description.Methods, grpc.MethodDesc{MethodName: methodName,
-			Handler: func(_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+			Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 				request := newRequest(method)
 				if err := decode(request); err != nil {
 					return nil, err
 				}
-				return intercept(ctx, request, &grpc.UnaryServerInfo{FullMethod: "/" + name + "/" + methodName},
-					func(context.Context, any) (any, error) { return nil, status.Error(codes.NotFound, "admitted") })
+				return nil, status.Error(codes.NotFound, "admitted")
 			}})
 	}
 	for _, description := range descriptions {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -28,20 +27,7 @@ import (
 const httpWriteTimeout = 30 * time.Second
 
 // jsonMarshaler uses the schema's field names, and rejects unknown fields.
-var jsonMarshaler = strictMarshaler{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}
-
-// strictMarshaler rejects text after a body's JSON object, which JSONPb ignores.
-type strictMarshaler struct{ *runtime.JSONPb }
-
-func (strictMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
-	return runtime.DecoderFunc(func(request any) error {
-		data, err := io.ReadAll(body)
-		if err != nil || len(bytes.TrimSpace(data)) == 0 {
-			return err
-		}
-		return protojson.Unmarshal(data, request.(proto.Message))
-	})
-}
+var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}
 
 // RegisterHTTPRoutes serves a registered gRPC service over HTTP/JSON, given its
 // generated RegisterXHandlerClient and NewXClient functions.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,8 +22,8 @@ import (
 // parameter that they do not expect.
 type httpRoute struct {
 	fullMethod string
-	// fieldNames maps both spellings of each query parameter to the schema's.
-	fieldNames map[string]string
+	// queryParameters has each name as in the schema, and in camel case.
+	queryParameters []string
 }
 
 // getHTTPRoutes is keyed by method and pattern, such as "GET /v1/players/{player=*}".
@@ -39,10 +40,10 @@ var getHTTPRoutes = sync.OnceValue(func() map[string]httpRoute {
 	routes := map[string]httpRoute{}
 	for path, operations := range document.Paths {
 		for method, operation := range operations {
-			route := httpRoute{"/sunreach.v1." + strings.Replace(operation.OperationID, "_", "/", 1), map[string]string{}}
+			route := httpRoute{fullMethod: "/sunreach.v1." + strings.Replace(operation.OperationID, "_", "/", 1)}
 			for _, parameter := range operation.Parameters {
 				if parameter.In == "query" {
-					route.fieldNames[parameter.Name], route.fieldNames[convertToCamelCase(parameter.Name)] = parameter.Name, parameter.Name
+					route.queryParameters = append(route.queryParameters, parameter.Name, convertToCamelCase(parameter.Name))
 				}
 			}
 			routes[strings.ToUpper(method)+" "+strings.ReplaceAll(path, "}", "=*}")] = route
@@ -85,13 +86,11 @@ func (route httpRoute) checkParameters(r *http.Request) error {
 		return fmt.Errorf("the query string is malformed: %w", err)
 	}
 	for parameter := range query {
-		switch name, isKnown := route.fieldNames[parameter]; {
+		switch isKnown := slices.Contains(route.queryParameters, parameter); {
 		case !isKnown && r.Method == http.MethodPost:
 			return fmt.Errorf("query parameter %.64q is unknown; a POST has its fields in the body", parameter)
 		case !isKnown:
 			return fmt.Errorf("query parameter %.64q is unknown", parameter)
-		case name != parameter && query.Has(name):
-			return fmt.Errorf("query parameter %q is repeated as %q", name, parameter)
 		}
 	}
 	if r.Method == http.MethodGet && r.ContentLength != 0 {

@@ -129,8 +129,8 @@ func TestIgnoredInputIsAnError(t *testing.T) {
 		{"/v1/routes?a=1", "", `"a" is unknown`},
 		{"/v1/routes?a=%zz", "", "malformed"},
 		{"/v1/players/europe:1?player=europe:2", "", `"player" is unknown`},
-		{"/v1/players/europe:1?page_size=1&pageSize=2", "", "repeated"},
-		{"/v1/write", transferJSON + transferJSON, "unexpected token"},
+		{"/v1/players/europe:1?page_size=1&pageSize=2", "", "duplicate field"},
+		{"/v1/write", transferJSON + transferJSON, "unexpected data"},
 	} {
 		result := sendHTTP(t, world, testCase.path, testCase.body, "Idempotency-Key", "k")
 		if result.status != http.StatusBadRequest || !strings.Contains(result.Error.Message, testCase.expected) {

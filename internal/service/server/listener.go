@@ -29,7 +29,8 @@ func newSecureListener(listener net.Listener, config *tls.Config, protocol strin
 	if config = config.Clone(); config != nil {
 		config.NextProtos = []string{protocol}
 	}
-	return secureListener{connlimit.NewListener(listener, connlimit.NewPool(getConnectionLimit(), anonymousTimeout)), config}
+	pool := &connlimit.Pool{MaxCount: getConnectionLimit(), GracePeriod: anonymousGracePeriod, AnonymousTimeout: anonymousTimeout}
+	return secureListener{connlimit.NewListener(listener, pool), config}
 }
 
 func (l secureListener) Accept() (net.Conn, error) {

@@ -49,7 +49,8 @@ const (
 	httpReadTimeout       = 30 * time.Second
 	idleTimeout           = 2 * time.Minute
 	// anonymousTimeout is how long a connection may stay open without presenting a valid token.
-	anonymousTimeout = 30 * time.Second
+	anonymousTimeout     = 30 * time.Second
+	anonymousGracePeriod = 100 * time.Millisecond
 	// lowConnectionCount is the connection limit below which the server logs a warning.
 	lowConnectionCount = 1024
 
