@@ -18,6 +18,8 @@ const maxHotKeyCount = 20
 
 // overview is what the page polls. Its counts are cumulative; the page derives rates.
 type overview struct {
+	// Epoch tells apart the worlds that a browser has seen at one address.
+	Epoch        int64                `json:"epoch,string"`
 	Health       admin.Health         `json:"health"`
 	Problems     []string             `json:"problems"`
 	Regions      []string             `json:"regions"`
@@ -89,7 +91,7 @@ func (c *console) getOverview(r *http.Request, node *upstream) (any, error) {
 // buildOverview summarizes status, with the supply of the named currencies.
 func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 	result := &overview{
-		Health: status.Health, Problems: status.Problems, Links: status.Links, HotKeys: status.HotKeys[:min(len(status.HotKeys), maxHotKeyCount)],
+		Epoch: status.World.Epoch, Health: status.Health, Problems: status.Problems, Links: status.Links, HotKeys: status.HotKeys[:min(len(status.HotKeys), maxHotKeyCount)],
 		Conservation: conservationOverview{ShardCount: len(status.Shards), Violations: []string{}},
 	}
 	for _, region := range status.World.Regions {

@@ -1,8 +1,13 @@
 // The console's server passes each request, with the operator's token, to a node.
 
+import { findOpenWrite, removeOpenWrite, saveOpenWrite } from "./open_writes.js";
+
 const TOKEN_STORAGE_KEY = "sunreach-token";
 const MAX_WRITE_ATTEMPT_COUNT = 4;
 const RETRY_DELAY_MS = 500;
+const WRITE_TIMEOUT_MS = 10_000;
+// A 401 is not among them: it may answer a copy that the browser has resent by itself.
+const INVALID_REQUEST_STATUSES = [400, 403];
 
 export class AuthorizationError extends Error {}
 
@@ -19,15 +24,17 @@ export function setToken(token) {
 }
 
 /** Sends body, or a GET without one. */
-export async function callApi(path, body) {
+export async function callApi(path, body, signal) {
   const response = await fetch(`api/${path}`, {
     method: body === undefined ? "GET" : "POST",
     headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
+    signal,
   });
   if (!response.ok) {
     const message = (await response.text()).trim();
-    throw response.status === 401 || response.status === 403 ? new AuthorizationError(message) : new Error(message);
+    const error = response.status === 401 || response.status === 403 ? new AuthorizationError(message) : new Error(message);
+    throw Object.assign(error, { status: response.status });
   }
   return response.json();
 }
@@ -46,7 +53,7 @@ export function getConsistencyToken() {
 }
 
 function formatError(error) {
-  return `${error.code}: ${error.message}`;
+  return error.code ? `${error.code}: ${error.message}` : error.message;
 }
 
 export function getHomeRegion(player = "") {
@@ -62,30 +69,81 @@ export async function executeRead(request, region = "") {
   return response;
 }
 
-// The keys of writes whose outcome is not final. Submitting the same request
-// again reuses its key, so that it cannot take effect twice.
-const undecidedKeys = new Map();
+/** Returns the state that request sets, which a later write can set otherwise, or undefined. */
+function getSetting({ player, freeze_player: freeze, set_switch: change, control_drop: control }) {
+  if (freeze) {
+    return `freeze ${player.toLowerCase()}`;
+  }
+  if (change) {
+    return `switch ${change.feature} ${change.reason ?? ""}`;
+  }
+  return control && `drop ${BigInt(control.drop_id)}`;
+}
 
-/** Executes a WriteRequest, and retries it with the same key until its outcome is final. */
-export async function executeWrite(request) {
-  const identity = JSON.stringify(request);
-  const key = undecidedKeys.get(identity) ?? `console-${crypto.randomUUID()}`;
-  undecidedKeys.set(identity, key);
+function isIrreversible(request) {
+  return ["DROP_ACTION_CLOSE", "DROP_ACTION_CANCEL"].includes(request.control_drop?.action);
+}
+
+/** Throws if a later submission, of any tab, has taken over the record of a setting. */
+function checkNotSuperseded(record) {
+  if (getSetting(record.request) && findOpenWrite(record.subject)?.submissionId !== record.submissionId) {
+    throw new Error(`A later action has replaced this one: ${record.description}.`);
+  }
+}
+
+/** Stores record, and sends its request until the response is final for its key, or says that the request is invalid. */
+async function sendRecord(record) {
+  const { request, key } = record;
   const path = `write?region=${encodeURIComponent(getHomeRegion(request.player))}`;
+  saveOpenWrite(record);
   for (let attempt = 1; ; attempt++) {
-    const response = await callApi(path, { ...request, idempotency_key: key });
-    if (["OUTCOME_OK", "OUTCOME_REJECTED", "OUTCOME_ERROR"].includes(response.outcome)) {
-      undecidedKeys.delete(identity);
-      observeConsistencyToken(response.consistency_token);
-      if (response.error) {
-        throw new Error(formatError(response.error));
-      }
+    const response = await callApi(path, { ...request, idempotency_key: key }, AbortSignal.timeout(WRITE_TIMEOUT_MS)).catch((error) => ({
+      outcome: INVALID_REQUEST_STATUSES.includes(error.status) ? "OUTCOME_ERROR" : "OUTCOME_UNKNOWN",
+      error: { message: error.message },
+    }));
+    checkNotSuperseded(record);
+    observeConsistencyToken(response.consistency_token);
+    // An error speaks only for its own attempt, unless it says that the key is used.
+    const isFirstUse = attempt === 1 && record.sentRequests.length === 1;
+    const isFinalError = response.outcome === "OUTCOME_ERROR" && (isFirstUse || response.error.code === "key_conflict");
+    if (isFinalError || ["OUTCOME_OK", "OUTCOME_REJECTED"].includes(response.outcome)) {
       return response;
     }
-    if (attempt === MAX_WRITE_ATTEMPT_COUNT) {
+    if (attempt === MAX_WRITE_ATTEMPT_COUNT || response.outcome === "OUTCOME_ERROR") {
       const detail = response.error ? formatError(response.error) : "pending";
-      throw new Error(`No final result yet (${detail}). Submit again to retry with the same key.`);
+      throw new Error(`No final result yet (${detail}). The write may take effect; retry it from the list at the top.`);
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    checkNotSuperseded(record);
   }
+}
+
+/**
+ * Executes a WriteRequest. It reuses the key of an open write with the same request, so that it takes effect once.
+ *
+ * A setting reuses the key of any open write of that setting, so that the older one cannot arrive after it. If that key
+ * turns out to be used, its result says nothing about the present, and the setting is sent again under a new key.
+ */
+export async function executeWrite(request, description = Object.keys(request).join(" ")) {
+  const [identity, setting] = [JSON.stringify(request), getSetting(request)];
+  const createRecord = (earlier) => ({
+    subject: setting ?? identity,
+    key: earlier?.key ?? `console-${crypto.randomUUID()}`,
+    request,
+    description,
+    startedAt: Date.now(),
+    submissionId: crypto.randomUUID(),
+    sentRequests: [...(earlier?.sentRequests ?? []), identity],
+  });
+  const earlier = findOpenWrite(setting ?? identity);
+  let response = await sendRecord(createRecord(earlier));
+  const mayBeReplay = earlier?.sentRequests.includes(identity) && !isIrreversible(request);
+  if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
+    response = await sendRecord(createRecord());
+  }
+  removeOpenWrite(setting ?? identity);
+  if (response.error) {
+    throw new Error(formatError(response.error));
+  }
+  return response;
 }

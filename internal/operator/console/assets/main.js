@@ -2,9 +2,11 @@ import { AuthorizationError, callApi, getToken, setToken } from "./api.js";
 import { createBadge, createField, createForm, createNote, createPanel, createPlaceholder } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { History } from "./history.js";
+import { selectWorld, watchOpenWrites } from "./open_writes.js";
 import { createControlsView } from "./views/controls.js";
 import { createMarketView } from "./views/market.js";
 import { createNodesView } from "./views/nodes.js";
+import { createOpenWritesPanel } from "./views/open_writes.js";
 import { createOverviewView } from "./views/overview.js";
 import { createPlayerView } from "./views/player.js";
 
@@ -39,6 +41,10 @@ function showView() {
   currentView.update?.();
 }
 
+function showOpenWrites() {
+  setChildren(getElement("open-writes"), context.assets && createOpenWritesPanel());
+}
+
 function showSignIn(message) {
   setToken(null);
   const signIn = ({ token = "" }) => {
@@ -52,6 +58,7 @@ function showSignIn(message) {
   );
   panel.className = "panel sign-in";
   context.assets = undefined;
+  showOpenWrites();
   setChildren(getElement("navigation"));
   setChildren(getElement("health"));
   setChildren(getElement("view"), panel);
@@ -63,10 +70,12 @@ async function refresh() {
   const currencies = [...assets.values()].filter((asset) => asset.kind === "currency");
   const overview = await callApi(`overview?${new URLSearchParams(currencies.map((asset) => ["currency", asset.name]))}`);
   context.history.addOverview(overview);
+  selectWorld(overview.epoch);
   setChildren(getElement("health"), createBadge(...HEALTH_BADGES[overview.health]));
   if (!context.assets) {
     context.assets = assets;
     getElement("sign-out").hidden = false;
+    showOpenWrites();
     showView();
   } else if (!isPointerDown) {
     // Replacing an element between press and release would lose the click.
@@ -102,6 +111,7 @@ function storeLinkedToken() {
 }
 
 addEventListener("hashchange", () => (storeLinkedToken() ? location.reload() : showView()));
+watchOpenWrites(showOpenWrites);
 addEventListener("pointerdown", () => (isPointerDown = true));
 for (const type of ["pointerup", "pointercancel", "pointerover"]) {
   addEventListener(type, (event) => (isPointerDown = event.buttons !== 0));

@@ -116,6 +116,96 @@ test("incident controls take effect", async () => {
   await waitForText("Latest drop", "cancelled");
 });
 
+const WRITE_ROUTE = "**/api/write?*";
+const mintGold = (player) => executeWrite({ player, mint: { amounts: [{ asset: "gold", quantity: 100 }], reason: "test" } });
+const transferGold = (player) => executeWrite({ player, transfer: { recipient: "europe:9", amounts: [{ asset: "gold", quantity: 1 }] } });
+const executeRead = (request) => page.evaluate(async ([path, body]) => (await import(path)).executeRead(body), ["./api.js", request]);
+const sendDirectly = (request) => page.evaluate(async ([path, body]) => (await import(path)).callApi("write", body), ["./api.js", request]);
+
+/** Submits a form, and waits for a new notification that has text. */
+async function submitAndWait(text, ...form) {
+  await page.locator("#notifications").evaluate((element) => element.replaceChildren());
+  await submitForm(...form);
+  await page.locator("#notifications").getByText(text).waitFor();
+}
+
+/** Submits a form, lets the node execute its write, and reloads before the response arrives. Returns that response. */
+async function submitAndReload(...form) {
+  const held = new Promise((resolve) => page.route(WRITE_ROUTE, resolve, { times: 1 }));
+  await submitForm(...form);
+  const response = await (await (await held).fetch()).json();
+  assert.equal(response.outcome, "OUTCOME_OK");
+  await page.reload();
+  return response;
+}
+
+/** Submits a form whose attempts all fail, after the node has executed them if isDelivered. Returns the last request. */
+async function submitWithoutResponse(isDelivered, ...form) {
+  let request;
+  await page.route(WRITE_ROUTE, async (route) => {
+    request = route.request().postDataJSON();
+    await (isDelivered && route.fetch());
+    await route.abort();
+  });
+  await submitAndWait(/No final result|Failed to fetch/, ...form);
+  await page.unroute(WRITE_ROUTE);
+  return request;
+}
+
+test("a compensation that is submitted again after a reload pays once", async () => {
+  const player = "europe:21";
+  await mintGold(player);
+  const entryId = (await executeRead({ list_ledger_entries: { player } })).ledger_entry_page.entries[0].id;
+  const form = ["Compensate", { player, entryId, asset: "gold", quantity: "5", reason: "support" }, "Compensate"];
+  await openView("Controls");
+  await submitAndReload(...form);
+  await submitAndWait("Done: Mint", ...form);
+  assert.equal((await executeRead({ get_player: { player } })).player.available[0].quantity, "105");
+  assert.equal(await findPanel(page, "Writes in flight").count(), 0);
+});
+
+test("a write in flight is shown after a reload, and a retry has its first result", async () => {
+  const first = await submitAndReload("Create a drop", { stock_count: "6", price: "1" }, "Create");
+  await waitForText("Writes in flight", "Offer 6 copies");
+  const retried = page.waitForResponse(WRITE_ROUTE);
+  await clickButton(findPanel(page, "Writes in flight"), "Retry");
+  assert.equal((await (await retried).json()).id, first.id);
+  await findPanel(page, "Writes in flight").waitFor({ state: "detached" });
+});
+
+test("a setting that is done is in force, whatever became of an earlier write", async () => {
+  const player = "europe:22";
+  await mintGold(player);
+  for (const [title, values, forbid, allow, rejection] of [
+    ["Freeze a player", { player }, "Freeze", "Unfreeze", /player_frozen/],
+    ["Feature switches", { feature: "transfers" }, "Disable", "Enable", /feature_disabled/],
+  ]) {
+    const createForm = (action) => [title, { ...values, action }, "Apply"];
+    await submitWithoutResponse(true, ...createForm(forbid));
+    await submitAndWait(`Done: ${allow}`, ...createForm(allow));
+    await submitAndWait(`Done: ${forbid}`, ...createForm(forbid));
+    await assert.rejects(transferGold(player), rejection);
+
+    // An earlier write arrives late.
+    const delayed = await submitWithoutResponse(false, ...createForm(allow));
+    await submitAndWait(`Done: ${forbid}`, ...createForm(forbid));
+    await sendDirectly(delayed);
+    await assert.rejects(transferGold(player), rejection);
+
+    // Another operator reverses a write whose response was lost.
+    await submitWithoutResponse(true, ...createForm(forbid));
+    await sendDirectly({ ...delayed, idempotency_key: `another operator: ${title}` });
+    await submitAndWait(`Done: ${forbid}`, ...createForm(forbid));
+    await assert.rejects(transferGold(player), rejection);
+    await submitAndWait(`Done: ${allow}`, ...createForm(allow));
+  }
+});
+
+test("an invalid write leaves nothing in flight", async () => {
+  await submitAndWait("invalid_argument", "Freeze a player", { player: "nowhere:1" }, "Apply");
+  assert.equal(await findPanel(page, "Writes in flight").count(), 0);
+});
+
 test("a drop sells out while currency is conserved", async () => {
   await openView("Overview");
   await clickButton(page, "Start a drop");

@@ -17,7 +17,7 @@ async function confirmWrite(description, request) {
   if (!confirm(`${description}?`)) {
     return undefined;
   }
-  await executeWrite(request);
+  await executeWrite(request, description);
   return `Done: ${description}.`;
 }
 

@@ -27,7 +27,7 @@ export async function removeListing(listingId) {
   if (!confirm(`Cancel listing ${listingId} and refund its bidder?`)) {
     return undefined;
   }
-  await executeWrite({ remove_listing: { listing_id: listingId } });
+  await executeWrite({ remove_listing: { listing_id: listingId } }, `Cancel listing ${listingId}`);
   return `Cancelled listing ${listingId}.`;
 }
 

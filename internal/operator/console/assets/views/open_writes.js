@@ -1,0 +1,35 @@
+import { executeWrite } from "../api.js";
+import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
+import { createElement } from "../dom.js";
+import { formatTimestamp } from "../format.js";
+import { listOpenWrites, removeOpenWrite } from "../open_writes.js";
+
+function createActions({ subject, request, description }) {
+  const retry = async () => {
+    await executeWrite(request, description);
+    return `Done: ${description}.`;
+  };
+  const forget = () => {
+    if (confirm(`Forget "${description}"? It may have taken effect, or still do so, and submitting it again would then repeat it.`)) {
+      removeOpenWrite(subject);
+    }
+  };
+  return createElement("div", { class: "row" }, createButton("Retry", retry, true), createButton("Forget", forget));
+}
+
+/** Returns the panel of the writes that have no result, or null if there is none. */
+export function createOpenWritesPanel() {
+  const records = listOpenWrites();
+  const columns = [
+    { title: "Action", render: (record) => record.description },
+    { title: "Sent", render: (record) => formatTimestamp(record.startedAt * 1000) },
+    { title: "", render: createActions },
+  ];
+  return records.length === 0
+    ? null
+    : createPanel(
+        { title: "Writes in flight", aside: createBadge("warning", "no result yet") },
+        createNote("Each may have taken effect. Retry it, or submit the same values, to get its result. Neither pays twice."),
+        createTable(columns, records),
+      );
+}
