@@ -5,6 +5,7 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - misspell
     - nolintlint
     - revive
@@ -12,6 +13,10 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    forbidigo:
+      forbid:
+        - pattern: ^(os\.(WriteFile|Create|OpenFile|Rename|Mkdir|MkdirAll)|(renameio|maybe)\..*)$
+          msg: use internal/base/durable, so that the file survives a power loss
     revive:
       rules:
         - name: context-as-argument
@@ -28,6 +33,9 @@ linters:
       ignore-rules: [cancelled]
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - linters: [forbidigo]
+        path: _test\.go$|^(internal/(base/durable|lab)|tools|experiments)/|^cmd/sunreach/bench
 formatters:
   enable: [gofmt, goimports]
 issues:

@@ -12,10 +12,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2/maybe"
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/sulvane/sunreach/internal/base/durable"
 )
 
 const maxSizeBytes = 64 << 20
@@ -119,13 +120,11 @@ func decodeFile(path string, decode func(data []byte) error) error {
 	return nil
 }
 
-// Save replaces the file at path atomically with the encoding of value. The
-// public client imports this package, so it also builds on Windows, where the
-// replacement is not atomic.
+// Save replaces the file at path durably with the encoding of value.
 func Save(path string, value any, permissions fs.FileMode) error {
 	data, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return maybe.WriteFile(path, data, permissions)
+	return durable.WriteFile(path, data, permissions)
 }

@@ -30,7 +30,7 @@ func TestNoCutSeparatesACreditFromItsAcknowledgement(t *testing.T) {
 		for _, member := range s.machines[6:] {
 			member.clockOffset = receiverClockLead
 		}
-		s.runFor(10 * time.Second)
+		s.runFor(time.Minute)
 		destination := s.getShard(s.receiver)
 		sender, receiver := s.findLeader(s.shard).process.engine.GetState(s.shard), s.findLeader(destination).process.engine.GetState(destination)
 		for range transferCount {
