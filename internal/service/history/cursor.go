@@ -16,7 +16,7 @@ import (
 const cursorFormatVersion = 1
 
 // cursor has the sequence number of the next unread entry of each shard. It has
-// no element for a shard whose position is not yet known.
+// no element for a shard whose position is not yet known; see also startTimeFlag.
 type cursor map[topology.ShardID]uint64
 
 // formatCursor includes the world's epoch, because a restore reuses sequence numbers.

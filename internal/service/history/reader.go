@@ -3,11 +3,15 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sort"
 	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -28,7 +32,8 @@ type shardReader struct {
 	backend Backend
 	mutex   sync.Mutex
 	// polls has the polls that have not started.
-	polls map[topology.ShardID]*poll
+	polls       map[topology.ShardID]*poll
+	dispatchers map[topology.ShardID]*dispatcher
 }
 
 // poll is one read on behalf of every stream that joined it before it started.
@@ -103,6 +108,46 @@ func decodeEntries(source *sunreachv1.ShardLedger) (entries []ledger.Entry, err 
 		err = errors.Join(err, ledger.VisitPage(page, func(entry *ledger.Entry) { entries = append(entries, *entry) }))
 	}
 	return entries, err
+}
+
+// selectEntries returns the entries from position on, which is zero for the oldest retained one.
+func (c *chunk) selectEntries(id topology.ShardID, position uint64) ([]ledger.Entry, error) {
+	switch {
+	case c.err != nil:
+		return nil, c.err
+	case position != 0 && position < c.GetFirstRetained():
+		return nil, protocol.NewErrorf(command.CodeCursorExpired, "cursor is at sequence %d of shard %s, which retains entries from %d on",
+			position, id, c.GetFirstRetained())
+	case position > c.GetNextSequence():
+		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "cursor is at sequence %d of shard %s, which has only %d entries",
+			position, id, c.GetNextSequence()-1)
+	}
+	entries, err := c.getEntries()
+	if err != nil {
+		return nil, fmt.Errorf("decode the ledger of shard %s: %w", id, err)
+	}
+	return entries[sort.Search(len(entries), func(index int) bool { return entries[index].Sequence >= position }):], nil
+}
+
+// buildEntry returns nil if the node's catalog is older than the shard's, which has shardAssetCount assets, and lacks the entry's.
+func (r *shardReader) buildEntry(entry *ledger.Entry, id topology.ShardID, shardAssetCount uint32) *sunreachv1.LedgerEntry {
+	assets := r.backend.GetCatalog()
+	if len(assets.ListAssets()) < int(shardAssetCount) && entry.Asset != 0 && assets.GetAsset(catalog.AssetID(entry.Asset)) == nil {
+		return nil
+	}
+	return protocol.BuildLedgerEntry(entry, id, r.backend.GetWorld().Regions, assets)
+}
+
+type pageReader func(ctx context.Context, id topology.ShardID, firstSequence uint64) *chunk
+
+// followPages passes a shard's chunks from sequence on to visit, failed reads
+// included, until that returns false. read makes the first read.
+func (r *shardReader) followPages(ctx context.Context, id topology.ShardID, sequence uint64, read pageReader, visit func(*chunk) bool) {
+	for next := read(ctx, id, sequence); visit(next); next = read(ctx, id, sequence) {
+		if sequence, read = max(sequence, next.GetEndSequence()), r.pollPages; sequence < next.GetNextSequence() {
+			read = r.readPages
+		}
+	}
 }
 
 // readPages reads a shard's pages from firstSequence on.

@@ -54,7 +54,7 @@ type Service struct {
 func NewService(backend Backend, read ReadFunc) *Service {
 	return &Service{
 		read:           read,
-		reader:         &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}},
+		reader:         &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[topology.ShardID]*dispatcher{}},
 		exportSlots:    semaphore.NewWeighted(maxExportCount),
 		itemQuerySlots: semaphore.NewWeighted(maxItemQueryCount),
 	}

@@ -2,13 +2,13 @@ package history
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -17,10 +17,15 @@ import (
 const (
 	maxBatchEntryCount = 1000
 	heartbeatInterval  = time.Second
+	// collectionDelay lets the shards that are polled at one instant share a batch.
+	collectionDelay = 10 * time.Millisecond
 )
 
 // stream sends the entries of a set of shards. It holds about one chunk for
 // each shard and one batch, so a slow consumer only slows its own reads.
+//
+// A stream reads a shard by itself. An event stream does so only until it has
+// caught up, and then subscribes to the shard's dispatcher.
 type stream struct {
 	reader *shardReader
 	world  *topology.World
@@ -36,14 +41,21 @@ type stream struct {
 	positions     cursor
 	entries       []*sunreachv1.LedgerEntry
 	missingShards map[topology.ShardID]struct{}
+
+	// Each shard has either a goroutine that sends to updates, or a subscription that signals wake.
+	updates       chan update
+	subscriptions map[topology.ShardID]*subscription
+	wake          chan struct{}
 }
 
 // update is a shard's next chunk, of which the entries before endSequence are selected.
 type update struct {
 	shard topology.ShardID
 	*chunk
-	endSequence uint64
-	isLast      bool
+	// startSequence replaces a position that has startTimeFlag.
+	startSequence, endSequence uint64
+	// isLast says that the shard's goroutine has ended.
+	isLast bool
 }
 
 func newStream(reader *shardReader, cursorText string) (*stream, error) {
@@ -55,6 +67,7 @@ func newStream(reader *shardReader, cursorText string) (*stream, error) {
 	return &stream{
 		reader: reader, world: world, positions: positions,
 		accounts: map[topology.ShardID]map[uint64]struct{}{}, missingShards: map[topology.ShardID]struct{}{},
+		updates: make(chan update, 1), subscriptions: map[topology.ShardID]*subscription{}, wake: make(chan struct{}, 1),
 	}, err
 }
 
@@ -83,11 +96,18 @@ func newEventStream(ctx context.Context, reader *shardReader, request *sunreachv
 		}
 		s.accounts[shard][player.Account] = struct{}{}
 	}
-	for shard, end := range reader.readShards(ctx, endRequests) {
-		if end.err != nil {
-			return nil, end.err
+	openedAt := time.Now()
+	ends := reader.readShards(ctx, endRequests)
+	startPosition := getStartPosition(openedAt, ends)
+	for shard, end := range ends {
+		switch {
+		case end.err == nil:
+			s.positions[shard] = end.GetNextSequence()
+		case s.world.GetClusterVersion() < format.Version2:
+			return nil, end.err // A node of version 1 could not resume from the cursor.
+		default:
+			s.positions[shard] = startPosition
 		}
-		s.positions[shard] = end.GetNextSequence()
 	}
 	return s, nil
 }
@@ -124,26 +144,43 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 		_, isSelected := s.accounts[shard]
 		return !isSelected
 	})
-	updates := make(chan update, 1)
+	defer func() {
+		for _, subscribed := range s.subscriptions {
+			subscribed.close()
+		}
+	}()
 	for shard := range s.accounts {
-		go s.followShard(ctx, shard, s.positions[shard], updates)
+		if s.positions[shard]&startTimeFlag != 0 {
+			s.missingShards[shard] = struct{}{}
+		}
+		go s.followShard(ctx, shard, s.positions[shard])
 	}
-	heartbeat := time.NewTicker(heartbeatInterval)
+	heartbeat, collection := time.NewTicker(heartbeatInterval), time.NewTimer(math.MaxInt64)
 	defer heartbeat.Stop()
-	err := s.sendBatch()
+	defer collection.Stop()
+	wake, err := s.wake, s.sendBatch()
 	for remainingCount := len(s.accounts); remainingCount > 0 && err == nil; {
 		// Waiting updates go first, so that the chunks of one poll share a batch.
-		if len(s.entries) > 0 && len(updates) == 0 {
+		if len(s.entries) > 0 && len(s.updates) == 0 {
 			err = s.sendBatch()
 			continue
 		}
 		select {
-		case next := <-updates:
-			if err = s.applyUpdate(next); next.isLast {
+		case next := <-s.updates:
+			if err = s.applyUpdate(next); next.isLast && !s.isEndless {
 				remainingCount--
+			} else if next.isLast && err == nil {
+				s.subscribeShard(ctx, next.shard)
 			}
+		case <-wake:
+			wake = nil
+			collection.Reset(collectionDelay)
+		case <-collection.C:
+			wake, err = s.wake, s.collectEntries(ctx)
 		case <-heartbeat.C:
-			err = s.sendBatch()
+			if err = s.collectEntries(ctx); err == nil {
+				err = s.sendBatch()
+			}
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -151,79 +188,112 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 	if err != nil {
 		return err
 	}
-	s.isComplete = true
 	return s.sendBatch()
 }
 
-// followShard reads a shard's chunks from sequence on. It retries a failed read.
-func (s *stream) followShard(ctx context.Context, shard topology.ShardID, sequence uint64, updates chan<- update) {
-	limit, read := uint64(math.MaxUint64), s.reader.readPages
-	for {
-		next := update{shard: shard, chunk: read(ctx, shard, sequence)}
-		read = s.reader.pollPages
+// followShard reads a shard's chunks from position on. It retries a failed read.
+func (s *stream) followShard(ctx context.Context, shard topology.ShardID, position uint64) {
+	sendUpdate := func(next update) bool {
+		select {
+		case s.updates <- next:
+			return !next.isLast && ctx.Err() == nil
+		case <-ctx.Done():
+			return false
+		}
+	}
+	for position&startTimeFlag != 0 {
+		if sequence, err := s.reader.findSequence(ctx, shard, hlc.Timestamp(position&^startTimeFlag)); err == nil {
+			position = sequence
+		} else if ctx.Err() != nil {
+			return
+		}
+	}
+	limit, isEventStream := uint64(math.MaxUint64), s.accounts[shard] != nil
+	s.reader.followPages(ctx, shard, position, s.reader.readPages, func(result *chunk) bool {
+		next := update{shard: shard, chunk: result, startSequence: position}
 		if next.err == nil {
 			if !s.isEndless {
 				limit = min(limit, next.GetNextSequence())
 			}
 			next.endSequence = min(next.GetEndSequence(), limit)
-			next.isLast, sequence = next.endSequence == limit, max(sequence, next.endSequence)
-			if sequence < next.GetNextSequence() {
-				read = s.reader.readPages
+			next.isLast = next.endSequence == limit || isEventStream && next.endSequence == next.GetNextSequence()
+		}
+		return sendUpdate(next)
+	})
+}
+
+func (s *stream) subscribeShard(ctx context.Context, shard topology.ShardID) {
+	if subscribed := s.reader.subscribe(shard, s.accounts[shard], s.positions[shard], s.wake); subscribed != nil {
+		s.subscriptions[shard] = subscribed
+	} else {
+		go s.followShard(ctx, shard, s.positions[shard])
+	}
+}
+
+// collectEntries takes what the dispatchers have found since its last call.
+func (s *stream) collectEntries(ctx context.Context) error {
+	for shard, subscribed := range s.subscriptions {
+		collected := subscribed.collect()
+		for _, entry := range collected.entries {
+			if err := s.addEntry(shard, entry); err != nil {
+				return err
 			}
 		}
-		select {
-		case updates <- next:
-		case <-ctx.Done():
-			return
+		s.positions[shard] = collected.nextSequence
+		s.setMissing(shard, collected.isMissing)
+		if collected.isDetached {
+			delete(s.subscriptions, shard)
+			go s.followShard(ctx, shard, collected.nextSequence)
 		}
-		if next.isLast {
-			return
-		}
+	}
+	return nil
+}
+
+func (s *stream) setMissing(shard topology.ShardID, isMissing bool) {
+	if isMissing {
+		s.missingShards[shard] = struct{}{}
+	} else {
+		delete(s.missingShards, shard)
 	}
 }
 
 func (s *stream) applyUpdate(next update) error {
-	if next.err != nil {
-		s.missingShards[next.shard] = struct{}{}
+	if s.setMissing(next.shard, next.err != nil); next.err != nil {
 		return nil
 	}
-	delete(s.missingShards, next.shard)
 	position := s.positions[next.shard]
-	switch {
-	case position != 0 && position < next.GetFirstRetained():
-		return protocol.NewErrorf(command.CodeCursorExpired, "cursor is at sequence %d of shard %s, which retains entries from %d on",
-			position, next.shard, next.GetFirstRetained())
-	case position > next.GetNextSequence():
-		return protocol.NewErrorf(command.CodeInvalidArgument, "cursor is at sequence %d of shard %s, which has only %d entries",
-			position, next.shard, next.GetNextSequence()-1)
+	if position&startTimeFlag != 0 {
+		position = next.startSequence
 	}
-	entries, err := next.getEntries()
+	entries, err := next.selectEntries(next.shard, position)
 	if err != nil {
-		return fmt.Errorf("decode the ledger of shard %s: %w", next.shard, err)
+		return err
 	}
-	accounts, assets := s.accounts[next.shard], s.reader.backend.GetCatalog()
-	isCatalogBehind := len(assets.ListAssets()) < int(next.GetAssetCount())
+	accounts := s.accounts[next.shard]
 	for index := range entries {
 		entry := &entries[index]
-		if entry.Sequence < position || entry.Sequence >= next.endSequence {
+		if _, isSelected := accounts[entry.Account]; !isSelected && accounts != nil || entry.Sequence >= next.endSequence {
 			continue
 		}
-		if _, isSelected := accounts[entry.Account]; !isSelected && accounts != nil {
-			continue
-		}
-		if isCatalogBehind && entry.Asset != 0 && assets.GetAsset(catalog.AssetID(entry.Asset)) == nil {
+		built := s.reader.buildEntry(entry, next.shard, next.GetAssetCount())
+		if built == nil {
 			return protocol.NewErrorf(command.CodeUnavailable, "the node's catalog is older than that of shard %s, and lacks asset id=%d", next.shard, entry.Asset)
 		}
-		s.entries = append(s.entries, protocol.BuildLedgerEntry(entry, next.shard, s.world.Regions, assets))
-		if len(s.entries) == maxBatchEntryCount {
-			s.positions[next.shard] = entry.Sequence + 1
-			if err := s.sendBatch(); err != nil {
-				return err
-			}
+		if err := s.addEntry(next.shard, built); err != nil {
+			return err
 		}
 	}
 	s.positions[next.shard] = max(position, next.endSequence)
 	return nil
+}
+
+// addEntry adds the shard's next selected entry to the batch, and sends a full one.
+func (s *stream) addEntry(shard topology.ShardID, entry *sunreachv1.LedgerEntry) error {
+	if s.entries = append(s.entries, entry); len(s.entries) < maxBatchEntryCount {
+		return nil
+	}
+	s.positions[shard] = topology.GetObjectSequence(entry.GetId()) + 1
+	return s.sendBatch()
 }
 
 func (s *stream) sendBatch() error {

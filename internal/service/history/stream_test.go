@@ -109,6 +109,7 @@ func TestUnreachableRegionDelaysOnlyItsOwnEvents(t *testing.T) {
 		if missing := events.last.GetMissingRegions(); !slices.Equal(missing, []string{"oceania"}) {
 			t.Errorf("missing_regions = %v, expected oceania", missing)
 		}
+		// The cluster has version 1, whose cursors need every shard's position.
 		checkErrorCode(t, openStream(t, w.service.StreamEvents, request).err, command.CodeRegionUnreachable, "oceania")
 		w.setUnreachable(0)
 		checkQuantities(t, events.receiveEntries(time.Second), 1)

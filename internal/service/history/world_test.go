@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type testWorld struct {
 	world   *topology.World
 	catalog *catalog.Catalog
 	service *Service
+
+	catalogReadCount atomic.Int64
 
 	mutex       sync.Mutex
 	now         hlc.Timestamp
@@ -59,7 +62,10 @@ func (w *testWorld) loadShard(id topology.ShardID) {
 
 func (w *testWorld) GetWorld() *topology.World { return w.world }
 
-func (w *testWorld) GetCatalog() *catalog.Catalog { return w.catalog }
+func (w *testWorld) GetCatalog() *catalog.Catalog {
+	w.catalogReadCount.Add(1)
+	return w.catalog
+}
 
 func (w *testWorld) Submit(calls []*shard.Call) {
 	w.mutex.Lock()

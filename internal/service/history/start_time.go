@@ -1,0 +1,61 @@
+package history
+
+import (
+	"context"
+	"math"
+	"sort"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// startTimeFlag marks a cursor's element that has a timestamp instead of a sequence
+	// number, because the shard has not answered since the stream first opened.
+	startTimeFlag = 1 << 63
+	// startTimeMargin allows for a shard's clock that is behind. An earlier start only adds entries.
+	startTimeMargin = time.Second
+	// initialSearchDistance is how far from the ledger's end findSequence reads first, in entries.
+	initialSearchDistance = 2048
+)
+
+// getStartPosition returns the cursor's element for a shard that did not answer when a
+// stream opened at openedAt. The other shards' answers guard against this node's clock.
+func getStartPosition(openedAt time.Time, ends map[topology.ShardID]*chunk) uint64 {
+	start := hlc.FromTime(openedAt)
+	for _, end := range ends {
+		if end.GetTimestamp() > 0 {
+			start = min(start, hlc.Timestamp(end.GetTimestamp()))
+		}
+	}
+	return startTimeFlag | uint64(max(0, start.Add(-startTimeMargin)))
+}
+
+// findSequence returns the sequence number of the shard's first entry from start on,
+// which is a pruned one if it may have been pruned.
+func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, start hlc.Timestamp) (uint64, error) {
+	last := r.pollPages(ctx, shard, math.MaxUint64)
+	// The entries before low are older than start or pruned, and those from high on are not older.
+	low, high := last.GetFirstRetained(), last.GetNextSequence()
+	for distance := uint64(initialSearchDistance); last.err == nil && low < high; distance = min(4*distance, high) {
+		if last = r.readPages(ctx, shard, high-min(distance, (high-low+1)/2)); last.err != nil {
+			break
+		}
+		entries, err := last.getEntries()
+		if err != nil {
+			return 0, err
+		}
+		index := sort.Search(len(entries), func(index int) bool { return entries[index].Timestamp >= start })
+		if low = max(low, last.GetFirstRetained()); index > 0 {
+			low = entries[index-1].Sequence + 1
+		}
+		if index < len(entries) {
+			high = entries[index].Sequence
+		}
+	}
+	if low > 1 && low <= last.GetFirstRetained() {
+		return low - 1, last.err
+	}
+	return low, last.err
+}
