@@ -605,6 +605,8 @@ type ReplicaStatus struct {
 	Ready bool `protobuf:"varint,15,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The Raft membership equals the topology's placement.
 	Placed bool `protobuf:"varint,16,opt,name=placed,proto3" json:"placed,omitempty"`
+	// The replica leads, and a change of the membership is in progress or not yet stored by a majority.
+	ChangingMembership bool `protobuf:"varint,17,opt,name=changing_membership,json=changingMembership,proto3" json:"changing_membership,omitempty"`
 	// Of the shard's drops that have opened or open within a minute, the last to open.
 	LatestDropId      uint64 `protobuf:"varint,40,opt,name=latest_drop_id,json=latestDropId,proto3" json:"latest_drop_id,omitempty"`
 	LatestDropOpensAt int64  `protobuf:"varint,41,opt,name=latest_drop_opens_at,json=latestDropOpensAt,proto3" json:"latest_drop_opens_at,omitempty"`
@@ -759,6 +761,13 @@ func (x *ReplicaStatus) GetReady() bool {
 func (x *ReplicaStatus) GetPlaced() bool {
 	if x != nil {
 		return x.Placed
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetChangingMembership() bool {
+	if x != nil {
+		return x.ChangingMembership
 	}
 	return false
 }
@@ -1695,7 +1704,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x03 \x01(\x01R\x05lagMs\"5\n" +
 	"\tCodeCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xba\x06\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xeb\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12$\n" +
@@ -1714,7 +1723,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x06outbox\x18\r \x03(\v2\x19.sunreach.v1.OutboxStatusR\x06outbox\x120\n" +
 	"\x06totals\x18\x0e \x03(\v2\x18.sunreach.v1.AssetTotalsR\x06totals\x12\x14\n" +
 	"\x05ready\x18\x0f \x01(\bR\x05ready\x12\x16\n" +
-	"\x06placed\x18\x10 \x01(\bR\x06placed\x12$\n" +
+	"\x06placed\x18\x10 \x01(\bR\x06placed\x12/\n" +
+	"\x13changing_membership\x18\x11 \x01(\bR\x12changingMembership\x12$\n" +
 	"\x0elatest_drop_id\x18( \x01(\x04R\flatestDropId\x12/\n" +
 	"\x14latest_drop_opens_at\x18) \x01(\x03R\x11latestDropOpensAt\x12 \n" +
 	"\ftime_lead_ms\x18F \x01(\x01R\n" +

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -104,8 +103,7 @@ func (c *Client) GetBriefStatus(ctx context.Context, world *topology.World) *Wor
 // GetRegionStatus is GetStatus for one region's nodes and shards. An
 // unreachable link is not a problem in it.
 func (c *Client) GetRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
-	shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
-	return summarizeShards(world, c.collectReports(ctx, world.ListRegionNodes(region), withTotals), shards)
+	return SummarizeRegion(world, c.collectReports(ctx, world.ListRegionNodes(region), withTotals), region)
 }
 
 var (

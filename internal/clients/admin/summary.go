@@ -15,6 +15,27 @@ type replicaReport struct {
 	node *NodeReport
 }
 
+func groupReplicasByShard(nodes []NodeReport) map[topology.ShardID][]replicaReport {
+	replicas := map[topology.ShardID][]replicaReport{}
+	for index := range nodes {
+		for _, replica := range nodes[index].Status.GetReplicas() {
+			shard := topology.ShardID(replica.Shard)
+			replicas[shard] = append(replicas[shard], replicaReport{ReplicaStatus: replica, node: &nodes[index]})
+		}
+	}
+	return replicas
+}
+
+// findLeader returns the leader of the highest term, or nil.
+func findLeader(replicas []replicaReport) (leader *replicaReport) {
+	for index := range replicas {
+		if replica := &replicas[index]; replica.State == StateLeader && (leader == nil || replica.Term > leader.Term) {
+			leader = replica
+		}
+	}
+	return leader
+}
+
 // SummarizeStatus derives the shards, links, hot keys and problems from the nodes' reports.
 func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	summary := summarizeShards(world, nodes, world.Regions.ListShards())
@@ -26,6 +47,13 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	return summary
 }
 
+// SummarizeRegion is SummarizeStatus for the reports of one region's nodes. An
+// unreachable link is not a problem in it.
+func SummarizeRegion(world *topology.World, nodes []NodeReport, region topology.RegionID) *WorldStatus {
+	shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
+	return summarizeShards(world, nodes, shards)
+}
+
 func summarizeShards(world *topology.World, nodes []NodeReport, shards []topology.ShardID) *WorldStatus {
 	summary := &WorldStatus{
 		World: world, Health: HealthOK, TopologyVersion: world.Version, Nodes: nodes,
@@ -35,14 +63,10 @@ func summarizeShards(world *topology.World, nodes []NodeReport, shards []topolog
 	for index := range nodes {
 		summary.ClusterVersion = max(summary.ClusterVersion, nodes[index].GetVersions().Finalized)
 	}
-	replicas := map[topology.ShardID][]replicaReport{}
 	for index := range nodes {
 		summary.addNode(&nodes[index])
-		for _, replica := range nodes[index].Status.GetReplicas() {
-			shard := topology.ShardID(replica.Shard)
-			replicas[shard] = append(replicas[shard], replicaReport{ReplicaStatus: replica, node: &nodes[index]})
-		}
 	}
+	replicas := groupReplicasByShard(nodes)
 	for _, shard := range shards {
 		summary.addShard(shard, replicas[shard])
 	}
@@ -98,7 +122,6 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 	cell := s.World.FindShardCell(shard)
 	report := ShardReport{ID: shard, Name: s.World.Regions.FormatShard(shard), Cell: cell.Name}
 	previousProblemCount := len(s.Problems)
-	var leader *replicaReport
 	for index := range replicas {
 		replica := &replicas[index]
 		if assets := ListUnbalancedAssets(replica.ReplicaStatus); len(assets) > 0 {
@@ -120,11 +143,8 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 			s.addProblem("shard %s on node %s is not ready: state %s, leader %d",
 				report.Name, replica.node.Name, replica.State, replica.LeaderNodeId)
 		}
-		if replica.State == StateLeader && (leader == nil || replica.Term > leader.Term) {
-			leader = replica
-		}
 	}
-	if leader == nil {
+	if leader := findLeader(replicas); leader == nil {
 		s.addProblem("shard %s has no leader", report.Name)
 		s.Health = HealthUnavailable
 	} else {
@@ -161,14 +181,15 @@ func (s *WorldStatus) addHotKey(added *sunreachv1.HotKey) {
 	s.HotKeys[index].RequestsPerSecond += added.RequestsPerSecond
 }
 
+func (s *WorldStatus) hasAnswered(node topology.NodeID) bool {
+	return slices.ContainsFunc(s.Nodes, func(report NodeReport) bool { return report.ID == node && report.Status != nil })
+}
+
 // checkPlacement reports a shard whose voters are not exactly the nodes of its cell.
 func (s *WorldStatus) checkPlacement(name string, cell *topology.Cell, leader *replicaReport, replicas []replicaReport) {
 	for _, node := range cell.Nodes {
 		hasReplica := slices.ContainsFunc(replicas, func(replica replicaReport) bool { return replica.node.ID == node.ID })
-		hasAnswered := slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
-			return report.ID == node.ID && report.Status != nil
-		})
-		if hasAnswered && !hasReplica {
+		if s.hasAnswered(node.ID) && !hasReplica {
 			s.addProblem("shard %s has no replica on node %s yet", name, node.Name)
 		}
 	}

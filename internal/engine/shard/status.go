@@ -118,15 +118,16 @@ func toMilliseconds(duration time.Duration) float64 { return float64(duration.Mi
 
 func describeRaftState(source replication.ReplicaStatus) *sunreachv1.ReplicaStatus {
 	status := &sunreachv1.ReplicaStatus{
-		Shard:           uint32(source.Shard),
-		State:           string(source.State),
-		LeaderNodeId:    uint32(source.Leader),
-		Term:            source.Term,
-		CommitIndex:     source.CommitIndex,
-		AppliedIndex:    source.AppliedIndex,
-		CheckpointIndex: source.CheckpointIndex,
-		Ready:           source.IsReady,
-		Placed:          source.IsPlaced,
+		Shard:              uint32(source.Shard),
+		State:              string(source.State),
+		LeaderNodeId:       uint32(source.Leader),
+		Term:               source.Term,
+		CommitIndex:        source.CommitIndex,
+		AppliedIndex:       source.AppliedIndex,
+		CheckpointIndex:    source.CheckpointIndex,
+		Ready:              source.IsReady,
+		Placed:             source.IsPlaced,
+		ChangingMembership: source.IsChangingMembership,
 	}
 	for _, voter := range source.Voters {
 		status.VoterNodeIds = append(status.VoterNodeIds, uint32(voter))

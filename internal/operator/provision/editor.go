@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,14 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 )
+
+const removalCheckTimeout = 2 * time.Second
 
 // Editor changes the topology of a running world. Every method may be
 // interrupted and repeated.
@@ -167,34 +170,26 @@ func (e *Editor) ReplaceNode(ctx context.Context, name string, machine topology.
 	if err != nil {
 		return nil, err
 	}
-	if err := e.checkQuorumWithout(ctx, name); err != nil {
+	if err := e.checkRemoval(ctx, name); err != nil {
 		return nil, err
 	}
 	replacement, _ := next.FindNode(next.LastNodeID)
 	return replacement, e.commitWorld(ctx, next)
 }
 
-// checkQuorumWithout requires a ready majority of each shard on the node's
-// peers. A removed node can never connect again, so a shard that needed its
-// vote could not recover.
-func (e *Editor) checkQuorumWithout(ctx context.Context, nodeName string) error {
+// checkRemoval repeats a failed check for removalCheckTimeout, so that an election
+// or a step of a membership change does not fail the command.
+func (e *Editor) checkRemoval(ctx context.Context, nodeName string) error {
 	_, cell := e.world.FindNodeByName(nodeName)
-	status := e.client.GetRegionStatus(ctx, e.world, cell.Region)
-	for _, shard := range cell.Shards {
-		readyCount := 0
-		for _, node := range status.Nodes {
-			if node.Name != nodeName && slices.ContainsFunc(node.Status.GetReplicas(), func(replica *sunreachv1.ReplicaStatus) bool {
-				return topology.ShardID(replica.Shard) == shard && replica.Ready
-			}) {
-				readyCount++
-			}
+	deadline := time.Now().Add(removalCheckTimeout)
+	var refusal error
+	err := admin.PollUntil(ctx, func() error {
+		if refusal = e.client.GetRegionStatus(ctx, e.world, cell.Region).CheckNodeRemoval(nodeName); time.Now().After(deadline) {
+			return nil
 		}
-		if readyCount <= len(cell.Nodes)/2 {
-			return fmt.Errorf("without node %s, shard %s has %d of %d replicas ready, which is not a majority; see `sunreach status`",
-				nodeName, e.world.Regions.FormatShard(shard), readyCount, len(cell.Nodes))
-		}
-	}
-	return nil
+		return refusal
+	})
+	return cmp.Or(err, refusal)
 }
 
 // wasRemoved tells a repeated command from a mistyped name: a removed node keeps its directory.
