@@ -44,7 +44,7 @@ type commandLine struct {
 	Listing listingCommand `cmd:"" group:"Economy" help:"Inspect or remove a listing."`
 	Drop    dropCommand    `cmd:"" group:"Economy" help:"Create, inspect and control a limited drop."`
 	Switch  switchCommand  `cmd:"" group:"Economy" help:"Switch trading, transfers or one mint reason off or on."`
-	Catalog catalogCommand `cmd:"" group:"Economy" help:"Print an example catalog, or check or update the catalog and fees."`
+	Catalog catalogCommand `cmd:"" group:"Economy" help:"Export, check or update the catalog and fees."`
 	Import  importCommand  `cmd:"" group:"Economy" help:"Import inventories from a CSV file."`
 }
 

@@ -2160,10 +2160,12 @@ func (x *Compensate) GetReason() string {
 // UpdateCatalog replaces the catalog and market rules in the whole world.
 type UpdateCatalog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The contents of a catalog file.
-	CatalogToml   string `protobuf:"bytes,1,opt,name=catalog_toml,json=catalogToml,proto3" json:"catalog_toml,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The contents of a catalog file. It may omit a key only if that has its default now.
+	CatalogToml string `protobuf:"bytes,1,opt,name=catalog_toml,json=catalogToml,proto3" json:"catalog_toml,omitempty"`
+	// Allow a shorter retention or a lower size limit, which deletes older history at once.
+	ConfirmPruning bool `protobuf:"varint,2,opt,name=confirm_pruning,json=confirmPruning,proto3" json:"confirm_pruning,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateCatalog) Reset() {
@@ -2201,6 +2203,13 @@ func (x *UpdateCatalog) GetCatalogToml() string {
 		return x.CatalogToml
 	}
 	return ""
+}
+
+func (x *UpdateCatalog) GetConfirmPruning() bool {
+	if x != nil {
+		return x.ConfirmPruning
+	}
+	return false
 }
 
 var File_sunreach_v1_write_proto protoreflect.FileDescriptor
@@ -2361,9 +2370,10 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x12corrected_entry_id\x18\x01 \x01(\x04R\x10correctedEntryId\x12'\n" +
 	"\x04sink\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\x04sink\x12'\n" +
 	"\x04mint\x18\x03 \x03(\v2\x13.sunreach.v1.AmountR\x04mint\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"2\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"[\n" +
 	"\rUpdateCatalog\x12!\n" +
-	"\fcatalog_toml\x18\x01 \x01(\tR\vcatalogToml*\xa3\x01\n" +
+	"\fcatalog_toml\x18\x01 \x01(\tR\vcatalogToml\x12'\n" +
+	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning*\xa3\x01\n" +
 	"\n" +
 	"DropAction\x12\x1b\n" +
 	"\x17DROP_ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +

@@ -64,11 +64,11 @@ type fileContents struct {
 type fileAsset struct {
 	ID           int64  `toml:"id"`
 	Name         string `toml:"name"`
-	DisplayName  string `toml:"display_name"`
-	Category     string `toml:"category"`
+	DisplayName  string `toml:"display_name,omitempty"`
+	Category     string `toml:"category,omitempty"`
 	Kind         string `toml:"kind"`
-	IsSoulbound  bool   `toml:"soulbound"`
-	BalanceLimit *int64 `toml:"balance_limit"`
+	IsSoulbound  bool   `toml:"soulbound,omitempty"`
+	BalanceLimit *int64 `toml:"balance_limit,omitempty"`
 }
 
 // LoadFile parses the TOML catalog at path.

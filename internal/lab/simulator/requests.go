@@ -253,7 +253,7 @@ func (w *workload) issueCompensation(actor *player) {
 // issueSetting changes the catalog or a switch.
 func (w *workload) issueSetting(*player) {
 	if w.random.drawBool(0.3) {
-		update := &sunreachv1.UpdateCatalog{CatalogToml: w.drawCatalogFile()}
+		update := &sunreachv1.UpdateCatalog{CatalogToml: w.drawCatalogFile(), ConfirmPruning: true}
 		w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}}, nil)
 		return
 	}

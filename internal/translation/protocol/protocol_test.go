@@ -132,3 +132,19 @@ func FuzzValidateRead(f *testing.F) {
 		}
 	})
 }
+
+func TestCatalogUpdateNeitherResetsNorPrunesSilently(t *testing.T) {
+	file := string(catalog.GetDefaultFile())
+	onlyAssets, _, _ := strings.Cut(file, "[market]")
+	shorter := strings.Replace(file, `"168h"`, `"1h"`, 1)
+	for update, expected := range map[*sunreachv1.UpdateCatalog]string{
+		{CatalogToml: onlyAssets, ConfirmPruning: true}: "market.sale_fee_basis_points: 500 -> 0",
+		{CatalogToml: shorter}:                          "confirm with confirm_pruning",
+		{CatalogToml: shorter, ConfirmPruning: true}:    "",
+	} {
+		_, failure := newTranslator().TranslateWrite(&sunreachv1.WriteRequest{IdempotencyKey: "k", Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}})
+		if (failure == nil) != (expected == "") || failure != nil && !strings.Contains(failure.Error(), expected) {
+			t.Errorf("error = %v, expected %q", failure, expected)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -200,18 +201,26 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		c.Target = t.checkObjectID("corrected_entry_id", operation.Compensate.GetCorrectedEntryId())
 		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), operation.Compensate.GetReason())
 	case *sunreachv1.WriteRequest_UpdateCatalog:
-		c := t.beginOperation(command.OperationUpdateCatalog)
-		// CheckUpdate is left to the shard: a retry must get its recorded result
-		// even after later updates.
-		if parsed, err := catalog.Parse([]byte(operation.UpdateCatalog.GetCatalogToml())); err != nil {
-			t.failField("catalog_toml", ": %v", err)
-		} else {
-			c.Text = parsed.Append(nil)
-		}
+		t.translateUpdateCatalog(operation.UpdateCatalog)
 	default:
 		return false
 	}
 	return true
+}
+
+// translateUpdateCatalog leaves CheckUpdate to the shard, so that a retry gets its recorded
+// result even after later updates. Only the file tells which keys were omitted.
+func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
+	c, file := t.beginOperation(command.OperationUpdateCatalog), []byte(update.GetCatalogToml())
+	var changes []catalog.Change
+	next, err := catalog.Parse(file)
+	if err == nil {
+		c.Text = next.Append(nil)
+		changes, err = t.Catalog.ListChanges(next, file)
+	}
+	if err := errors.Join(err, catalog.CheckChanges(changes, update.GetConfirmPruning(), "confirm_pruning")); err != nil {
+		t.failField("catalog_toml", ": %v", err)
+	}
 }
 
 func (t *Translator) checkOpensAt(opensAt, minimum int64) hlc.Timestamp {

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+)
+
+type catalogCommand struct {
+	Example catalogExampleCommand `cmd:"" help:"Print the built-in catalog, as a template."`
+	Export  catalogExportCommand  `cmd:"" help:"Print the world's current catalog, as a file to edit."`
+	Check   catalogCheckCommand   `cmd:"" help:"Validate a catalog file."`
+	Update  catalogUpdateCommand  `cmd:"" help:"Replace the world's catalog and market rules, and list what changes."`
+}
+
+type catalogExampleCommand struct{}
+
+func (catalogExampleCommand) Run() error {
+	_, err := os.Stdout.Write(catalog.GetDefaultFile())
+	return err
+}
+
+func (f *connectionFlags) getCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	adminClient, _, err := f.connectAdmin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer adminClient.Close()
+	return adminClient.GetCatalog(ctx)
+}
+
+type catalogExportCommand struct{ connectionFlags }
+
+func (c *catalogExportCommand) Run(ctx context.Context) error {
+	current, err := c.getCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	content, err := current.FormatFile()
+	if err == nil {
+		_, err = os.Stdout.Write(content)
+	}
+	return err
+}
+
+type catalogCheckCommand struct {
+	File string `arg:"" type:"existingfile" help:"Catalog file."`
+}
+
+func (c *catalogCheckCommand) Run() error {
+	assets, err := catalog.LoadFile(c.File)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The catalog is valid: %d assets.\n", len(assets.ListAssets()))
+	return nil
+}
+
+type catalogUpdateCommand struct {
+	writeFlags
+	File           string `arg:"" type:"existingfile" help:"Catalog file."`
+	DryRun         bool   `help:"List the changes and check them, but change nothing."`
+	ConfirmPruning bool   `help:"Allow a shorter retention, which deletes older history at once and permanently."`
+}
+
+func (c *catalogUpdateCommand) Run(ctx context.Context) error {
+	content, err := os.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	if err := c.checkFile(ctx, content); err != nil {
+		return fmt.Errorf("catalog %s: %w", c.File, err)
+	}
+	if c.DryRun {
+		return nil
+	}
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{
+		UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: string(content), ConfirmPruning: c.ConfirmPruning},
+	}})
+}
+
+// checkFile prints the changes that content makes to the world's catalog, and refuses those that a node would.
+func (c *catalogUpdateCommand) checkFile(ctx context.Context, content []byte) error {
+	next, err := catalog.Parse(content)
+	if err != nil {
+		return err
+	}
+	current, err := c.getCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	changes, err := current.ListChanges(next, content)
+	if err != nil {
+		return err
+	}
+	output := os.Stderr // Standard output has the write's response.
+	if c.DryRun {
+		output = os.Stdout
+	}
+	for _, change := range changes {
+		fmt.Fprintln(output, change)
+	}
+	fmt.Fprintln(output, "Changes in the file:", len(changes))
+	return errors.Join(current.CheckUpdate(next), catalog.CheckChanges(changes, c.ConfirmPruning, "--confirm-pruning"))
+}

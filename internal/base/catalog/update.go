@@ -1,0 +1,186 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/sulvane/sunreach/internal/base/tomlfile"
+)
+
+// maxListedChanges bounds the length of an error.
+const maxListedChanges = 10
+
+// Change is one difference between a catalog and a file that would replace it.
+type Change struct {
+	// Key is that of the file, such as "market.sale_fee_basis_points" or "assets.gold.soulbound".
+	Key string
+	// Old is empty for a new asset.
+	Old, New string
+	// IsOmitted means that the file lacks Key, so that New is only the default.
+	IsOmitted bool
+	// IsPruning means that history is deleted earlier, and so possibly at once.
+	IsPruning bool
+}
+
+func (c Change) String() string {
+	if c.Old == "" {
+		return fmt.Sprintf("%s: new, %s", c.Key, c.New)
+	}
+	return fmt.Sprintf("%s: %s -> %s", c.Key, c.Old, c.New)
+}
+
+// setting is a key of the file with its value in TOML syntax.
+type setting struct{ key, value string }
+
+func formatDuration(duration time.Duration) string {
+	text := duration.String()
+	for _, zeroSuffix := range [...]string{"m0s", "h0m"} {
+		if strings.HasSuffix(text, zeroSuffix) {
+			text = text[:len(text)-2]
+		}
+	}
+	return strconv.Quote(text)
+}
+
+const (
+	keyMaxListingDuration = "market.max_listing_duration"
+	keyLedgerRetention    = "retention.ledger"
+	keyLedgerSizeLimit    = "retention.ledger_bytes_per_shard"
+	keyKeyRetention       = "retention.idempotency_keys"
+)
+
+func (r Rules) listSettings() []setting {
+	return []setting{
+		{"market.listing_deposit_basis_points", fmt.Sprint(r.ListingDeposit)},
+		{"market.sale_fee_basis_points", fmt.Sprint(r.SaleFee)},
+		{keyMaxListingDuration, formatDuration(r.MaxListingDuration)},
+		{"inventory.capacity_slots", fmt.Sprint(r.InventoryCapacity)},
+		{keyLedgerRetention, formatDuration(r.LedgerRetention)},
+		{keyLedgerSizeLimit, fmt.Sprint(r.LedgerSizeLimitBytes)},
+		{keyKeyRetention, formatDuration(r.KeyRetention)},
+	}
+}
+
+// listSettings returns the keys that an update may change.
+func (a Asset) listSettings() []setting {
+	return []setting{
+		{"display_name", strconv.Quote(a.DisplayName)}, {"category", strconv.Quote(a.Category)},
+		{"soulbound", fmt.Sprint(a.IsSoulbound)}, {"balance_limit", fmt.Sprint(a.BalanceLimit)},
+	}
+}
+
+// isPruning reports whether the value of key in next keeps less history than that in r.
+func (r Rules) isPruning(key string, next Rules) bool {
+	switch key {
+	case keyMaxListingDuration: // Closed listings and trades are kept for this sum.
+		return next.MaxListingDuration < r.MaxListingDuration && next.MaxListingDuration+next.LedgerRetention < r.MaxListingDuration+r.LedgerRetention
+	case keyLedgerRetention:
+		return next.LedgerRetention < r.LedgerRetention
+	case keyLedgerSizeLimit:
+		return next.LedgerSizeLimitBytes != 0 && (r.LedgerSizeLimitBytes == 0 || next.LedgerSizeLimitBytes < r.LedgerSizeLimitBytes)
+	case keyKeyRetention:
+		return next.KeyRetention < r.KeyRetention
+	}
+	return false
+}
+
+// ListChanges compares c with next, which is the result of Parse for file.
+func (c *Catalog) ListChanges(next *Catalog, file []byte) (changes []Change, err error) {
+	tables, err := tomlfile.DecodeTable(file)
+	if err != nil {
+		return nil, err
+	}
+	currentSettings := c.rules.listSettings()
+	for index, updated := range next.rules.listSettings() {
+		if current := currentSettings[index]; current != updated {
+			tableName, key, _ := strings.Cut(updated.key, ".")
+			table, _ := tables[tableName].(map[string]any)
+			changes = append(changes, Change{updated.key, current.value, updated.value, table[key] == nil, c.rules.isPruning(updated.key, next.rules)})
+		}
+	}
+	assetTables, _ := tables["assets"].([]any)
+	for _, element := range assetTables {
+		table, _ := element.(map[string]any)
+		id, _ := table["id"].(int64)
+		current, updated := c.GetAsset(AssetID(id)), next.GetAsset(AssetID(id))
+		switch {
+		case updated == nil:
+			return nil, fmt.Errorf("the file has asset id=%v, which its catalog lacks", table["id"])
+		case current == nil:
+			changes = append(changes, Change{Key: "assets." + updated.Name, New: fmt.Sprintf("id=%d kind=%s", updated.ID, updated.Kind)})
+		case *current != *updated:
+			currentSettings = current.listSettings()
+			for index, value := range updated.listSettings() {
+				if old := currentSettings[index]; old != value {
+					changes = append(changes, Change{"assets." + updated.Name + "." + value.key, old.value, value.value, table[value.key] == nil, false})
+				}
+			}
+		}
+	}
+	return changes, nil
+}
+
+// CheckChanges refuses a reset by omission, and pruning unless it is confirmed.
+// confirmationName is the option or field with which the caller can confirm it.
+func CheckChanges(changes []Change, isPruningConfirmed bool, confirmationName string) error {
+	var omitted, pruning []string
+	for _, change := range changes {
+		if change.IsOmitted {
+			omitted = append(omitted, change.String())
+		} else if change.IsPruning && !isPruningConfirmed {
+			pruning = append(pruning, change.String())
+		}
+	}
+	var errs []error
+	if len(omitted) > maxListedChanges {
+		omitted = append(omitted[:maxListedChanges], fmt.Sprintf("and %d more", len(omitted)-maxListedChanges))
+	}
+	if len(omitted) > 0 {
+		errs = append(errs, fmt.Errorf("the file omits keys that would be reset (%s); state their values, or start from `sunreach catalog export`", strings.Join(omitted, "; ")))
+	}
+	if len(pruning) > 0 {
+		errs = append(errs, fmt.Errorf("the update would permanently delete older history (%s); export what you need, and confirm with %s", strings.Join(pruning, "; "), confirmationName))
+	}
+	return errors.Join(errs...)
+}
+
+// FormatFile returns a file that Parse turns into an equal catalog. It states
+// every rule, and each key of an asset that differs from its default.
+func (c *Catalog) FormatFile() ([]byte, error) {
+	file := bytes.NewBufferString(fmt.Sprintf("format_version = %d\n\n", fileFormatVersion))
+	var list struct {
+		Assets []fileAsset `toml:"assets,inline,multiline"`
+	}
+	for _, asset := range c.assets {
+		entry := fileAsset{ID: int64(asset.ID), Name: asset.Name, Kind: asset.Kind.String(), IsSoulbound: asset.IsSoulbound}
+		if asset.DisplayName != deriveDisplayName(asset.Name) {
+			entry.DisplayName = asset.DisplayName
+		}
+		if asset.Category != entry.Kind {
+			entry.Category = asset.Category
+		}
+		if asset.BalanceLimit != DefaultBalanceLimit {
+			entry.BalanceLimit = &asset.BalanceLimit
+		}
+		list.Assets = append(list.Assets, entry)
+	}
+	if err := toml.NewEncoder(file).Encode(list); err != nil {
+		return nil, err
+	}
+	lastTableName := ""
+	for _, rule := range c.rules.listSettings() {
+		tableName, key, _ := strings.Cut(rule.key, ".")
+		if tableName != lastTableName {
+			fmt.Fprintf(file, "\n[%s]\n", tableName)
+		}
+		fmt.Fprintf(file, "%s = %s\n", key, rule.value)
+		lastTableName = tableName
+	}
+	return file.Bytes(), nil
+}
