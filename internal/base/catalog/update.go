@@ -114,6 +114,8 @@ func (c *Catalog) ListChanges(next *Catalog, file []byte) (changes []Change, err
 			return nil, fmt.Errorf("the file has asset id=%v, which its catalog lacks", table["id"])
 		case current == nil:
 			changes = append(changes, Change{Key: "assets." + updated.Name, New: fmt.Sprintf("id=%d kind=%s", updated.ID, updated.Kind)})
+		case current.Name != updated.Name || current.Kind != updated.Kind:
+			// CheckUpdate refuses it.
 		case *current != *updated:
 			currentSettings = current.listSettings()
 			for index, value := range updated.listSettings() {

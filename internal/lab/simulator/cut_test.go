@@ -25,12 +25,14 @@ func (s *script) captureAtLeader(shard topology.ShardID, cut hlc.Timestamp, done
 // A cut between those two timestamps would have the transfer in neither shard.
 func TestNoCutSeparatesACreditFromItsAcknowledgement(t *testing.T) {
 	const receiverClockLead, transferCount = 3 * time.Second, 20
-	reportFailures(t, runCaseVariant(2, func(s *script) {
+	reportFailures(t, runCaseVariant(0, func(s *script) {
+		// This variant has no gateways, so an acknowledgement does not wait for a ping, which has a timestamp too.
+		s.receiver = s.createPlayer(topology.NewShardID(1, 0), 2000)
 		s.cellClockLead = receiverClockLead
 		for _, member := range s.machines[6:] {
 			member.clockOffset = receiverClockLead
 		}
-		s.runFor(time.Minute)
+		s.runFor(hlc.StepDelay + time.Second)
 		destination := s.getShard(s.receiver)
 		sender, receiver := s.findLeader(s.shard).process.engine.GetState(s.shard), s.findLeader(destination).process.engine.GetState(destination)
 		for range transferCount {
