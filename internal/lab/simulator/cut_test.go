@@ -8,6 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/operator/audit"
 )
 
@@ -28,6 +29,7 @@ func TestNoCutSeparatesACreditFromItsAcknowledgement(t *testing.T) {
 	reportFailures(t, runCaseVariant(0, func(s *script) {
 		// This variant has no gateways, so an acknowledgement does not wait for a ping, which has a timestamp too.
 		s.receiver = s.createPlayer(topology.NewShardID(1, 0), 2000)
+		s.setDefaultLedgerRetention()
 		s.cellClockLead = receiverClockLead
 		for _, member := range s.machines[6:] {
 			member.clockOffset = receiverClockLead
@@ -36,19 +38,18 @@ func TestNoCutSeparatesACreditFromItsAcknowledgement(t *testing.T) {
 		destination := s.getShard(s.receiver)
 		sender, receiver := s.findLeader(s.shard).process.engine.GetState(s.shard), s.findLeader(destination).process.engine.GetState(destination)
 		for range transferCount {
-			_, firstSequence := receiver.Ledger().GetRange()
-			s.beginWrite(s.sender, transferFormat, s.receiver, 1)
+			var creditedAt hlc.Timestamp
+			debitedAt := hlc.Timestamp(s.requireWrite(s.sender, transferFormat, s.receiver, 1).GetTimestamp())
 			s.runUntil(s.now+recoveryTimeout, func() bool {
-				_, nextSequence := receiver.Ledger().GetRange()
-				return nextSequence > firstSequence
+				s.requireNoError(receiver.Ledger().VisitOpenPage(func(entry *ledger.Entry) { creditedAt = entry.Timestamp }))
+				return creditedAt > debitedAt
 			})
-			creditedAt := receiver.GetTimestamp()
 			for sender.Outbox().Len() > 0 { // One of these entries carries the acknowledgement.
 				s.beginWrite(s.sender, `mint{reason:"loot" amounts{asset:"ore" quantity:1}}`)
 				s.runUntil(s.now+5*time.Millisecond, func() bool { return sender.Outbox().Len() == 0 })
 			}
-			if acknowledgedAt := sender.GetTimestamp(); acknowledgedAt <= creditedAt {
-				s.failRun("the outbox was trimmed at timestamp=%d, before the credit at timestamp=%d", acknowledgedAt, creditedAt)
+			if acknowledgedAt := sender.GetTimestamp(); acknowledgedAt <= creditedAt || creditedAt <= debitedAt {
+				s.failRun("debited_at=%d, credited_at=%d and acknowledged_at=%d; expected them in ascending order", debitedAt, creditedAt, acknowledgedAt)
 			}
 			s.runFor(330 * time.Millisecond)
 		}
