@@ -2,112 +2,68 @@ package main
 
 import (
 	"archive/zip"
-	"bytes"
-	"errors"
-	"flag"
-	"io/fs"
-	"os"
+	"fmt"
 	"path/filepath"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/process/node"
 )
 
-// A fixture has the data directories of one cell, with checkpoints and a log
-// tail. A release that changes a stored format adds one; none is ever replaced.
-var newFixtureName = flag.String("write-fixture", "", "write testdata/data-`NAME`.zip with this version")
-
 const (
-	fixtureEpoch      = 1
 	checkpointedGrant = "player grant europe:1 gold=100 copper_ore=5 sunblade=1 --key checkpointed"
 	loggedGrant       = "player grant europe:1 gold=23 --key logged"
 )
 
-// startFixtureWorld starts a world whose topology differs from the fixtures' only in its ports.
-func startFixtureWorld(sunreach *shell, bootstrapNode func(*topology.World, node.Config) error) *cluster.Cluster {
+// startFixtureWorld starts a world that differs from original, which has one cell per region, only in its ports.
+func startFixtureWorld(sunreach *shell, original *topology.World, bootstrapNode func(*topology.Node, node.Config) error) {
 	t := sunreach.t
-	machines, release, err := cluster.ReserveMachines(3)
-	if err != nil {
-		t.Fatal(err)
+	machines, release, err := cluster.ReserveMachines(3 * len(original.Regions))
+	requireNoError(t, err)
+	var regions []topology.RegionSpecification
+	for index, region := range original.Regions {
+		regions = append(regions, topology.RegionSpecification{Name: region.Name, ShardCount: region.ShardCount, Machines: machines[3*index:][:3]})
 	}
-	world, err := topology.BuildWorld([]topology.RegionSpecification{{Name: "europe", ShardCount: 2, Machines: machines}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	world.Epoch = fixtureEpoch
+	world, err := topology.BuildWorld(regions)
+	requireNoError(t, err)
+	world.Epoch, world.ClusterVersion = original.Epoch, original.ClusterVersion
 	directory := provision.Directory(filepath.Join(sunreach.directory, defaultWorldDirectory))
-	err = directory.Initialize(world, provision.Options{BootstrapNode: func(config node.Config) error { return bootstrapNode(world, config) }})
-	if release(); err != nil {
-		t.Fatal(err)
-	}
-	return clustertest.Start(t, cluster.Config{Directory: string(directory), Executable: sunreach.executable})
+	err = directory.Initialize(world, provision.Options{BootstrapNode: func(config node.Config) error {
+		member, _ := world.FindNode(config.NodeID)
+		return bootstrapNode(member, config)
+	}})
+	release()
+	requireNoError(t, err)
+	clustertest.Start(t, cluster.Config{Directory: string(directory), Executable: sunreach.executable})
 }
 
-func writeFixture(t *testing.T, path string) {
-	sunreach := newShell(t)
-	running := startFixtureWorld(sunreach, func(world *topology.World, config node.Config) error {
-		return node.Bootstrap(config, world, catalog.GetDefault())
-	})
-	sunreach.runCommand(checkpointedGrant)
-	sunreach.runCommand("drop create phoenix_mount --stock 3 --price 10 --auctions 1 --starting-bid 5")
-	written := running.GetAdmin().GetStatus(t.Context(), running.GetWorld())
-	err := admin.PollUntil(t.Context(), func() error {
-		for _, report := range running.GetAdmin().GetStatus(t.Context(), running.GetWorld()).Nodes {
-			for _, replica := range report.Status.GetReplicas() {
-				if replica.CheckpointIndex < written.Shards[replica.Shard].AppliedIndex {
-					return errors.New("a replica has no checkpoint of the first writes")
-				}
-			}
-		}
-		return nil
-	})
-	sunreach.runCommand(loggedGrant)
-	staging := t.TempDir()
-	for _, member := range running.GetWorld().ListNodes() {
-		source := os.DirFS(filepath.Join(running.GetDirectory().GetNodePath(member.Name), "data"))
-		err = errors.Join(err, running.Kill(member.ID), os.CopyFS(filepath.Join(staging, member.Name), source))
+// restoreOnFreePorts restores a backup with one cell per region, and starts the world.
+func (s *shell) restoreOnFreePorts(backup, worldDirectory string, regions ...string) *cluster.Cluster {
+	machines, release, err := cluster.ReserveMachines(3 * len(regions))
+	requireNoError(s.t, err)
+	commandLine := fmt.Sprintf("restore %s -d %s", backup, worldDirectory)
+	for index, region := range regions {
+		cell := machines[3*index:]
+		commandLine += fmt.Sprintf(" --region %s=%s,%s,%s", region, cell[0].GetPeerAddress(), cell[1].GetPeerAddress(), cell[2].GetPeerAddress())
 	}
-	var content bytes.Buffer
-	archive := zip.NewWriter(&content)
-	if err := errors.Join(err, archive.AddFS(os.DirFS(staging)), archive.Close(), os.WriteFile(path, content.Bytes(), 0o644)); err != nil {
-		t.Fatal(err)
-	}
+	s.runCommand(commandLine)
+	release()
+	return clustertest.Start(s.t, cluster.Config{Directory: filepath.Join(s.directory, worldDirectory), Executable: s.executable})
 }
 
+// The fixture has the data directories of one cell, with checkpoints and a log tail. It is never replaced.
 func TestEarlierDataDirectoriesOpen(t *testing.T) {
 	t.Parallel()
-	if *newFixtureName != "" {
-		writeFixture(t, "testdata/data-"+*newFixtureName+".zip")
-	}
-	paths, _ := filepath.Glob("testdata/data-*.zip")
-	if len(paths) == 0 {
-		t.Fatal("there is no fixture")
-	}
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, path) })
-	}
-}
-
-func checkFixture(t *testing.T, path string) {
-	archive, err := zip.OpenReader(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	archive, err := zip.OpenReader("testdata/data-v1.zip")
+	requireNoError(t, err)
 	defer archive.Close()
 	sunreach := newShell(t)
-	startFixtureWorld(sunreach, func(world *topology.World, config node.Config) error {
-		member, _ := world.FindNode(config.NodeID)
-		source, err := fs.Sub(archive, member.Name)
-		if err != nil {
-			return err
-		}
-		return os.CopyFS(config.DataDirectory, source)
+	original := &topology.World{Epoch: 1, Regions: topology.Layout{{Name: "europe", ShardCount: 2}}}
+	startFixtureWorld(sunreach, original, func(member *topology.Node, config node.Config) error {
+		return copySubdirectory(archive, member.Name, config.DataDirectory)
 	})
 	for _, commandLine := range []string{"status", checkpointedGrant, loggedGrant, "audit"} {
 		sunreach.runCommand(commandLine)

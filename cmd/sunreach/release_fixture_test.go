@@ -1,0 +1,318 @@
+package main
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/clients/profile"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+	"github.com/sulvane/sunreach/internal/process/node"
+)
+
+// A release fixture has what a released binary wrote during a partition: the data
+// directories of killed nodes, a backup, and its answers once the partition had healed.
+var writesReleaseFixture = flag.Bool("write-release-fixture", false, "write the fixture of clustertest.ReleasedCommit, unless it exists")
+
+// The retention keeps the fixture's history for as long as the tests exist.
+const fixtureCatalog = `
+assets = [
+  { id = 1, name = "gold", kind = "currency" },
+  { id = 2, name = "ore", kind = "stackable" },
+  { id = 3, name = "sword", kind = "unique" },
+]
+[market]
+sale_fee_basis_points = 500
+max_listing_duration = "8760h"
+[retention]
+ledger = "876000h"
+`
+
+// recordedCall is a request in the protobuf text format, and the released binary's response.
+type recordedCall struct {
+	Kind, Request string
+	Response      json.RawMessage
+}
+
+// fixtureClient sends requests in the protobuf text format to the world in a shell's directory.
+type fixtureClient struct {
+	t       *testing.T
+	client  *client.Client
+	history sunreachv1.HistoryServiceClient
+	calls   []recordedCall
+}
+
+func connectFixtureClient(sunreach *shell, worldDirectory string) *fixtureClient {
+	t := sunreach.t
+	loaded, err := profile.Load(filepath.Join(sunreach.directory, worldDirectory, "client.toml"))
+	requireNoError(t, err)
+	options := loaded.GetClientOptions()
+	options.Region, options.Timeout = "europe", testTimeout
+	connected, err := client.Connect(t.Context(), options)
+	requireNoError(t, err)
+	t.Cleanup(connected.Close)
+	connection, err := loaded.Dial(loaded.Addresses[0])
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return &fixtureClient{t: t, client: connected, history: sunreachv1.NewHistoryServiceClient(connection)}
+}
+
+func parseRequest[Request proto.Message](t *testing.T, text string, request Request) Request {
+	t.Helper()
+	requireNoError(t, prototext.Unmarshal([]byte(text), request))
+	return request
+}
+
+// sendCall also returns the response of a rejected write.
+func (c *fixtureClient) sendCall(kind, text string) (proto.Message, error) {
+	switch kind {
+	case "write":
+		response, err := c.client.Write(c.t.Context(), parseRequest(c.t, text, &sunreachv1.WriteRequest{}))
+		if response.GetOutcome() == sunreachv1.Outcome_OUTCOME_REJECTED {
+			err = nil
+		}
+		return response, err
+	case "ledger":
+		return c.history.ListLedgerEntries(c.t.Context(), parseRequest(c.t, text, &sunreachv1.ListLedgerEntriesRequest{}))
+	}
+	return c.client.Read(c.t.Context(), parseRequest(c.t, text, &sunreachv1.ReadRequest{}))
+}
+
+func (c *fixtureClient) recordCall(kind, format string, arguments ...any) proto.Message {
+	c.t.Helper()
+	text := fmt.Sprintf(format, arguments...)
+	response, err := c.sendCall(kind, text)
+	if err != nil {
+		c.t.Fatalf("%s: %v", text, err)
+	}
+	encoded, err := protojson.Marshal(response)
+	requireNoError(c.t, err)
+	c.calls = append(c.calls, recordedCall{kind, text, encoded})
+	return response
+}
+
+// recordWrite uses an opaque key, which never expires.
+func (c *fixtureClient) recordWrite(player, format string, arguments ...any) *sunreachv1.WriteResponse {
+	c.t.Helper()
+	return c.recordCall("write", "player: %q idempotency_key: 'key-%d' %s", player, len(c.calls), fmt.Sprintf(format, arguments...)).(*sunreachv1.WriteResponse)
+}
+
+// recordWorkload leaves every kind of record behind. The players from 200 on have
+// listings and trades that close some day, so their balances are not recorded.
+func (c *fixtureClient) recordWorkload() (reads []string) {
+	for _, player := range []string{"europe:101", "europe:102", "oceania:103", "europe:201", "oceania:202"} {
+		c.recordWrite(player, "mint {reason: 'quest' amounts {asset: 'gold' quantity: 1000} amounts {asset: 'ore' quantity: 9}}")
+	}
+	const listFormat = "create_listing {item {asset: 'ore' quantity: 2} currency: 'gold' duration_ms: 31000000000 %s}"
+	serial := c.recordWrite("europe:101", "mint {reason: 'quest' amounts {asset: 'sword' quantity: 2 attributes: 'keen'}}").GetSerial()
+	c.recordWrite("europe:101", "transfer {recipient: 'oceania:103' amounts {asset: 'sword' quantity: 1 serial: %d}}", serial)
+	c.recordWrite("europe:102", "transfer {recipient: 'oceania:103' amounts {asset: 'gold' quantity: 1000000}}")
+	c.recordWrite("europe:102", "acquire_lease {}")
+	sold, auction := c.recordWrite("europe:101", listFormat, "unit_price: 50").GetId(), c.recordWrite("europe:201", listFormat, "auction {starting_bid: 5}").GetId()
+	c.recordWrite("oceania:103", "buy {listing_id: %d quantity: 2 currency: 'gold' max_unit_price: 50}", sold)
+	c.recordWrite("europe:102", "bid {listing_id: %d currency: 'gold' amount: 10}", auction)
+	c.recordWrite("oceania:202", "bid {listing_id: %d currency: 'gold' amount: 20}", auction)
+	c.recordWrite("europe:201", "open_trade {counterparty: 'oceania:202' amounts {asset: 'ore' quantity: 1} duration_ms: 31000000000}")
+	drop := c.recordWrite("", "create_drop {item: 'sword' currency: 'gold' price: 7 stock_count: 6}").GetId()
+	c.recordWrite("oceania:103", "buy_drop {drop_id: %d}", drop)
+	return []string{fmt.Sprintf("get_listing {listing_id: %d}", sold), fmt.Sprintf("get_drop {drop_id: %d}", drop)}
+}
+
+func getReplicas(sunreach *shell) (replicas []*sunreachv1.ReplicaStatus) {
+	var status admin.WorldStatus
+	output, _, _ := sunreach.tryCommand("status --json")
+	requireNoError(sunreach.t, json.Unmarshal([]byte(output), &status))
+	for _, report := range status.Nodes {
+		replicas = append(replicas, report.Status.GetReplicas()...)
+	}
+	return replicas
+}
+
+func waitForCheckpoints(sunreach *shell) {
+	written := getReplicas(sunreach)
+	requireNoError(sunreach.t, admin.PollUntil(sunreach.t.Context(), func() error {
+		for index, replica := range getReplicas(sunreach) {
+			if replica.CheckpointIndex < written[index].AppliedIndex {
+				return errors.New("a replica has no checkpoint of the first writes")
+			}
+		}
+		return nil
+	}))
+}
+
+func writeReleaseFixture(t *testing.T, path string) {
+	released := &shell{t: t, executable: clustertest.BuildReleasedExecutable(t), directory: t.TempDir()}
+	worldDirectory, staging := filepath.Join(released.directory, defaultWorldDirectory), t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(released.directory, "catalog.toml"), []byte(fixtureCatalog), 0o644))
+	released.startDev("--region europe --region oceania --catalog catalog.toml")
+	world, err := topology.LoadWorld(filepath.Join(worldDirectory, "world.toml"))
+	requireNoError(t, err)
+	recorder := connectFixtureClient(released, defaultWorldDirectory)
+	reads := recorder.recordWorkload()
+	waitForCheckpoints(released)
+
+	released.runCommand("dev fault cut europe oceania")
+	released.waitForOutput("status", "region europe cannot reach region oceania")
+	for quantity := range 3 {
+		recorder.recordWrite("europe:101", "transfer {recipient: 'oceania:103' amounts {asset: 'gold' quantity: %d}}", quantity+1)
+	}
+	released.runCommand("backup " + filepath.Join(staging, "backup"))
+	backupCallCount := len(recorder.calls)
+	// The backup has made a checkpoint, so this write is only in the logs. Its replay adds it to the backup's world.
+	recorder.recordWrite("europe:102", "transfer {recipient: 'oceania:103' amounts {asset: 'gold' quantity: 40}}")
+	for _, member := range world.ListNodes() {
+		released.runCommand("dev fault kill " + member.Name)
+	}
+	for _, member := range world.ListNodes() {
+		requireNoError(t, os.CopyFS(filepath.Join(staging, member.Name), os.DirFS(filepath.Join(worldDirectory, "nodes", member.Name, "data"))))
+		released.runCommand("dev fault restart " + member.Name)
+	}
+	released.runCommand("dev fault heal")
+	released.waitForOutput("player show oceania:103", `"939"`)
+	for _, player := range []string{"europe:101", "europe:102", "oceania:103"} {
+		reads = append(reads, fmt.Sprintf("get_player {player: %q}", player))
+	}
+	for _, text := range reads {
+		recorder.recordCall("read", "%s", text)
+	}
+	recorder.recordCall("ledger", "player: 'europe:101'")
+
+	encoded, err := json.MarshalIndent(fixtureAnswers{backupCallCount, recorder.calls}, "", " ")
+	requireNoError(t, err, os.WriteFile(filepath.Join(staging, "answers.json"), encoded, 0o644))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	requireNoError(t, err)
+	archive := zip.NewWriter(file)
+	requireNoError(t, archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close())
+}
+
+type fixtureAnswers struct {
+	// BackupCallCount is the number of Calls that preceded the backup.
+	BackupCallCount int
+	Calls           []recordedCall
+}
+
+// findDifference returns the first value of expected that actual lacks. A later
+// binary may add fields. Fields whose names match ignored are not compared.
+func findDifference(path string, expected, actual any, ignored *regexp.Regexp) error {
+	switch expected := expected.(type) {
+	case map[string]any:
+		fields, _ := actual.(map[string]any)
+		for name, value := range expected {
+			if err := findDifference(path+"."+name, value, fields[name], ignored); err != nil && !ignored.MatchString(name) {
+				return err
+			}
+		}
+	case []any:
+		elements, _ := actual.([]any)
+		if len(elements) != len(expected) {
+			return fmt.Errorf("%s is %v, expected %v", path, actual, expected)
+		}
+		for index := range expected {
+			if err := findDifference(fmt.Sprintf("%s[%d]", path, index), expected[index], elements[index], ignored); err != nil {
+				return err
+			}
+		}
+	default:
+		if actual != expected {
+			return fmt.Errorf("%s is %v, expected %v", path, actual, expected)
+		}
+	}
+	return nil
+}
+
+// requireAnswers repeats calls. A read may have to wait for the delivery of the backlog.
+func (c *fixtureClient) requireAnswers(calls []recordedCall, ignoredFields string) {
+	c.t.Helper()
+	for _, call := range calls {
+		compare := func() error {
+			response, err := c.sendCall(call.Kind, call.Request)
+			if err != nil {
+				return err
+			}
+			var expected, actual any
+			requireNoError(c.t, json.Unmarshal(call.Response, &expected), json.Unmarshal([]byte(protojson.Format(response)), &actual))
+			return findDifference(call.Request, expected, actual, regexp.MustCompile(ignoredFields))
+		}
+		if call.Kind == "write" {
+			requireNoError(c.t, compare())
+		} else {
+			waitForText(c.t, "<nil>", func() string { return strings.ReplaceAll(fmt.Sprint(compare()), "is <nil>", "is missing") })
+		}
+	}
+}
+
+func TestReleasedDataOpensWhole(t *testing.T) {
+	t.Parallel()
+	if *writesReleaseFixture {
+		writeReleaseFixture(t, "testdata/release-"+clustertest.ReleasedCommit+".zip")
+	}
+	paths, _ := filepath.Glob("testdata/release-*.zip")
+	if len(paths) == 0 {
+		t.Fatal("there is no fixture")
+	}
+	for _, path := range paths {
+		archive, err := zip.OpenReader(path)
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = archive.Close() })
+		var answers fixtureAnswers
+		encoded, err := fs.ReadFile(archive, "answers.json")
+		requireNoError(t, err, json.Unmarshal(encoded, &answers))
+		t.Run(filepath.Base(path)+"/data_directories", func(t *testing.T) { checkReleasedDirectories(t, archive, answers) })
+		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) { checkReleasedBackup(t, archive, answers) })
+	}
+}
+
+func copySubdirectory(archive fs.FS, name, destination string) error {
+	source, err := fs.Sub(archive, name)
+	if err != nil {
+		return err
+	}
+	return os.CopyFS(destination, source)
+}
+
+func checkReleasedDirectories(t *testing.T, archive fs.FS, answers fixtureAnswers) {
+	t.Parallel()
+	sunreach := newShell(t)
+	encoded, err := fs.ReadFile(archive, "backup/world.toml")
+	requireNoError(t, err)
+	original, err := topology.ParseWorld(encoded)
+	requireNoError(t, err)
+	startFixtureWorld(sunreach, original, func(member *topology.Node, config node.Config) error {
+		return copySubdirectory(archive, member.Name, config.DataDirectory)
+	})
+	replayer := connectFixtureClient(sunreach, defaultWorldDirectory)
+	for _, commandLine := range []string{"status", "upgrade finalize"} {
+		sunreach.runCommand(commandLine)
+		replayer.requireAnswers(answers.Calls, "Token$")
+		sunreach.runCommand("audit")
+	}
+}
+
+func checkReleasedBackup(t *testing.T, archive fs.FS, answers fixtureAnswers) {
+	t.Parallel()
+	sunreach := newShell(t)
+	requireNoError(t, copySubdirectory(archive, "backup", filepath.Join(sunreach.directory, "backup")))
+	sunreach.runCommand("restore backup --verify-only")
+	sunreach.restoreOnFreePorts("backup", defaultWorldDirectory, "europe", "oceania")
+	replayer := connectFixtureClient(sunreach, defaultWorldDirectory)
+	replayer.requireAnswers(answers.Calls[:answers.BackupCallCount], "Token$")
+	// The write after the backup executes again, at another time, and a restore makes versions skip ahead.
+	replayer.requireAnswers(answers.Calls[answers.BackupCallCount:], "Token$|^timestamp$|^version$")
+	sunreach.runCommand("audit")
+}
