@@ -44,6 +44,8 @@ type Options struct {
 	// Log, if set, receives the faults, the clients' calls and the nodes' logs.
 	// It does not change the run.
 	Log io.Writer
+	// isUpgrade starts the world at format.Version1.
+	isUpgrade bool
 }
 
 // Result is the outcome of one run.
@@ -92,11 +94,15 @@ type simulation struct {
 
 // Run simulates one seed. A panic of a node is a failure of the run.
 func Run(options Options) *Result {
+	options.isUpgrade = options.Seed%upgradeSeedInterval == 0
 	return runScript(options, drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
 		workload, faults := newWorkload(s), newFaultInjector(s)
 		workload.start(duration)
 		faults.start(duration)
+		if options.isUpgrade {
+			s.scheduleFinalization(duration)
+		}
 		if s.random.drawBool(0.05) {
 			s.scheduleAfter(s.random.drawDuration(0, duration-time.Second), func() { overloadShard(workload, faults) })
 		}
@@ -110,6 +116,7 @@ func Run(options Options) *Result {
 		s.runFor(duration)
 		faults.healAll()
 		s.awaitRecovery()
+		s.awaitFinalization()
 		workload.replayKeys()
 	})
 }
@@ -140,7 +147,7 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	s.logger = s.newLogger(options.Log)
 	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
-	s.buildWorld(getRegions(s.random))
+	s.buildWorld(getRegions(s.random), options.isUpgrade)
 	s.requireWithin(recoveryTimeout, "the first start", s.findUnreadyShard)
 	script(s)
 	s.awaitRecovery()
@@ -231,11 +238,13 @@ func drawRegions(random source) []topology.RegionSpecification {
 	return regions
 }
 
-func (s *simulation) buildWorld(regions []topology.RegionSpecification) {
+func (s *simulation) buildWorld(regions []topology.RegionSpecification, isUpgrade bool) {
 	var err error
 	s.world, err = topology.BuildWorld(regions)
 	s.requireNoError(err)
-	s.world.Epoch = 1
+	if s.world.Epoch = 1; isUpgrade {
+		s.world.ClusterVersion = 0
+	}
 	s.catalogFile = []byte(s.drawCatalogFile())
 	s.catalog, err = catalog.Parse(s.catalogFile)
 	s.requireNoError(err)
