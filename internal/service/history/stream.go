@@ -188,6 +188,7 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 	if err != nil {
 		return err
 	}
+	s.isComplete = true
 	return s.sendBatch()
 }
 

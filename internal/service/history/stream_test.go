@@ -266,7 +266,9 @@ assets = [{ id = 1, name = "gold", kind = "currency" }]`)); err != nil {
 
 		w.catalog = current
 		export = openStream(t, w.service.ExportLedger, &sunreachv1.ExportLedgerRequest{})
-		checkQuantities(t, export.receiveEntries(time.Second), 1)
+		if checkQuantities(t, export.receiveEntries(time.Second), 1); !export.last.GetIsLast() {
+			t.Errorf("the export ended with {%v}, expected is_last", export.last)
+		}
 	})
 }
 
