@@ -18,6 +18,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/process/heap"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 const (
@@ -262,6 +263,7 @@ func BenchmarkQuery(b *testing.B) {
 	c := newCell(b, 1)
 	c.seedPlayers(benchmarkPlayerCount)
 	c.runCommands(benchmarkPlayerCount/5, c.generateListing)
+	reader := queries.NewReader(c.states[0])
 	newPlayerQuery := func(assets ...string) func(*sunreachv1.ReadRequest) {
 		return func(request *sunreachv1.ReadRequest) {
 			player := c.layout.FormatPlayer(topology.PlayerID{Account: c.random.Uint64N(benchmarkPlayerCount)})
@@ -278,9 +280,9 @@ func BenchmarkQuery(b *testing.B) {
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index = (index + 1) % len(requests) {
 				if index%groupLength == 0 {
-					c.states[0].PrefetchQueries(groupLength, func(offset int) *sunreachv1.ReadRequest { return &requests[index+offset] })
+					reader.PrefetchQueries(groupLength, func(offset int) *sunreachv1.ReadRequest { return &requests[index+offset] })
 				}
-				if response, _ := c.states[0].Query(&requests[index]); response.GetResult() == nil {
+				if response, _ := reader.Query(&requests[index]); response.GetResult() == nil {
 					b.Fatalf("response = %v, expected a result", response)
 				}
 			}

@@ -69,7 +69,7 @@ func TestViewsAgreeWithQueries(t *testing.T) {
 	w, ana := newPopulatedWorld(t)
 	leader := &w.shards[0].leader
 	var summary []string
-	requireNoError(t, leader.state.VisitListingsAndTrades(leader.store,
+	requireNoError(t, leader.reader.VisitListingsAndTrades(leader.store,
 		func(listing *sunreachv1.Listing) {
 			requireEqual(t, "listing", listing.String(), w.getListing(listing.GetListingId()).String())
 			if listing.GetSeller() == ana {
@@ -78,7 +78,7 @@ func TestViewsAgreeWithQueries(t *testing.T) {
 		},
 		func(trade *sunreachv1.Trade) { summary = append(summary, trade.GetState()) }))
 	requireEqual(t, "objects", fmt.Sprint(summary), "[LISTING_STATE_OPEN open LISTING_STATE_SOLD]")
-	requireEqual(t, "drop count", len(leader.state.ListDrops()), 1)
+	requireEqual(t, "drop count", len(leader.reader.ListDrops()), 1)
 	for player := range leader.state.Players() {
 		requireEqual(t, "version", player.Version, w.getPlayer(w.layout.FormatPlayer(player.ID)).GetVersion())
 	}

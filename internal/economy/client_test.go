@@ -145,7 +145,7 @@ func (w *world) sendQuery(format string, arguments ...any) *sunreachv1.ReadRespo
 		w.t.Fatal(failure)
 	}
 	leader := &w.byID[id].leader
-	response, readDisk := leader.state.Query(request)
+	response, readDisk := leader.reader.Query(request)
 	if readDisk != nil {
 		var err error
 		response, err = readDisk(leader.store)

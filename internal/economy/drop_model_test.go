@@ -15,7 +15,7 @@ import (
 func (w *world) countClaims(id uint64, buckets []*sunreachv1.DropBucket) (claimCount int) {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
 	for index, bucket := range buckets {
-		response, _ := w.byID[topology.ShardID(bucket.Shard)].leader.state.Query(request)
+		response, _ := w.byID[topology.ShardID(bucket.Shard)].leader.reader.Query(request)
 		if view := response.GetDrop(); view != nil {
 			own := view.Buckets[index]
 			claimCount += int(own.SoldCount + own.WaitingCount)

@@ -50,7 +50,7 @@ func (b *EntryBuilder) AddCommand(encoded, evidence []byte) {
 	b.parts = wire.AppendBytes(wire.AppendBytes(append(b.parts, partCommandWithEvidence), encoded), evidence)
 }
 
-// AddCommandWithAbsentTarget is AddCommand for a command whose DropLookup has
+// AddCommandWithAbsentTarget is AddCommand for a command whose lookup at a drop's creator has
 // found, since the command arrived, that its target does not exist.
 func (b *EntryBuilder) AddCommandWithAbsentTarget(encoded, evidence []byte) {
 	b.parts = wire.AppendBytes(wire.AppendBytes(append(b.parts, partCommandWithAbsentTarget), encoded), evidence)
@@ -96,28 +96,31 @@ func GetEntryTimestamp(entry []byte) hlc.Timestamp {
 // If this binary does not know a part of entry, Apply panics and changes nothing.
 func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	if len(entry) == 0 {
-		output.reset(s.clock.Timestamp)
+		output.reset(s.context.Clock.Timestamp)
 		return
 	}
 	version, entryTime, err := s.checkEntry(entry)
 	if err != nil {
-		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.shard, index, err))
+		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.context.Shard, index, err))
 	}
-	previousTime := s.clock.Now
-	s.version = version
-	s.clock.Advance(entryTime)
-	output.reset(s.clock.Timestamp)
-	s.output, s.unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
-	s.attributeBuffer = s.attributeBuffer[:0]
-	s.keys.Advance(s.clock.Now, s.clock.GetRetentionTime())
-	s.ledger.Advance(s.clock.Timestamp, s.clock.GetRetentionTime())
-	s.outbox.ReleaseStaged(previousTime, s.clock.Now, s.unreachable)
+	previousTime := s.context.Clock.Now
+	s.context.Version = version
+	s.context.Clock.Advance(entryTime)
+	output.reset(s.context.Clock.Timestamp)
+	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
+	s.holdings.BeginEntry(output.ScoreChanges)
+	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
+	s.context.Keys.Advance(s.context.Clock.Now, s.context.Clock.GetRetentionTime())
+	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())
+	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
 	s.fireTimers(previousTime)
 
 	s.applyParts(entry[entryHeaderSizeBytes:])
-	s.publishDropChanges()
+	s.drops.PublishChanges()
 	s.deliverLocalMessages()
+	output.ScoreChanges, output.Completions = s.holdings.ScoreChanges, s.holds.Completions
+	output.ListingChanges, output.PriceChanges = s.listings.Changes, s.listings.PriceChanges
 }
 
 // entryPart is a decoded part. Only the fields of its tag are meaningful.
@@ -165,16 +168,16 @@ func (s *State) applyParts(encoded []byte) {
 			s.pushCommand(part.command, part.evidence)
 		case partCommandWithAbsentTarget:
 			s.executeWindow()
-			s.isTargetAbsent = true
+			s.context.IsTargetAbsent = true
 			s.pushCommand(part.command, part.evidence)
 			s.executeWindow()
-			s.isTargetAbsent = false
+			s.context.IsTargetAbsent = false
 		case partMessages:
 			s.output.HasBacklogMessages = s.output.HasBacklogMessages || part.batch.Lane == outbox.LaneBacklog
-			s.inbox.Accept(part.batch, func(message []byte) { s.pushMessage(part.batch.Source, message) })
+			s.inbox.Accept(part.batch, func(encoded []byte) { s.pushMessage(part.batch.Source, encoded) })
 		case partAcknowledgement:
 			s.executeWindow()
-			s.outbox.Acknowledge(part.destination, part.lane, part.sequence)
+			s.messages.Outbox.Acknowledge(part.destination, part.lane, part.sequence)
 		}
 	}
 	s.executeWindow()

@@ -7,16 +7,16 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 )
 
 // partPlayerCount keeps a part of players within a core's cache.
 const partPlayerCount = 2048
 
-var playerPrefix = []byte{kv.SpaceState, recordPlayer}
+var playerPrefix = []byte{kv.SpaceState, holdings.RecordPlayer}
 
 // tableRecordTypes are those of the tables that newState registers.
-var tableRecordTypes = []byte{recordPlayer, recordItem, recordHold, recordListing, recordTrade, recordTotals, recordPrice}
+var tableRecordTypes = newState(0).context.Records.ListTableTypes()
 
 // withoutTables is a Reader whose scans of some tables are empty.
 type withoutTables struct {
@@ -57,24 +57,24 @@ func HashWithoutRows(shard topology.ShardID, reader kv.Reader) (uint64, error) {
 // visit also gets the reader that the part was loaded from.
 func LoadParts(shard topology.ShardID, reader kv.Reader, visit func(part *State, source kv.Reader) error) error {
 	first := newState(shard)
-	first.deferredPlayers = reader
-	if err := first.loadRecords(withoutTables{reader, []byte{recordPlayer}}); err != nil {
+	first.holdings.DeferPlayers(reader)
+	if err := first.loadRecords(withoutTables{reader, []byte{holdings.RecordPlayer}}); err != nil {
 		return fmt.Errorf("load shard %s: %w", shard, err)
 	}
 	if err := visit(first, reader); err != nil {
 		return err
 	}
 	genesis := kv.NewMemory()
-	genesis.Apply(NewGenesis(shard, first.layout, first.catalog))
+	genesis.Apply(NewGenesis(shard, first.GetLayout(), first.GetCatalog()))
 	part, err := Load(shard, genesis)
 	if err != nil {
 		return err
 	}
 	err = kv.ScanPrefix(reader, playerPrefix, func(key, value []byte) (err error) {
-		if len(key) == 8 && first.players.find(binary.BigEndian.Uint64(key)) != nil {
+		if len(key) == 8 && first.holdings.FindPlayer(binary.BigEndian.Uint64(key)) != nil {
 			return nil
 		}
-		if part.players.rows.Len() == partPlayerCount {
+		if part.holdings.CountPlayers() == partPlayerCount {
 			if err := visit(part, genesis); err != nil {
 				return err
 			}
@@ -82,27 +82,10 @@ func LoadParts(shard topology.ShardID, reader kv.Reader, visit func(part *State,
 				return err
 			}
 		}
-		return part.loadPlayerRecord(key, value)
+		return part.holdings.LoadPlayerRecord(key, value)
 	})
 	if err != nil {
 		return fmt.Errorf("load the players of shard %s: %w", shard, err)
 	}
 	return visit(part, genesis)
-}
-
-func (s *State) loadPlayerRecord(key, value []byte) error {
-	decoder := wire.NewDecoder(value)
-	if s.players.loadRow(key, &decoder); decoder.Err() != nil || decoder.Len() != 0 {
-		return wire.ErrMalformed
-	}
-	return nil
-}
-
-// loadDeferredPlayer returns nil if the player's record is missing or malformed.
-func (s *State) loadDeferredPlayer(account uint64) *playerRow {
-	key := s.players.formatKey(account)
-	if value, err := s.deferredPlayers.Get(key); err != nil || value == nil || s.loadPlayerRecord(key[len(playerPrefix):], value) != nil {
-		return nil
-	}
-	return s.players.find(account)
 }

@@ -2,9 +2,11 @@ package economy
 
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/prefetch"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/market"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 // stepRecords are the records of this shard that a step is expected to use. A
@@ -20,13 +22,13 @@ type stepRecords struct {
 	// holdID is an existing hold, and listingID an existing listing.
 	holdID, listingID uint64
 	// listing may have been removed by the time the step executes.
-	listing *listingRow
+	listing *market.Row
 }
 
 type expectedPlayer struct {
 	isExpected bool
 	account    uint64
-	row        *playerRow
+	row        *holdings.Player
 }
 
 func getFirstAsset(amounts, otherAmounts []command.Amount) catalog.AssetID {
@@ -39,30 +41,33 @@ func getFirstAsset(amounts, otherAmounts []command.Amount) catalog.AssetID {
 	return 0
 }
 
-func (s *State) predictCommandRecords(request *command.Command, records *stepRecords) {
-	records.owner.isExpected, records.owner.account = true, request.Player.Account
-	records.asset = getFirstAsset(request.Debits, request.Credits)
-	switch request.Operation {
-	case command.OperationTransfer:
-		records.partner.isExpected, records.partner.account = s.layout.GetPlayerShard(request.Counterparty) == s.shard, request.Counterparty.Account
-	case command.OperationBuy, command.OperationBid, command.OperationCancelListing:
-		if records.isMarket = true; topology.GetObjectShard(request.Target) == s.shard {
-			records.listingID = request.Target
+func (s *State) predictCommandRecords(request *command.Command, expected *stepRecords) {
+	expected.owner.isExpected, expected.owner.account = true, request.Player.Account
+	expected.asset = getFirstAsset(request.Debits, request.Credits)
+	switch descriptor := request.Operation.GetDescriptor(); {
+	case descriptor.RateLimitKey == command.RateLimitRecipient:
+		expected.partner.isExpected = s.context.Shards.GetPlayerShard(request.Counterparty) == s.context.Shard
+		expected.partner.account = request.Counterparty.Account
+	case descriptor.Target == command.TargetListing:
+		if expected.isMarket = true; s.context.Shards.GetObjectShard(request.Target) == s.context.Shard {
+			expected.listingID = request.Target
 		}
-	case command.OperationCreateListing, command.OperationBuyDrop:
-		records.isMarket = true
+	default:
+		expected.isMarket = descriptor.Result == command.ResultListing || descriptor.HasPayment
 	}
 }
 
-func predictMessageRecords(incoming *message, records *stepRecords) {
-	records.owner.account, records.asset = incoming.player.Account, getFirstAsset(incoming.goods, incoming.amounts)
-	switch incoming.kind {
-	case messageCredit:
-		records.owner.isExpected = true
-	case messageRequest:
-		records.isMarket, records.listingID = true, incoming.target
-	case messageSettlement:
-		records.owner.isExpected, records.isMarket, records.holdID = true, true, incoming.holdID
+func predictMessageRecords(incoming *message.Incoming, expected *stepRecords) {
+	switch incoming.Kind {
+	case message.KindCredit:
+		expected.owner.isExpected, expected.owner.account = true, incoming.Credit.Recipient.Account
+		expected.asset = getFirstAsset(incoming.Credit.Amounts, nil)
+	case message.KindRequest:
+		expected.isMarket, expected.listingID, expected.asset = true, incoming.Request.Target, getFirstAsset(incoming.Request.Amounts, nil)
+	case message.KindSettlement:
+		settlement := &incoming.Settlement
+		expected.owner.isExpected, expected.owner.account = true, settlement.Player.Account
+		expected.isMarket, expected.holdID, expected.asset = true, settlement.HoldID, getFirstAsset(settlement.Goods, settlement.Refund)
 	}
 }
 
@@ -74,78 +79,78 @@ func predictMessageRecords(incoming *message, records *stepRecords) {
 // close together, so each level gets one short pass over the steps.
 // journal/apply-performance.md has the measurements.
 func (s *State) prefetchRecords(steps []step) {
-	hasMarketStep := false
+	queue, hasMarketStep := &s.context.PrefetchQueue, false
 	for index := range steps {
 		current := &steps[index]
 		if current.isCommand {
-			s.keys.Prefetch(&s.prefetchQueue, current.command.Key)
+			s.context.Keys.Prefetch(queue, current.command.Key)
 		}
 		if current.owner.isExpected {
-			s.players.index.Prefetch(&s.prefetchQueue, current.owner.account)
+			s.holdings.PrefetchPlayerSlot(current.owner.account)
 		}
 		if current.partner.isExpected {
-			s.players.index.Prefetch(&s.prefetchQueue, current.partner.account)
+			s.holdings.PrefetchPlayerSlot(current.partner.account)
 		}
 		hasMarketStep = hasMarketStep || current.isMarket
 	}
 	if hasMarketStep {
 		s.prefetchMarketSlots(steps)
-		s.prefetchQueue.Flush()
+		queue.Flush()
 		s.prefetchMarketRows(steps)
-		s.prefetchQueue.Flush()
+		queue.Flush()
 		s.prefetchSellers(steps)
 	}
-	s.prefetchQueue.Flush()
+	queue.Flush()
 	var previousAsset catalog.AssetID
 	for index := range steps {
 		current := &steps[index]
 		if current.owner.isExpected {
-			current.owner.row = s.players.prefetchRow(&s.prefetchQueue, current.owner.account)
+			current.owner.row = s.holdings.PrefetchPlayerRow(current.owner.account)
 		}
 		if current.partner.isExpected {
-			current.partner.row = s.players.prefetchRow(&s.prefetchQueue, current.partner.account)
+			current.partner.row = s.holdings.PrefetchPlayerRow(current.partner.account)
 		}
 		if current.asset != previousAsset {
 			previousAsset = current.asset
-			s.prefetchAsset(current.asset)
+			s.holdings.PrefetchAsset(current.asset)
 		}
 	}
-	s.prefetchQueue.Flush()
+	queue.Flush()
 	for index := range steps {
 		current := &steps[index]
 		if current.owner.row != nil {
-			s.prefetchInventory(current.owner.row, &current.stepRecords)
+			s.holdings.PrefetchInventory(current.owner.row, current.asset, current.isMarket)
 		}
 		if current.partner.row != nil {
-			s.prefetchInventory(current.partner.row, &current.stepRecords)
+			s.holdings.PrefetchInventory(current.partner.row, current.asset, current.isMarket)
 		}
 	}
-	s.prefetchQueue.Flush()
+	queue.Flush()
 	if hasMarketStep {
 		s.prefetchMarketIndexes(steps)
-		s.prefetchQueue.Flush()
+		queue.Flush()
 	}
 }
 
 // prefetchMarketSlots includes the slots of the holds and listings that commands will create.
 func (s *State) prefetchMarketSlots(steps []step) {
-	holdID, listingSequence := s.lastHoldID, s.lastSequences[objectListing]
+	holdID, listingID := s.holds.LastID, s.context.IDs.GetLastID(objectid.Listing)
 	for index := range steps {
 		current := &steps[index]
 		if current.listingID != 0 {
-			s.listings.index.Prefetch(&s.prefetchQueue, current.listingID)
+			s.listings.PrefetchSlot(current.listingID)
 		}
 		switch {
 		case current.holdID != 0:
-			s.holds.index.Prefetch(&s.prefetchQueue, current.holdID)
-		case current.isCommand && current.command.Operation == command.OperationCreateListing:
-			listingSequence++
-			s.listings.index.Prefetch(&s.prefetchQueue, s.formatObjectID(objectListing, listingSequence))
+			s.holds.PrefetchSlot(current.holdID)
+		case current.isCommand && current.command.Operation.GetDescriptor().Result == command.ResultListing:
+			listingID++
+			s.listings.PrefetchSlot(listingID)
 		case current.isCommand && current.command.Operation.HasPayment():
 			holdID++
-			s.holds.index.Prefetch(&s.prefetchQueue, holdID)
-			s.pendingCounts.Prefetch(&s.prefetchQueue, current.command.Target)
-			prefetch.AddLine(&s.prefetchQueue, s.facts.getSlot(current.command.Target))
+			s.holds.PrefetchSlot(holdID)
+			s.holds.PrefetchPendingCount(current.command.Target)
+			s.listings.PrefetchFact(current.command.Target)
 		}
 	}
 }
@@ -153,9 +158,9 @@ func (s *State) prefetchMarketSlots(steps []step) {
 func (s *State) prefetchMarketRows(steps []step) {
 	for index := range steps {
 		if current := &steps[index]; current.holdID != 0 {
-			s.holds.prefetchRow(&s.prefetchQueue, current.holdID)
+			s.holds.PrefetchRow(current.holdID)
 		} else if current.listingID != 0 {
-			current.listing = s.listings.prefetchRow(&s.prefetchQueue, current.listingID)
+			current.listing = s.listings.PrefetchRow(current.listingID)
 		}
 	}
 }
@@ -163,46 +168,22 @@ func (s *State) prefetchMarketRows(steps []step) {
 func (s *State) prefetchSellers(steps []step) {
 	for index := range steps {
 		if current := &steps[index]; current.listing != nil {
-			value := &current.listing.value
-			current.partner.isExpected, current.partner.account = true, value.Seller.Account
-			s.players.index.Prefetch(&s.prefetchQueue, value.Seller.Account)
-			s.listings.prefetchDirtyMark(&s.prefetchQueue, current.listing)
-			s.events.Prefetch(&s.prefetchQueue, value.events, value.eventCount)
-			s.prices.keys.Prefetch(&s.prefetchQueue, s.getPriceKey(value))
-			s.timers.Prefetch(&s.prefetchQueue, value.timer)
+			current.partner.isExpected, current.partner.account = true, current.listing.Value.Seller.Account
+			s.holdings.PrefetchPlayerSlot(current.partner.account)
+			s.listings.PrefetchSale(current.listing)
 		}
-	}
-}
-
-func (s *State) prefetchAsset(asset catalog.AssetID) {
-	prefetch.AddLine(&s.prefetchQueue, s.catalog.GetAsset(asset))
-	prefetch.AddLine(&s.prefetchQueue, s.held.sums.Find(uint32(asset)))
-	if totals := s.totalsRows.Find(uint32(asset)); totals != nil && *totals != nil {
-		prefetch.AddValue(&s.prefetchQueue, *totals)
-	}
-	s.ledger.Prefetch(&s.prefetchQueue, uint32(asset))
-}
-
-func (s *State) prefetchInventory(owner *playerRow, records *stepRecords) {
-	s.players.prefetchDirtyMark(&s.prefetchQueue, owner)
-	if s.stacks.Prefetch(&s.prefetchQueue, owner.value.stacks, records.asset); records.isMarket {
-		prefetch.AddLine(&s.prefetchQueue, s.getExtension(&owner.value))
 	}
 }
 
 func (s *State) prefetchMarketIndexes(steps []step) {
+	lastListingID := s.context.IDs.GetLastID(objectid.Listing)
 	for index := range steps {
 		current := &steps[index]
 		if current.isMarket && current.owner.row != nil {
-			extension := s.getExtension(&current.owner.row.value)
-			s.sums.Prefetch(&s.prefetchQueue, extension.held, current.asset)
-			s.idSets.Prefetch(&s.prefetchQueue, extension.pendingHoldIDs, s.lastHoldID)
-			s.idSets.Prefetch(&s.prefetchQueue, extension.listingIDs, s.formatObjectID(objectListing, s.lastSequences[objectListing]))
+			s.holdings.PrefetchActorIndexes(current.owner.row, current.asset, s.holds.LastID, lastListingID)
 		}
 		if current.isMarket && current.partner.row != nil {
-			extension := s.getExtension(&current.partner.row.value)
-			s.stacks.Prefetch(&s.prefetchQueue, extension.sales, current.asset)
-			s.idSets.Prefetch(&s.prefetchQueue, extension.listingIDs, current.listingID)
+			s.holdings.PrefetchSellerIndexes(current.partner.row, current.asset, current.listingID)
 		}
 	}
 }

@@ -79,11 +79,11 @@ func TestClaimableItemsHaveAByteLimit(t *testing.T) {
 
 func TestQueryCountsTheRowsThatItSkips(t *testing.T) {
 	w, player, _ := newCollectorWorld(t, "1000", 30)
-	state := w.shards[0].leader.state
+	reader := w.shards[0].leader.reader
 	w.sendQuery("get_player {player: %q}", player)
-	requireEqual(t, "skipped row count without a filter", state.GetSkippedRowCount(), 0)
+	requireEqual(t, "skipped row count without a filter", reader.GetSkippedRowCount(), 0)
 	w.sendQuery("get_player {player: %q assets: 'relic'}", player)
-	requireEqual(t, "skipped row count with a filter", state.GetSkippedRowCount(), 30)
+	requireEqual(t, "skipped row count with a filter", reader.GetSkippedRowCount(), 30)
 }
 
 func TestScanTotalsVisitsEachAssetOnceInBoundedSteps(t *testing.T) {

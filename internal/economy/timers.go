@@ -6,13 +6,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
-// The kinds of timer.
-const (
-	timerListing = iota
-	timerTrade
-	timerDrop
-)
-
 // Timers that are due together fire at a rate in log time, so that mass expiry
 // takes a small part of each commit round, however frequent the rounds are.
 const (
@@ -26,27 +19,19 @@ const (
 
 // getTimerBudget returns how many timers the entry after previousTime may fire.
 func (s *State) getTimerBudget(previousTime hlc.Timestamp) int {
-	earliest, _ := s.timers.Peek()
-	baseCount := min(int64(max(0, s.clock.Now-previousTime))/timerInterval.Microseconds(), maxTimersPerEntry)
-	catchUpCount := baseCount * int64(max(0, s.clock.Now-earliest.Deadline)) / catchUpDelay.Microseconds()
+	earliest, _ := s.context.Timers.Peek()
+	baseCount := min(int64(max(0, s.context.Clock.Now-previousTime))/timerInterval.Microseconds(), maxTimersPerEntry)
+	catchUpCount := baseCount * int64(max(0, s.context.Clock.Now-earliest.Deadline)) / catchUpDelay.Microseconds()
 	return int(min(max(baseCount+catchUpCount, minTimersPerEntry), maxTimersPerEntry))
 }
 
 func (s *State) fireTimers(previousTime hlc.Timestamp) {
 	for range s.getTimerBudget(previousTime) {
-		timer, handle := s.timers.Peek()
-		if handle == 0 || timer.Deadline > s.clock.Now {
+		timer, handle := s.context.Timers.Peek()
+		if handle == 0 || timer.Deadline > s.context.Clock.Now {
 			return
 		}
-		// Each handler removes or replaces its timer.
-		switch timer.Kind {
-		case timerListing:
-			s.expireListing(s.listings.find(timer.ID))
-		case timerTrade:
-			s.closeTrade(s.trades.find(timer.ID), tradeExpired)
-		case timerDrop:
-			s.fireDropTimer(s.drops.byID[timer.ID])
-		}
+		s.handlers.timers[timer.Kind](timer.ID)
 		s.deliverLocalMessages()
 	}
 }

@@ -1,7 +1,6 @@
 package economy
 
 import (
-	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -10,16 +9,16 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/economy/message"
 )
 
-// stateRecordTypes has the second byte of every key of kv.SpaceState that this
-// binary loads: those of this package, the outbox, the keys and the ledger.
-const stateRecordTypes = "cdfhilmpqrtw" + "IOP" + "EKW" + "BGL"
+// unregisteredRecordTypes has the second byte of the keys of kv.SpaceState that
+// are not in a records.Set: those of the header, the outbox, the keys and the ledger.
+const unregisteredRecordTypes = string(recordHeader) + "IOP" + "EKW" + "BGL"
 
 // GetVersion returns the cluster version whose rules the shard applies: the
 // highest of any entry or message so far. It is constant during an entry.
-func (s *State) GetVersion() format.Version { return s.version }
+func (s *State) GetVersion() format.Version { return s.context.Version }
 
 // checkEntry returns the version and time at which the shard must apply entry, or an
 // error if this binary cannot apply all of it. It changes nothing.
@@ -29,7 +28,7 @@ func (s *State) checkEntry(entry []byte) (format.Version, hlc.EntryTime, error) 
 	if err := entryVersion.Check(); err != nil {
 		return 0, entryTime, err
 	}
-	version := max(s.version, entryVersion)
+	version := max(s.context.Version, entryVersion)
 	decoder := wire.NewDecoder(entry)
 	decoder.ReadFixed(entryHeaderSizeBytes)
 	var part entryPart
@@ -46,7 +45,7 @@ func (s *State) checkEntry(entry []byte) (format.Version, hlc.EntryTime, error) 
 			continue
 		}
 		for encoded := range part.batch.Messages() {
-			messageVersion, err := checkMessage(encoded)
+			messageVersion, err := message.CheckVersion(encoded)
 			if err != nil {
 				return 0, entryTime, fmt.Errorf("message from shard %s: %w", part.batch.Source, err)
 			}
@@ -56,24 +55,12 @@ func (s *State) checkEntry(entry []byte) (format.Version, hlc.EntryTime, error) 
 	return version, entryTime, decoder.Err()
 }
 
-// checkMessage returns the version of encoded, or an error if this binary does not know it or its kind.
-func checkMessage(encoded []byte) (format.Version, error) {
-	var header envelope
-	decoder := header.decode(encoded)
-	if err := header.version.Check(); err != nil {
-		return 0, err
-	}
-	if kind := messageKind(decoder.ReadUint8()); !kind.isKnown() {
-		return 0, fmt.Errorf("kind=%d is unknown to this binary", kind)
-	}
-	return header.version, nil
-}
-
 // checkRecordTypes fails if reader has a state record that loading would skip.
-func checkRecordTypes(reader kv.Reader) error {
+func (s *State) checkRecordTypes(reader kv.Reader) error {
+	knownTypes := unregisteredRecordTypes + string(s.context.Records.ListRecordTypes())
 	for first := 0; first <= 0xff; first++ {
 		last := first
-		for last <= 0xff && strings.IndexByte(stateRecordTypes, byte(last)) < 0 {
+		for last <= 0xff && strings.IndexByte(knownTypes, byte(last)) < 0 {
 			last++
 		}
 		if last == first {
@@ -89,45 +76,4 @@ func checkRecordTypes(reader kv.Reader) error {
 		first = last
 	}
 	return nil
-}
-
-// envelope precedes the fields of a message. A message of format.Version1 has only its version.
-type envelope struct {
-	// version and epoch are those of the source shard when it created the message.
-	version format.Version
-	epoch   uint64
-	// key and fingerprint are those of the command that created a transfer or
-	// a request. With them a restored shard can record a key that it has lost.
-	key         command.KeyID
-	fingerprint uint64
-}
-
-func newCommandEnvelope(request *command.Command) envelope {
-	return envelope{key: request.Key, fingerprint: request.Fingerprint}
-}
-
-func (e *envelope) append(buffer []byte) []byte {
-	if e.version < format.Version2 {
-		return buffer
-	}
-	buffer = outbox.AppendMessageVersion(buffer, e.version)
-	if e.key == (command.KeyID{}) {
-		return binary.AppendUvarint(buffer, e.epoch<<1)
-	}
-	buffer = command.AppendKeyID(binary.AppendUvarint(buffer, e.epoch<<1|1), e.key)
-	return binary.LittleEndian.AppendUint64(buffer, e.fingerprint)
-}
-
-// decode overwrites the envelope, and returns a decoder of the rest of encoded.
-func (e *envelope) decode(encoded []byte) wire.Decoder {
-	version, rest := outbox.SplitMessageVersion(encoded)
-	*e = envelope{version: version}
-	decoder := wire.NewDecoder(rest)
-	if version >= format.Version2 {
-		epochField := decoder.ReadUvarint()
-		if e.epoch = epochField >> 1; epochField&1 != 0 {
-			e.key, e.fingerprint = command.ReadKeyID(&decoder), decoder.ReadUint64()
-		}
-	}
-	return decoder
 }

@@ -3,6 +3,7 @@ package economy
 import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/message"
 )
 
 // windowLength is the number of steps whose records are prefetched together.
@@ -12,28 +13,23 @@ const windowLength = 32
 type window struct {
 	steps  [windowLength]step
 	length int
-	// owner and partner are those of the executing step. Players are never
-	// removed, so they stay valid.
-	owner, partner *playerRow
 }
 
 // step is one command or message.
 type step struct {
 	stepRecords
 	isCommand bool
-	// source is a message's shard.
-	source   topology.ShardID
-	evidence []byte
-	command  command.Command
-	message  message
+	evidence  []byte
+	command   command.Command
+	incoming  message.Incoming
 }
 
 // pushCommand adds a command, whose result will be appended to the output.
 func (s *State) pushCommand(encoded, evidence []byte) {
 	next := s.addStep()
 	next.isCommand, next.evidence = true, evidence
-	if request := &next.command; request.Decode(encoded) != nil || request.GetMinVersion() > s.version ||
-		!request.IsValid(s.layout) || s.layout.GetPlayerShard(request.Player) != s.shard {
+	if request := &next.command; request.Decode(encoded) != nil || request.GetMinVersion() > s.context.Version ||
+		!request.IsValid(s.context.Layout) || s.context.Shards.GetPlayerShard(request.Player) != s.context.Shard {
 		request.Operation = 0
 		return
 	}
@@ -43,9 +39,9 @@ func (s *State) pushCommand(encoded, evidence []byte) {
 // pushMessage adds a message from another shard.
 func (s *State) pushMessage(source topology.ShardID, encoded []byte) {
 	next := s.addStep()
-	next.isCommand, next.source = false, source
-	s.requireValidMessage(source, &next.message, next.message.decode(encoded))
-	predictMessageRecords(&next.message, &next.stepRecords)
+	next.isCommand = false
+	s.requireValidMessage(&next.incoming, next.incoming.Decode(source, encoded))
+	predictMessageRecords(&next.incoming, &next.stepRecords)
 }
 
 func (s *State) addStep() *step {
@@ -64,13 +60,13 @@ func (s *State) executeWindow() {
 	s.prefetchRecords(steps)
 	for index := range steps {
 		current := &steps[index]
-		s.window.owner, s.window.partner = current.owner.row, current.partner.row
+		s.holdings.ExpectPlayers(current.owner.row, current.partner.row)
 		if current.isCommand {
 			s.output.Results = append(s.output.Results, command.Result{})
 			s.applyCommand(&current.command, current.evidence, &s.output.Results[len(s.output.Results)-1])
 			continue
 		}
-		s.applyMessage(current.source, &current.message)
+		s.applyMessage(&current.incoming)
 		s.deliverLocalMessages()
 	}
 	s.window.length = 0

@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 const testCatalog = `
@@ -42,6 +43,7 @@ var (
 // replica is a State with its store.
 type replica struct {
 	state           *economy.State
+	reader          *queries.Reader
 	store           *kv.Memory
 	output          economy.Output
 	isCheckpointing bool
@@ -138,7 +140,7 @@ func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 func (w *world) restartReplica(shard *testShard, target *replica) {
 	state, err := economy.Load(shard.id, target.store)
 	requireNoError(w.t, err)
-	target.state, target.isCheckpointing = state, false
+	target.state, target.reader, target.isCheckpointing = state, queries.NewReader(state), false
 	for index := target.checkpointIndex; index < len(shard.log); index++ {
 		state.Apply(uint64(index+1), shard.log[index], &target.output)
 	}

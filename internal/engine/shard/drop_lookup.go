@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // dropLookup is the Receiver of a read that asks a drop's creator whether the
@@ -12,7 +12,7 @@ type dropLookup struct {
 	original *Call
 }
 
-func (e *Engine) startDropLookup(original *Call, lookup *economy.DropLookup) {
+func (e *Engine) startDropLookup(original *Call, lookup *queries.DropLookup) {
 	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original}, attempt: attempt{origin: e.self}})
 }
 

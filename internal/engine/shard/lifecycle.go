@@ -65,7 +65,7 @@ func (e *Engine) drainCalls(replica *replica) {
 	}
 	replica.completedCalls = truncate(replica.completedCalls)
 	for _, call := range replica.repeatedCalls {
-		if lookup := replica.PrepareDropLookup(call.Result.GetLookupTarget()); lookup != nil {
+		if lookup := replica.reader.PrepareDropLookup(call.Result.GetLookupTarget()); lookup != nil {
 			e.startDropLookup(call, lookup)
 		} else {
 			e.repeatCall(call)

@@ -10,9 +10,9 @@ import (
 	"github.com/sulvane/sunreach/internal/base/deque"
 	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/base/routing"
-	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/admission"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 const (
@@ -37,7 +37,7 @@ type ticketedRead struct {
 type servedRead struct {
 	call     *Call
 	response *sunreachv1.ReadResponse
-	readDisk economy.DiskQuery
+	readDisk queries.DiskQuery
 }
 
 // readQueue holds reads until a quorum has confirmed, after they arrived, that
@@ -162,7 +162,7 @@ func (e *Engine) serveReads() {
 // executeReads changes nothing of the Engine, so shards may run it concurrently.
 func (l *leader) executeReads() {
 	reads := &l.reads
-	l.replica.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
+	l.replica.reader.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
 	for _, call := range reads.arrived {
 		reads.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, l.engine.now)
 	}
@@ -171,16 +171,16 @@ func (l *leader) executeReads() {
 }
 
 func (l *leader) executeRead(call *Call) (cost int) {
-	skippedBefore := l.replica.GetSkippedRowCount()
-	response, readDisk := l.replica.Query(call.Query)
+	skippedBefore := l.replica.reader.GetSkippedRowCount()
+	response, readDisk := l.replica.reader.Query(call.Query)
 	l.reads.served = append(l.reads.served, servedRead{call, response, readDisk})
-	return 1 + response.SizeVT()/readCostUnitSizeBytes + (l.replica.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
+	return 1 + response.SizeVT()/readCostUnitSizeBytes + (l.replica.reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
 }
 
 func (l *leader) finishReads() {
 	reads := &l.reads
 	for _, read := range reads.served {
-		switch lookup := l.replica.PrepareDropLookup(read.call.Query.GetGetListing().GetListingId()); {
+		switch lookup := l.replica.reader.PrepareDropLookup(read.call.Query.GetGetListing().GetListingId()); {
 		case lookup != nil && !read.call.isTargetAbsent:
 			l.engine.startDropLookup(read.call, lookup)
 		case read.readDisk == nil:

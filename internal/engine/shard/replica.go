@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 const maxDuration = time.Duration(math.MaxInt64)
@@ -28,6 +29,7 @@ type waiter struct {
 // effects in completedCalls and repeatedCalls.
 type replica struct {
 	*economy.State
+	reader           *queries.Reader
 	shard            topology.ShardID
 	observers        []Observer
 	installCallbacks []func()
@@ -56,7 +58,7 @@ func loadReplica(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, 
 	if err != nil {
 		return nil, err
 	}
-	loaded := &replica{State: state, shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}
+	loaded := &replica{State: state, reader: queries.NewReader(state), shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}
 	loaded.appliedCatalog.Store(state.GetCatalog())
 	for _, observer := range observers {
 		loaded.installCallbacks = append(loaded.installCallbacks, observer.OnLoad(shard, appliedIndex, state))

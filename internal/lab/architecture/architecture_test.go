@@ -18,13 +18,35 @@ const modulePrefix = "github.com/sulvane/sunreach/"
 
 var (
 	// The simulator replays a seed only if these have no clock, goroutine or I/O of their own.
-	deterministicDirectories = []string{"internal/engine/admission", "internal/economy", "internal/engine/relay", "internal/engine/replication", "internal/engine/shard"}
+	deterministicDirectories = []string{"internal/engine/admission", "internal/economy", "internal/engine/relay", "internal/engine/replication", "internal/engine/shard", "internal/translation/queries"}
 	nondeterministicImports  = []string{"context", "crypto/rand", "crypto/tls", "golang.org/x/sync", "golang.org/x/sys", "google.golang.org/grpc", "net", "os", "syscall"}
 	nondeterministicSymbols  = []string{
 		"sync.Cond", "sync.WaitGroup", "time.After", "time.AfterFunc", "time.NewTicker", "time.NewTimer", "time.Now", "time.Since",
 		"time.Sleep", "time.Tick", "time.Until", "transport.New",
 	}
 )
+
+// layers is in ascending order. A package imports only from its own layer and those before it.
+var layers = []string{
+	"internal/base", "internal/economy", "internal/index", "internal/translation", "internal/platform", "internal/engine",
+	"internal/service", "internal/clients", "internal/process", "internal/operator", "internal/lab",
+}
+
+// The state machine's formats are its own, so it does not see the API's schema.
+var schemaImports = []string{modulePrefix + "api", modulePrefix + "client", "google.golang.org/protobuf"}
+
+// findLayer returns the index of name in layers, or -1.
+func findLayer(name string) int {
+	return slices.IndexFunc(layers, func(layer string) bool { return isWithin(name, layer) })
+}
+
+func isImportForbidden(name, imported string) bool {
+	layer, importedLayer := findLayer(name), findLayer(strings.TrimPrefix(imported, modulePrefix))
+	return layer >= 0 && importedLayer > layer ||
+		isWithin(imported, modulePrefix+"internal/lab") && !isWithin(name, "cmd", "experiments", "internal/lab") ||
+		isWithin(name, deterministicDirectories...) && isWithin(imported, nondeterministicImports...) ||
+		isWithin(name, "internal/economy") && isWithin(imported, schemaImports...)
+}
 
 func isWithin(name string, directories ...string) bool {
 	return slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(name+"/", directory+"/") })
@@ -37,13 +59,16 @@ func findViolations(t *testing.T, name string, source []byte) (violations []stri
 	if err != nil {
 		t.Fatal(err)
 	}
-	isDeterministic, mayUseLab := isWithin(name, deterministicDirectories...), isWithin(name, "cmd", "experiments", "internal/lab")
+	if isWithin(name, "internal") && findLayer(name) < 0 {
+		violations = append(violations, name+" is in no layer")
+	}
+	isDeterministic := isWithin(name, deterministicDirectories...)
 	ast.Inspect(file, func(node ast.Node) bool {
 		var violation string
 		switch node := node.(type) {
 		case *ast.ImportSpec:
 			imported, _ := strconv.Unquote(node.Path.Value) // The parser has checked the literal.
-			if !mayUseLab && isWithin(imported, modulePrefix+"internal/lab") || isDeterministic && isWithin(imported, nondeterministicImports...) {
+			if isImportForbidden(name, imported) {
 				violation = "imports " + imported
 			}
 		case *ast.GoStmt, *ast.ChanType:
@@ -101,6 +126,18 @@ func run() { go time.Now() }`)
 	for name, expectedCount := range map[string]int{"internal/economy/flat/sample.go": 4, "client/sample.go": 1, "cmd/sunreach/sample.go": 0} {
 		if violations := findViolations(t, name, source); len(violations) != expectedCount {
 			t.Errorf("violations = %q, expected %d", violations, expectedCount)
+		}
+	}
+}
+
+func TestLayerViolationsAreDetected(t *testing.T) {
+	source := []byte(`package sample
+import ("google.golang.org/protobuf/proto"; "` + modulePrefix + `api/token"; "` + modulePrefix + `internal/translation/protocol")`)
+	for name, expectedCount := range map[string]int{
+		"internal/economy/market/sample.go": 3, "internal/index/search/sample.go": 1, "internal/engine/shard/sample.go": 0, "internal/other/sample.go": 1,
+	} {
+		if violations := findViolations(t, name, source); len(violations) != expectedCount {
+			t.Errorf("%s: violations = %q, expected %d", name, violations, expectedCount)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/operator/audit"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // NewDumpAuditor returns an Auditor that records the shards that it reads.
@@ -91,10 +92,11 @@ func recordPlayers(writer *history.Writer, state *economy.State, phase history.P
 }
 
 func recordObjects(writer *history.Writer, state *economy.State, archive kv.Reader, phase history.Phase) error {
-	for _, drop := range state.ListDrops() {
+	reader := queries.NewReader(state)
+	for _, drop := range reader.ListDrops() {
 		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: drop}})
 	}
-	return state.VisitListingsAndTrades(archive, func(listing *sunreachv1.Listing) {
+	return reader.VisitListingsAndTrades(archive, func(listing *sunreachv1.Listing) {
 		// The last event is the creation, which has the terms of the deposit.
 		listing.History = listing.History[len(listing.History)-1:]
 		writer.RecordObject(phase, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Listing{Listing: listing}})

@@ -7,6 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 const (
@@ -81,7 +82,7 @@ func TestRequestAheadOfDropBroadcastIsRefusedAndThenSucceeds(t *testing.T) {
 		s.runUntil(s.now+recoveryTimeout, func() bool {
 			state := creator.process.engine.GetState(s.shard)
 			id, _ := state.FindLatestDrop(s.getWallTime())
-			response, _ := state.Query(newDropQuery(id))
+			response, _ := queries.NewReader(state).Query(newDropQuery(id))
 			drop = response.GetDrop()
 			return drop != nil
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/index/search"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // The index's document of a listing is its encoded sunreachv1.Listing. A listing
@@ -33,7 +34,7 @@ func (e *listingEncoder) appendListing(payload []byte, listing *economy.ListingI
 	if listing.State != economy.ListingOpen {
 		return search.AppendRemoval(payload, listing.ID)
 	}
-	message := economy.Formatter{Layout: e.state.GetLayout(), Catalog: e.state.GetCatalog()}.BuildListing(listing)
+	message := queries.Formatter{Layout: e.state.GetLayout(), Catalog: e.state.GetCatalog()}.BuildListing(listing)
 	size := message.SizeVT()
 	e.document = slices.Grow(e.document[:0], size)[:size]
 	_, _ = message.MarshalToSizedBufferVT(e.document) // It has no failure case.

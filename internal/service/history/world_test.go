@@ -18,6 +18,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
+	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
 // testWorld is a Backend of unreplicated shards whose messages move on request.
@@ -74,7 +75,7 @@ func (w *testWorld) Submit(calls []*shard.Call) {
 		w.readCount++
 		if w.unreachable.Contains(call.Shard.Region()) {
 			call.Result = command.Result{Code: command.CodeRegionUnreachable, Region: call.Shard.Region()}
-		} else if response, readStore := w.states[call.Shard].Query(call.Query); readStore == nil {
+		} else if response, readStore := queries.NewReader(w.states[call.Shard]).Query(call.Query); readStore == nil {
 			call.Response = response
 		} else if response, err := readStore(w.stores[call.Shard]); err == nil {
 			call.Response = response

@@ -1,0 +1,98 @@
+// Package apply has what every rule of the economy may depend on: the shard,
+// its time, version and catalog, and the entry that is being applied.
+package apply
+
+import (
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/idempotency"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// The kinds of timer. Of two timers with one deadline and ID, the lower kind fires first.
+const (
+	TimerListing = iota
+	TimerTrade
+	TimerDrop
+)
+
+// Context is shared by the modules of one replica. Only economy.State, and
+// the catalog's register, assign its fields.
+type Context struct {
+	Shard  topology.ShardID
+	Layout topology.Layout
+	Shards topology.ShardMap
+	// Version selects the rules. Encoders and decoders do not consult it: they
+	// omit a field that is zero, and only the rules of its version set it.
+	Version format.Version
+	// Epoch increases with each restore of the shard.
+	Epoch   uint64
+	Clock   hlc.LogClock
+	Catalog *catalog.Catalog
+	// Currencies caches the catalog's currency IDs.
+	Currencies []catalog.AssetID
+
+	IDs     objectid.Allocator
+	Timers  flat.TimerHeap
+	Records records.Store
+	Keys    *idempotency.Table
+
+	// The remaining fields do not outlive an entry.
+
+	Unreachable topology.RegionSet
+	// Caller and Evidence are the current command's, and nil while a message is applied.
+	Caller, Evidence []byte
+	// IsTargetAbsent says that the current command's target is known not to exist.
+	IsTargetAbsent bool
+	PrefetchQueue  prefetch.Queue
+}
+
+// NewContext returns the context of a shard that has not been loaded yet.
+func NewContext(shard topology.ShardID) Context {
+	return Context{Shard: shard, Version: format.Oldest, IDs: objectid.NewAllocator(shard), Records: records.NewStore()}
+}
+
+// GetPlayerID returns the ID of the shard's player with the given account number.
+func (c *Context) GetPlayerID(account uint64) topology.PlayerID {
+	return topology.PlayerID{Region: c.Shard.Region(), Account: account}
+}
+
+// IsReachable reports whether the current entry considers region reachable.
+func (c *Context) IsReachable(region topology.RegionID) bool {
+	return region == c.Shard.Region() || !c.Unreachable.Contains(region)
+}
+
+// CheckReachable refuses a command that region must decide, if it is unreachable.
+func (c *Context) CheckReachable(region topology.RegionID) command.Result {
+	if !c.IsReachable(region) {
+		return command.Result{Code: command.CodeRegionUnreachable, Region: region}
+	}
+	return command.Passed
+}
+
+// CheckAssetKind passes if the catalog has id as an asset of kind.
+func (c *Context) CheckAssetKind(id catalog.AssetID, kind catalog.Kind) command.Result {
+	if asset := c.Catalog.GetAsset(id); asset == nil || asset.Kind != kind {
+		return command.Result{Code: command.CodeUnknownAsset, Asset: id}
+	}
+	return command.Passed
+}
+
+// CheckDuration passes if a listing or trade may stay open for milliseconds.
+func (c *Context) CheckDuration(milliseconds uint64) command.Result {
+	if limit := c.Catalog.GetRules().MaxListingDuration.Milliseconds(); milliseconds > uint64(limit) {
+		return command.Result{Code: command.CodeInvalidDuration, Value: limit}
+	}
+	return command.Passed
+}
+
+// AddMilliseconds returns the time that is milliseconds after timestamp.
+func AddMilliseconds(timestamp hlc.Timestamp, milliseconds uint64) hlc.Timestamp {
+	return timestamp + hlc.Timestamp(milliseconds*1000)
+}

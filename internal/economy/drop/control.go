@@ -1,0 +1,103 @@
+package drop
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/holds"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+)
+
+func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player) command.Result {
+	terms := request.Drop
+	if result := s.CheckAssetKind(terms.Item, catalog.KindUnique); result.Code != 0 {
+		return result
+	}
+	if result := s.CheckAssetKind(request.Currency, catalog.KindCurrency); result.Code != 0 {
+		return result
+	}
+	if weights := terms.RegionWeights[:len(s.Layout)]; slices.Max(weights) == 0 {
+		copy(weights, slices.Repeat([]uint32{1}, len(weights)))
+	}
+	terms.OpensAt = max(terms.OpensAt, s.Clock.Now)
+	definition := Definition{
+		ID: s.IDs.AllocateIDs(objectid.Drop, 1), Version: 1, Terms: terms, Currency: request.Currency, Price: request.Price,
+		FirstSerial:          s.IDs.AllocateIDs(objectid.Serial, uint64(terms.StockCount+terms.AuctionCount)),
+		firstAuctionSequence: s.IDs.AllocateDropAuctions(uint64(terms.AuctionCount)),
+		Auction:              request.Auction, AuctionDurationMilliseconds: request.DurationMilliseconds,
+	}
+	if s.Version >= format.Version2 {
+		definition.layout = s.Layout
+	}
+	return s.Holds.Broadcast(request, operator, definition.ID, "", definition.appendSetting(nil))
+}
+
+// settleCreate adds the drop's ID to each acknowledgement, of which the last is the result.
+func (s *Set) settleCreate(hold *holds.Hold, settlement *message.Settlement) {
+	result := command.NewObjectResult(hold.Value.Target)
+	result.Timestamp, result.Region = settlement.Result.Timestamp, settlement.Result.Region
+	settlement.Result = result
+	s.Holds.SettleBroadcast(hold, settlement)
+}
+
+// controlArguments are those of the request of control_drop.
+type controlArguments struct {
+	action  command.DropAction
+	opensAt hlc.Timestamp
+}
+
+func (a controlArguments) encode() message.Arguments {
+	return message.Arguments{Unsigned: uint64(a.action), Signed: int64(a.opensAt)}
+}
+
+func decodeControlArguments(encoded message.Arguments) controlArguments {
+	return controlArguments{command.DropAction(encoded.Unsigned), hlc.Timestamp(encoded.Signed)}
+}
+
+func (s *Set) reserveControl(request *command.Command, operator *holdings.Player) command.Result {
+	decider, exists := s.Shards.FindObjectShard(request.Target)
+	if !exists {
+		return command.NewResult(command.CodeDropNotFound)
+	}
+	arguments := controlArguments{request.DropAction, request.Drop.OpensAt}
+	return s.Holds.SendOperatorRequest(request, operator, decider, "action="+request.DropAction.String(), arguments.encode())
+}
+
+// decideControl changes the definition and returns it to the operator's shard,
+// which broadcasts it.
+func (s *Set) decideControl(request *message.Request) command.Result {
+	target := s.byID[request.Target]
+	if target == nil {
+		return command.NewResult(command.CodeDropNotFound)
+	}
+	definition, arguments := target.Definition, decodeControlArguments(request.Arguments)
+	switch {
+	case definition.Phase == PhaseCancelled, definition.Phase == PhaseClosed && arguments.action != command.DropActionCancel:
+		return command.NewResult(command.CodeDropClosed)
+	case arguments.action == command.DropActionReschedule && s.Clock.Now >= definition.Terms.OpensAt:
+		return command.NewResult(command.CodeDropAlreadyOpen)
+	}
+	switch arguments.action {
+	case command.DropActionPause:
+		definition.Phase = PhasePaused
+	case command.DropActionResume:
+		definition.Phase = PhaseActive
+	case command.DropActionReschedule:
+		definition.Terms.OpensAt = max(arguments.opensAt, s.Clock.Now)
+	case command.DropActionClose:
+		definition.Phase = PhaseClosed
+	case command.DropActionCancel:
+		definition.Phase = PhaseCancelled
+	}
+	definition.Version++
+	s.learnDrop(&definition)
+	s.Messages.SendSettlement(&message.Settlement{
+		Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, Setting: definition.appendSetting(nil),
+	})
+	return command.Passed
+}

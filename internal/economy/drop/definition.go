@@ -1,0 +1,135 @@
+package drop
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// Phase is what operators have done to a drop. The values are part of the stored format.
+type Phase uint8
+
+// The phases.
+const (
+	PhaseActive Phase = iota
+	PhasePaused
+	PhaseClosed
+	PhaseCancelled
+)
+
+// layoutFlag is set in the encoded phase of a definition that ends with its layout.
+const layoutFlag = 0x40
+
+// Definition is what every shard knows about a drop. Only the shard that
+// created the drop changes it; the others keep the highest version.
+type Definition struct {
+	ID, Version uint64
+	Phase       Phase
+	Terms       command.DropTerms
+	Currency    catalog.AssetID
+	Price       int64
+	// Fixed-price copies have the first serials, and auctioned ones follow.
+	FirstSerial                 uint64
+	firstAuctionSequence        uint64
+	Auction                     command.AuctionTerms
+	AuctionDurationMilliseconds uint64
+	// layout has the shard counts that locate the buckets and auctions, without
+	// names. It is nil in a drop of format.Version1, which uses the world's.
+	layout topology.Layout
+}
+
+// getLayout returns the layout in which the drop was created.
+func (d *Definition) getLayout(worldLayout topology.Layout) topology.Layout {
+	if d.layout == nil {
+		return worldLayout
+	}
+	return d.layout
+}
+
+// getRotation offsets shard indexes, so that successive drops use different shards.
+func (d *Definition) getRotation() int {
+	return int(objectid.GetSequence(d.ID) % topology.MaxShardsPerRegion)
+}
+
+func (d *Definition) countBuckets(region topology.Region) int {
+	return min(int(d.Terms.BucketsPerRegion), region.ShardCount)
+}
+
+// getBucketShard returns the bucket that a shard's players buy from.
+func (d *Definition) getBucketShard(worldLayout topology.Layout, shard topology.ShardID) topology.ShardID {
+	region := d.getLayout(worldLayout)[shard.Region()]
+	return topology.NewShardID(shard.Region(), (shard.Index()%d.countBuckets(region)+d.getRotation())%region.ShardCount)
+}
+
+// GetAuctionListingID spreads the auctioned copies over regions, then over shards.
+func (d *Definition) GetAuctionListingID(worldLayout topology.Layout, copyIndex int) uint64 {
+	layout := d.getLayout(worldLayout)
+	region := copyIndex % len(layout)
+	shard := topology.NewShardID(topology.RegionID(region), (copyIndex/len(layout)+d.getRotation()+1)%layout[region].ShardCount)
+	return objectid.NewDropAuction(shard, objectid.GetCreator(d.ID), d.firstAuctionSequence+uint64(copyIndex))
+}
+
+func (d *Definition) getAuctionCloseTime() hlc.Timestamp {
+	return apply.AddMilliseconds(d.Terms.OpensAt, d.AuctionDurationMilliseconds)
+}
+
+func (d *Definition) appendSetting(buffer []byte) []byte {
+	return d.append(append(buffer, byte(message.SettingDrop)))
+}
+
+func (d *Definition) append(buffer []byte) []byte {
+	phaseField := d.Phase
+	if d.layout != nil {
+		phaseField |= layoutFlag
+	}
+	buffer = records.AppendIntegers(buffer, d.ID, d.Version, uint64(phaseField), uint64(d.Currency), uint64(d.Price),
+		d.FirstSerial, d.firstAuctionSequence, d.AuctionDurationMilliseconds)
+	if buffer = d.Auction.Append(d.Terms.Append(buffer)); d.layout == nil {
+		return buffer
+	}
+	buffer = records.AppendIntegers(buffer, uint64(len(d.layout)))
+	for _, region := range d.layout {
+		buffer = records.AppendIntegers(buffer, uint64(region.ShardCount))
+	}
+	return buffer
+}
+
+// readDefinition fails decoder unless insertDrop can use the result.
+func readDefinition(decoder *wire.Decoder, worldLayout topology.Layout) *Definition {
+	definition := &Definition{ID: decoder.ReadUvarint(), Version: decoder.ReadUvarint()}
+	records.ReadInteger(decoder, &definition.Phase)
+	records.ReadInteger(decoder, &definition.Currency)
+	records.ReadInteger(decoder, &definition.Price)
+	definition.FirstSerial, definition.firstAuctionSequence = decoder.ReadUvarint(), decoder.ReadUvarint()
+	definition.AuctionDurationMilliseconds = decoder.ReadUvarint()
+	definition.Terms.Decode(decoder)
+	definition.Auction.Decode(decoder)
+	if definition.Phase&layoutFlag != 0 {
+		definition.Phase, definition.layout = definition.Phase&^layoutFlag, readLayout(decoder, worldLayout)
+	}
+	if !definition.Terms.IsValid() || slices.Max(definition.Terms.RegionWeights[:len(definition.getLayout(worldLayout))]) == 0 {
+		decoder.Fail()
+	}
+	return definition
+}
+
+// readLayout fails decoder, and returns nil, unless the world has every shard of the layout.
+func readLayout(decoder *wire.Decoder, worldLayout topology.Layout) (layout topology.Layout) {
+	for index := range decoder.ReadCount() {
+		shardCount := decoder.ReadUvarint()
+		if index >= len(worldLayout) || shardCount == 0 || shardCount > uint64(worldLayout[index].ShardCount) {
+			decoder.Fail()
+			return nil
+		}
+		layout = append(layout, topology.Region{ShardCount: int(shardCount)})
+	}
+	return layout
+}

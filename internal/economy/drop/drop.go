@@ -1,0 +1,225 @@
+// Package drop has limited drops: copies of one unique item type, sold at a
+// fixed price from escrow buckets or auctioned through package market.
+//
+// Every shard has a copy of each drop's Definition. A purchase reserves funds on
+// the buyer's shard, is decided by that shard's bucket, and settles on the
+// buyer's shard, which mints the copy.
+package drop
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/escrow"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/market"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/module"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+const recordDrop = 'd'
+
+// Bucket locates one escrow bucket.
+type Bucket struct {
+	Shard          topology.ShardID
+	AllocatedCount uint32
+}
+
+// Drop is one shard's state of a drop. Drops are few, so they may have pointers.
+// Only this package changes it.
+type Drop struct {
+	Definition
+	// Buckets is ordered by region. ownBucket indexes it, or is escrow.NoBucket.
+	Buckets   []Bucket
+	ownBucket int
+	Stock     *escrow.Stock
+
+	// hint is the latest from the bucket that this shard buys from.
+	hint stockHint
+	// sentHint is what the own bucket last sent to the shards that buy from it.
+	sentHint    stockHint
+	rebalanceAt hlc.Timestamp
+	timer       flat.Handle
+	// isDirty is for the next checkpoint. isChanged is for PublishChanges,
+	// which sends reports only if hasUnsentReport.
+	isDirty, isChanged, hasUnsentReport bool
+}
+
+func (d *Drop) findBucket(shard topology.ShardID) int {
+	return slices.IndexFunc(d.Buckets, func(bucket Bucket) bool { return bucket.Shard == shard })
+}
+
+// Set is the module. It has every drop of the world that the shard has heard of.
+type Set struct {
+	module.Services
+	listings          *market.Listings
+	byID, byListingID map[uint64]*Drop
+	dirty, changed    []*Drop
+	settingBuffer     []byte
+}
+
+// NewSet returns a set without drops. It registers its records, and itself with listings and the holds.
+func NewSet(services module.Services, listings *market.Listings) *Set {
+	s := &Set{Services: services, listings: listings, byID: map[uint64]*Drop{}, byListingID: map[uint64]*Drop{}}
+	s.Records.Register(recordDrop, s)
+	listings.Drops, s.Holds.EncodeTargetSetting = s, s.encodeTargetSetting
+	return s
+}
+
+// ListHandlers implements module.Module.
+func (s *Set) ListHandlers() module.Handlers {
+	return module.Handlers{
+		Operations: map[command.Operation]module.Operation{
+			command.OperationCreateDrop:  {Reserve: s.reserveCreate, Settle: s.settleCreate},
+			command.OperationControlDrop: {Reserve: s.reserveControl, Decide: s.decideControl, Settle: s.Holds.SettleBroadcast},
+			command.OperationBuyDrop:     {Reserve: s.reserveBuy, Decide: s.decideBuy, Settle: s.settleBuy},
+		},
+		Notices: map[message.Kind]func(*message.Notice) error{
+			message.KindBucketReport: s.applyBucketReport, message.KindDropHint: s.applyHint,
+		},
+		Settings: map[message.SettingKind]func([]byte) error{message.SettingDrop: s.applyDefinition},
+		Timers:   map[uint8]func(uint64){apply.TimerDrop: s.fireTimer},
+	}
+}
+
+// Find returns the drop with id, or nil.
+func (s *Set) Find(id uint64) *Drop { return s.byID[id] }
+
+// ListCreated returns the drops that this shard created, by ID.
+func (s *Set) ListCreated() (created []*Drop) {
+	for id, known := range s.byID {
+		if s.Shards.GetObjectShard(id) == s.Shard {
+			created = append(created, known)
+		}
+	}
+	slices.SortFunc(created, func(a, b *Drop) int { return cmp.Compare(a.ID, b.ID) })
+	return created
+}
+
+// findByTarget returns the drop that is, or auctions, target, or nil.
+func (s *Set) findByTarget(target uint64) *Drop {
+	switch objectid.GetKind(target) {
+	case objectid.DropAuction:
+		return s.byListingID[target]
+	case objectid.Drop:
+		return s.byID[target]
+	}
+	return nil
+}
+
+func (s *Set) markDirty(target *Drop) {
+	if !target.isDirty {
+		target.isDirty, s.dirty = true, append(s.dirty, target)
+	}
+}
+
+// insertDrop derives the buckets and listing IDs, identically on every shard.
+func (s *Set) insertDrop(definition *Definition) *Drop {
+	created := &Drop{Definition: *definition}
+	var allocations []uint32
+	layout := definition.getLayout(s.Layout)
+	for regionIndex, regionCount := range escrow.Allocate(definition.Terms.StockCount, definition.Terms.RegionWeights[:len(layout)]) {
+		equalWeights := slices.Repeat([]uint32{1}, definition.countBuckets(layout[regionIndex]))
+		for index, count := range escrow.Allocate(regionCount, equalWeights) {
+			shard := definition.getBucketShard(s.Layout, topology.NewShardID(topology.RegionID(regionIndex), index))
+			created.Buckets, allocations = append(created.Buckets, Bucket{shard, count}), append(allocations, count)
+		}
+	}
+	created.ownBucket = created.findBucket(s.Shard)
+	created.Stock = escrow.NewStock(allocations, created.ownBucket, definition.FirstSerial)
+	created.hint = stockHint{stockRegions: created.getStockRegions()}
+	created.sentHint = created.hint
+	s.byID[definition.ID] = created
+	for copyIndex := range int(definition.Terms.AuctionCount) {
+		s.byListingID[definition.GetAuctionListingID(s.Layout, copyIndex)] = created
+	}
+	return created
+}
+
+func (s *Set) applyDefinition(setting []byte) error {
+	decoder := wire.NewDecoder(setting)
+	if definition := readDefinition(&decoder, s.Layout); decoder.Err() == nil {
+		s.learnDrop(definition)
+	}
+	return decoder.Err()
+}
+
+// learnDrop installs definition unless a later version is known.
+func (s *Set) learnDrop(definition *Definition) *Drop {
+	target := s.byID[definition.ID]
+	if target != nil && target.Version >= definition.Version {
+		return target
+	}
+	isNew := target == nil
+	if isNew {
+		target = s.insertDrop(definition)
+	}
+	// A late timer must not let the new definition pause or cancel an auction past its close.
+	for copyIndex := range int(target.Terms.AuctionCount) {
+		s.listings.ExpireIfDue(target.GetAuctionListingID(s.Layout, copyIndex))
+	}
+	isRescheduled := target.Terms.OpensAt != definition.Terms.OpensAt
+	target.Definition = *definition
+	for copyIndex := range int(definition.Terms.AuctionCount) {
+		id := definition.GetAuctionListingID(s.Layout, copyIndex)
+		if s.Shards.GetObjectShard(id) != s.Shard {
+			continue
+		}
+		if isNew {
+			s.listings.OpenDropAuction(&market.Listing{
+				ID: id, DropID: definition.ID, Asset: definition.Terms.Item, Quantity: 1, Currency: definition.Currency, Auction: definition.Auction,
+				Serial: definition.FirstSerial + uint64(definition.Terms.StockCount) + uint64(copyIndex),
+			}, definition.getAuctionCloseTime())
+		}
+		if definition.Phase == PhaseCancelled {
+			s.listings.CancelDropAuction(id)
+		} else if isRescheduled {
+			s.listings.RescheduleDropAuction(id, definition.getAuctionCloseTime())
+		}
+	}
+	s.markDirty(target)
+	s.serveWaitlist(target)
+	return target
+}
+
+func (d *Drop) appendState(buffer []byte) []byte {
+	buffer = d.sentHint.append(d.hint.append(d.Stock.Append(d.append(buffer))))
+	return records.AppendIntegers(buffer, uint64(d.rebalanceAt))
+}
+
+// LoadRecord implements records.Set.
+func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
+	definition := readDefinition(decoder, s.Layout)
+	if decoder.Err() != nil {
+		return
+	}
+	loaded := s.insertDrop(definition)
+	loaded.Stock.Decode(decoder)
+	loaded.visitWaitlist(s.Holdings.LoadEscrow)
+	loaded.hint, loaded.sentHint = readStockHint(decoder), readStockHint(decoder)
+	s.setTimer(loaded, hlc.Timestamp(decoder.ReadUvarint()))
+}
+
+// BeginCheckpoint implements records.Set.
+func (s *Set) BeginCheckpoint(batch *kv.Batch) {
+	for _, dirty := range s.dirty {
+		dirty.isDirty = false
+		batch.Set(s.Records.FormatKey(recordDrop, dirty.ID), dirty.appendState(nil))
+	}
+	s.dirty = s.dirty[:0]
+}
+
+// VisitRecords implements records.Set.
+func (s *Set) VisitRecords(visit func(key, value []byte)) {
+	for id, known := range s.byID {
+		visit(s.Records.FormatKey(recordDrop, id), known.appendState(nil))
+	}
+}

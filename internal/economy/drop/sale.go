@@ -1,0 +1,185 @@
+package drop
+
+import (
+	"math/bits"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/escrow"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/holds"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/message"
+)
+
+// reasonDrop is the ledger reason of a copy's mint and of its price's sink.
+var reasonDrop = []byte("drop")
+
+func (s *Set) checkDropOpen(target *Drop) command.Result {
+	switch {
+	case target.Phase >= PhaseClosed:
+		return command.NewResult(command.CodeDropClosed)
+	case target.Phase == PhasePaused:
+		return command.NewResult(command.CodeDropPaused)
+	case s.Clock.Now < target.Terms.OpensAt:
+		return command.Result{Code: command.CodeDropNotOpen, Value: int64(target.Terms.OpensAt)}
+	}
+	return command.Passed
+}
+
+// ChangeClaimCount maintains what the per-player limit counts. Under a drop's ID
+// is the number of copies that the player has, awaits or bids on. Under an
+// auctioned copy's listing ID is the number of the player's bids on it, so that
+// raising a bid counts once.
+func (s *Set) ChangeClaimCount(owner *holdings.Player, target uint64, change int32) {
+	parent := s.findByTarget(target)
+	if previous, current := s.Holdings.ChangeCount(owner, target, change); target != parent.ID && (previous == 0 || current == 0) {
+		s.Holdings.ChangeCount(owner, parent.ID, change)
+	}
+}
+
+func (s *Set) checkPlayerLimit(target *Drop, owner *holdings.Player) command.Result {
+	if s.Holdings.GetCount(owner, target.ID) >= target.Terms.PlayerLimit {
+		return command.Result{Code: command.CodePlayerLimit, Value: int64(target.Terms.PlayerLimit)}
+	}
+	return command.Passed
+}
+
+// HasAuction implements market.Drops.
+func (s *Set) HasAuction(listingID uint64) bool { return s.byListingID[listingID] != nil }
+
+// CheckOpen implements market.Drops.
+func (s *Set) CheckOpen(listingID uint64) command.Result {
+	return s.checkDropOpen(s.byListingID[listingID])
+}
+
+// IsPaused implements market.Drops.
+func (s *Set) IsPaused(listingID uint64) bool { return s.byListingID[listingID].Phase == PhasePaused }
+
+// CheckBid implements market.Drops.
+func (s *Set) CheckBid(listingID uint64, bidder *holdings.Player) command.Result {
+	target := s.byListingID[listingID]
+	if target == nil {
+		return s.RejectUnknown(listingID, command.CodeListingNotFound)
+	}
+	if result := s.checkDropOpen(target); result.Code != 0 || s.Holdings.GetCount(bidder, listingID) > 0 {
+		return result
+	}
+	return s.checkPlayerLimit(target, bidder)
+}
+
+// reserveBuy ends nearly all requests of a drop, without a hold or a message.
+func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) command.Result {
+	target := s.byID[request.Target]
+	if target == nil {
+		return s.RejectUnknown(request.Target, command.CodeDropNotFound)
+	}
+	if result := s.checkDropOpen(target); result.Code != 0 {
+		return result
+	}
+	if result := s.Holdings.CheckPayment(request, buyer, target.Currency, target.Price); result.Code != 0 {
+		return result
+	}
+	if result := s.checkPlayerLimit(target, buyer); result.Code != 0 {
+		return result
+	}
+	if target.hint.isSoldOut || target.Terms.StockCount == 0 {
+		return command.Result{Code: command.CodeSoldOut, IsFromFact: true}
+	}
+	if regions := target.hint.stockRegions; regions != 0 && regions&^s.Unreachable == 0 && !regions.Contains(s.Shard.Region()) {
+		return command.Result{Code: command.CodeRegionUnreachable, Region: topology.RegionID(bits.TrailingZeros16(uint16(regions)))}
+	}
+	decider := target.getBucketShard(s.Layout, s.Shard)
+	if result := s.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
+		return result
+	}
+	result := s.Holds.SendRequest(request, buyer, decider, message.Arguments{})
+	s.ChangeClaimCount(buyer, request.Target, 1)
+	return result
+}
+
+func (s *Set) decideBuy(request *message.Request) command.Result {
+	target := s.byID[request.Target]
+	if result := s.checkDropOpen(target); result.Code != 0 {
+		return result
+	}
+	// A copy that passes through on its way to other waiters does not reopen the bucket.
+	if target.sentHint.isSoldOut || target.Stock.IsSoldOut() {
+		return command.NewResult(command.CodeSoldOut)
+	}
+	s.Holdings.MoveAll(holdings.InMessage(request.Player), target.getWaitlistPosition(request.Player), request.Amounts, nil)
+	target.Stock.Admit(escrow.Waiter{Player: request.Player, HoldID: request.HoldID})
+	target.hasUnsentReport = true
+	s.serveWaitlist(target)
+	return command.Passed
+}
+
+// serveWaitlist follows every change that can affect the own bucket.
+func (s *Set) serveWaitlist(target *Drop) {
+	if target.ownBucket == escrow.NoBucket {
+		return
+	}
+	s.markBucketChanged(target)
+	for target.Phase != PhaseCancelled {
+		waiter, serial, isSold := target.Stock.PopSale()
+		if !isSold {
+			break
+		}
+		s.answerWaiter(target, waiter, command.NewGoodsResult(serial, target.Price))
+	}
+	rejection := command.NewResult(command.CodeSoldOut)
+	if target.Phase == PhaseCancelled {
+		rejection.Code = command.CodeDropClosed
+	}
+	for _, waiter := range target.Stock.PopLosers(target.Phase == PhaseCancelled) {
+		s.answerWaiter(target, waiter, rejection)
+	}
+}
+
+// answerWaiter returns the payment of a waiter who has left the waitlist, with result.
+func (s *Set) answerWaiter(target *Drop, waiter escrow.Waiter, result command.Result) {
+	target.hasUnsentReport = true
+	payment := [1]command.Amount{{Asset: target.Currency, Quantity: target.Price}}
+	s.Holdings.Move(target.getWaitlistPosition(waiter.Player), holdings.InMessage(waiter.Player), &payment[0], nil)
+	s.Messages.SendSettlement(&message.Settlement{Player: waiter.Player, HoldID: waiter.HoldID, Refund: payment[:], Result: result})
+}
+
+func (s *Set) settleBuy(hold *holds.Hold, settlement *message.Settlement) {
+	buyer := s.Holds.BeginSettlement(hold)
+	if settlement.Result.Code == command.CodeOK {
+		s.DeliverCopy(buyer, hold.Value.Target, settlement)
+	} else {
+		s.ChangeClaimCount(buyer, hold.Value.Target, -1)
+	}
+	s.Holds.ReleaseHold(hold, buyer, settlement)
+}
+
+// DeliverCopy sinks the price out of the settlement's refund and mints the copy,
+// on the buyer's shard, so that both are in the buyer's ledger.
+func (s *Set) DeliverCopy(buyer *holdings.Player, target uint64, settlement *message.Settlement) {
+	parent := s.findByTarget(target)
+	price := command.Amount{Asset: parent.Currency, Quantity: settlement.Result.GetPrice()}
+	settlement.Refund[0].Quantity -= price.Quantity
+	cause := holdings.Cause{Kind: ledger.KindSink, Reference: target, Reason: reasonDrop}
+	s.Holdings.Move(holdings.InMessage(settlement.Player), holdings.InSupply(buyer), &price, &cause)
+	cause.Kind = ledger.KindMint
+	minted := command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: settlement.Result.GetSerial()}
+	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &minted, &cause)
+}
+
+func (d *Drop) getWaitlistPosition(waiter topology.PlayerID) holdings.Position {
+	return holdings.InEscrow(holdings.LocationWaitlist, waiter, d.ID)
+}
+
+func (d *Drop) visitWaitlist(visit func(holdings.Holding)) {
+	for _, waiter := range d.Stock.ListWaiters() {
+		visit(holdings.NewHolding(d.getWaitlistPosition(waiter.Player), command.Amount{Asset: d.Currency, Quantity: d.Price}))
+	}
+}
+
+// VisitEscrow implements module.EscrowHolder. Copies are not value until they are minted for their buyers.
+func (s *Set) VisitEscrow(visit func(holdings.Holding)) {
+	for _, known := range s.byID {
+		known.visitWaitlist(visit)
+	}
+}

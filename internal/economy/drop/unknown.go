@@ -1,0 +1,48 @@
+package drop
+
+import (
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+)
+
+// A client can have the ID of a drop or of its auction before the drop's
+// broadcast has reached every shard. So only the shard that created the drop can
+// tell that such an ID does not exist (journal/unknown-drops.md).
+
+// FindUnknownCreator returns the shard that can tell whether id exists, if id
+// may be a drop or a drop's auction that has not reached this shard.
+func (s *Set) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown bool) {
+	creator = s.Shards.GetObjectShard(id)
+	if objectid.IsDropAuction(id) {
+		creator = objectid.GetDropAuctionCreator(id)
+	} else if objectid.GetKind(id) != objectid.Drop {
+		return 0, false
+	}
+	return creator, creator != s.Shard && s.Layout.HasShard(creator) && s.findByTarget(id) == nil
+}
+
+// RejectUnknown ends a command on a drop or a drop's auction that this shard
+// does not have. It returns notFound only if id is known not to exist.
+func (s *Set) RejectUnknown(id uint64, notFound command.Code) command.Result {
+	creator, isUnknown := s.FindUnknownCreator(id)
+	if !isUnknown || s.IsTargetAbsent {
+		return command.NewResult(notFound)
+	}
+	if result := s.CheckReachable(creator.Region()); result.Code != 0 {
+		return result
+	}
+	return command.NewTargetLookupResult(id)
+}
+
+// encodeTargetSetting returns the setting of the drop that is, or auctions,
+// target, or nil. A request carries it, because the request can overtake the
+// broadcast, which reaches decider in another channel.
+func (s *Set) encodeTargetSetting(target uint64, decider topology.ShardID) []byte {
+	parent := s.findByTarget(target)
+	if parent == nil || decider == s.Shard || decider == s.Shards.GetObjectShard(parent.ID) {
+		return nil
+	}
+	s.settingBuffer = parent.appendSetting(s.settingBuffer[:0])
+	return s.settingBuffer
+}

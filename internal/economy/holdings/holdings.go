@@ -1,0 +1,118 @@
+// Package holdings has a shard's players and all value that is on the shard.
+//
+// Value is at exactly one Position, and only Move changes that. So the ledger,
+// the totals and the location of each unique item are maintained in one function,
+// whichever module moves the value and whichever form of escrow it is in.
+package holdings
+
+import (
+	"math"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// The record types. Players load first, because other records index themselves under theirs.
+const (
+	RecordPlayer = 'p'
+	recordItem   = 'i'
+	recordTotals = 't'
+)
+
+// Holdings is the players and value of one replica.
+type Holdings struct {
+	context *apply.Context
+	// Ledger is set before the records load. Only this package appends to it.
+	Ledger *ledger.Ledger
+
+	players records.Table[PlayerRecord]
+	items   records.Table[item]
+	totals  records.Table[Totals]
+	// totalsRows caches the rows of totals, which are never removed.
+	totalsRows flat.SparseArray[*records.Row[Totals]]
+	// held counts the value in the shard's records, by asset. Load recomputes it from them.
+	held flat.SparseArray[Sum]
+
+	extensions flat.Slab[playerExtension]
+	stacks     flat.Pool[catalog.AssetID, packedQuantity]
+	quantities quantityStore
+	sums       flat.Pool[catalog.AssetID, Sum]
+	idSets     flat.Pool[uint64, struct{}]
+	counts     flat.Pool[uint64, uint32]
+	attributes records.Blobs
+
+	// deferredPlayers has the players that are loaded on first reference.
+	deferredPlayers kv.Reader
+
+	// ScoreChanges has those of the current entry, in order.
+	ScoreChanges []ScoreChange
+	// expectedOwner and expectedPartner are the current step's. Players are never
+	// removed, so they stay valid.
+	expectedOwner, expectedPartner *Player
+	ledgerEntry                    ledger.Entry
+	// attributeBuffer backs the attributes of items that the current entry has moved.
+	attributeBuffer []byte
+}
+
+// New returns empty holdings, and registers their records.
+func New(context *apply.Context) *Holdings {
+	h := &Holdings{context: context}
+	h.players.Register(&context.Records, RecordPlayer, records.Codec[PlayerRecord]{Append: h.appendPlayer, Load: h.loadPlayer, Prefetch: h.PrefetchPlayerRecord})
+	h.items.Register(&context.Records, recordItem, records.Codec[item]{Append: h.appendItem, Load: h.loadItem})
+	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})
+	return h
+}
+
+// BeginEntry invalidates the attributes that the previous entry moved, and
+// collects the score changes of the next in buffer.
+func (h *Holdings) BeginEntry(buffer []ScoreChange) {
+	h.attributeBuffer, h.ScoreChanges = h.attributeBuffer[:0], buffer
+}
+
+// ScoreKind is a quantity that leaderboards rank.
+type ScoreKind uint8
+
+// The kinds of score.
+const (
+	// ScoreBalance is a player's available quantity of a currency.
+	ScoreBalance ScoreKind = iota
+	// ScoreSales is a player's lifetime sale proceeds in a currency, before
+	// fees. It saturates at the greatest int64.
+	ScoreSales
+)
+
+// ScoreChange is a change to one score of one player of the shard.
+type ScoreChange struct {
+	Account         uint64
+	Asset           catalog.AssetID
+	Kind            ScoreKind
+	Previous, Value int64
+}
+
+// AddSales adds to the ScoreSales of seller, whose change has begun.
+func (h *Holdings) AddSales(seller *Player, currency catalog.AssetID, price int64) {
+	stored := h.stacks.Put(&h.editExtension(seller).sales, currency)
+	previous := h.quantities.unpack(stored)
+	total := previous + min(price, math.MaxInt64-previous)
+	h.quantities.pack(stored, total)
+	h.ScoreChanges = append(h.ScoreChanges, ScoreChange{seller.Key, currency, ScoreSales, previous, total})
+}
+
+// ScanScores visits the positive scores of at most maxPlayerCount players, with
+// the cursors of records.Table.Scan. Previous is zero.
+func (h *Holdings) ScanScores(cursor, maxPlayerCount int, visit func(ScoreChange)) (nextCursor int) {
+	return h.players.Scan(cursor, maxPlayerCount, func(owner *Player) {
+		for _, currency := range h.context.Currencies {
+			if balance := h.GetBalance(owner, currency); balance > 0 {
+				visit(ScoreChange{Account: owner.Key, Asset: currency, Kind: ScoreBalance, Value: balance})
+			}
+		}
+		for currency, total := range h.stacks.All(h.getExtension(owner).sales) {
+			visit(ScoreChange{Account: owner.Key, Asset: currency, Kind: ScoreSales, Value: h.quantities.unpack(total)})
+		}
+	})
+}

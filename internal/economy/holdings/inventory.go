@@ -1,0 +1,159 @@
+package holdings
+
+import (
+	"iter"
+	"math"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+)
+
+// unknownAsset stands for an asset that a message names before this shard has
+// received the catalog that defines it.
+var unknownAsset = catalog.Asset{Kind: catalog.KindStackable, BalanceLimit: math.MaxInt64}
+
+func (h *Holdings) getAsset(id catalog.AssetID) *catalog.Asset {
+	if asset := h.context.Catalog.GetAsset(id); asset != nil {
+		return asset
+	}
+	return &unknownAsset
+}
+
+// GetBalance returns the available quantity of a currency or stackable item. It is zero if owner is nil.
+func (h *Holdings) GetBalance(owner *Player, asset catalog.AssetID) int64 {
+	if owner == nil {
+		return 0
+	}
+	return h.quantities.unpack(h.stacks.Get(owner.Value.stacks, asset))
+}
+
+// takeAvailable returns the remaining balance.
+func (h *Holdings) takeAvailable(owner *Player, amount *command.Amount) (remaining int64) {
+	if h.takeItem(amount); amount.Serial != 0 {
+		h.idSets.Delete(&owner.Value.serials, amount.Serial)
+		return 0
+	}
+	balance := h.stacks.Get(owner.Value.stacks, amount.Asset)
+	if remaining = h.changeBalance(owner, amount.Asset, balance, -amount.Quantity); remaining == 0 {
+		h.stacks.Delete(&owner.Value.stacks, amount.Asset)
+	}
+	return remaining
+}
+
+func (h *Holdings) takeClaimable(owner *Player, amount *command.Amount) {
+	if h.takeItem(amount); amount.Serial != 0 {
+		h.RemoveFromIndex(owner, IndexClaimableSerials, amount.Serial)
+	} else {
+		h.changeClaimable(owner, amount.Asset, -amount.Quantity)
+	}
+}
+
+// putAvailable returns where amount went, and the new balance. An amount that
+// exceeds the balance limit or needs a slot in a full inventory becomes, as a
+// whole, a claimable delivery.
+func (h *Holdings) putAvailable(owner *Player, amount *command.Amount) (ledger.Holding, int64) {
+	if amount.Serial != 0 {
+		location, holding, index := LocationAvailable, ledger.HoldingAvailable, IndexSerials
+		if !h.HasFreeSlot(owner) {
+			location, holding, index = LocationClaimable, ledger.HoldingClaimable, IndexClaimableSerials
+		}
+		h.putItem(amount, location, h.context.GetPlayerID(owner.Key), 0)
+		h.AddToIndex(owner, index, amount.Serial)
+		return holding, 0
+	}
+	balance := h.stacks.Get(owner.Value.stacks, amount.Asset)
+	if amount.Quantity > h.getHeadroom(owner, h.getAsset(amount.Asset), balance) {
+		h.changeClaimable(owner, amount.Asset, amount.Quantity)
+		return ledger.HoldingClaimable, 0
+	}
+	if balance == nil {
+		balance = h.stacks.Put(&owner.Value.stacks, amount.Asset)
+	}
+	return ledger.HoldingAvailable, h.changeBalance(owner, amount.Asset, balance, amount.Quantity)
+}
+
+// GetHeadroom returns the greatest quantity of a currency or stackable item that
+// fits in the inventory. It is negative if the balance exceeds a lowered limit.
+func (h *Holdings) GetHeadroom(owner *Player, asset catalog.AssetID) int64 {
+	return h.getHeadroom(owner, h.getAsset(asset), h.stacks.Get(owner.Value.stacks, asset))
+}
+
+// getHeadroom takes a nil balance if the player has none of asset.
+func (h *Holdings) getHeadroom(owner *Player, asset *catalog.Asset, balance *packedQuantity) int64 {
+	switch {
+	case balance != nil:
+		return asset.BalanceLimit - h.quantities.unpack(balance)
+	case asset.Kind == catalog.KindCurrency || h.HasFreeSlot(owner):
+		return asset.BalanceLimit
+	}
+	return 0
+}
+
+// HasFreeSlot reports whether another stack or unique item fits in the inventory.
+func (h *Holdings) HasFreeSlot(owner *Player) bool {
+	currencies := h.context.Currencies
+	freeCount := h.context.Catalog.GetRules().InventoryCapacity - owner.Value.stacks.Len() - owner.Value.serials.Len()
+	for index := 0; freeCount <= 0 && index < len(currencies); index++ {
+		if h.stacks.Get(owner.Value.stacks, currencies[index]) != nil {
+			freeCount++ // A currency is in stacks, but uses no slot.
+		}
+	}
+	return freeCount > 0
+}
+
+// changeBalance returns the new balance.
+func (h *Holdings) changeBalance(owner *Player, asset catalog.AssetID, stored *packedQuantity, change int64) int64 {
+	balance := h.quantities.unpack(stored) + change
+	h.quantities.pack(stored, balance)
+	h.changeHeld(asset, change)
+	if h.getAsset(asset).Kind == catalog.KindCurrency {
+		h.ScoreChanges = append(h.ScoreChanges, ScoreChange{owner.Key, asset, ScoreBalance, balance - change, balance})
+	}
+	return balance
+}
+
+func (h *Holdings) changeClaimable(owner *Player, asset catalog.AssetID, change int64) {
+	h.addToSum(&h.editExtension(owner).claimableStacks, asset, change)
+	h.changeHeld(asset, change)
+}
+
+// CountStacks returns the number of currencies and stackable items that owner has available.
+func (h *Holdings) CountStacks(owner *Player) int { return owner.Value.stacks.Len() }
+
+// VisitStacks visits the available stacks from firstAsset on, until visit returns false.
+func (h *Holdings) VisitStacks(owner *Player, firstAsset catalog.AssetID, visit func(catalog.AssetID, int64) bool) {
+	for asset, quantity := range h.stacks.AllFrom(owner.Value.stacks, firstAsset) {
+		if !visit(asset, h.quantities.unpack(quantity)) {
+			return
+		}
+	}
+}
+
+// ClaimableStacks iterates over the claimable currencies and stackable items, by asset ID.
+func (h *Holdings) ClaimableStacks(owner *Player) iter.Seq2[catalog.AssetID, *Sum] {
+	return h.sums.All(h.getExtension(owner).claimableStacks)
+}
+
+// VisitInventories visits the available and claimable value of every player, without Attributes.
+func (h *Holdings) VisitInventories(visit func(Holding)) {
+	for owner := range h.players.All {
+		visitAmount := func(location Location, amount command.Amount) {
+			visit(Holding{Location: location, Player: h.context.GetPlayerID(owner.Key), Amount: amount})
+		}
+		for asset, quantity := range h.stacks.All(owner.Value.stacks) {
+			visitAmount(LocationAvailable, command.Amount{Asset: asset, Quantity: h.quantities.unpack(quantity)})
+		}
+		for asset, sum := range h.ClaimableStacks(owner) {
+			for quantity := range sum.Portions {
+				visitAmount(LocationClaimable, command.Amount{Asset: asset, Quantity: quantity})
+			}
+		}
+		for _, index := range [...]Index{IndexSerials, IndexClaimableSerials} {
+			for serial := range h.IndexedIDs(owner, index, 0) {
+				stored := &h.items.Find(serial).Value
+				visitAmount(stored.location, command.Amount{Asset: stored.asset, Quantity: 1, Serial: serial})
+			}
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package holdings
+
+import (
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+)
+
+// Cause is why value moves, for the ledger.
+type Cause struct {
+	Kind            ledger.Kind
+	HasCounterparty bool
+	Counterparty    topology.PlayerID
+	// Reference is a listing, drop or trade.
+	Reference uint64
+	// Corrects is the sequence number of a ledger entry.
+	Corrects uint64
+	Reason   []byte
+}
+
+// Move moves amount, which from must have. It cannot fail.
+//
+// The change of each Player in from and to must have begun, and each gets a
+// ledger entry. cause may be nil if there is none. Taking amount out of a record
+// sets its Attributes, which are valid until the next entry. A module keeps its
+// own record of escrow, and a message's amounts, equal to what it has moved.
+func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause) {
+	if amount.Quantity == 0 {
+		return
+	}
+	switch from.location {
+	case LocationAvailable:
+		h.appendLedgerEntry(from.player, cause, ledger.HoldingAvailable, amount, -1, h.takeAvailable(from.player, amount))
+	case LocationClaimable:
+		h.takeClaimable(from.player, amount)
+		h.appendLedgerEntry(from.player, cause, ledger.HoldingClaimable, amount, -1, 0)
+	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade:
+		h.takeEscrow(amount)
+	case locationSupply:
+		h.editTotals(amount.Asset).Minted.Add(amount.Quantity)
+	case LocationMessage:
+	default:
+		panic(fmt.Sprintf("holdings: cannot move from location=%s", from.location))
+	}
+	switch to.location {
+	case LocationAvailable:
+		holding, balance := h.putAvailable(to.player, amount)
+		h.appendLedgerEntry(to.player, cause, holding, amount, 1, balance)
+	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade:
+		h.putEscrow(&to, amount)
+	case locationSupply:
+		if h.editTotals(amount.Asset).Sunk.Add(amount.Quantity); from.player == nil {
+			h.appendLedgerEntry(to.player, cause, ledger.HoldingEscrow, amount, -1, 0)
+		}
+	case LocationMessage:
+	default:
+		panic(fmt.Sprintf("holdings: cannot move to location=%s", to.location))
+	}
+}
+
+// MoveAll is Move for each of amounts, in order.
+func (h *Holdings) MoveAll(from, to Position, amounts []command.Amount, cause *Cause) {
+	for index := range amounts {
+		h.Move(from, to, &amounts[index], cause)
+	}
+}
+
+func (h *Holdings) takeEscrow(amount *command.Amount) {
+	if h.takeItem(amount); amount.Serial == 0 {
+		h.changeHeld(amount.Asset, -amount.Quantity)
+	}
+}
+
+func (h *Holdings) putEscrow(to *Position, amount *command.Amount) {
+	if amount.Serial == 0 {
+		h.changeHeld(amount.Asset, amount.Quantity)
+	} else {
+		h.putItem(amount, to.location, to.owner, to.objectID)
+	}
+}
+
+// LoadEscrow counts a holding of a module's record that is being loaded. A
+// unique item has a record of its own.
+func (h *Holdings) LoadEscrow(holding Holding) {
+	if holding.Serial == 0 {
+		h.changeHeld(holding.Asset, holding.Quantity)
+	}
+}
+
+// appendLedgerEntry takes a sign of 1 for a credit and -1 for a debit.
+func (h *Holdings) appendLedgerEntry(owner *Player, cause *Cause, holding ledger.Holding, amount *command.Amount, sign, balance int64) {
+	entry := &h.ledgerEntry
+	entry.Kind, entry.Holding, entry.Account, entry.Version = cause.Kind, holding, owner.Key, owner.Value.Version
+	entry.Asset, entry.Amount, entry.Balance, entry.Serial = uint32(amount.Asset), sign*amount.Quantity, balance, amount.Serial
+	entry.HasCounterparty, entry.Counterparty = cause.HasCounterparty, cause.Counterparty
+	entry.Reference, entry.Corrects, entry.Reason, entry.Service = cause.Reference, cause.Corrects, cause.Reason, h.context.Caller
+	h.Ledger.Append(entry, &owner.Value.LedgerHead)
+}
+
+// LogOperatorAction begins a change of the request's player, whom it creates if
+// owner is nil. It appends a ledger entry that moves nothing and names the
+// action, its parameters, if any, and its caller.
+func (h *Holdings) LogOperatorAction(request *command.Command, owner *Player, reference uint64, parameters string) *Player {
+	cause := Cause{Kind: ledger.KindOperator, Reference: reference, Reason: []byte(request.Operation.String())}
+	if parameters != "" {
+		cause.Reason = append(append(cause.Reason, ' '), parameters...)
+	}
+	owner = h.CreateOrChangePlayer(owner, request.Player.Account)
+	h.appendLedgerEntry(owner, &cause, ledger.HoldingEscrow, &command.Amount{}, 0, 0)
+	return owner
+}

@@ -1,0 +1,202 @@
+// Package holds tracks the requests that another key must decide.
+//
+// A hold is only a status record: its funds travel to the deciding shard in the
+// request. Only that shard's settlement ends it; it has no timeout.
+package holds
+
+import (
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+const recordHold = 'h'
+
+// A region's shards together may have regionPendingLimit undecided requests on
+// one target: 40,000 requests/s from a single region over a 250 ms round trip
+// need 10,000. Beyond that the target is shed before any funds are held, so it
+// cannot fill a channel.
+const (
+	regionPendingLimit   = 24_576
+	minShardPendingLimit = 512
+)
+
+// Hold is keyed by a shard-local sequence number.
+type Hold = records.Row[Record]
+
+// Record is the status of a pending request, and then of the leading bid that it became.
+type Record struct {
+	Key       command.KeyID
+	Account   uint64
+	Target    uint64
+	CreatedAt hlc.Timestamp
+	// Quantity of Currency went to the owner. It is zero for a trade offer.
+	Quantity  int64
+	Currency  catalog.AssetID
+	Decider   topology.ShardID
+	Operation command.Operation
+	IsPending bool
+	// acknowledgementCount is the number of shards that have yet to confirm a broadcast.
+	acknowledgementCount uint32
+}
+
+// Completion is the final result of a request that was pending.
+type Completion struct {
+	KeyID  command.KeyID
+	Result command.Result
+}
+
+// Table has the holds of one replica's players.
+type Table struct {
+	context  *apply.Context
+	holdings *holdings.Holdings
+	messages *message.Sender
+	// EncodeTargetSetting returns the message.Request.Setting of a request, or nil.
+	EncodeTargetSetting func(target uint64, decider topology.ShardID) []byte
+
+	// LastID is the last hold ID that was assigned.
+	LastID uint64
+	rows   records.Table[Record]
+	// pendingCounts has the number of pending holds of each target.
+	pendingCounts flat.Map[uint64, int32]
+
+	// Completions has those of the current entry, in order.
+	Completions []Completion
+	// commandHoldID is the hold that the current command created. If local
+	// messages decide it, commandResult gets the result.
+	commandHoldID uint64
+	commandResult command.Result
+}
+
+// NewTable returns an empty table, and registers its records.
+func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
+	t := &Table{context: context, holdings: shardHoldings, messages: messages}
+	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: appendHold, Load: t.loadHold})
+	return t
+}
+
+// Len returns the number of holds.
+func (t *Table) Len() int { return t.rows.Len() }
+
+// All iterates over the holds.
+func (t *Table) All(yield func(*Hold) bool) { t.rows.All(yield) }
+
+// Find returns the hold with id, or nil.
+func (t *Table) Find(id uint64) *Hold { return t.rows.Find(id) }
+
+// CheckDecider refuses a request before it has any effect.
+func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Result {
+	if !t.context.IsReachable(decider.Region()) {
+		return t.context.CheckReachable(decider.Region())
+	}
+	shardCount := t.context.Layout[t.context.Shard.Region()].ShardCount
+	if pendingCount, _ := t.pendingCounts.Get(target); int(pendingCount) >= max(regionPendingLimit/shardCount, minShardPendingLimit) {
+		return command.NewResult(command.CodeOverloaded)
+	}
+	return t.messages.CheckCapacity()
+}
+
+// SendRequest moves request.Debits, which CheckDebits has passed, to decider,
+// which CheckDecider has passed. It makes the current command pending.
+func (t *Table) SendRequest(request *command.Command, owner *holdings.Player, decider topology.ShardID, arguments message.Arguments) command.Result {
+	cause := holdings.Cause{Kind: ledger.KindHeld, Reference: request.Target}
+	t.holdings.MoveAll(holdings.InInventory(t.holdings.ChangePlayer(owner)), holdings.InMessage(request.Player), request.Debits, &cause)
+	t.messages.SendRequest(decider, &message.Request{
+		Envelope: message.NewCommandEnvelope(request), Operation: request.Operation, Player: request.Player, Target: request.Target,
+		HoldID: t.createHold(request, owner, request.Target, decider).Key, Amounts: request.Debits, Arguments: arguments,
+		Setting: t.EncodeTargetSetting(request.Target, decider),
+	})
+	return command.NewResult(command.CodePending)
+}
+
+// SendOperatorRequest logs an operator's action with its parameters, and sends
+// it to decider. Unlike a player, an operator is not shed with a hot target's bids.
+func (t *Table) SendOperatorRequest(request *command.Command, operator *holdings.Player, decider topology.ShardID,
+	parameters string, arguments message.Arguments,
+) command.Result {
+	if result := t.context.CheckReachable(decider.Region()); result.Code != 0 {
+		return result
+	}
+	return t.SendRequest(request, t.holdings.LogOperatorAction(request, operator, request.Target, parameters), decider, arguments)
+}
+
+// createHold makes the current command pending. The caller has begun the player's change.
+func (t *Table) createHold(request *command.Command, owner *holdings.Player, target uint64, decider topology.ShardID) *Hold {
+	t.LastID++
+	t.commandHoldID = t.LastID
+	created := t.rows.Insert(t.LastID)
+	created.Value = Record{
+		Key: request.Key, Account: owner.Key, Target: target, CreatedAt: t.context.Clock.Timestamp,
+		Decider: decider, Operation: request.Operation, IsPending: true,
+	}
+	if request.Operation.HasPayment() {
+		created.Value.Currency, created.Value.Quantity = request.Debits[0].Asset, request.Debits[0].Quantity
+	}
+	t.indexHold(owner, created)
+	return created
+}
+
+// EndCommand follows each command and its local messages. If they have decided
+// the command's hold, it overwrites result.
+func (t *Table) EndCommand(result *command.Result) {
+	if t.commandHoldID = 0; t.commandResult.Code != 0 {
+		*result, t.commandResult.Code = t.commandResult, 0
+	}
+}
+
+func (t *Table) indexHold(owner *holdings.Player, hold *Hold) {
+	t.holdings.ChangeHeldFunds(owner, hold.Value.Currency, hold.Value.Quantity)
+	if hold.Value.IsPending {
+		t.holdings.AddToIndex(owner, holdings.IndexPendingHolds, hold.Key)
+		t.changePendingCount(hold.Value.Target, 1)
+	} else {
+		t.holdings.AddToIndex(owner, holdings.IndexLeadingHolds, hold.Key)
+	}
+}
+
+func (t *Table) changePendingCount(target uint64, change int32) {
+	if count, _ := t.pendingCounts.Get(target); count+change == 0 {
+		t.pendingCounts.Delete(target)
+	} else {
+		t.pendingCounts.Set(target, count+change)
+	}
+}
+
+// PrefetchSlot queues what finding or creating the hold with id reads.
+func (t *Table) PrefetchSlot(id uint64) { t.rows.PrefetchSlot(&t.context.PrefetchQueue, id) }
+
+// PrefetchRow queues the hold with id.
+func (t *Table) PrefetchRow(id uint64) { t.rows.PrefetchRow(&t.context.PrefetchQueue, id) }
+
+// PrefetchPendingCount queues what CheckDecider reads.
+func (t *Table) PrefetchPendingCount(target uint64) {
+	t.pendingCounts.Prefetch(&t.context.PrefetchQueue, target)
+}
+
+func appendHold(buffer []byte, source *Hold) []byte {
+	value := &source.Value
+	buffer = records.AppendIntegers(command.AppendKeyID(buffer, value.Key), value.Account, value.Target, uint64(value.CreatedAt),
+		uint64(value.Quantity), uint64(value.Currency), uint64(value.Decider), uint64(value.Operation), uint64(value.acknowledgementCount))
+	return wire.AppendBool(buffer, value.IsPending)
+}
+
+func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
+	value := &target.Value
+	value.Key, value.Account, value.Target = command.ReadKeyID(decoder), decoder.ReadUvarint(), decoder.ReadUvarint()
+	records.ReadInteger(decoder, &value.CreatedAt)
+	records.ReadInteger(decoder, &value.Quantity)
+	records.ReadInteger(decoder, &value.Currency)
+	records.ReadInteger(decoder, &value.Decider)
+	records.ReadInteger(decoder, &value.Operation)
+	records.ReadInteger(decoder, &value.acknowledgementCount)
+	value.IsPending = decoder.ReadBool()
+	t.indexHold(t.holdings.FindLoadedPlayer(decoder, value.Account), target)
+}

@@ -1,0 +1,52 @@
+package holds
+
+import (
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/message"
+)
+
+// Settle applies a settlement that delivers no goods, and removes hold.
+func (t *Table) Settle(hold *Hold, settlement *message.Settlement) {
+	t.ReleaseHold(hold, t.BeginSettlement(hold), settlement)
+}
+
+// BeginSettlement begins the change of hold and of its player, whom it returns.
+// The caller delivers any goods, and then calls ReleaseHold or KeepLeadingBid.
+func (t *Table) BeginSettlement(hold *Hold) *holdings.Player {
+	return t.holdings.ChangePlayer(t.holdings.FindPlayer(t.rows.Edit(hold).Account))
+}
+
+// ReleaseHold credits the refund, completes the request if it is pending, and removes hold.
+func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *message.Settlement) {
+	value := &hold.Value
+	cause := holdings.Cause{Kind: settlement.RefundKind, Reference: value.Target}
+	t.holdings.MoveAll(holdings.InMessage(settlement.Player), holdings.InInventory(owner), settlement.Refund, &cause)
+	if value.IsPending {
+		t.completeRequest(hold, owner, &settlement.Result)
+	} else {
+		t.holdings.RemoveFromIndex(owner, holdings.IndexLeadingHolds, hold.Key)
+	}
+	t.holdings.ChangeHeldFunds(owner, value.Currency, -value.Quantity)
+	t.rows.Remove(hold)
+}
+
+// KeepLeadingBid completes the request, and keeps hold for a second settlement.
+func (t *Table) KeepLeadingBid(hold *Hold, owner *holdings.Player, settlement *message.Settlement) {
+	t.completeRequest(hold, owner, &settlement.Result)
+	t.holdings.AddToIndex(owner, holdings.IndexLeadingHolds, hold.Key)
+}
+
+func (t *Table) completeRequest(hold *Hold, owner *holdings.Player, decision *command.Result) {
+	value, result := &hold.Value, *decision
+	value.IsPending = false
+	t.holdings.RemoveFromIndex(owner, holdings.IndexPendingHolds, hold.Key)
+	t.changePendingCount(value.Target, -1)
+	result.Operation, result.Version = value.Operation, owner.Value.Version
+	if hold.Key == t.commandHoldID {
+		t.commandResult = result
+		return
+	}
+	t.context.Keys.Complete(value.Key, result)
+	t.Completions = append(t.Completions, Completion{value.Key, result})
+}

@@ -1,0 +1,46 @@
+package inventory
+
+import (
+	"cmp"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+)
+
+func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player) command.Result {
+	return r.exchangeAmounts(request, owner, 0)
+}
+
+// exchangeAmounts sinks the debits and mints the credits. owner may be nil if
+// there are no debits. corrects is a ledger sequence number, or zero.
+func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player, corrects uint64) command.Result {
+	if result := r.Holdings.CheckDebits(owner, request.Debits, false); result.Code != 0 {
+		return result
+	}
+	if result := r.Holdings.CheckMints(owner, request.Debits, request.Credits); result.Code != 0 {
+		return result
+	}
+	owner = r.Holdings.CreateOrChangePlayer(owner, request.Player.Account)
+	available, supply := holdings.InInventory(owner), holdings.InSupply(owner)
+	cause := holdings.Cause{Kind: ledger.KindSink, Reason: request.Reason, Corrects: corrects}
+	r.Holdings.MoveAll(available, supply, request.Debits, &cause)
+
+	cause.Kind = ledger.KindMint
+	var firstSerial uint64
+	for index := range request.Credits {
+		credit := &request.Credits[index]
+		if r.Catalog.GetAsset(credit.Asset).Kind != catalog.KindUnique {
+			r.Holdings.Move(supply, available, credit, &cause)
+			continue
+		}
+		for range credit.Quantity {
+			minted := command.Amount{Asset: credit.Asset, Quantity: 1, Serial: r.IDs.AllocateIDs(objectid.Serial, 1), Attributes: credit.Attributes}
+			r.Holdings.Move(supply, available, &minted, &cause)
+			firstSerial = cmp.Or(firstSerial, minted.Serial)
+		}
+	}
+	return command.NewGoodsResult(firstSerial, 0)
+}

@@ -1,0 +1,52 @@
+package inventory
+
+import (
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+)
+
+func (r *Rules) executeTransfer(request *command.Command, sender *holdings.Player) command.Result {
+	if request.Counterparty == request.Player {
+		return command.NewResult(command.CodeSelfTransfer)
+	}
+	if result := r.Holdings.CheckDebits(sender, request.Debits, true); result.Code != 0 {
+		return result
+	}
+	if result := r.Messages.CheckCapacity(); result.Code != 0 {
+		return result
+	}
+	cause := holdings.Cause{Kind: ledger.KindSent, HasCounterparty: true, Counterparty: request.Counterparty}
+	r.Holdings.MoveAll(holdings.InInventory(r.Holdings.ChangePlayer(sender)), holdings.InMessage(request.Counterparty), request.Debits, &cause)
+	r.sendTransfer(&message.Credit{
+		Envelope: message.NewCommandEnvelope(request), LedgerKind: ledger.KindReceived,
+		Recipient: request.Counterparty, Counterparty: request.Player, Amounts: request.Debits,
+	})
+	return command.Succeeded
+}
+
+// sendTransfer keeps transfers to an unreachable region in lanes of their own,
+// so that those made after the heal do not wait behind them.
+func (r *Rules) sendTransfer(credit *message.Credit) {
+	lane := outbox.LaneTransfer
+	if !r.IsReachable(credit.Recipient.Region) {
+		lane = outbox.GetStagingLane(r.Clock.Now)
+	}
+	r.Messages.SendCredit(lane, credit)
+}
+
+// ApplyCredit delivers value. Only a transfer can name an unknown recipient,
+// and its sender exists because players are never deleted.
+func (r *Rules) ApplyCredit(credit *message.Credit) {
+	recipient := r.Holdings.FindPlayer(credit.Recipient.Account)
+	if recipient == nil {
+		r.sendTransfer(&message.Credit{
+			LedgerKind: ledger.KindReturned, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
+		})
+		return
+	}
+	cause := holdings.Cause{Kind: credit.LedgerKind, HasCounterparty: true, Counterparty: credit.Counterparty, Reference: credit.TradeID}
+	r.Holdings.MoveAll(holdings.InMessage(credit.Recipient), holdings.InInventory(r.Holdings.ChangePlayer(recipient)), credit.Amounts, &cause)
+}

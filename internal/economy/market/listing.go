@@ -1,0 +1,243 @@
+package market
+
+import (
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// maxEventCount bounds the events that a listing keeps, besides its creation.
+const maxEventCount = 16
+
+// The tags of a listing record's optional fields.
+const listingTagBidSource = 1
+
+// State is a listing's position in its life cycle. The values equal the API'l.
+type State uint8
+
+// The listing states. All but StateOpen are terminal.
+const (
+	StateOpen State = iota + 1
+	StateSold
+	StateCancelled
+	StateExpired
+)
+
+// Listing is the public, pointer-free part of a fixed-price offer or an auction.
+type Listing struct {
+	ID uint64
+	// Version increases with every change.
+	Version uint64
+	// Seller is meaningless if DropID is set.
+	Seller topology.PlayerID
+	// DropID is set for an auctioned copy of a drop, which is minted when it is won.
+	DropID   uint64
+	State    State
+	Asset    catalog.AssetID
+	Currency catalog.AssetID
+	// Quantity is what remains for sale, or remained when the listing ended unsold.
+	Quantity int64
+	Serial   uint64
+	// UnitPrice is zero for an auction.
+	UnitPrice int64
+	Auction   command.AuctionTerms
+	// HighestBidder is meaningless if HighestBid is zero.
+	HighestBid    int64
+	HighestBidder topology.PlayerID
+	CreatedAt     hlc.Timestamp
+	ClosesAt      hlc.Timestamp
+}
+
+// Image is a listing with the attributes of its unique item.
+type Image struct {
+	Listing
+	Attributes []byte
+}
+
+// IsAuction reports whether the listing takes bids.
+func (l *Listing) IsAuction() bool { return l.UnitPrice == 0 }
+
+// Append appends the listing's encoding to buffer.
+func (l *Listing) Append(buffer []byte) []byte {
+	buffer = records.AppendIntegers(command.AppendPlayer(buffer, l.Seller), l.ID, l.Version, l.DropID, uint64(l.State), uint64(l.Asset),
+		uint64(l.Currency), uint64(l.Quantity), l.Serial, uint64(l.UnitPrice), uint64(l.HighestBid),
+		uint64(l.CreatedAt), uint64(l.ClosesAt-l.CreatedAt))
+	return command.AppendPlayer(l.Auction.Append(buffer), l.HighestBidder)
+}
+
+// Decode reads a value written by Append.
+func (l *Listing) Decode(decoder *wire.Decoder) {
+	l.Seller, l.ID, l.Version, l.DropID = command.ReadPlayer(decoder), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
+	records.ReadInteger(decoder, &l.State)
+	records.ReadInteger(decoder, &l.Asset)
+	records.ReadInteger(decoder, &l.Currency)
+	records.ReadInteger(decoder, &l.Quantity)
+	records.ReadInteger(decoder, &l.Serial)
+	records.ReadInteger(decoder, &l.UnitPrice)
+	records.ReadInteger(decoder, &l.HighestBid)
+	records.ReadInteger(decoder, &l.CreatedAt)
+	l.ClosesAt = l.CreatedAt + hlc.Timestamp(decoder.ReadUvarint())
+	l.Auction.Decode(decoder)
+	l.HighestBidder = command.ReadPlayer(decoder)
+}
+
+// record is an open listing, keyed by its ID. A closed one is in the archive.
+type record struct {
+	Listing
+	initialQuantity int64
+	deposit         int64
+	// latestClosesAt caps the extension of an auction.
+	latestClosesAt hlc.Timestamp
+	// bidHoldID is the highest bidder's hold, on the bidder's shard.
+	bidHoldID uint64
+	// bidSource is 1 more than the shard that sent the highest bid, and zero for a bid of format.Version1.
+	bidSource uint64
+	// events is keyed by a sequence number, in Listings.events.
+	events     flat.Vector
+	eventCount uint64
+	timer      flat.Handle
+	// saleFee is fixed at creation, so a catalog update never changes a seller's terms.
+	saleFee catalog.BasisPoints
+}
+
+// Row is an open listing.
+type Row = records.Row[record]
+
+func (r *record) getGoods(quantity int64) command.Amount {
+	return command.Amount{Asset: r.Asset, Quantity: quantity, Serial: r.Serial}
+}
+
+func (r *record) getFunds(quantity int64) command.Amount {
+	return command.Amount{Asset: r.Currency, Quantity: quantity}
+}
+
+func (r *record) getGoodsPosition() holdings.Position {
+	return holdings.InEscrow(holdings.LocationListing, r.Seller, r.ID)
+}
+
+func (r *record) getDepositPosition() holdings.Position {
+	return holdings.InEscrow(holdings.LocationDeposit, r.Seller, r.ID)
+}
+
+func (r *record) getBidPosition() holdings.Position {
+	return holdings.InEscrow(holdings.LocationBid, r.HighestBidder, r.ID)
+}
+
+// visitEscrow visits no goods of a drop's auction, which are minted when it is won.
+func (r *record) visitEscrow(visit func(holdings.Holding)) {
+	if r.DropID == 0 {
+		visit(holdings.NewHolding(r.getGoodsPosition(), r.getGoods(r.Quantity)))
+	}
+	visit(holdings.NewHolding(r.getDepositPosition(), r.getFunds(r.deposit)))
+	visit(holdings.NewHolding(r.getBidPosition(), r.getFunds(r.HighestBid)))
+}
+
+// Event is a bid or a sale.
+type Event struct {
+	Timestamp       hlc.Timestamp
+	Player          topology.PlayerID
+	Quantity, Price int64
+	IsSale          bool
+}
+
+func (l *Listings) recordEvent(value *record, event Event) {
+	value.eventCount++
+	if value.events.Len() == maxEventCount {
+		l.events.Delete(&value.events, value.eventCount-maxEventCount)
+	}
+	*l.events.Put(&value.events, value.eventCount) = event
+}
+
+// openListing indexes and publishes a listing whose fields are set.
+func (l *Listings) openListing(value *record, closesAt hlc.Timestamp) {
+	value.State, value.CreatedAt, value.initialQuantity = StateOpen, l.Clock.Now, value.Quantity
+	l.scheduleListing(value, closesAt)
+	l.publishListing(value, nil)
+}
+
+// scheduleListing sets the closing time, and the cap on extensions after it.
+func (l *Listings) scheduleListing(value *record, closesAt hlc.Timestamp) {
+	value.latestClosesAt = apply.AddMilliseconds(closesAt, value.Auction.MaxExtensionMilliseconds)
+	l.setDeadline(value, closesAt)
+}
+
+func (l *Listings) setDeadline(value *record, closesAt hlc.Timestamp) {
+	l.Timers.Remove(value.timer)
+	value.ClosesAt = closesAt
+	value.timer = l.Timers.Add(flat.Timer{Deadline: closesAt, ID: value.ID, Kind: apply.TimerListing})
+}
+
+// publishListing ends a change to a listing. attributes is needed only if its
+// item has left the shard. Consecutive changes to a hot listing coalesce.
+func (l *Listings) publishListing(value *record, attributes []byte) {
+	value.Version++
+	if value.Serial != 0 && value.DropID == 0 && value.State == StateOpen {
+		attributes = l.Holdings.CopyAttributes(value.Serial)
+	}
+	changes := l.Changes
+	if last := len(changes) - 1; last >= 0 && changes[last].ID == value.ID {
+		changes = changes[:last]
+	}
+	l.Changes = append(changes, Image{value.Listing, attributes})
+}
+
+// closeListing archives a listing whose escrow has been paid out. The caller
+// has called Edit.
+func (l *Listings) closeListing(target *Row, state State, attributes []byte) {
+	value := &target.Value
+	value.State = state
+	l.publishListing(value, attributes)
+	l.Timers.Remove(value.timer)
+	if value.DropID == 0 {
+		l.Holdings.RemoveFromIndex(l.Holdings.FindPlayer(value.Seller.Account), holdings.IndexListings, value.ID)
+	}
+	l.Records.ArchiveObject(value.ID, l.encodeReport(target, attributes))
+	l.events.Clear(&value.events)
+	l.rows.Remove(target)
+}
+
+func (l *Listings) appendListing(buffer []byte, source *Row) []byte {
+	value := &source.Value
+	buffer = records.AppendIntegers(value.Append(buffer), uint64(value.initialQuantity), uint64(value.deposit),
+		uint64(value.latestClosesAt-value.CreatedAt), value.bidHoldID, uint64(value.saleFee), value.eventCount)
+	for _, event := range l.events.All(value.events) {
+		buffer = records.AppendIntegers(buffer, uint64(event.Timestamp-value.CreatedAt), uint64(event.Quantity), uint64(event.Price))
+		buffer = wire.AppendBool(command.AppendPlayer(buffer, event.Player), event.IsSale)
+	}
+	return wire.AppendOptional(buffer, listingTagBidSource, value.bidSource)
+}
+
+// decode reads what appendListing wrote, and passes each event to visit.
+func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event Event)) {
+	r.Decode(decoder)
+	records.ReadInteger(decoder, &r.initialQuantity)
+	records.ReadInteger(decoder, &r.deposit)
+	r.latestClosesAt = r.CreatedAt + hlc.Timestamp(decoder.ReadUvarint())
+	r.bidHoldID = decoder.ReadUvarint()
+	records.ReadInteger(decoder, &r.saleFee)
+	r.eventCount = decoder.ReadUvarint()
+	for remaining := min(r.eventCount, maxEventCount); remaining > 0; remaining-- {
+		visit(r.eventCount-remaining+1, Event{
+			Timestamp: r.CreatedAt + hlc.Timestamp(decoder.ReadUvarint()),
+			Quantity:  int64(decoder.ReadUvarint()), Price: int64(decoder.ReadUvarint()),
+			Player: command.ReadPlayer(decoder), IsSale: decoder.ReadBool(),
+		})
+	}
+	r.bidSource = decoder.ReadOptional(listingTagBidSource)
+}
+
+func (l *Listings) loadListing(decoder *wire.Decoder, target *Row) {
+	value := &target.Value
+	value.decode(decoder, func(sequence uint64, event Event) { *l.events.Put(&value.events, sequence) = event })
+	l.setDeadline(value, value.ClosesAt)
+	value.visitEscrow(l.Holdings.LoadEscrow)
+	if value.DropID == 0 {
+		l.Holdings.AddToIndex(l.Holdings.FindLoadedPlayer(decoder, value.Seller.Account), holdings.IndexListings, value.ID)
+	}
+}

@@ -1,0 +1,231 @@
+// Package market has fixed-price listings and auctions.
+//
+// A listing lives on its seller's shard, which holds the goods, the deposit and
+// the highest bid in escrow. A buy or bid reserves funds on the buyer's shard,
+// is decided on the listing's, and settles on the buyer's.
+package market
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/holds"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/module"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/prices"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+const (
+	recordListing = 'l'
+	recordPrice   = 'q'
+	recordFacts   = 'f'
+)
+
+// The ledger reasons of the sinks that the market makes.
+var (
+	reasonSaleFee        = []byte("sale_fee")
+	reasonListingDeposit = []byte("listing_deposit")
+)
+
+// Drops is what the auction of a drop's copy needs from its drop. listingID is such an auction.
+type Drops interface {
+	// HasAuction reports whether a drop that the shard knows has listingID.
+	HasAuction(listingID uint64) bool
+	// RejectUnknown ends a command on an auction that HasAuction does not know.
+	RejectUnknown(listingID uint64, notFound command.Code) command.Result
+	// CheckBid runs on the bidder's shard, and CheckOpen on the listing's.
+	CheckBid(listingID uint64, bidder *holdings.Player) command.Result
+	CheckOpen(listingID uint64) command.Result
+	IsPaused(listingID uint64) bool
+	// ChangeClaimCount counts a bid, or its loss, for the drop's per-player limit.
+	ChangeClaimCount(bidder *holdings.Player, listingID uint64, change int32)
+	// DeliverCopy takes the price out of the settlement's refund, and mints the copy.
+	DeliverCopy(buyer *holdings.Player, listingID uint64, settlement *message.Settlement)
+}
+
+// Listings is the module.
+type Listings struct {
+	module.Services
+	// Drops is set before the first entry.
+	Drops Drops
+
+	rows   records.Table[record]
+	events flat.Pool[uint64, Event]
+	prices priceHistory
+	facts  factCache
+
+	// Changes and PriceChanges have those of the current entry, in order.
+	Changes      []Image
+	PriceChanges []prices.Row
+	reportBuffer []byte
+}
+
+// NewListings returns an empty market, and registers its records.
+func NewListings(services module.Services) *Listings {
+	l := &Listings{Services: services}
+	l.rows.Register(&l.Records, recordListing, records.Codec[record]{Append: l.appendListing, Load: l.loadListing})
+	l.prices.rows.Register(&l.Records, recordPrice, records.Codec[prices.Row]{Append: appendPriceRow, Load: l.prices.loadRow})
+	l.Records.Register(recordFacts, &l.facts)
+	return l
+}
+
+// ListHandlers implements module.Module.
+func (l *Listings) ListHandlers() module.Handlers {
+	return module.Handlers{
+		Operations: map[command.Operation]module.Operation{
+			command.OperationCreateListing: {Execute: l.executeCreate},
+			command.OperationCancelListing: {Execute: l.executeCancel},
+			command.OperationRemoveListing: {Reserve: l.reserveRemoval, Decide: l.decideRemoval, Settle: l.settleRemoval},
+			command.OperationBuy:           {Reserve: l.reserveBuy, Decide: l.decideBuy, Settle: l.settleBuy},
+			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
+		},
+		Timers: map[uint8]func(uint64){apply.TimerListing: func(id uint64) { l.expireListing(l.rows.Find(id)) }},
+	}
+}
+
+// multiplyPrice multiplies two positive integers and reports whether the product fits.
+func multiplyPrice(unitPrice, quantity int64) (int64, bool) {
+	high, low := bits.Mul64(uint64(unitPrice), uint64(quantity))
+	return int64(low), high == 0 && low <= math.MaxInt64
+}
+
+func (l *Listings) executeCreate(request *command.Command, seller *holdings.Player) command.Result {
+	if result := l.CheckAssetKind(request.Currency, catalog.KindCurrency); result.Code != 0 {
+		return result
+	}
+	if l.Catalog.GetAsset(request.Currency).IsSoulbound {
+		return command.Result{Code: command.CodeNotTradable, Asset: request.Currency}
+	}
+	if result := l.CheckDuration(request.DurationMilliseconds); result.Code != 0 {
+		return result
+	}
+	askingPrice, isRepresentable := multiplyPrice(request.Price, request.Debits[0].Quantity)
+	if !isRepresentable {
+		return command.NewResult(command.CodeAmountOverflow)
+	}
+	rules := l.Catalog.GetRules()
+	deposit := rules.ListingDeposit.ApplyTo(max(askingPrice, request.Auction.StartingBid))
+	if deposit > 0 {
+		request.Debits = append(request.Debits, command.Amount{Asset: request.Currency, Quantity: deposit})
+	}
+	if result := l.Holdings.CheckDebits(seller, request.Debits, true); result.Code != 0 {
+		return result
+	}
+
+	id, goods := l.IDs.AllocateIDs(objectid.Listing, 1), &request.Debits[0]
+	created := l.rows.Insert(id)
+	created.Value = record{deposit: deposit, saleFee: rules.SaleFee, Listing: Listing{
+		ID: id, Seller: request.Player, Asset: goods.Asset, Quantity: goods.Quantity, Serial: goods.Serial,
+		Currency: request.Currency, UnitPrice: request.Price, Auction: request.Auction,
+	}}
+	value, available := &created.Value, holdings.InInventory(l.Holdings.ChangePlayer(seller))
+	l.Holdings.Move(available, value.getGoodsPosition(), goods, &holdings.Cause{Kind: ledger.KindListed, Reference: id})
+	l.Holdings.MoveAll(available, value.getDepositPosition(), request.Debits[1:],
+		&holdings.Cause{Kind: ledger.KindHeld, Reference: id, Reason: reasonListingDeposit})
+	l.Holdings.AddToIndex(seller, holdings.IndexListings, id)
+	l.openListing(value, apply.AddMilliseconds(l.Clock.Now, request.DurationMilliseconds))
+	return command.NewListingResult(id, deposit)
+}
+
+// findOpenListing returns a listing of this shard, or the rejection.
+func (l *Listings) findOpenListing(id uint64) (*Row, command.Result) {
+	switch target := l.ExpireIfDue(id); {
+	case target != nil:
+		return target, command.Passed
+	case l.HasCreated(id):
+		return nil, command.NewResult(command.CodeListingClosed)
+	}
+	return nil, command.NewResult(command.CodeListingNotFound)
+}
+
+// ExpireIfDue does the work of a listing's timer that is due but has not fired,
+// so that the number of timers per entry does not influence any result. It
+// returns the listing if it is still open.
+func (l *Listings) ExpireIfDue(id uint64) *Row {
+	target := l.rows.Find(id)
+	if target != nil && l.Clock.Now >= target.Value.ClosesAt {
+		l.expireListing(target)
+		return l.rows.Find(id)
+	}
+	return target
+}
+
+// HasCreated reports whether id is or was a listing of this shard, or the auction of a known drop.
+func (l *Listings) HasCreated(id uint64) bool {
+	return l.IDs.HasAllocated(objectid.Listing, id) || l.Drops.HasAuction(id)
+}
+
+func (l *Listings) executeCancel(request *command.Command, seller *holdings.Player) command.Result {
+	if decider, exists := l.Shards.FindObjectShard(request.Target); exists && (decider != l.Shard || objectid.IsDropAuction(request.Target)) {
+		return command.NewResult(command.CodeNotSeller) // A listing lives on its seller's shard, and a drop's auction has no seller.
+	}
+	target, result := l.findOpenListing(request.Target)
+	switch {
+	case target == nil:
+		return result
+	case target.Value.Seller.Account != seller.Key:
+		return command.NewResult(command.CodeNotSeller)
+	case target.Value.HighestBid > 0:
+		return command.NewResult(command.CodeListingHasBids)
+	}
+	l.endUnsoldListing(target, StateCancelled, false)
+	return command.Succeeded
+}
+
+func (l *Listings) reserveRemoval(request *command.Command, operator *holdings.Player) command.Result {
+	decider, exists := l.Shards.FindObjectShard(request.Target)
+	switch {
+	case !exists:
+		return command.NewResult(command.CodeListingNotFound)
+	case objectid.IsDropAuction(request.Target) && !l.Drops.HasAuction(request.Target):
+		return l.Drops.RejectUnknown(request.Target, command.CodeListingNotFound)
+	}
+	return l.Holds.SendOperatorRequest(request, operator, decider, "", message.Arguments{})
+}
+
+func (l *Listings) decideRemoval(request *message.Request) command.Result {
+	target, result := l.findOpenListing(request.Target)
+	if target == nil {
+		return result
+	}
+	l.endUnsoldListing(target, StateCancelled, true)
+	l.Messages.SendDecision(request, command.Succeeded)
+	return command.Passed
+}
+
+func (l *Listings) settleRemoval(hold *holds.Hold, settlement *message.Settlement) {
+	l.facts.learnFromSettlement(hold.Value.Target, settlement)
+	l.Holds.Settle(hold, settlement)
+}
+
+// endUnsoldListing refunds the highest bidder and returns the remaining goods.
+func (l *Listings) endUnsoldListing(target *Row, state State, isDepositRefunded bool) {
+	value := l.rows.Edit(target)
+	l.refundHighestBid(value, ledger.KindRefunded, closedFloor)
+	if value.DropID != 0 {
+		l.closeListing(target, state, nil)
+		return
+	}
+	seller := l.Holdings.ChangePlayer(l.Holdings.FindPlayer(value.Seller.Account))
+	goods := value.getGoods(value.Quantity)
+	l.Holdings.Move(value.getGoodsPosition(), holdings.InInventory(seller), &goods, &holdings.Cause{Kind: ledger.KindUnlisted, Reference: value.ID})
+	if isDepositRefunded {
+		l.releaseDeposit(value, holdings.InInventory(seller), ledger.KindRefunded)
+	} else {
+		l.releaseDeposit(value, holdings.InSupply(seller), ledger.KindSink)
+	}
+	l.closeListing(target, state, goods.Attributes)
+}
+
+func (l *Listings) releaseDeposit(value *record, to holdings.Position, kind ledger.Kind) {
+	deposit := value.getFunds(value.deposit)
+	l.Holdings.Move(value.getDepositPosition(), to, &deposit, &holdings.Cause{Kind: kind, Reference: value.ID, Reason: reasonListingDeposit})
+}

@@ -1,0 +1,28 @@
+package market
+
+import "github.com/sulvane/sunreach/internal/base/prefetch"
+
+// These methods queue memory in the context's PrefetchQueue, and change nothing.
+
+// PrefetchSlot queues what finding or creating the listing with id reads.
+func (l *Listings) PrefetchSlot(id uint64) { l.rows.PrefetchSlot(&l.PrefetchQueue, id) }
+
+// PrefetchRow queues and returns the open listing with id, or nil.
+func (l *Listings) PrefetchRow(id uint64) *Row { return l.rows.PrefetchRow(&l.PrefetchQueue, id) }
+
+// PrefetchFact queues what the shard knows about another shard's listing.
+func (l *Listings) PrefetchFact(id uint64) { prefetch.AddLine(&l.PrefetchQueue, l.facts.getSlot(id)) }
+
+// PrefetchSale queues what a sale from target uses, except the seller.
+func (l *Listings) PrefetchSale(target *Row) {
+	queue, value := &l.PrefetchQueue, &target.Value
+	l.rows.PrefetchDirtyMark(queue, target)
+	l.events.Prefetch(queue, value.events, value.eventCount)
+	l.prices.keys.Prefetch(queue, l.getPriceKey(value))
+	l.Timers.Prefetch(queue, value.timer)
+}
+
+// PrefetchReport queues what EncodeReport reads besides the row.
+func (l *Listings) PrefetchReport(source *Row) {
+	l.events.Prefetch(&l.PrefetchQueue, source.Value.events, 0)
+}

@@ -1,0 +1,85 @@
+package market
+
+import (
+	"iter"
+
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/prices"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// expiredPriceRowCount is the number of expired rows that each new row removes.
+// More than one lets the table shrink, with no timer and bounded work.
+const expiredPriceRowCount = 2
+
+type priceKey struct {
+	hour prices.Hour
+	prices.Market
+}
+
+// priceHistory has the shard's hourly sale statistics. They are replicated, so
+// that price history survives a restart of every node.
+type priceHistory struct {
+	// rows has the consecutive keys from firstKey on, in order of creation and so of hour.
+	rows     records.Table[prices.Row]
+	firstKey uint64
+	keys     flat.Map[priceKey, uint64]
+}
+
+func appendPriceRow(buffer []byte, source *records.Row[prices.Row]) []byte {
+	return source.Value.Append(buffer)
+}
+
+// loadRow is called in ascending order of key.
+func (h *priceHistory) loadRow(decoder *wire.Decoder, target *records.Row[prices.Row]) {
+	if h.keys.Len() == 0 {
+		h.firstKey = target.Key
+	}
+	target.Value = prices.ReadRow(decoder)
+	h.keys.Set(priceKey{target.Value.Hour, target.Value.Market}, target.Key)
+}
+
+func (h *priceHistory) findOrInsertRow(key priceKey) *records.Row[prices.Row] {
+	if rowKey, exists := h.keys.Get(key); exists {
+		return h.rows.Find(rowKey)
+	}
+	created := h.rows.Insert(h.firstKey + uint64(h.keys.Len()))
+	created.Value = prices.Row{Hour: key.hour, Market: key.Market}
+	h.keys.Set(key, created.Key)
+	for range expiredPriceRowCount {
+		if oldest := h.rows.Find(h.firstKey); oldest.Value.Hour <= key.hour-prices.RetentionHourCount {
+			h.keys.Delete(priceKey{oldest.Value.Hour, oldest.Value.Market})
+			h.rows.Remove(oldest)
+			h.firstKey++
+		}
+	}
+	return created
+}
+
+func (l *Listings) getPriceKey(value *record) priceKey {
+	return priceKey{prices.GetHour(l.Clock.Now), prices.Market{Asset: value.Asset, Currency: value.Currency}}
+}
+
+// recordSalePrice adds a sale from a listing to the current hour's row.
+func (l *Listings) recordSalePrice(value *record, sold *sale) {
+	key := l.getPriceKey(value)
+	changed := l.prices.rows.Edit(l.prices.findOrInsertRow(key))
+	changed.Add(prices.NewSale(sold.quantity, sold.price))
+	changes := l.PriceChanges
+	if last := len(changes) - 1; last >= 0 && changes[last].Market == key.Market {
+		changes = changes[:last]
+	}
+	l.PriceChanges = append(changes, *changed)
+}
+
+// PriceRows iterates over the shard's hourly sale statistics, oldest first.
+func (l *Listings) PriceRows() iter.Seq[prices.Row] {
+	return func(yield func(prices.Row) bool) {
+		for offset := range uint64(l.prices.keys.Len()) {
+			if !yield(l.prices.rows.Find(l.prices.firstKey + offset).Value) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package message
+
+import (
+	"encoding/binary"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+func appendHead(buffer []byte, kind Kind, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
+	buffer = command.AppendPlayer(append(buffer, byte(kind), byte(ledgerKind)), player)
+	return binary.AppendUvarint(command.AppendPlayer(buffer, counterparty), objectID)
+}
+
+func appendTail(buffer []byte, operation command.Operation, holdID uint64, arguments Arguments) []byte {
+	return records.AppendIntegers(append(buffer, byte(operation)), holdID, arguments.Unsigned, uint64(arguments.Signed))
+}
+
+func readTail(decoder *wire.Decoder) (operation command.Operation, holdID uint64, arguments Arguments) {
+	return command.Operation(decoder.ReadUint8()), decoder.ReadUvarint(), Arguments{decoder.ReadUvarint(), int64(decoder.ReadUvarint())}
+}
+
+func (c *Credit) append(buffer []byte) []byte {
+	buffer = appendHead(c.Envelope.append(buffer), KindCredit, c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID)
+	return command.AppendAmounts(buffer, c.Amounts)
+}
+
+func (r *Request) append(buffer []byte) []byte {
+	buffer = appendHead(r.Envelope.append(buffer), KindRequest, 0, r.Player, topology.PlayerID{}, r.Target)
+	buffer = appendTail(command.AppendAmounts(buffer, r.Amounts), r.Operation, r.HoldID, r.Arguments)
+	return wire.AppendBytes(buffer, r.Setting)
+}
+
+func (s *Settlement) append(buffer []byte) []byte {
+	buffer = appendHead(s.Envelope.append(buffer), KindSettlement, s.RefundKind, s.Player, s.Seller, 0)
+	buffer = appendTail(command.AppendAmounts(buffer, s.Refund), 0, s.HoldID, Arguments{Unsigned: s.BidFloor})
+	return wire.AppendBytes(command.AppendAmounts(s.Result.Append(buffer), s.Goods), s.Setting)
+}
+
+func (n *Notice) append(buffer []byte) []byte {
+	buffer = appendHead(n.Envelope.append(buffer), n.Kind, 0, n.Player, topology.PlayerID{}, n.Target)
+	return wire.AppendBytes(appendTail(command.AppendAmounts(buffer, nil), 0, n.HoldID, n.Arguments), n.Payload)
+}
+
+// Decode overwrites the field of the encoded kind. Byte slices alias encoded.
+func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
+	var envelope Envelope
+	decoder := envelope.decode(encoded)
+	m.Source, m.Kind = source, Kind(decoder.ReadUint8())
+	ledgerKind, player := ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(&decoder)
+	counterparty, objectID := command.ReadPlayer(&decoder), decoder.ReadUvarint()
+	switch m.Kind {
+	case KindCredit:
+		c := &m.Credit
+		c.Envelope, c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = envelope, ledgerKind, player, counterparty, objectID
+		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
+	case KindRequest:
+		r := &m.Request
+		r.Envelope, r.Source, r.Player, r.Target = envelope, source, player, objectID
+		r.Amounts = command.ReadAmounts(&decoder, r.Amounts[:0])
+		r.Operation, r.HoldID, r.Arguments = readTail(&decoder)
+		r.Setting = decoder.ReadBytes()
+	case KindSettlement:
+		s := &m.Settlement
+		s.Envelope, s.RefundKind, s.Player, s.Seller = envelope, ledgerKind, player, counterparty
+		s.Refund = command.ReadAmounts(&decoder, s.Refund[:0])
+		_, holdID, arguments := readTail(&decoder)
+		s.HoldID, s.BidFloor = holdID, arguments.Unsigned
+		s.Result.Decode(&decoder)
+		s.Goods = command.ReadAmounts(&decoder, s.Goods[:0])
+		s.Setting = decoder.ReadBytes()
+	default:
+		n := &m.Notice
+		if amountCount := decoder.ReadCount(); amountCount != 0 || !m.Kind.isKnown() {
+			decoder.Fail()
+		}
+		n.Envelope, n.Source, n.Kind, n.Player, n.Target = envelope, source, m.Kind, player, objectID
+		_, n.HoldID, n.Arguments = readTail(&decoder)
+		n.Payload = decoder.ReadBytes()
+	}
+	if decoder.Len() != 0 {
+		decoder.Fail()
+	}
+	return decoder.Err()
+}

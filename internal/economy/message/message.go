@@ -1,0 +1,136 @@
+// Package message defines what shards send each other, and queues it.
+//
+// All kinds share one encoding: an Envelope, a head and, except in a Credit, a
+// tail. Each type of this package names the fields that its kind uses; the
+// others are zero.
+package message
+
+import (
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+)
+
+// Kind follows the envelope of a message. The values are part of the stored
+// format, and a new layout gets a new kind.
+type Kind uint8
+
+// The kinds. All but the first three are a Notice.
+const (
+	KindCredit Kind = iota + 1
+	KindRequest
+	KindSettlement
+	// KindSetting carries a setting, which a settlement acknowledges if HoldID is set.
+	KindSetting
+	// KindBucketReport carries a drop's definition, a bucket's report and any donated copies.
+	KindBucketReport
+	// KindDropHint carries a drop's definition and what a bucket knows of its stock.
+	KindDropHint
+	// KindCount exceeds every kind.
+	KindCount
+)
+
+func (k Kind) isKnown() bool { return k >= KindCredit && k < KindCount }
+
+// SettingKind is the first byte of a setting, a value that every shard has a copy of.
+type SettingKind uint8
+
+// The kinds of setting.
+const (
+	SettingCatalog SettingKind = iota + 1
+	SettingSwitch
+	SettingDrop
+	// SettingKindCount exceeds every kind.
+	SettingKindCount
+)
+
+// Credit gives value to a player: a transfer, its return, or a trade's outcome.
+type Credit struct {
+	Envelope
+	LedgerKind              ledger.Kind
+	Recipient, Counterparty topology.PlayerID
+	// TradeID is zero for a transfer.
+	TradeID uint64
+	Amounts []command.Amount
+}
+
+// Arguments is the encoded parameters of a Request or Notice. The module that
+// sends one converts them to and from a type of its own.
+type Arguments struct {
+	Unsigned uint64
+	Signed   int64
+}
+
+// Request asks the owner of Target for a decision, on behalf of a hold of Player.
+type Request struct {
+	Envelope
+	// Source is the shard that sent an incoming request. It is not encoded.
+	Source    topology.ShardID
+	Operation command.Operation
+	Player    topology.PlayerID
+	Target    uint64
+	HoldID    uint64
+	// Amounts is the payment or the offer.
+	Amounts   []command.Amount
+	Arguments Arguments
+	// Setting is empty, or defines the drop that is or auctions Target.
+	Setting []byte
+}
+
+// Settlement decides a pending hold of Player, or ends a leading bid.
+type Settlement struct {
+	Envelope
+	Player topology.PlayerID
+	HoldID uint64
+	// Result is the decision, without Version and Operation. It has no code if a bid has lost.
+	Result command.Result
+	// Refund is what returns to Player. Of a drop's copy, it still includes the price.
+	Refund []command.Amount
+	// RefundKind defaults to ledger.KindRefunded.
+	RefundKind ledger.Kind
+	// Goods is what Player has bought from Seller.
+	Goods  []command.Amount
+	Seller topology.PlayerID
+	// BidFloor is zero, or a lower bound of the listing's least acceptable bid.
+	BidFloor uint64
+	// Setting is empty, or one for the player's shard to broadcast.
+	Setting []byte
+}
+
+// Notice is a message without value, whose Payload a module defines.
+type Notice struct {
+	Envelope
+	// Source is the shard that sent an incoming notice. It is not encoded.
+	Source topology.ShardID
+	Kind   Kind
+	// Player and HoldID identify the hold that awaits an acknowledgement.
+	Player    topology.PlayerID
+	HoldID    uint64
+	Target    uint64
+	Arguments Arguments
+	Payload   []byte
+}
+
+// Incoming is a decoded message. Only the field of its Kind is meaningful.
+type Incoming struct {
+	Kind       Kind
+	Source     topology.ShardID
+	Credit     Credit
+	Request    Request
+	Settlement Settlement
+	Notice     Notice
+}
+
+// GetValue returns the value that the message carries, the player whom it is
+// for or from, and the listing, drop or trade that the message names, or zero.
+func (m *Incoming) GetValue() (amounts, goods []command.Amount, player topology.PlayerID, objectID uint64) {
+	switch m.Kind {
+	case KindCredit:
+		return m.Credit.Amounts, nil, m.Credit.Recipient, m.Credit.TradeID
+	case KindRequest:
+		return m.Request.Amounts, nil, m.Request.Player, m.Request.Target
+	case KindSettlement:
+		return m.Settlement.Refund, m.Settlement.Goods, m.Settlement.Player, 0
+	}
+	return nil, nil, m.Notice.Player, m.Notice.Target
+}

@@ -1,0 +1,129 @@
+package message
+
+import (
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+)
+
+// maxOutboxMessageCount is the size of the outbox at which new transfers and
+// requests are refused. Results, refunds and returns are never refused.
+const maxOutboxMessageCount = 16_000_000
+
+// Sender queues the messages of one replica. A message to the own shard bypasses
+// the outbox and is applied, by the same code, as soon as the current step has
+// finished. The caller has moved a message's value to holdings.InMessage.
+type Sender struct {
+	context  *apply.Context
+	holdings *holdings.Holdings
+	// Outbox is set before the first entry.
+	Outbox *outbox.Outbox
+
+	// local has length-prefixed messages, of which those before localOffset are delivered.
+	local       []byte
+	localOffset int
+	buffer      []byte
+}
+
+// NewSender returns a sender without an outbox.
+func NewSender(context *apply.Context, shardHoldings *holdings.Holdings) *Sender {
+	return &Sender{context: context, holdings: shardHoldings}
+}
+
+// CheckCapacity refuses a command that would add to a full outbox.
+func (s *Sender) CheckCapacity() command.Result {
+	if s.Outbox.Len() >= maxOutboxMessageCount {
+		return command.NewResult(command.CodeOutboxFull)
+	}
+	return command.Passed
+}
+
+// SendCredit sends credit to the shard of its recipient.
+func (s *Sender) SendCredit(lane outbox.Lane, credit *Credit) {
+	credit.Version, credit.Epoch = s.context.Version, s.context.Epoch
+	s.buffer = credit.append(s.buffer[:0])
+	s.queueBuffer(s.context.Shards.GetPlayerShard(credit.Recipient), lane, credit.Amounts, nil)
+}
+
+// SendRequest sends request to decider.
+func (s *Sender) SendRequest(decider topology.ShardID, request *Request) {
+	request.Version, request.Epoch = s.context.Version, s.context.Epoch
+	s.buffer = request.append(s.buffer[:0])
+	s.queueBuffer(decider, outbox.LaneMarket, request.Amounts, nil)
+}
+
+// SendSettlement adds the time and region of the decision, and sends settlement to the shard of its player.
+func (s *Sender) SendSettlement(settlement *Settlement) {
+	settlement.Version, settlement.Epoch = s.context.Version, s.context.Epoch
+	if settlement.RefundKind == 0 {
+		settlement.RefundKind = ledger.KindRefunded
+	}
+	settlement.Result.Timestamp, settlement.Result.Region = s.context.Clock.Timestamp, s.context.Shard.Region()
+	s.buffer = settlement.append(s.buffer[:0])
+	s.queueBuffer(s.context.Shards.GetPlayerShard(settlement.Player), outbox.LaneMarket, settlement.Refund, settlement.Goods)
+}
+
+// SendDecision answers request with result, and returns its amounts.
+func (s *Sender) SendDecision(request *Request, result command.Result) {
+	s.SendSettlement(&Settlement{Player: request.Player, HoldID: request.HoldID, Result: result, Refund: request.Amounts})
+}
+
+// SendNotice sends notice to destination.
+func (s *Sender) SendNotice(destination topology.ShardID, notice *Notice) {
+	notice.Version, notice.Epoch = s.context.Version, s.context.Epoch
+	s.buffer = notice.append(s.buffer[:0])
+	s.queueBuffer(destination, outbox.LaneMarket, nil, nil)
+}
+
+func (s *Sender) queueBuffer(destination topology.ShardID, lane outbox.Lane, amounts, goods []command.Amount) {
+	if destination == s.context.Shard {
+		s.local = wire.AppendBytes(s.local, s.buffer)
+		return
+	}
+	s.holdings.CountSent(amounts)
+	s.holdings.CountSent(goods)
+	s.Outbox.Append(destination, lane, s.buffer)
+}
+
+// HasLocalMessages reports whether LocalMessages would yield any.
+func (s *Sender) HasLocalMessages() bool { return len(s.local) > 0 }
+
+// LocalMessages removes and yields the messages to the own shard, including
+// those that are sent meanwhile.
+func (s *Sender) LocalMessages(yield func(encoded []byte) bool) {
+	for s.localOffset < len(s.local) {
+		decoder := wire.NewDecoder(s.local[s.localOffset:])
+		encoded := decoder.ReadBytes()
+		if s.localOffset = len(s.local) - decoder.Len(); !yield(encoded) {
+			return
+		}
+	}
+	s.local, s.localOffset = s.local[:0], 0
+}
+
+// VisitHoldings visits the value in the outbox, without Attributes.
+func (s *Sender) VisitHoldings(visit func(holdings.Holding)) error {
+	var queued Incoming
+	for channel := range s.Outbox.NonEmptyChannels() {
+		for sequence, encoded := range s.Outbox.Messages(channel.Destination, channel.Lane) {
+			if err := queued.Decode(s.context.Shard, encoded); err != nil {
+				return fmt.Errorf("message with destination=%s lane=%s sequence=%d: %w", channel.Destination, channel.Lane, sequence, err)
+			}
+			amounts, goods, player, objectID := queued.GetValue()
+			for _, amount := range append(amounts, goods...) {
+				amount.Attributes = nil
+				visit(holdings.Holding{
+					Location: holdings.LocationMessage, Player: player, ObjectID: objectID, Amount: amount,
+					Destination: channel.Destination, Lane: channel.Lane, Sequence: sequence,
+				})
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+// Package settings has the values that operators set for the whole world: the
+// feature switches and the catalog. Each shard has a copy, which a broadcast updates.
+package settings
+
+import (
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/module"
+)
+
+// Registers is the module.
+type Registers struct {
+	module.Services
+	switches switchSet
+}
+
+// NewRegisters returns registers without a catalog, and registers their records.
+func NewRegisters(services module.Services) *Registers {
+	r := &Registers{Services: services, switches: switchSet{}}
+	r.Records.Register(recordCatalog, catalogRecord{r})
+	r.Records.Register(recordSwitch, r.switches)
+	return r
+}
+
+// ListHandlers implements module.Module.
+func (r *Registers) ListHandlers() module.Handlers {
+	return module.Handlers{
+		Operations: map[command.Operation]module.Operation{
+			command.OperationSetSwitch:     {Reserve: r.reserveSwitch, Settle: r.Holds.SettleBroadcast},
+			command.OperationUpdateCatalog: {Reserve: r.reserveCatalog, Settle: r.Holds.SettleBroadcast},
+		},
+		Settings: map[message.SettingKind]func([]byte) error{message.SettingCatalog: r.applyCatalog, message.SettingSwitch: r.applySwitch},
+	}
+}

@@ -1,0 +1,95 @@
+package settings
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+const recordSwitch = 'w'
+
+// switchValue is a last-writer-wins register, so any region can change a
+// switch during a partition, and all converge after it.
+type switchValue struct {
+	isEnabled bool
+	timestamp hlc.Timestamp
+	writer    topology.ShardID
+}
+
+// switchSet is keyed by the feature's byte, followed by the reason if it has one.
+type switchSet map[string]switchValue
+
+func appendSwitchKey(buffer []byte, feature command.Feature, reason []byte) []byte {
+	if buffer = append(buffer, byte(feature)); feature == command.FeatureMintReason {
+		buffer = append(buffer, reason...)
+	}
+	return buffer
+}
+
+// IsBlocked reports whether the switch of its descriptor disables request.
+func (r *Registers) IsBlocked(request *command.Command) bool {
+	return len(r.switches) > 0 && r.switches.isBlocked(request)
+}
+
+func (w switchSet) isBlocked(request *command.Command) bool {
+	feature := request.Operation.GetDescriptor().Feature
+	if feature == command.FeatureMintReason && len(request.Credits) == 0 {
+		return false
+	}
+	var buffer [1 + command.MaxReasonSizeBytes]byte
+	value, isSet := w[string(appendSwitchKey(buffer[:0], feature, request.Reason))]
+	return isSet && !value.isEnabled
+}
+
+func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.Player) command.Result {
+	key := appendSwitchKey(nil, request.Feature, request.Reason)
+	value := switchValue{request.IsEnabled, max(r.Clock.Timestamp, r.switches[string(key)].timestamp+1), r.Shard}
+	parameters := fmt.Sprintf("enabled=%t feature=%s", request.IsEnabled, request.Feature)
+	if request.Feature == command.FeatureMintReason {
+		parameters += " reason=" + string(request.Reason)
+	}
+	return r.Holds.Broadcast(request, operator, 0, parameters, value.append(wire.AppendBytes([]byte{byte(message.SettingSwitch)}, key)))
+}
+
+func (r *Registers) applySwitch(setting []byte) error {
+	decoder := wire.NewDecoder(setting)
+	key, value := string(decoder.ReadBytes()), readSwitchValue(&decoder)
+	if current := r.switches[key]; cmp.Or(cmp.Compare(value.timestamp, current.timestamp), cmp.Compare(value.writer, current.writer)) > 0 {
+		r.switches[key] = value
+		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))
+	}
+	return decoder.Err()
+}
+
+func (v switchValue) append(buffer []byte) []byte {
+	return records.AppendIntegers(wire.AppendBool(buffer, v.isEnabled), uint64(v.timestamp), uint64(v.writer))
+}
+
+func readSwitchValue(decoder *wire.Decoder) switchValue {
+	return switchValue{decoder.ReadBool(), hlc.Timestamp(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint())}
+}
+
+func formatSwitchRecordKey(key string) []byte {
+	return append([]byte{kv.SpaceState, recordSwitch}, key...)
+}
+
+func (w switchSet) LoadRecord(key []byte, decoder *wire.Decoder) {
+	w[string(key)] = readSwitchValue(decoder)
+}
+
+// BeginCheckpoint has nothing to add, because applySwitch writes each change.
+func (w switchSet) BeginCheckpoint(*kv.Batch) {}
+
+func (w switchSet) VisitRecords(visit func(key, value []byte)) {
+	for key, value := range w {
+		visit(formatSwitchRecordKey(key), value.append(nil))
+	}
+}

@@ -1,0 +1,96 @@
+package queries
+
+import (
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/drop"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// DropLookup is a read that fails with drop_not_found or listing_not_found if,
+// and only if, an ID does not exist.
+type DropLookup struct {
+	Creator topology.ShardID
+	Query   *sunreachv1.ReadRequest
+}
+
+// PrepareDropLookup returns nil unless id may be a drop or a drop's auction
+// that has not reached this shard.
+func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
+	creator, isUnknown := r.Drops.FindUnknownCreator(id)
+	if !isUnknown {
+		return nil
+	}
+	query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
+	if objectid.IsDropAuction(id) {
+		query.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
+	}
+	return &DropLookup{creator, query}
+}
+
+// ListDrops returns the drops that this shard created, by ID.
+func (r *Reader) ListDrops() (drops []*sunreachv1.Drop) {
+	for _, created := range r.Drops.ListCreated() {
+		drops = append(drops, r.buildDrop(created))
+	}
+	return drops
+}
+
+// queryDrop returns this shard's view. The server asks the creator and the buckets.
+func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
+	source := r.Drops.Find(id)
+	if source == nil {
+		return protocol.BuildReadError(command.CodeDropNotFound, "drop_id=%d does not exist", id)
+	}
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: r.buildDrop(source)}}
+}
+
+func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
+	terms := &source.Terms
+	response := &sunreachv1.Drop{DropId: source.ID, Version: source.Version, FirstSerial: source.FirstSerial, Terms: &sunreachv1.CreateDrop{
+		Item: r.Catalog.GetAssetName(terms.Item), Currency: r.Catalog.GetAssetName(source.Currency), Price: source.Price,
+		StockCount: terms.StockCount, PlayerLimit: terms.PlayerLimit, OpensAt: int64(terms.OpensAt), BucketsPerRegion: terms.BucketsPerRegion,
+		AuctionCount: terms.AuctionCount, Auction: buildAuctionTerms(&source.Auction), AuctionDurationMs: source.AuctionDurationMilliseconds,
+	}}
+	for index, region := range r.Layout {
+		response.Terms.RegionWeights = append(response.Terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: terms.RegionWeights[index]})
+	}
+	admittedCount, soldCount := source.Stock.SumReports()
+	// Every term only grows, so a watch sees opening, waiting, rejections and sales as new versions.
+	response.SoldCount, response.Version = soldCount, source.Version+uint64(admittedCount)+uint64(soldCount)
+	if r.Clock.Now >= terms.OpensAt {
+		response.Version++
+	}
+	isSoldOut := terms.StockCount > 0 && response.SoldCount == terms.StockCount
+	for index, bucket := range source.Buckets {
+		report := source.Stock.GetReport(index)
+		response.Version += uint64(report.RejectedCount)
+		built := &sunreachv1.DropBucket{
+			Region: r.Layout[bucket.Shard.Region()].Name, Shard: uint32(bucket.Shard), AllocatedCount: bucket.AllocatedCount, SoldCount: report.SoldCount,
+		}
+		if !isSoldOut && source.Phase != drop.PhaseCancelled {
+			built.AvailableCount, built.WaitingCount = report.AvailableCount, report.CountWaiters()
+		}
+		response.Buckets = append(response.Buckets, built)
+	}
+	for copyIndex := range int(terms.AuctionCount) {
+		response.AuctionListingIds = append(response.AuctionListingIds, source.GetAuctionListingID(r.Layout, copyIndex))
+	}
+	switch {
+	case source.Phase == drop.PhaseCancelled:
+		response.State = "cancelled"
+	case isSoldOut:
+		response.State = "sold_out"
+	case source.Phase == drop.PhaseClosed:
+		response.State = "closed"
+	case source.Phase == drop.PhasePaused:
+		response.State = "paused"
+	case r.Clock.Now < terms.OpensAt:
+		response.State = "scheduled"
+	default:
+		response.State = "open"
+	}
+	return response
+}

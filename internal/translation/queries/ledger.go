@@ -1,0 +1,163 @@
+package queries
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	// maxShardLedgerBytes bounds a response, which may share a link with live traffic.
+	maxShardLedgerBytes = 64 << 10
+	// A step along a player's chain costs its length in entries, and at most
+	// ledgerPageCost, which is about the entries of a page. So maxLedgerWalkCost
+	// allows one query to read about 256 pages.
+	ledgerPageCost    = 400
+	maxLedgerWalkCost = 256 * ledgerPageCost
+)
+
+// ledgerQuery reads a view of a shard's ledger. It does not refer to the Reader.
+type ledgerQuery struct {
+	Formatter
+	shard topology.ShardID
+	view  ledger.View
+}
+
+func (r *Reader) newLedgerQuery() *ledgerQuery {
+	return &ledgerQuery{Formatter: r.getFormatter(), shard: r.Shard, view: r.Holdings.Ledger.GetView()}
+}
+
+func (q *ledgerQuery) buildEntry(entry *ledger.Entry) *sunreachv1.LedgerEntry {
+	return protocol.BuildLedgerEntry(entry, q.shard, q.Layout, q.Catalog)
+}
+
+func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest) (*sunreachv1.ReadResponse, DiskQuery) {
+	owner, failure := r.findQueriedPlayer(request.GetPlayer())
+	if failure != nil {
+		return failure, nil
+	}
+	sequence, failure := parsePageToken(request.GetPageToken())
+	if failure != nil {
+		return failure, nil
+	}
+	if sequence > owner.Value.LedgerHead {
+		return buildPageTokenError(request.GetPageToken()), nil
+	}
+	query, account, sequence := r.newLedgerQuery(), owner.Key, cmp.Or(sequence, owner.Value.LedgerHead)
+	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
+		return query.readPlayerEntries(reader, request, account, sequence)
+	}
+}
+
+// readPlayerEntries reads one page of the chain of account, from sequence back.
+func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.ListLedgerEntriesRequest,
+	account, sequence uint64,
+) (*sunreachv1.ReadResponse, error) {
+	page, pageSize := &sunreachv1.LedgerEntryPage{}, int(cmp.Or(request.GetPageSize(), protocol.DefaultLedgerPageSize))
+	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_LedgerEntryPage{LedgerEntryPage: page}}
+	asset := q.Catalog.FindAsset(request.GetAsset())
+	var cost uint64
+	err := q.view.WalkChain(reader, account, sequence, func(entry *ledger.Entry) bool {
+		if entry.Account != account {
+			response = buildPageTokenError(request.GetPageToken())
+			return false
+		}
+		timestamp := int64(entry.Timestamp)
+		if timestamp < request.GetStartTimestamp() {
+			return false
+		}
+		isAssetSelected := request.GetAsset() == "" || asset != nil && entry.Asset == uint32(asset.ID)
+		if isAssetSelected && (request.GetEndTimestamp() == 0 || timestamp < request.GetEndTimestamp()) {
+			page.Entries = append(page.Entries, q.buildEntry(entry))
+		}
+		cost += min(entry.Sequence-entry.Previous, ledgerPageCost)
+		if entry.Previous != 0 && (len(page.Entries) == pageSize || cost >= maxLedgerWalkCost) {
+			page.NextPageToken = formatPageToken(entry.Previous)
+		}
+		return page.NextPageToken == ""
+	})
+	if page.Pruned = errors.Is(err, ledger.ErrPruned); err != nil && !page.Pruned {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*sunreachv1.ReadResponse, DiskQuery) {
+	query := r.newLedgerQuery()
+	result := &sunreachv1.ShardLedger{
+		FirstRetained: query.view.FirstSequence, NextSequence: query.view.NextSequence, Timestamp: int64(r.Clock.Timestamp),
+		AssetCount: uint32(len(r.Catalog.ListAssets())),
+	}
+	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: result}}
+	if request.GetSerial() != 0 {
+		result.ItemLocation = r.buildItemLocation(request.GetSerial())
+		return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
+			return response, query.readItemEntries(reader, request, result)
+		}
+	}
+	sequence := max(request.GetFirstSequence(), query.view.FirstSequence)
+	if query.view.IsInMemory(sequence) && query.readPages(nil, sequence, result) == nil {
+		return response, nil
+	}
+	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
+		err := query.readPages(reader, sequence, result)
+		if errors.Is(err, ledger.ErrPruned) {
+			return protocol.BuildReadError(command.CodeUnavailable, "sequence=%d was pruned during the read", sequence), nil
+		}
+		return response, err
+	}
+}
+
+func (q *ledgerQuery) readPages(reader kv.Reader, sequence uint64, result *sunreachv1.ShardLedger) error {
+	result.EndSequence = q.view.NextSequence
+	sizeBytes := 0
+	return q.view.ScanPages(reader, sequence, func(page []byte) bool {
+		if sizeBytes >= maxShardLedgerBytes {
+			result.EndSequence = ledger.GetFirstSequence(page)
+			return false
+		}
+		result.Pages, sizeBytes = append(result.Pages, bytes.Clone(page)), sizeBytes+len(page)
+		return true
+	})
+}
+
+func (q *ledgerQuery) readItemEntries(reader kv.Reader, request *sunreachv1.ReadShardLedgerRequest, result *sunreachv1.ShardLedger) error {
+	// Only the last entry tells where an item went that is no longer here.
+	needsLastEntry, firstSequence := result.GetItemLocation() == nil, request.GetFirstSequence()
+	if needsLastEntry {
+		firstSequence = 0
+	}
+	var last ledger.Entry
+	err := q.view.ScanItem(reader, request.GetSerial(), firstSequence, func(entry *ledger.Entry) bool {
+		isFull := len(result.ItemEntries) >= int(request.GetMaxCount())
+		if !isFull && entry.Sequence >= request.GetFirstSequence() {
+			result.ItemEntries = append(result.ItemEntries, q.buildEntry(entry))
+		}
+		last = *entry
+		last.Reason, last.Service = nil, nil
+		return needsLastEntry || !isFull
+	})
+	if needsLastEntry && last.Sequence != 0 {
+		result.LastItemEntry = q.buildEntry(&last)
+	}
+	return err
+}
+
+// buildItemLocation returns nil if the item is not on this shard.
+func (r *Reader) buildItemLocation(serial uint64) *sunreachv1.ItemLocation {
+	item, found := r.Holdings.FindItem(serial)
+	if !found {
+		return nil
+	}
+	return &sunreachv1.ItemLocation{
+		State: item.Location.String(), Player: r.Layout.FormatPlayer(item.Player),
+		ReferenceId: item.ObjectID, Item: r.getFormatter().buildAmount(item.Amount),
+	}
+}

@@ -1,0 +1,191 @@
+package queries
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/market"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/records"
+	"github.com/sulvane/sunreach/internal/economy/trade"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+var tradeStateNames = map[trade.State]string{
+	trade.StateOpen: "open", trade.StateCommitted: "committed", trade.StateCancelled: "cancelled", trade.StateExpired: "expired",
+}
+
+var unsoldEventKinds = map[market.State]string{market.StateCancelled: "cancelled", market.StateExpired: "expired"}
+
+// listingStorage backs a listing's messages with one allocation.
+type listingStorage struct {
+	listing sunreachv1.Listing
+	item    sunreachv1.Amount
+}
+
+// BuildListing returns the API form of a listing, without its history.
+func (f Formatter) BuildListing(image *market.Image) *sunreachv1.Listing {
+	return f.fillListing(new(listingStorage), image)
+}
+
+func (f Formatter) fillListing(storage *listingStorage, image *market.Image) *sunreachv1.Listing {
+	response := &storage.listing
+	f.fillAmount(&storage.item, command.Amount{Asset: image.Asset, Quantity: image.Quantity, Serial: image.Serial, Attributes: image.Attributes})
+	response.ListingId, response.Version, response.State, response.DropId = image.ID, image.Version, sunreachv1.ListingState(image.State), image.DropID
+	response.Item, response.Currency, response.UnitPrice = &storage.item, f.Catalog.GetAssetName(image.Currency), image.UnitPrice
+	response.Auction, response.HighestBid, response.ClosesAt = buildAuctionTerms(&image.Auction), image.HighestBid, int64(image.ClosesAt)
+	if image.DropID == 0 {
+		response.Seller = f.Layout.FormatPlayer(image.Seller)
+	}
+	if image.HighestBid > 0 {
+		response.HighestBidder = f.Layout.FormatPlayer(image.HighestBidder)
+	}
+	return response
+}
+
+func buildAuctionTerms(terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
+	if terms.StartingBid == 0 {
+		return nil
+	}
+	return &sunreachv1.AuctionTerms{
+		StartingBid: terms.StartingBid, MinIncrement: terms.MinIncrement, BuyoutPrice: terms.BuyoutPrice, ReservePrice: terms.ReservePrice,
+		ExtensionMs: terms.ExtensionMilliseconds, MaxExtensionMs: terms.MaxExtensionMilliseconds,
+	}
+}
+
+func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
+	formatter, consistencyToken := r.getFormatter(), r.formatToken()
+	if report := r.Listings.EncodeReport(id); report != nil {
+		return formatter.buildListingResponse(id, report, consistencyToken), nil
+	}
+	if !r.Listings.HasCreated(id) {
+		return formatter.buildListingResponse(id, nil, consistencyToken), nil
+	}
+	if owner := r.Shards.GetObjectShard(id); owner != r.Shard { // See PrepareDropLookup.
+		return protocol.BuildReadError(command.CodeUnavailable, "listing_id=%d exists, and belongs to shard %s", id, owner), nil
+	}
+	return r.queryArchive(id, func(report []byte) *sunreachv1.ReadResponse {
+		return formatter.buildListingResponse(id, report, consistencyToken)
+	})
+}
+
+// buildListingResponse takes a nil report if there is no listing.
+func (f Formatter) buildListingResponse(id uint64, report []byte, consistencyToken string) *sunreachv1.ReadResponse {
+	if report == nil {
+		return protocol.BuildReadError(command.CodeListingNotFound, "listing_id=%d does not exist, or closed before the retention", id)
+	}
+	storage := new(struct {
+		listingStorage
+		response sunreachv1.ReadResponse
+		result   sunreachv1.ReadResponse_Listing
+	})
+	built, err := f.decodeListingReport(&storage.listingStorage, report)
+	if err != nil {
+		return protocol.BuildReadError(command.CodeInternal, "listing_id=%d: %v", id, err)
+	}
+	storage.response.ConsistencyToken, storage.response.Result, storage.result.Listing = consistencyToken, &storage.result, built
+	return &storage.response
+}
+
+// decodeListingReport reads an encoded market.Report.
+func (f Formatter) decodeListingReport(storage *listingStorage, encoded []byte) (*sunreachv1.Listing, error) {
+	var report market.Report
+	err := report.Decode(encoded)
+	built := f.fillListing(storage, &report.Image)
+	built.History = f.buildListingHistory(&report, built.GetSeller())
+	return built, err
+}
+
+// buildListingHistory returns the newest event first.
+func (f Formatter) buildListingHistory(report *market.Report, seller string) []*sunreachv1.ListingEvent {
+	count := 1 + len(report.ListEvents())
+	unsoldKind := unsoldEventKinds[report.State]
+	if unsoldKind != "" {
+		count++
+	}
+	storage, history := make([]sunreachv1.ListingEvent, count), make([]*sunreachv1.ListingEvent, count)
+	addEvent := func(kind string, timestamp int64, player string, quantity, price int64) {
+		count--
+		added := &storage[count]
+		added.Kind, added.Timestamp, added.Player, added.Quantity, added.Price, history[count] = kind, timestamp, player, quantity, price, added
+	}
+	addEvent("created", int64(report.CreatedAt), seller, report.InitialQuantity, max(report.UnitPrice, report.Auction.StartingBid))
+	for _, event := range report.ListEvents() {
+		kind := "bid"
+		if event.IsSale {
+			kind = "sold"
+		}
+		addEvent(kind, int64(event.Timestamp), f.Layout.FormatPlayer(event.Player), event.Quantity, event.Price)
+	}
+	if unsoldKind != "" {
+		addEvent(unsoldKind, int64(report.ReportedAt), "", report.Quantity, 0)
+	}
+	return history
+}
+
+func (r *Reader) queryTrade(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
+	formatter := r.getFormatter()
+	buildResponse := func(report []byte) *sunreachv1.ReadResponse {
+		if report == nil {
+			return protocol.BuildReadError(command.CodeTradeNotFound, "trade_id=%d does not exist, or closed before the retention", id)
+		}
+		response, err := formatter.decodeTradeReport(id, report)
+		if err != nil {
+			return protocol.BuildReadError(command.CodeInternal, "trade_id=%d: %v", id, err)
+		}
+		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Trade{Trade: response}}
+	}
+	if report := r.Trades.EncodeReport(id); report != nil {
+		return buildResponse(report), nil
+	}
+	if !r.Trades.HasCreated(id) {
+		return buildResponse(nil), nil
+	}
+	return r.queryArchive(id, buildResponse)
+}
+
+// decodeTradeReport reads an encoded trade.Report.
+func (f Formatter) decodeTradeReport(id uint64, encoded []byte) (*sunreachv1.Trade, error) {
+	var report trade.Report
+	err := report.Decode(encoded)
+	response := &sunreachv1.Trade{TradeId: id, OfferVersion: report.OfferVersion, State: tradeStateNames[report.State], ExpiresAt: int64(report.ExpiresAt)}
+	for _, side := range report.Sides {
+		built := &sunreachv1.TradeSide{Player: f.Layout.FormatPlayer(side.Player), Confirmed: side.IsConfirmed}
+		for _, amount := range side.Offer {
+			built.Amounts = append(built.Amounts, f.buildAmount(amount))
+		}
+		response.Sides = append(response.Sides, built)
+	}
+	return response, err
+}
+
+// VisitListingsAndTrades visits the open listings and trades, and the closed ones
+// that store has in kv.SpaceHistory. The state must have been loaded from store,
+// and have applied no entry since.
+func (r *Reader) VisitListingsAndTrades(store kv.Reader, visitListing func(*sunreachv1.Listing), visitTrade func(*sunreachv1.Trade)) error {
+	formatter := r.getFormatter()
+	visitReport := func(id uint64, report []byte) error {
+		if objectid.GetKind(id) == objectid.Trade {
+			decoded, err := formatter.decodeTradeReport(id, report)
+			visitTrade(decoded)
+			return err
+		}
+		decoded, err := formatter.decodeListingReport(new(listingStorage), report)
+		visitListing(decoded)
+		return err
+	}
+	var err error
+	r.Listings.Scan(0, math.MaxInt, func(image market.Image) {
+		err = errors.Join(err, visitReport(image.ID, r.Listings.EncodeReport(image.ID)))
+	})
+	for id := range r.Trades.OpenIDs {
+		err = errors.Join(err, visitReport(id, r.Trades.EncodeReport(id)))
+	}
+	return errors.Join(err, kv.ScanPrefix(store, records.ArchivePrefix, func(id, report []byte) error {
+		return visitReport(binary.BigEndian.Uint64(id), report)
+	}))
+}

@@ -1,0 +1,259 @@
+package queries
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/holds"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	// DefaultInventoryPageSize is the default of GetPlayerRequest.page_size.
+	DefaultInventoryPageSize = 1000
+	typicalFilterLength      = 8
+	defaultPageSize          = 100
+	// maxScanCount bounds the records that one page examines. A page that
+	// reaches it is short, and has a next_page_token.
+	maxScanCount = 10_000
+	// maxPageSizeBytes bounds the rows of one list in the same way. A row counts
+	// as its texts and rowOverheadBytes.
+	maxPageSizeBytes = 128 << 10
+	rowOverheadBytes = 16
+	// amountSlabLength is the most amounts that one allocation backs.
+	amountSlabLength = 256
+)
+
+// pageBudget is the room that a page has left.
+type pageBudget struct{ rowCount, sizeBytes int }
+
+func newPageBudget(pageSize int) pageBudget { return pageBudget{pageSize, maxPageSizeBytes} }
+
+func (b *pageBudget) isFull() bool { return b.rowCount <= 0 || b.sizeBytes <= 0 }
+
+func (b *pageBudget) addRow(textSizeBytes int) {
+	b.rowCount, b.sizeBytes = b.rowCount-1, b.sizeBytes-rowOverheadBytes-textSizeBytes
+}
+
+func getTextSize(amount *sunreachv1.Amount) int {
+	return len(amount.GetAsset()) + len(amount.GetAttributes())
+}
+
+func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.ReadResponse {
+	owner, failure := r.findQueriedPlayer(request.GetPlayer())
+	if failure != nil {
+		return failure
+	}
+	firstKey, failure := parsePageToken(request.GetPageToken())
+	if failure != nil {
+		return failure
+	}
+	filter := make([]catalog.AssetID, 0, typicalFilterLength)
+	for _, name := range request.GetAssets() {
+		asset := r.Catalog.FindAsset(name)
+		if asset == nil {
+			return protocol.BuildReadError(command.CodeUnknownAsset, "assets has %q, which is not in the catalog", name)
+		}
+		filter = append(filter, asset.ID)
+	}
+	slices.Sort(filter)
+	// One allocation backs the three nested messages.
+	storage := new(struct {
+		response sunreachv1.ReadResponse
+		result   sunreachv1.ReadResponse_Player
+		player   sunreachv1.Player
+	})
+	storage.response.Result, storage.result.Player = &storage.result, &storage.player
+	r.fillPlayer(&storage.player, owner, slices.Compact(filter), firstKey, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize)))
+	return &storage.response
+}
+
+func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) {
+	value := &owner.Value
+	response.Player = r.Layout.FormatPlayer(r.GetPlayerID(owner.Key))
+	response.Version, response.Frozen, response.LeaseEpoch = value.Version, value.IsFrozen, value.LeaseEpoch
+	for currency, sum := range r.Holdings.HeldFunds(owner) {
+		response.Held = r.appendSum(response.Held, currency, sum, &pageBudget{math.MaxInt, math.MaxInt})
+	}
+	response.Available, response.NextPageToken = r.buildInventoryPage(owner, filter, firstKey, pageSize)
+	response.Claimable = r.buildClaimable(owner, newPageBudget(pageSize))
+	if len(filter) == 0 {
+		response.PendingRequests = r.buildPendingRequests(owner, min(pageSize, defaultPageSize))
+	}
+}
+
+func (r *Reader) buildClaimable(owner *holdings.Player, budget pageBudget) (amounts []*sunreachv1.Amount) {
+	for asset, sum := range r.Holdings.ClaimableStacks(owner) {
+		if amounts = r.appendSum(amounts, asset, sum, &budget); budget.isFull() {
+			return amounts
+		}
+	}
+	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexClaimableSerials, 0) {
+		if budget.isFull() {
+			break
+		}
+		amount := r.getFormatter().buildAmount(r.Holdings.ReadItem(serial, nil))
+		amounts = append(amounts, amount)
+		budget.addRow(getTextSize(amount))
+	}
+	return amounts
+}
+
+func (r *Reader) buildPendingRequests(owner *holdings.Player, maxCount int) []*sunreachv1.PendingRequest {
+	// One allocation backs all requests.
+	storage := make([]sunreachv1.PendingRequest, min(r.Holdings.CountIndexedIDs(owner, holdings.IndexPendingHolds), maxCount))
+	requests := make([]*sunreachv1.PendingRequest, 0, len(storage))
+	for holdID := range r.Holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
+		if len(requests) == len(storage) {
+			break
+		}
+		held, request := &r.Holds.Find(holdID).Value, &storage[len(requests)]
+		request.Operation, request.TargetId, request.Held = held.Operation.String(), held.Target, r.buildHeldAmount(held)
+		request.Timestamp, request.OwnerShard = int64(held.CreatedAt), uint32(held.Decider)
+		request.OwnerRegion, requests = r.Layout[held.Decider.Region()].Name, append(requests, request)
+	}
+	return requests
+}
+
+// buildInventoryPage lists stacks by asset ID, and then unique items by serial.
+// Both are one key space, because every serial exceeds every asset ID.
+func (r *Reader) buildInventoryPage(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) ([]*sunreachv1.Amount, string) {
+	serialCount := r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials)
+	capacity := r.Holdings.CountStacks(owner) + serialCount
+	hasUniqueTypes := len(filter) == 0 ||
+		slices.ContainsFunc(filter, func(id catalog.AssetID) bool { return r.Catalog.GetAsset(id).Kind == catalog.KindUnique })
+	if !hasUniqueTypes {
+		capacity = len(filter)
+	}
+	capacity, budget := min(capacity, pageSize), newPageBudget(pageSize)
+	var slab []sunreachv1.Amount
+	page := make([]*sunreachv1.Amount, 0, min(capacity, amountSlabLength))
+	appendAmount := func(source command.Amount) {
+		if len(slab) == 0 {
+			slab = make([]sunreachv1.Amount, min(capacity-len(page), amountSlabLength))
+		}
+		r.getFormatter().fillAmount(&slab[0], source)
+		budget.addRow(getTextSize(&slab[0]))
+		page, slab = append(page, &slab[0]), slab[1:]
+	}
+	var nextPageToken string
+	r.visitStacks(owner, filter, catalog.AssetID(min(firstKey, math.MaxUint32)), func(asset catalog.AssetID, quantity int64) bool {
+		switch {
+		case uint64(asset) < firstKey:
+		case budget.isFull():
+			nextPageToken = formatPageToken(uint64(asset))
+		default:
+			appendAmount(command.Amount{Asset: asset, Quantity: quantity})
+		}
+		return nextPageToken == ""
+	})
+	if nextPageToken != "" || !hasUniqueTypes || serialCount == 0 {
+		return page, nextPageToken
+	}
+	var attributes []byte
+	scanCount := 0
+	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexSerials, firstKey) {
+		if scanCount++; budget.isFull() || scanCount > maxScanCount {
+			return page, formatPageToken(serial)
+		}
+		if _, isSelected := slices.BinarySearch(filter, r.Holdings.GetItemAsset(serial)); isSelected || len(filter) == 0 {
+			item := r.Holdings.ReadItem(serial, attributes[:0])
+			attributes = item.Attributes
+			appendAmount(item)
+		} else {
+			r.skippedRowCount++
+		}
+	}
+	return page, ""
+}
+
+// visitStacks visits the stacks in filter or, if it is empty, those from firstAsset on, until visit returns false.
+func (r *Reader) visitStacks(owner *holdings.Player, filter []catalog.AssetID, firstAsset catalog.AssetID, visit func(catalog.AssetID, int64) bool) {
+	if len(filter) == 0 {
+		r.Holdings.VisitStacks(owner, firstAsset, visit)
+	}
+	for _, asset := range filter {
+		if quantity := r.Holdings.GetBalance(owner, asset); quantity > 0 && !visit(asset, quantity) {
+			return
+		}
+	}
+}
+
+// appendSum appends positive amounts that add up to sum, until budget is full.
+func (r *Reader) appendSum(amounts []*sunreachv1.Amount, asset catalog.AssetID, sum *holdings.Sum, budget *pageBudget) []*sunreachv1.Amount {
+	for quantity := range sum.Portions {
+		if budget.isFull() {
+			break
+		}
+		amount := r.getFormatter().buildAmount(command.Amount{Asset: asset, Quantity: quantity})
+		amounts = append(amounts, amount)
+		budget.addRow(getTextSize(amount))
+	}
+	return amounts
+}
+
+func (r *Reader) buildHeldAmount(held *holds.Record) *sunreachv1.Amount {
+	if held.Quantity == 0 {
+		return nil
+	}
+	return r.getFormatter().buildAmount(command.Amount{Asset: held.Currency, Quantity: held.Quantity})
+}
+
+// pageRequest is a request for a page of one of a player's ID sets.
+type pageRequest interface {
+	GetPlayer() string
+	GetPageSize() uint32
+	GetPageToken() string
+}
+
+// scanPage calls visit for the IDs of one page.
+func (r *Reader) scanPage(request pageRequest, index holdings.Index, visit func(id uint64) (sizeBytes int),
+) (nextPageToken string, failure *sunreachv1.ReadResponse) {
+	owner, failure := r.findQueriedPlayer(request.GetPlayer())
+	if failure != nil {
+		return "", failure
+	}
+	firstKey, failure := parsePageToken(request.GetPageToken())
+	if failure != nil {
+		return "", failure
+	}
+	budget := newPageBudget(int(cmp.Or(request.GetPageSize(), defaultPageSize)))
+	for id := range r.Holdings.IndexedIDs(owner, index, firstKey) {
+		if budget.isFull() {
+			return formatPageToken(id), nil
+		}
+		budget.addRow(visit(id))
+	}
+	return "", nil
+}
+
+func (r *Reader) queryPlayerListings(request *sunreachv1.ListPlayerListingsRequest) *sunreachv1.ReadResponse {
+	page := &sunreachv1.ListingPage{ConsistencyToken: r.formatToken()}
+	nextPageToken, failure := r.scanPage(request, holdings.IndexListings, func(id uint64) int {
+		image := r.Listings.ReadListing(id)
+		built := r.getFormatter().BuildListing(&image)
+		page.Listings = append(page.Listings, built)
+		return getTextSize(built.GetItem()) + len(built.GetCurrency()) + len(built.GetSeller()) + len(built.GetHighestBidder())
+	})
+	page.NextPageToken = nextPageToken
+	return cmp.Or(failure, &sunreachv1.ReadResponse{
+		ConsistencyToken: page.ConsistencyToken, Result: &sunreachv1.ReadResponse_ListingPage{ListingPage: page},
+	})
+}
+
+func (r *Reader) queryPlayerBids(request *sunreachv1.ListPlayerBidsRequest) *sunreachv1.ReadResponse {
+	page := &sunreachv1.BidPage{}
+	nextPageToken, failure := r.scanPage(request, holdings.IndexLeadingHolds, func(id uint64) int {
+		held := &r.Holds.Find(id).Value
+		bid := &sunreachv1.LeadingBid{ListingId: held.Target, Held: r.buildHeldAmount(held)}
+		page.Bids = append(page.Bids, bid)
+		return getTextSize(bid.GetHeld())
+	})
+	page.NextPageToken = nextPageToken
+	return cmp.Or(failure, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_BidPage{BidPage: page}})
+}

@@ -1,0 +1,185 @@
+// Package queries answers the API's reads from the state of one shard.
+package queries
+
+import (
+	"strconv"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/idempotency"
+	"github.com/sulvane/sunreach/internal/economy/records"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// Reader answers the reads of one replica. It runs where the state's Apply does.
+type Reader struct {
+	economy.View
+	state           *economy.State
+	skippedRowCount int
+}
+
+// NewReader returns a reader that follows state.
+func NewReader(state *economy.State) *Reader { return &Reader{View: state.GetView(), state: state} }
+
+// PrefetchQueries loads into the processor's cache the players and listings that count requests name.
+func (r *Reader) PrefetchQueries(count int, getRequest func(index int) *sunreachv1.ReadRequest) {
+	r.state.PrefetchReads(count, func(index int) (prediction economy.ReadPrediction) {
+		switch query := getRequest(index).GetQuery().(type) {
+		case *sunreachv1.ReadRequest_GetPlayer:
+			id, err := r.Layout.ParsePlayer(query.GetPlayer.GetPlayer())
+			prediction.HasAccount, prediction.Account = err == nil, id.Account
+		case *sunreachv1.ReadRequest_GetListing:
+			prediction.ListingID = query.GetListing.GetListingId()
+		}
+		return prediction
+	})
+}
+
+// DiskQuery finishes a read from the store. It may run on any goroutine.
+type DiskQuery = func(kv.Reader) (*sunreachv1.ReadResponse, error)
+
+// Query answers a read. It returns either the response or, if the store is
+// needed, a DiskQuery. A read that fails has a response with an error.
+func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, DiskQuery) {
+	switch query := request.GetQuery().(type) {
+	case *sunreachv1.ReadRequest_GetPlayer:
+		return r.queryPlayer(query.GetPlayer), nil
+	case *sunreachv1.ReadRequest_GetListing:
+		return r.queryListing(query.GetListing.GetListingId())
+	case *sunreachv1.ReadRequest_GetDrop:
+		return r.queryDrop(query.GetDrop.GetDropId()), nil
+	case *sunreachv1.ReadRequest_GetRequestStatus:
+		return r.queryRequestStatus(query.GetRequestStatus)
+	case *sunreachv1.ReadRequest_GetTrade:
+		return r.queryTrade(query.GetTrade.GetTradeId())
+	case *sunreachv1.ReadRequest_ListPlayerListings:
+		return r.queryPlayerListings(query.ListPlayerListings), nil
+	case *sunreachv1.ReadRequest_ListPlayerBids:
+		return r.queryPlayerBids(query.ListPlayerBids), nil
+	case *sunreachv1.ReadRequest_ListLedgerEntries:
+		return r.queryLedgerEntries(query.ListLedgerEntries)
+	case *sunreachv1.ReadRequest_ReadShardLedger:
+		return r.queryShardLedger(query.ReadShardLedger)
+	}
+	return protocol.BuildReadError(command.CodeInvalidArgument, "query=%T is not one that a shard answers", request.GetQuery()), nil
+}
+
+// GetSkippedRowCount returns how many records all queries so far have examined
+// and left out of their responses. With a response's size, it gives a query's cost.
+func (r *Reader) GetSkippedRowCount() int { return r.skippedRowCount }
+
+// Formatter converts IDs to the API's names. It is immutable, so a DiskQuery may keep it.
+type Formatter struct {
+	Layout  topology.Layout
+	Catalog *catalog.Catalog
+}
+
+func (r *Reader) getFormatter() Formatter { return Formatter{r.Layout, r.Catalog} }
+
+func (f Formatter) buildAmount(amount command.Amount) *sunreachv1.Amount {
+	built := new(sunreachv1.Amount)
+	f.fillAmount(built, amount)
+	return built
+}
+
+func (f Formatter) fillAmount(target *sunreachv1.Amount, amount command.Amount) {
+	target.Asset, target.Quantity = f.Catalog.GetAssetName(amount.Asset), amount.Quantity
+	target.Serial, target.Attributes = amount.Serial, string(amount.Attributes)
+}
+
+func (r *Reader) formatToken() string {
+	return token.Format(uint8(r.Shard.Region()), int64(r.Clock.Timestamp))
+}
+
+// parseOwnPlayer returns the ID of a player of this shard, or an error response.
+func (r *Reader) parseOwnPlayer(name string) (topology.PlayerID, *sunreachv1.ReadResponse) {
+	id, err := r.Layout.ParsePlayer(name)
+	if err != nil {
+		return id, protocol.BuildReadError(command.CodeInvalidArgument, "player: %v", err)
+	}
+	if r.Shards.GetPlayerShard(id) != r.Shard {
+		return id, protocol.BuildReadError(command.CodeInvalidArgument, "player=%q does not belong to shard %s", name, r.Shard)
+	}
+	return id, nil
+}
+
+// findQueriedPlayer returns an existing player of this shard, or an error response.
+func (r *Reader) findQueriedPlayer(name string) (*holdings.Player, *sunreachv1.ReadResponse) {
+	id, failure := r.parseOwnPlayer(name)
+	if failure != nil {
+		return nil, failure
+	}
+	if owner := r.Holdings.FindPlayer(id.Account); owner != nil {
+		return owner, nil
+	}
+	return nil, protocol.BuildReadError(command.CodePlayerNotFound, "player=%q does not exist", name)
+}
+
+// parsePageToken returns the first key of a page. A token is that key in
+// decimal, so it stays valid across changes and failovers.
+func parsePageToken(text string) (uint64, *sunreachv1.ReadResponse) {
+	if text == "" {
+		return 0, nil
+	}
+	firstKey, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, buildPageTokenError(text)
+	}
+	return firstKey, nil
+}
+
+func buildPageTokenError(text string) *sunreachv1.ReadResponse {
+	return protocol.BuildReadError(command.CodeInvalidArgument, "page_token=%.64q is not a next_page_token of this query", text)
+}
+
+func formatPageToken(firstKey uint64) string { return strconv.FormatUint(firstKey, 10) }
+
+func (r *Reader) queryRequestStatus(request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.ReadResponse, DiskQuery) {
+	id, failure := r.parseOwnPlayer(request.GetPlayer())
+	if failure != nil {
+		return failure, nil
+	}
+	formatter, key := r.getFormatter(), request.GetIdempotencyKey()
+	record, status, findOnDisk := r.Keys.Find(command.NewKeyID(id, key))
+	if status != idempotency.StatusNeedsLookup {
+		return formatter.buildStatusResponse(key, record, status), nil
+	}
+	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
+		record, status, err := findOnDisk(reader)
+		return formatter.buildStatusResponse(key, record, status), err
+	}
+}
+
+func (f Formatter) buildStatusResponse(key string, record idempotency.Record, status idempotency.Status) *sunreachv1.ReadResponse {
+	switch status {
+	case idempotency.StatusPending, idempotency.StatusFinal:
+		response := protocol.BuildWriteResponse(&record.Result, f.Layout, f.Catalog)
+		return &sunreachv1.ReadResponse{
+			ConsistencyToken: response.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_RequestStatus{RequestStatus: response},
+		}
+	case idempotency.StatusExpired:
+		return protocol.BuildReadError(command.CodeKeyExpired, "idempotency_key=%q is older than the retention", key)
+	}
+	return protocol.BuildReadError(command.CodeKeyNotFound, "no request is recorded under idempotency_key=%q", key)
+}
+
+// queryArchive answers a read of a closed listing or trade. build gets nil if
+// the record is pruned.
+func (r *Reader) queryArchive(id uint64, build func(record []byte) *sunreachv1.ReadResponse) (*sunreachv1.ReadResponse, DiskQuery) {
+	if record := r.Records.FindArchived(id); record != nil {
+		return build(record), nil
+	}
+	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
+		record, err := reader.Get(records.FormatArchiveKey(id))
+		if err != nil {
+			return nil, err
+		}
+		return build(record), nil
+	}
+}
