@@ -97,9 +97,10 @@ type Catalog struct {
 	assets []Asset
 	ids    []AssetID
 	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
-	byDenseID  []int32
-	bySparseID map[AssetID]int32
-	byName     map[string]*Asset
+	byDenseID     []int32
+	bySparseID    map[AssetID]int32
+	byName        map[string]*Asset
+	currencyCount int
 	// categories and names are built at their first use, so only a catalog that serves searches has them.
 	categories                map[string]*Selection
 	names                     *nameIndex
@@ -125,6 +126,9 @@ func New(rules Rules, assets []Asset) (*Catalog, error) {
 	for index := range catalog.assets {
 		asset := &catalog.assets[index]
 		catalog.byName[asset.Name], catalog.ids[index] = asset, asset.ID
+		if asset.Kind == KindCurrency {
+			catalog.currencyCount++
+		}
 		if asset.ID < denseIDCount {
 			catalog.byDenseID[asset.ID] = int32(index + 1)
 		} else {
@@ -170,6 +174,9 @@ func (c *Catalog) GetAssetName(id AssetID) string {
 
 // ListAssets returns all assets in ascending order of ID.
 func (c *Catalog) ListAssets() []Asset { return c.assets }
+
+// CountCurrencies returns the number of assets of KindCurrency.
+func (c *Catalog) CountCurrencies() int { return c.currencyCount }
 
 // CheckUpdate returns an error unless next can replace c. Stored balances,
 // listings and ledger entries refer to assets by ID, so an update cannot

@@ -40,6 +40,16 @@ func (s *testShard) rescan(random *rand.Rand) {
 }
 
 func TestMergedSummariesMatchFullSort(t *testing.T) {
+	if incompleteCount := checkMergedSummaries(t, 16); incompleteCount > 0 {
+		t.Errorf("a region of 16 shards had %d incomplete rankings, expected none", incompleteCount)
+	}
+	if checkMergedSummaries(t, 400) == 0 {
+		t.Error("a region of 400 shards had no incomplete ranking, so the floors left nothing out")
+	}
+}
+
+// checkMergedSummaries runs three shards of a region of the given size.
+func checkMergedSummaries(t *testing.T, regionShardCount int) (incompleteCount int) {
 	random := rand.New(rand.NewPCG(3, 4))
 	shards := make([]*testShard, 3)
 	for index := range shards {
@@ -70,26 +80,66 @@ func TestMergedSummariesMatchFullSort(t *testing.T) {
 				expected = append(expected, shard.getEntry(index))
 			}
 		}
-		// After a collapse the floor is too high for one round of summaries.
-		for range 1 + min(1, round%10/5) {
+		// After a collapse, a large region's floor is too high for one round of summaries.
+		for attempt := 0; attempt == 0 || !merge().IsComplete(); attempt++ {
+			if incompleteCount += attempt; attempt > 1 {
+				t.Fatalf("round %d: the rankings are still incomplete after the floors have followed", round)
+			}
 			floors, err := DecodeSummary(merge().EncodeFloors(), 0)
 			if err != nil {
 				t.Fatal(err)
 			}
 			for _, shard := range shards {
-				summary, isComplete := shard.tracker.EncodeSummary(floors)
+				summary, isComplete := shard.tracker.EncodeSummary(SummaryOptions{Floors: floors, RegionShardCount: regionShardCount, HasCutoffs: true})
 				if shard.published, err = DecodeSummary(summary, 0); err != nil || !isComplete {
 					t.Fatalf("round %d: is_complete=%v err=%v", round, isComplete, err)
 				}
 			}
 		}
 		slices.SortFunc(expected, compareEntries)
-		if actual := merge()[goldBoard]; !slices.Equal(actual[:MaxEntryCount], expected[:MaxEntryCount]) {
-			t.Fatalf("round %d: leaderboard = %v, expected %v", round, actual[:MaxEntryCount], expected[:MaxEntryCount])
+		if actual := merge()[goldBoard]; !slices.Equal(actual[:min(len(actual), MaxEntryCount)], expected[:MaxEntryCount]) {
+			t.Fatalf("round %d: leaderboard = %v, expected %v", round, actual, expected[:MaxEntryCount])
 		}
 	}
 	if rescanCount == 0 {
 		t.Error("no round needed a rescan")
+	}
+	return incompleteCount
+}
+
+func TestLeaderboardSurvivesLeadersSpendingEverything(t *testing.T) {
+	const playerCount, shardCount = 400, 4
+	for _, regionShardCount := range []int{shardCount, 400} {
+		shards := make([]*testShard, shardCount)
+		publish := func(floors Rankings) Rankings {
+			var parts []Rankings
+			for _, shard := range shards {
+				summary, _ := shard.tracker.EncodeSummary(SummaryOptions{Floors: floors, RegionShardCount: regionShardCount, HasCutoffs: true})
+				part, _ := DecodeSummary(summary, 0)
+				parts = append(parts, part)
+			}
+			return Merge(parts)
+		}
+		for index := range shards {
+			shards[index] = &testShard{firstAccount: uint64(index) * playerCount, scores: make([]int64, playerCount/shardCount), tracker: &Tracker{}}
+		}
+		for player := range playerCount {
+			shards[player%shardCount].setScore(player/shardCount, int64(1+player), shards[player%shardCount].tracker)
+		}
+		floors, _ := DecodeSummary(publish(nil).EncodeFloors(), 0)
+		for player := playerCount / 2; player < playerCount; player++ {
+			shards[player%shardCount].setScore(player/shardCount, 0, shards[player%shardCount].tracker)
+		}
+		merged := publish(floors)
+		if isSmallRegion := regionShardCount == shardCount; merged.IsComplete() != isSmallRegion {
+			t.Errorf("%d shards: is_complete=%v with %d entries", regionShardCount, merged.IsComplete(), len(merged[goldBoard]))
+		} else if !isSmallRegion {
+			floors, _ = DecodeSummary(merged.EncodeFloors(), 0)
+			merged = publish(floors)
+		}
+		if entries := merged[goldBoard]; !merged.IsComplete() || len(entries) < MaxEntryCount || entries[MaxEntryCount-1].Score != playerCount/2-MaxEntryCount+1 {
+			t.Errorf("%d shards: leaderboard = %v, expected the scores from 200 down", regionShardCount, entries)
+		}
 	}
 }
 
@@ -107,7 +157,7 @@ func TestRepeatedUpdatesOfCandidatesAreListed(t *testing.T) {
 			}
 		}
 		slices.SortFunc(expected, compareEntries)
-		if actual := shard.tracker.sets[0].listEntries(lowestEntry); !slices.Equal(actual, expected) {
+		if actual := shard.tracker.sets[0].listTopEntries(maxCandidateCount); !slices.Equal(actual, expected) {
 			t.Fatalf("the tracker lists %d entries that differ from the %d expected", len(actual), len(expected))
 		}
 	}
@@ -119,7 +169,7 @@ func TestSummaryIsWithheldWithoutEnoughCandidates(t *testing.T) {
 	for index := range shard.scores {
 		shard.setScore(index, 5, shard.tracker)
 	}
-	if _, isComplete := shard.tracker.EncodeSummary(nil); isComplete {
+	if _, isComplete := shard.tracker.EncodeSummary(SummaryOptions{}); isComplete {
 		t.Error("EncodeSummary reported a complete summary after every candidate fell below the threshold")
 	}
 }
@@ -127,7 +177,7 @@ func TestSummaryIsWithheldWithoutEnoughCandidates(t *testing.T) {
 func FuzzDecodeSummary(f *testing.F) {
 	var tracker Tracker
 	tracker.Update(goldBoard, Entry{Score: 5}, 0)
-	summary, _ := tracker.EncodeSummary(nil)
+	summary, _ := tracker.EncodeSummary(SummaryOptions{})
 	f.Add(summary)
 	f.Fuzz(func(t *testing.T, summary []byte) {
 		rankings, _ := DecodeSummary(summary, 0)

@@ -14,6 +14,24 @@ import (
 // margin over MaxEntryCount covers leaders that fall between two summaries.
 const floorRank = 2 * MaxEntryCount
 
+const (
+	// regionEntryCount is divided among a region's shards. Each sends its share
+	// whatever the floor, so up to 16 shards always send a whole leaderboard.
+	regionEntryCount = 16 * MaxEntryCount
+	// cutoffFlag marks the Metric of a board that has only a cutoff: the best entry
+	// that a summary has left out of the board without the flag.
+	cutoffFlag Metric = 0x80
+)
+
+// SummaryOptions say which entries a shard can leave out of its summary.
+type SummaryOptions struct {
+	// Floors are the decoded floors of the shard's region.
+	Floors           Rankings
+	RegionShardCount int
+	// HasCutoffs is set from format.Version2 on.
+	HasCutoffs bool
+}
+
 // Rankings has the entries of each board, in rank order.
 type Rankings map[Board][]Entry
 
@@ -22,7 +40,7 @@ type Rankings map[Board][]Entry
 func (r Rankings) EncodeFloors() []byte {
 	var floors []byte
 	for board, entries := range r {
-		if len(entries) >= floorRank {
+		if len(entries) >= floorRank && board.Metric&cutoffFlag == 0 {
 			floors = appendBoard(floors, board, entries[floorRank-1:floorRank])
 		}
 	}
@@ -38,21 +56,25 @@ func appendBoard(summary []byte, board Board, entries []Entry) []byte {
 	return summary
 }
 
-// EncodeSummary encodes the shard's entries that can matter, given the decoded
-// floors of its region. It returns false if the Tracker has lost track of the
-// top entries, until it is replaced after a rescan.
-func (t *Tracker) EncodeSummary(floors Rankings) ([]byte, bool) {
+// EncodeSummary encodes the shard's entries that are likely to matter. It returns false
+// if the Tracker has lost track of the top entries, until it is replaced after a rescan.
+func (t *Tracker) EncodeSummary(options SummaryOptions) ([]byte, bool) {
 	var summary []byte
 	for _, set := range t.sets {
 		if set.hasFewerThan(MaxEntryCount) {
 			return nil, false
 		}
-		floor := lowestEntry
-		if entries := floors[set.board]; len(entries) > 0 {
-			floor = entries[0]
+		entries := set.listTopEntries(floorRank)
+		count := len(entries)
+		if floors := options.Floors[set.board]; len(floors) > 0 {
+			for count > min(regionEntryCount/options.RegionShardCount, MaxEntryCount) && compareEntries(entries[count-1], floors[0]) > 0 {
+				count--
+			}
 		}
-		entries := set.listEntries(floor)
-		summary = appendBoard(summary, set.board, entries[:min(len(entries), floorRank)])
+		summary = appendBoard(summary, set.board, entries[:count])
+		if options.HasCutoffs && count < min(len(entries), MaxEntryCount) {
+			summary = appendBoard(summary, Board{set.board.Currency, set.board.Metric | cutoffFlag}, entries[count:count+1])
+		}
 	}
 	return summary, true
 }
@@ -70,6 +92,21 @@ func DecodeSummary(summary []byte, region topology.RegionID) (Rankings, error) {
 		rankings[board] = entries
 	}
 	return rankings, decoder.Err()
+}
+
+// IsComplete reports whether no entry that belongs on a leaderboard was left out of
+// the merged summaries. That happens when most leaders fall at once, until the floors have followed.
+func (r Rankings) IsComplete() bool {
+	for board, cutoffs := range r {
+		if board.Metric&cutoffFlag == 0 || len(cutoffs) == 0 {
+			continue
+		}
+		entries := r[Board{board.Currency, board.Metric &^ cutoffFlag}]
+		if len(entries) < MaxEntryCount || compareEntries(cutoffs[0], entries[MaxEntryCount-1]) < 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Merge combines the rankings of disjoint sets of players. Only the first

@@ -103,19 +103,23 @@ func (c *candidateSet) hasFewerThan(count int) bool {
 	return c.threshold != lowestEntry && len(c.scores) < count
 }
 
-// listEntries returns the candidates that rank at or above floor, in rank order.
-func (c *candidateSet) listEntries(floor Entry) []Entry {
+// listTopEntries returns the best maxCount candidates, in rank order.
+func (c *candidateSet) listTopEntries(maxCount int) []Entry {
 	for index := range c.recent {
 		c.writeBack(&c.recent[index])
 	}
-	var entries []Entry
+	// Sorting in steps rejects most candidates with one comparison.
+	entries, floor := make([]Entry, 0, min(2*maxCount, len(c.scores))), lowestEntry
 	for account, score := range c.scores {
 		if entry := (Entry{topology.PlayerID{Region: c.region, Account: account}, score}); compareEntries(entry, floor) <= 0 {
-			entries = append(entries, entry)
+			if entries = append(entries, entry); len(entries) == 2*maxCount {
+				slices.SortFunc(entries, compareEntries)
+				entries, floor = entries[:maxCount], entries[maxCount-1]
+			}
 		}
 	}
 	slices.SortFunc(entries, compareEntries)
-	return entries
+	return entries[:min(len(entries), maxCount)]
 }
 
 // Tracker holds the top players of one shard. An update costs one comparison
@@ -139,7 +143,7 @@ func (t *Tracker) Update(board Board, entry Entry, previous int64) {
 		return
 	}
 	if set.setScore(entry.Player.Account, entry.Score); len(set.scores) > maxCandidateCount {
-		entries := set.listEntries(lowestEntry)
+		entries := set.listTopEntries(len(set.scores))
 		for _, evicted := range entries[maxCandidateCount/2:] {
 			set.removeAccount(evicted.Player.Account)
 		}

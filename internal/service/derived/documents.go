@@ -1,11 +1,15 @@
 package derived
 
 import (
+	"bytes"
 	"slices"
+	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/index/search"
@@ -48,22 +52,60 @@ func (e *listingEncoder) appendListing(payload []byte, listing *economy.ListingI
 	return search.AppendListing(payload, &indexed)
 }
 
+// mayHavePlaceholder reports whether document may have a name that
+// catalog.Catalog.GetAssetName gave an unknown asset: a length, '#' and a digit.
+func mayHavePlaceholder(document []byte) bool {
+	const maxPlaceholderSizeBytes = len("#4294967295")
+	for offset := 1; offset < len(document)-1; offset++ {
+		distance := bytes.IndexByte(document[offset:len(document)-1], '#')
+		if distance < 0 {
+			break
+		}
+		if offset += distance; int(document[offset-1]) <= maxPlaceholderSizeBytes && '1' <= document[offset+1] && document[offset+1] <= '9' {
+			return true
+		}
+	}
+	return false
+}
+
+// resolveAssetNames returns document with the names from assets in place of
+// placeholders. A shard publishes those until a late catalog update reaches it,
+// and does not publish the listing again unless it changes.
+func resolveAssetNames(document []byte, assets *catalog.Catalog) []byte {
+	if assets == nil || !mayHavePlaceholder(document) {
+		return document
+	}
+	listing := &sunreachv1.Listing{}
+	if listing.UnmarshalVT(document) != nil || listing.Item == nil {
+		return document
+	}
+	for _, name := range []*string{&listing.Currency, &listing.Item.Asset} {
+		if digits, isPlaceholder := strings.CutPrefix(*name, "#"); isPlaceholder {
+			id, _ := strconv.ParseUint(digits, 10, 32) // GetAssetName has formatted it.
+			*name = assets.GetAssetName(catalog.AssetID(id))
+		}
+	}
+	resolved, _ := listing.MarshalVT() // It has no failure case.
+	return resolved
+}
+
 // setEncodedListings stores results as page's unknown fields, which marshal to
 // the same bytes as its Listings would.
-func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, isStale func(topology.ShardID) bool) {
+func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, assets *catalog.Catalog, isStale func(topology.ShardID) bool) {
 	sizeBytes := 0
 	for _, result := range results {
 		sizeBytes += maxFieldHeaderSizeBytes + len(result.Document) + len(unreachableSuffix)
 	}
 	encoded := make([]byte, 0, sizeBytes)
 	for _, result := range results {
+		document := resolveAssetNames(result.Document, assets)
 		var suffix []byte
 		if isStale(topology.GetObjectShard(result.ListingID)) {
 			suffix = unreachableSuffix
 		}
 		encoded = protowire.AppendTag(encoded, listingsField, protowire.BytesType)
-		encoded = protowire.AppendVarint(encoded, uint64(len(result.Document)+len(suffix)))
-		encoded = append(append(encoded, result.Document...), suffix...)
+		encoded = protowire.AppendVarint(encoded, uint64(len(document)+len(suffix)))
+		encoded = append(append(encoded, document...), suffix...)
 	}
 	page.ProtoReflect().SetUnknown(encoded)
 }

@@ -30,6 +30,8 @@ type regionRankings struct {
 	asOf hlc.Timestamp
 	// newestAsOf is the timestamp of its newest summary.
 	newestAsOf hlc.Timestamp
+	// latest is the merge of the latest summaries. While that is incomplete, the other fields are of an earlier one.
+	latest leaderboard.Rankings
 }
 
 // worldRankings is immutable.
@@ -54,7 +56,11 @@ func (s *Service) getRankings(maxAge time.Duration) *worldRankings {
 	world := &worldRankings{mergedAt: now}
 	var parts []leaderboard.Rankings
 	for region := range topology.RegionID(len(s.layout)) {
-		world.regions = append(world.regions, s.mergeRegion(region))
+		var previous regionRankings
+		if s.rankings.latest != nil {
+			previous = s.rankings.latest.regions[region]
+		}
+		world.regions = append(world.regions, s.mergeRegion(region, previous))
 		parts = append(parts, world.regions[region].rankings)
 	}
 	world.global = leaderboard.Merge(parts)
@@ -62,7 +68,7 @@ func (s *Service) getRankings(maxAge time.Duration) *worldRankings {
 	return world
 }
 
-func (s *Service) mergeRegion(region topology.RegionID) regionRankings {
+func (s *Service) mergeRegion(region topology.RegionID, previous regionRankings) regionRankings {
 	asOf, newestAsOf := hlc.Timestamp(math.MaxInt64), hlc.Timestamp(0)
 	var parts []leaderboard.Rankings
 	for _, summary := range s.mirror.ListSummaries(region) {
@@ -74,12 +80,17 @@ func (s *Service) mergeRegion(region topology.RegionID) regionRankings {
 		}
 		parts, asOf, newestAsOf = append(parts, rankings), min(asOf, summary.Timestamp), max(newestAsOf, summary.Timestamp)
 	}
-	return regionRankings{leaderboard.Merge(parts), asOf, newestAsOf}
+	merged := leaderboard.Merge(parts)
+	if !merged.IsComplete() {
+		previous.latest = merged
+		return previous
+	}
+	return regionRankings{merged, asOf, newestAsOf, merged}
 }
 
 // encodeFloors returns the leaderboard floors of the node's region, from the local summaries.
 func (s *Service) encodeFloors() []byte {
-	return s.getRankings(rankingLifetime).regions[s.role.Load().region].rankings.EncodeFloors()
+	return s.getRankings(rankingLifetime).regions[s.role.Load().region].latest.EncodeFloors()
 }
 
 // getFloors returns the leaderboard floors of the node's region. After a failure

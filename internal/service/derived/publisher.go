@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -29,8 +31,13 @@ type publisher struct {
 	tracker *leaderboard.Tracker
 	// nextTracker is being filled by a rescan, or is nil.
 	nextTracker *leaderboard.Tracker
-	encoder     listingEncoder
-	payload     []byte
+	// assets is the replica's catalog as of the last entry.
+	assets *catalog.Catalog
+	// lacksCurrency is set from a catalog update that adds a currency until the next
+	// rescan ends. The shard may have received balances in it before it knew its kind.
+	lacksCurrency bool
+	encoder       listingEncoder
+	payload       []byte
 }
 
 func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change economy.ScoreChange) {
@@ -58,11 +65,12 @@ func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *eco
 	tracker := &leaderboard.Tracker{}
 	state.ScanScores(0, math.MaxInt32, func(change economy.ScoreChange) { updateTracker(tracker, shard, change) })
 
-	p, position := s.publishers[shard], snapshot.Position
+	p, position, assets := s.publishers[shard], snapshot.Position, state.GetCatalog()
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.position, p.tracker, p.nextTracker, p.encoder = position, tracker, nil, encoder
+		p.assets, p.lacksCurrency = assets, false
 	}
 }
 
@@ -73,11 +81,25 @@ func getSummaryRound(timestamp hlc.Timestamp) hlc.Timestamp {
 	return timestamp - timestamp%hlc.Timestamp(summaryInterval.Microseconds())
 }
 
+func (s *Service) getSummaryOptions(region topology.RegionID) leaderboard.SummaryOptions {
+	world := s.role.Load().world
+	return leaderboard.SummaryOptions{
+		Floors: *s.floors.Load(), RegionShardCount: s.layout[region].ShardCount,
+		HasCutoffs: world != nil && world.GetClusterVersion() >= format.Version2,
+	}
+}
+
 // OnApply implements shard.Observer.
 func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.Output) {
 	p := s.publishers[shard]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if assets := p.encoder.state.GetCatalog(); assets != p.assets {
+		if assets.CountCurrencies() > p.assets.CountCurrencies() {
+			p.lacksCurrency, p.nextTracker = true, nil
+		}
+		p.assets = assets
+	}
 	for _, change := range output.ScoreChanges {
 		if updateTracker(p.tracker, shard, change); p.nextTracker != nil {
 			updateTracker(p.nextTracker, shard, change)
@@ -90,8 +112,8 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	for rowIndex := range output.PriceChanges {
 		p.payload = search.AppendPriceRow(p.payload, &output.PriceChanges[rowIndex])
 	}
-	if round := getSummaryRound(output.Timestamp); round > getSummaryRound(p.position.Timestamp) {
-		if summary, isComplete := p.tracker.EncodeSummary(*s.floors.Load()); isComplete {
+	if round := getSummaryRound(output.Timestamp); round > getSummaryRound(p.position.Timestamp) && !p.lacksCurrency {
+		if summary, isComplete := p.tracker.EncodeSummary(s.getSummaryOptions(shard.Region())); isComplete {
 			// The shard exists, so it cannot fail.
 			_ = s.mirror.Receive(feed.Update{Kind: feed.KindSummary, Shard: shard, Position: feed.Position{Index: index, Timestamp: round}, Data: summary})
 		}
@@ -116,7 +138,7 @@ func (s *Service) OnReset(shard topology.ShardID) {
 func (s *Service) startRescans(ctx context.Context, group *sync.WaitGroup) {
 	for shard, p := range s.publishers {
 		p.mutex.Lock()
-		if p.tracker != nil && p.nextTracker == nil && p.tracker.NeedsRescan() {
+		if p.tracker != nil && p.nextTracker == nil && (p.lacksCurrency || p.tracker.NeedsRescan()) {
 			next := &leaderboard.Tracker{}
 			p.nextTracker = next
 			group.Go(func() { s.rescanScores(ctx, shard, next) })
@@ -138,7 +160,7 @@ func (s *Service) rescanScores(ctx context.Context, shard topology.ShardID, next
 			}
 			cursor = state.ScanScores(cursor, rescanStepPlayerCount, func(change economy.ScoreChange) { updateTracker(next, shard, change) })
 			if cursor == 0 {
-				p.tracker, p.nextTracker, isRunning = next, nil, false
+				p.tracker, p.nextTracker, p.lacksCurrency, isRunning = next, nil, false, false
 			}
 		})
 		if err != nil {

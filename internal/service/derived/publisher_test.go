@@ -2,9 +2,11 @@ package derived
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -12,20 +14,54 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 )
 
+// loadEmptyReplica loads shard 0 with the default catalog.
+func loadEmptyReplica(t *testing.T, service *Service, appliedIndex uint64) (onInstall func()) {
+	t.Helper()
+	store := kv.NewMemory()
+	store.Apply(economy.NewGenesis(0, service.layout, catalog.GetDefault()))
+	state, err := economy.Load(0, store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return service.OnLoad(0, appliedIndex, state)
+}
+
+// A shard can get the auctions of a drop before the catalog update that defines their assets.
+func TestListingOfLateCatalogShowsAssetNames(t *testing.T) {
+	const itemID, currencyID = 9002, 4_000_000_000
+	updated, err := catalog.New(catalog.GetDefault().GetRules(), append(slices.Clone(catalog.GetDefault().ListAssets()),
+		catalog.Asset{ID: itemID, Name: "rapier", DisplayName: "Rapier", Category: "fencing", Kind: catalog.KindUnique, BalanceLimit: 1},
+		catalog.Asset{ID: currencyID, Name: "pearls", DisplayName: "Pearls", Category: "currency", Kind: catalog.KindCurrency, BalanceLimit: 1}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, catalogBackend{assets: updated}, slog.New(slog.DiscardHandler))
+	service.role.Store(&role{isIndexNode: true})
+	loadEmptyReplica(t, service, 1)()
+	listing := economy.Listing{ID: 2, State: economy.ListingOpen, Asset: itemID, Currency: currencyID, Quantity: 1, UnitPrice: 1}
+	service.OnApply(0, 2, &economy.Output{Timestamp: 2, ListingChanges: []economy.ListingImage{{Listing: listing}}})
+	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	service.installCatalog(t.Context())
+	page := &sunreachv1.ListingPage{}
+	encoded, _ := service.readListings(&sunreachv1.SearchListingsRequest{Category: "fencing"}).GetListingPage().MarshalVT()
+	if err := page.UnmarshalVT(encoded); err != nil || len(page.GetListings()) != 1 {
+		t.Fatalf("page = %v, expected one listing: err=%v", page, err)
+	}
+	for _, actual := range []*sunreachv1.Listing{page.GetListings()[0], service.observeIndex(watchTarget{id: 2}).response.GetListing()} {
+		if actual.GetItem().GetAsset() != "rapier" || actual.GetCurrency() != "pearls" {
+			t.Errorf("listing = %v, expected rapier for pearls", actual)
+		}
+	}
+}
+
 // A replica that is replaced by a snapshot keeps applying while its successor
 // loads, and is reset only afterwards. A load may also be discarded.
 func TestFeedContinuesAcrossReplacedAndDiscardedReplicas(t *testing.T) {
 	layout := topology.Layout{{Name: "europe", ShardCount: 1}}
 	service := New(layout, nil, slog.New(slog.DiscardHandler))
-	loadReplica := func(appliedIndex uint64) (onInstall func()) {
-		store := kv.NewMemory()
-		store.Apply(economy.NewGenesis(0, layout, catalog.GetDefault()))
-		state, err := economy.Load(0, store)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return service.OnLoad(0, appliedIndex, state)
-	}
+	loadReplica := func(appliedIndex uint64) (onInstall func()) { return loadEmptyReplica(t, service, appliedIndex) }
 	createListing := func(index uint64) {
 		listing := economy.Listing{ID: index, State: economy.ListingOpen, Asset: 100, Currency: 1, Quantity: 1, UnitPrice: 1}
 		service.OnApply(0, index, &economy.Output{Timestamp: hlc.Timestamp(index), ListingChanges: []economy.ListingImage{{Listing: listing}}})

@@ -2,6 +2,7 @@ package derived
 
 import (
 	"context"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -24,34 +25,37 @@ func (s *Service) GetLeaderboard(ctx context.Context, request *sunreachv1.GetLea
 	return s.answerQuery(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetLeaderboard{GetLeaderboard: request}})
 }
 
-// answerQuery prefers a complete index, here or on a peer, to an incomplete one.
+// answerQuery prefers a complete and current index, here or on a peer, to any other.
+// The Go client avoids a node whose response is relayed.
 func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	s.queryCount.Add(1)
+	current, required := s.role.Load(), s.findRequirement(request)
+	var response *sunreachv1.ReadResponse
 	if s.isIndexComplete() {
-		return s.readLocally(ctx, request)
-	}
-	current := s.role.Load()
-	response := current.relayQuery(ctx, request, methodReadComplete)
-	switch {
-	case response != nil:
-	case current.isIndexNode:
-		return s.readLocally(ctx, request)
-	default:
-		response = current.relayQuery(ctx, request, methodReadPartial)
+		if peer := s.waitForIndex(ctx, &required); peer != nil {
+			response = peer.relayQuery(ctx, request)
+		}
+	} else if response = current.relayQuery(ctx, request, methodReadComplete); response == nil && current.isIndexNode {
+		s.waitForToken(ctx, &required, time.Now().Add(maxTokenWait))
+	} else if response == nil {
+		if response = current.relayQuery(ctx, request, methodReadPartial); response == nil {
+			return protocol.BuildReadError(command.CodeUnavailable, "none of the node's %d index nodes has answered", len(current.peers))
+		}
 	}
 	if response == nil {
-		return protocol.BuildReadError(command.CodeUnavailable, "none of the node's %d index nodes has answered", len(current.peers))
+		return s.readLocally(ctx, request)
 	}
 	response.Relayed = true
 	return response
 }
 
+// readLocally answers from the local index as it is, except that a leaderboard waits for its token.
 func (s *Service) readLocally(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	switch query := request.GetQuery().(type) {
 	case *sunreachv1.ReadRequest_SearchListings:
-		return s.readListings(ctx, query.SearchListings)
+		return s.readListings(query.SearchListings)
 	case *sunreachv1.ReadRequest_GetPriceHistory:
-		return s.readPriceHistory(ctx, query.GetPriceHistory)
+		return s.readPriceHistory(query.GetPriceHistory)
 	case *sunreachv1.ReadRequest_GetLeaderboard:
 		return s.readLeaderboard(ctx, query.GetLeaderboard)
 	default:

@@ -21,7 +21,7 @@ import (
 // The relay service runs on streams between nodes, which the transport has authenticated and encrypted.
 const (
 	relayServiceName = "sunreach.internal.Index"
-	// methodReadComplete takes a ReadRequest, and fails unless the index is complete.
+	// methodReadComplete takes a ReadRequest, and fails unless the index is complete and no peer's is better for it.
 	methodReadComplete = "ReadComplete"
 	// methodReadPartial takes a ReadRequest, and fails unless the node is an index node.
 	methodReadPartial = "ReadPartial"
@@ -48,13 +48,14 @@ func (s *Service) newRelayServer() *grpc.Server {
 		grpc.StaticStreamWindowSize(relayWindowSizeBytes), grpc.StaticConnWindowSize(relayWindowSizeBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * relayKeepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: relayKeepaliveInterval / 2, PermitWithoutStream: true}))
-	newReadHandler := func(isAvailable func() bool) grpc.MethodHandler {
+	// waitUntilReady returns false to refuse a query.
+	newReadHandler := func(waitUntilReady func(context.Context, *requirement) bool) grpc.MethodHandler {
 		return func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 			request := &sunreachv1.ReadRequest{}
 			if err := decode(request); err != nil {
 				return nil, err
 			}
-			if !isAvailable() || s.backend.GetCatalog() == nil {
+			if s.backend.GetCatalog() == nil || !waitUntilReady(ctx, new(s.findRequirement(request))) {
 				return nil, errNoIndex
 			}
 			return s.readLocally(ctx, request), nil
@@ -62,8 +63,16 @@ func (s *Service) newRelayServer() *grpc.Server {
 	}
 	isIndexNode := func() bool { return s.role.Load().isIndexNode }
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: relayServiceName, Methods: []grpc.MethodDesc{
-		{MethodName: methodReadComplete, Handler: newReadHandler(s.isIndexComplete)},
-		{MethodName: methodReadPartial, Handler: newReadHandler(isIndexNode)},
+		{MethodName: methodReadComplete, Handler: newReadHandler(func(ctx context.Context, required *requirement) bool {
+			return s.isIndexComplete() && s.waitForIndex(ctx, required) == nil
+		})},
+		{MethodName: methodReadPartial, Handler: newReadHandler(func(ctx context.Context, required *requirement) bool {
+			if !isIndexNode() {
+				return false
+			}
+			s.waitForToken(ctx, required, time.Now().Add(maxTokenWait))
+			return true
+		})},
 		{MethodName: methodGetFloors, Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
 			if !isIndexNode() {
 				return nil, errNoIndex
@@ -78,6 +87,7 @@ func (s *Service) newRelayServer() *grpc.Server {
 type relayPeer struct {
 	node       topology.NodeID
 	connection *grpc.ClientConn
+	monitor    peerMonitor
 }
 
 func newRelayPeer(node topology.NodeID, dial dialFunction) *relayPeer {
@@ -97,6 +107,31 @@ func newRelayPeer(node topology.NodeID, dial dialFunction) *relayPeer {
 	return &relayPeer{node: node, connection: connection}
 }
 
+// invokePeer returns nil after a failure.
+func invokePeer[Response any](ctx context.Context, peer *relayPeer, method string, request any) *Response {
+	response := new(Response)
+	if peer.connection.Invoke(ctx, "/"+relayServiceName+"/"+method, request, response) != nil {
+		return nil
+	}
+	return response
+}
+
+// readIndex returns the answer of the peer's own index, or nil.
+func (p *relayPeer) readIndex(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	return invokePeer[sunreachv1.ReadResponse](ctx, p, methodReadPartial, request)
+}
+
+// relayQuery is readIndex, with a timeout that covers the query's wait for its token.
+func (p *relayPeer) relayQuery(ctx context.Context, request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	timeout := maxTokenWait + relayHedgeDelay
+	if request.GetGetLeaderboard() != nil {
+		timeout = relayTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return p.readIndex(ctx, request)
+}
+
 // invokePeers calls method on the preferred peer, and on the next one after each
 // failure or relayHedgeDelay. It returns the first response, or nil, and prefers its peer from then on.
 func invokePeers[Response any](ctx context.Context, r *role, method string, request any) *Response {
@@ -112,11 +147,7 @@ func invokePeers[Response any](ctx context.Context, r *role, method string, requ
 		if startedCount < len(r.peers) {
 			peerIndex := (firstIndex + startedCount) % len(r.peers)
 			go func() {
-				response := new(Response)
-				if r.peers[peerIndex].connection.Invoke(ctx, "/"+relayServiceName+"/"+method, request, response) != nil {
-					response = nil
-				}
-				results <- result{peerIndex, response}
+				results <- result{peerIndex, invokePeer[Response](ctx, r.peers[peerIndex], method, request)}
 			}()
 			startedCount, hedge = startedCount+1, time.After(relayHedgeDelay)
 		}

@@ -24,8 +24,7 @@ import (
 )
 
 const (
-	// feedLogSizeBytes keeps about 10 s of changes at full load, enough to
-	// resume after a failover. A longer gap is cheaper as a snapshot.
+	// feedLogSizeBytes is the least that the feeds retain for subscribers that resume.
 	feedLogSizeBytes = 32 << 20
 	// silenceThreshold is how long a region's feed may stand still before its
 	// data is marked like that of an unreachable region.

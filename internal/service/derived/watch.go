@@ -48,7 +48,7 @@ func (s *Service) observeIndex(target watchTarget) *observation {
 	watermark := s.mirror.GetStatus(owner.Region()).Watermarks[owner.Index()]
 	document, exists := s.index.FindDocument(target.id)
 	listing := &sunreachv1.Listing{}
-	if target.isDrop || !exists || listing.UnmarshalVT(document) != nil {
+	if target.isDrop || !exists || listing.UnmarshalVT(resolveAssetNames(document, s.backend.GetCatalog())) != nil {
 		return nil
 	}
 	listing.Unreachable = s.isShardStale(owner, s.getStaleRegions(time.Now()))

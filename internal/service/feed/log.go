@@ -36,6 +36,8 @@ type changeLog struct {
 	// data is the records in wire format. Its bytes are never overwritten, so a
 	// reader can keep a slice of it after releasing the log's lock.
 	data []byte
+	// history has the changes up to base that subscribers may still need.
+	history history
 }
 
 func (l *changeLog) hasPendingSnapshot() bool { return l.applied.Index < l.base.Index }
@@ -120,25 +122,30 @@ func (l *changeLog) readUnapplied(cut hlc.Timestamp) (data []byte, changedAt hlc
 	return l.data[l.getOffset(first):l.getOffset(end)], changedAt, reached
 }
 
-// trim discards applied records once the log is twice retainedSizeBytes.
-func (l *changeLog) trim(retainedSizeBytes int) {
-	if len(l.data) < 2*retainedSizeBytes {
-		return
-	}
-	count := sort.Search(l.countRecordsThrough(l.applied.Index), func(i int) bool {
-		return len(l.data)-l.records[i].offset <= retainedSizeBytes
-	})
+// sealRecords moves the applied records to the history, once they fill a segment.
+func (l *changeLog) sealRecords(segmentSizeBytes int) {
+	count := l.countRecordsThrough(l.applied.Index)
 	offset := l.getOffset(count)
-	if offset < retainedSizeBytes {
+	if offset < segmentSizeBytes {
 		return
 	}
+	previousIndex := l.base.Index
 	l.base = l.records[count-1].Position
+	l.history.addSegment(segment{previousIndex, l.base, l.data[:offset:offset]})
 	// The spare capacity keeps the event loop's appends from copying the log.
-	l.data = append(make([]byte, 0, retainedSizeBytes*9/4), l.data[offset:]...)
+	l.data = append(make([]byte, 0, segmentSizeBytes*9/8), l.data[offset:]...)
 	l.records = slices.Delete(l.records, 0, count)
 	for index := range l.records {
 		l.records[index].offset -= offset
 	}
+}
+
+// getOldestIndex returns the least index that a subscriber can resume from.
+func (l *changeLog) getOldestIndex() uint64 {
+	if len(l.history.segments) > 0 {
+		return l.history.segments[0].previousIndex
+	}
+	return l.base.Index
 }
 
 // shardRecords is what changeLog.readUnapplied has returned for a shard.

@@ -52,22 +52,21 @@ type Mirror struct {
 	view       View
 	regions    []regionFeed
 	shardCount int
-	// retainedSizeBytes is how much of each log stays available to subscribers.
-	retainedSizeBytes int
+	retention  retention
 	// published is signaled when a local replica has published an entry.
 	published chan struct{}
 }
 
 // NewMirror returns an empty Mirror in front of view. Its logs together retain
-// between one and two times retainedSizeBytes.
+// about retainedSizeBytes, or more if that is less than retentionDuration of changes.
 func NewMirror(layout topology.Layout, view View, retainedSizeBytes int) *Mirror {
 	mirror := &Mirror{
-		layout:            layout,
-		view:              view,
-		regions:           make([]regionFeed, len(layout)),
-		shardCount:        len(layout.ListShards()),
-		retainedSizeBytes: max(1, retainedSizeBytes/len(layout.ListShards())),
-		published:         make(chan struct{}, 1),
+		layout:     layout,
+		view:       view,
+		regions:    make([]regionFeed, len(layout)),
+		shardCount: len(layout.ListShards()),
+		retention:  newRetention(retainedSizeBytes / len(layout.ListShards())),
+		published:  make(chan struct{}, 1),
 	}
 	for index, region := range layout {
 		mirror.regions[index].initialize(region.ShardCount)
@@ -152,11 +151,12 @@ func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot 
 	feed := m.getShard(cursor.Shard)
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
-	if allowsSnapshot && cursor.Index < feed.log.base.Index {
+	if allowsSnapshot && cursor.Index < feed.log.getOldestIndex() {
 		snapshot := m.takeSnapshotLocked(cursor.Shard)
 		updates = append(updates, snapshot)
 		cursor.Index = max(cursor.Index, snapshot.Index)
 	}
+	updates = feed.log.history.appendUpdates(updates, cursor)
 	if log := &feed.log; log.base.Index <= cursor.Index && cursor.Index < log.head.Index {
 		updates = append(updates, Update{
 			Kind: KindChanges, Shard: cursor.Shard, PreviousIndex: cursor.Index,

@@ -37,6 +37,9 @@ func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool {
 	return max(s.cut, s.Watermark) >= timestamp
 }
 
+// HasStalled reports whether readers have stopped waiting for the region at the time now.
+func (s *RegionStatus) HasStalled(now time.Time) bool { return now.Sub(s.AdvancedAt) >= stallThreshold }
+
 // GetShardLag returns how far the shard with the given index is behind the region's cut.
 func (s *RegionStatus) GetShardLag(index int) time.Duration {
 	return s.cut.Time().Sub(s.Watermarks[index].Time())
@@ -161,6 +164,7 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 			}
 			region.recordChange(changedAt)
 		}
+		feed.log.history.discardSegments(m.retention, feed.log.applied.Timestamp)
 		status.Watermarks[index] = feed.log.applied.Timestamp
 		if feed.mutex.Unlock(); len(records.data) > 0 {
 			batch = append(batch, records)
@@ -208,7 +212,7 @@ func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.T
 	}
 	if !log.hasPendingSnapshot() {
 		log.snapshot = nil
-		log.trim(m.retainedSizeBytes)
+		log.sealRecords(m.retention.segmentSizeBytes)
 	}
 	return log.applied.Timestamp
 }

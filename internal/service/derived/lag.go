@@ -1,0 +1,235 @@
+package derived
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+const (
+	// maxTokenWait bounds the wait for the index to reach a consistency token. It
+	// covers an idle shard's watermark interval plus one feed interval.
+	maxTokenWait = 400 * time.Millisecond
+	// maxIndexAge is the age of a watermark from which a query prefers a peer with
+	// a younger one. It is three times the usual age for the farthest region.
+	maxIndexAge = time.Second
+	// minPeerLead is how far a peer must be ahead to get a query that could still wait
+	// here. It exceeds a healthy watermark's steps, which reach the nodes in any order.
+	minPeerLead = 150 * time.Millisecond
+
+	// peerCheckInterval is how often a waiting query looks at the peers, and how often they are probed for it.
+	peerCheckInterval = 40 * time.Millisecond
+	// peerReportLifetime is how long a peer that has stopped answering still gets queries.
+	peerReportLifetime = 500 * time.Millisecond
+	// maxPeerReportWait is how long queries wait for a peer's first report.
+	maxPeerReportWait = 200 * time.Millisecond
+	peerProbeTimeout  = time.Second
+	// peerReportPollInterval is that of a query that waits for the first report.
+	peerReportPollInterval = 5 * time.Millisecond
+)
+
+// peerProbe is a search that matches next to nothing, for the sake of its page's watermarks.
+var peerProbe = &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{
+	SearchListings: &sunreachv1.SearchListingsRequest{MinUnitPrice: math.MaxInt64, PageSize: 1},
+}}
+
+// watermarks has the least watermark of each region's shards in one index.
+type watermarks [topology.MaxRegionCount]int64
+
+// peerReport is immutable.
+type peerReport struct {
+	watermarks watermarks
+	// probedAt is when the probe was sent. The time of its answer would make an old report look new after a pause.
+	probedAt time.Time
+}
+
+// peerMonitor knows how far a peer's index is. It probes only while queries ask, so a healthy node sends nothing.
+type peerMonitor struct {
+	mutex sync.Mutex
+	// report is nil until the peer has answered.
+	report   *peerReport
+	probedAt time.Time
+	// silentSince is the time of the first probe since the last answer, or zero.
+	silentSince time.Time
+}
+
+// getReport returns the peer's recent report or nil, and starts a probe if one is
+// due. isSilent is set if a report is not worth waiting for.
+func (p *relayPeer) getReport(now time.Time) (report *peerReport, isSilent bool) {
+	m := &p.monitor
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now.Sub(m.probedAt) >= peerCheckInterval {
+		if m.probedAt = now; m.silentSince.IsZero() {
+			m.silentSince = now
+		}
+		go p.probeIndex(now)
+	}
+	if m.report != nil && now.Sub(m.report.probedAt) < peerReportLifetime {
+		return m.report, false
+	}
+	return nil, !m.silentSince.IsZero() && now.Sub(m.silentSince) >= maxPeerReportWait
+}
+
+func (p *relayPeer) probeIndex(now time.Time) {
+	ctx, cancel := context.WithTimeout(context.Background(), peerProbeTimeout)
+	defer cancel()
+	report := &peerReport{probedAt: now}
+	if copy(report.watermarks[:], p.readIndex(ctx, peerProbe).GetListingPage().GetWatermarks()) == 0 {
+		return
+	}
+	m := &p.monitor
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.report == nil || m.report.probedAt.Before(now) {
+		m.report, m.silentSince = report, time.Time{}
+	}
+}
+
+// requirement is what a query needs of an index to be complete and current.
+type requirement struct {
+	regions topology.RegionSet
+	token   token.Token
+}
+
+// findRequirement ignores invalid fields, which the query's translation reports. A
+// leaderboard's token is about summaries, which the watermarks do not describe.
+func (s *Service) findRequirement(request *sunreachv1.ReadRequest) (required requirement) {
+	required.regions = math.MaxUint16
+	if search := request.GetSearchListings(); search != nil {
+		required.token, _ = token.Parse(search.GetConsistencyToken())
+		if region, exists := s.layout.FindRegion(search.GetRegion()); exists {
+			required.regions = topology.RegionSet(0).With(region)
+		}
+	} else if history := request.GetGetPriceHistory(); history != nil {
+		required.token, _ = token.Parse(history.GetConsistencyToken())
+	}
+	return required
+}
+
+// listUnmetRegions returns the required regions whose watermarks are behind the
+// token or older than maxIndexAge, and those of them that are older.
+func (s *Service) listUnmetRegions(required *requirement, index *watermarks, now time.Time) (unmet, old topology.RegionSet) {
+	oldestCurrent := int64(hlc.FromTime(now.Add(-maxIndexAge)))
+	for region := range topology.RegionID(len(s.layout)) {
+		if index[region] < oldestCurrent {
+			old = old.With(region)
+		} else if index[region] < required.token[region] {
+			unmet = unmet.With(region)
+		}
+	}
+	return (unmet | old) & required.regions, old & required.regions
+}
+
+func (s *Service) getWatermarks() (local watermarks) {
+	for region := range topology.RegionID(len(s.layout)) {
+		local[region] = int64(s.mirror.GetStatus(region).Watermark)
+	}
+	return local
+}
+
+// isPeerBetter reports whether the peer's index is current in more regions than the
+// local one, or else meets the token in more, with at least minLead in one of them.
+// A region that the peer lacks too, as during a cut, therefore moves no query.
+func (s *Service) isPeerBetter(required *requirement, local, peer *watermarks, minLead time.Duration, now time.Time) bool {
+	unmet, old := s.listUnmetRegions(required, local, now)
+	peerUnmet, peerOld := s.listUnmetRegions(required, peer, now)
+	// A report is older than a fresh token, which the peer may have reached since.
+	if old&^peerOld != 0 {
+		unmet, peerUnmet, minLead = old, peerOld, minPeerLead
+	}
+	hasLead := false
+	for region := range topology.RegionID(len(s.layout)) {
+		if peer[region] == 0 {
+			return false
+		}
+		hasLead = hasLead || (unmet&^peerUnmet).Contains(region) && peer[region]-local[region] >= minLead.Microseconds()
+	}
+	return hasLead && peerUnmet&^unmet == 0
+}
+
+// findBetterPeer returns a random one of the better peers, or nil. It does not
+// block: isKnown is false while the first report is on its way.
+func (s *Service) findBetterPeer(required *requirement, minLead time.Duration) (better *relayPeer, isKnown bool) {
+	now, local, peers := time.Now(), s.getWatermarks(), s.role.Load().peers
+	betterCount, silentCount := 0, 0
+	for _, peer := range peers {
+		report, isSilent := peer.getReport(now)
+		if isKnown = isKnown || report != nil; isSilent {
+			silentCount++
+		} else if report != nil && s.isPeerBetter(required, &local, &report.watermarks, minLead, now) {
+			if betterCount++; rand.IntN(betterCount) == 0 {
+				better = peer
+			}
+		}
+	}
+	return better, isKnown || silentCount == len(peers)
+}
+
+// waitForToken reports, at deadline at the latest, whether more waiting is useless:
+// every required region has reached the token, or has stalled.
+func (s *Service) waitForToken(ctx context.Context, required *requirement, deadline time.Time) (isSettled bool) {
+	isSettled = true
+	for region := range topology.RegionID(len(s.layout)) {
+		if timestamp := hlc.Timestamp(required.token[region]); required.regions.Contains(region) {
+			status := s.mirror.WaitForTimestamp(ctx, region, timestamp, deadline)
+			isSettled = isSettled && (status.HasReached(timestamp) || status.HasStalled(time.Now()))
+		}
+	}
+	return isSettled
+}
+
+// isIndexReady reports whether waitForIndex would return nil without waiting.
+func (s *Service) isIndexReady(required *requirement) bool {
+	now, local := time.Now(), s.getWatermarks()
+	if unmet, _ := s.listUnmetRegions(required, &local, now); unmet == 0 {
+		return true
+	}
+	for region := range topology.RegionID(len(s.layout)) {
+		if required.regions.Contains(region) && !s.mirror.GetStatus(region).HasReached(hlc.Timestamp(required.token[region])) {
+			return false
+		}
+	}
+	better, isKnown := s.findBetterPeer(required, 0)
+	return better == nil && isKnown
+}
+
+// waitForIndex returns a peer that can answer a query better or sooner. Otherwise
+// it returns nil, once the local index has reached the token or will not do so in time.
+func (s *Service) waitForIndex(ctx context.Context, required *requirement) *relayPeer {
+	startedAt, local := time.Now(), s.getWatermarks()
+	unmet, old := s.listUnmetRegions(required, &local, startedAt)
+	// A current index reaches most tokens with its next batch. An old one asks its peers at once.
+	delay := peerCheckInterval
+	if old != 0 {
+		delay = 0
+	}
+	for ; unmet != 0 && ctx.Err() == nil; delay = peerReportPollInterval {
+		isFinal := s.waitForToken(ctx, required, time.Now().Add(delay)) || time.Since(startedAt) >= maxTokenWait
+		local = s.getWatermarks()
+		if unmet, _ = s.listUnmetRegions(required, &local, time.Now()); unmet == 0 {
+			break
+		}
+		minLead := minPeerLead
+		if isFinal {
+			minLead = 0
+		}
+		better, isKnown := s.findBetterPeer(required, minLead)
+		switch {
+		case better != nil || isFinal && (isKnown || time.Since(startedAt) >= maxTokenWait):
+			return better
+		case isFinal:
+			time.Sleep(peerReportPollInterval)
+		case isKnown:
+			s.waitForToken(ctx, required, time.Now().Add(peerCheckInterval-peerReportPollInterval))
+		}
+	}
+	return nil
+}
