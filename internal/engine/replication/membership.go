@@ -75,7 +75,8 @@ func (g *group) hasUnresponsivePlacement() bool {
 func (g *group) findLearnerChange() *raftpb.ConfChangeSingle {
 	current := g.data.configuration
 	for _, learner := range current.learners {
-		if !slices.Contains(g.placement, learner.getNode()) {
+		// A node holds one replica, so a learner beside a responsive voter is lost.
+		if node := learner.getNode(); !slices.Contains(g.placement, node) || g.isResponsive(findReplica(current.voters, node)) {
 			return newChange(raftpb.ConfChangeRemoveNode, learner)
 		}
 	}

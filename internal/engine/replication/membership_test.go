@@ -80,6 +80,25 @@ func TestReplacementThatRestartsAsLearnerDoesNotAwaitDeadNode(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+// The leader gets no report from its own node.
+func TestLeaderRemovesLostReplicaOfItsOwnNode(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	wiped := c.getNode(1)
+	wiped.kill()
+	wiped.disk = newDisk()
+	wiped.start()
+	c.stepUntil("the new replica is a learner", func() bool { return wiped.getReplicaStatus().State == replication.StateLearner })
+	c.stepUntil("the new replica is a voter", func() bool { return wiped.getReplicaStatus().State != replication.StateLearner })
+	for _, n := range c.nodes[1:] {
+		n.process.runCycle(n.process.host.BeginDrain)
+	}
+	c.waitUntil("the new replica leads without a learner", func() bool {
+		status := wiped.getReplicaStatus()
+		return status.IsServing && status.IsPlaced
+	})
+}
+
 func TestCellGrowsToFiveAndShrinks(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 3)
