@@ -89,7 +89,7 @@ func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequ
 	economy, err := f.connectOwner(ctx, func(layout topology.Layout) (topology.ShardID, bool) {
 		if request.GetPlayer() == "" {
 			// Account 0 of the first region executes it, even if it names a listing or a drop.
-			return layout.GetPlayerShard(topology.PlayerID{}), true
+			return layout.GetShardMap().GetPlayerShard(topology.PlayerID{}), true
 		}
 		return routing.NewPlayerKey(request.GetPlayer()).FindShard(layout)
 	})

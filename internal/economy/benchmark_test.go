@@ -74,7 +74,7 @@ func newCell(b testing.TB, shardCount int) *cell {
 func (c *cell) queueCommand(request *command.Command) {
 	request.Key = command.KeyID{High: uint64(c.now/1000)<<15 | c.random.Uint64N(1<<15), Low: c.random.Uint64()}
 	request.Caller = []byte("zone-1")
-	builder := &c.builders[c.layout.GetPlayerShard(request.Player)]
+	builder := &c.builders[c.layout.GetShardMap().GetPlayerShard(request.Player)]
 	builder.AddCommand(request.Append(nil), nil)
 }
 

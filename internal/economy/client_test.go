@@ -47,7 +47,7 @@ func newCheckedWorld(t *testing.T) *world {
 // addPlayer creates a player on shard.
 func (w *world) addPlayer(shard topology.ShardID, gold int64) string {
 	id := topology.PlayerID{Region: shard.Region(), Account: uint64(w.keyCount+1) * 1000}
-	for w.layout.GetPlayerShard(id) != shard {
+	for w.layout.GetShardMap().GetPlayerShard(id) != shard {
 		id.Account++
 	}
 	name := w.layout.FormatPlayer(id)

@@ -150,11 +150,11 @@ func TestRequestThatOvertakesDropDefinitionIsDecided(t *testing.T) {
 			w := newCheckedWorld(t)
 			w.isolateRegion(1, true)
 			target := w.createDrop("stock_count: 6 " + dropAuctionTerms)
-			creator, drop := topology.GetObjectShard(target), w.getDrop(target)
+			creator, drop := w.layout.GetShardMap().GetObjectShard(target), w.getDrop(target)
 			decider := topology.ShardID(drop.GetBuckets()[1].GetShard())
 			if name != "buy_drop" {
 				target = drop.GetAuctionListingIds()[1]
-				decider = topology.GetObjectShard(target)
+				decider = w.layout.GetShardMap().GetObjectShard(target)
 			}
 			w.getDelay = func(source, destination topology.ShardID) time.Duration {
 				if source == creator && destination == decider {
@@ -228,7 +228,7 @@ func TestDropControlDoesNotAffectAuctionsPastTheirClose(t *testing.T) {
 			id := w.createDrop("auction_count: 1000 auction {starting_bid: 10} auction_duration_ms: 60000")
 			var auctions []uint64
 			for _, auction := range w.getDrop(id).GetAuctionListingIds() {
-				if topology.GetObjectShard(auction) == topology.GetObjectShard(id) {
+				if w.layout.GetShardMap().GetObjectShard(auction) == w.layout.GetShardMap().GetObjectShard(id) {
 					w.requireWrite("ok", w.addPlayer(0, 100), bidFormat, auction, 10)
 					auctions = append(auctions, auction)
 				}

@@ -140,7 +140,7 @@ func (l *workload) queueRareWrite() {
 		l.queueCommand(l.newCommand(player, "mint {reason: 'quest' amounts {asset: %q quantity: 1}}", choose(random, "relic", "honor", "herb", "gems")))
 	case 5:
 		request := l.newCommand(player, "exchange {reason: 'repair' sink {asset: 'gold' quantity: 1} mint {asset: 'ore' quantity: 1}}")
-		request.Operation, request.Target = command.OperationCompensate, topology.NewObjectID(l.layout.GetPlayerShard(playerID), 1+random.Uint64N(60))
+		request.Operation, request.Target = command.OperationCompensate, topology.NewObjectID(l.layout.GetShardMap().GetPlayerShard(playerID), 1+random.Uint64N(60))
 		l.queueCommand(request)
 	case 6:
 		request := l.newCommand(player, controlDropFormat, drop, "RESUME")
@@ -155,7 +155,7 @@ func (l *workload) queueRareWrite() {
 		}
 	case 8:
 		request := l.newCommand(player, buyDropFormat, drop+500)
-		shard := l.byID[l.layout.GetPlayerShard(playerID)]
+		shard := l.byID[l.layout.GetShardMap().GetPlayerShard(playerID)]
 		shard.builder.AddCommandWithAbsentTarget(request.Append(nil), nil)
 		shard.queuedKeys = append(shard.queuedKeys, request.Key)
 	case 9:
@@ -304,7 +304,7 @@ func (l *workload) runGoldenScenarios() {
 	l.runCatalogUpdate(operator, strings.Replace(testCatalog, "assets = [", "assets = [{ id = 30, name = 'silk', kind = 'stackable' },", 1))
 	l.runWrite(kai, "mint {reason: 'r' amounts {asset: 'silk' quantity: 5}}")
 	l.getDelay = func(source, _ topology.ShardID) time.Duration {
-		return map[bool]time.Duration{true: time.Second}[source == l.layout.GetPlayerShard(topology.PlayerID{})]
+		return map[bool]time.Duration{true: time.Second}[source == l.layout.GetShardMap().GetPlayerShard(topology.PlayerID{})]
 	}
 	l.healNetwork()
 	l.runWrite(kai, "transfer {recipient: %q amounts {asset: 'silk' quantity: 1}}", zoe)

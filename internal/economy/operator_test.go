@@ -98,7 +98,7 @@ func TestTransferOvertakesCatalogUpdate(t *testing.T) {
 	w := newCheckedWorld(t)
 	ana, kai := w.addPlayer(1, 0), w.addPlayer(westShard, 0)
 	w.getDelay = func(source, destination topology.ShardID) time.Duration {
-		if source == w.layout.GetPlayerShard(topology.PlayerID{}) && destination == westShard {
+		if source == w.layout.GetShardMap().GetPlayerShard(topology.PlayerID{}) && destination == westShard {
 			return time.Second
 		}
 		return 0

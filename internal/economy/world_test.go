@@ -227,7 +227,7 @@ func (w *world) commitEntry(shard *testShard) {
 
 // queueCommand adds request to its shard's next entry, with any evidence that it needs.
 func (w *world) queueCommand(request *command.Command) *testShard {
-	shard, encoded := w.byID[w.layout.GetPlayerShard(request.Player)], request.Append(nil)
+	shard, encoded := w.byID[w.layout.GetShardMap().GetPlayerShard(request.Player)], request.Append(nil)
 	var evidence []byte
 	if lookup := shard.leader.state.PrepareLookup(command.Peek(encoded)); lookup != nil {
 		var err error

@@ -55,8 +55,8 @@ func (k Key) FindShard(layout topology.Layout) (topology.ShardID, bool) {
 		if err != nil {
 			return 0, false
 		}
-		return layout.GetPlayerShard(player), true
+		return layout.GetShardMap().GetPlayerShard(player), true
 	}
-	shard := topology.GetObjectShard(k.ObjectID)
-	return shard, k.ObjectID != 0 && layout.HasShard(shard)
+	shard, exists := layout.GetShardMap().FindObjectShard(k.ObjectID)
+	return shard, k.ObjectID != 0 && exists
 }

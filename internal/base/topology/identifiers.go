@@ -58,6 +58,12 @@ func NewObjectID(shard ShardID, sequence uint64) uint64 {
 	return uint64(shard)<<objectSequenceBits | sequence
 }
 
+// GetObjectCreator returns the shard that NewObjectID made objectID from. ShardMap says which one owns the object.
+func GetObjectCreator(objectID uint64) ShardID { return ShardID(objectID >> objectSequenceBits) }
+
+// GetObjectRegion returns the region of a listing, drop or trade, which never changes.
+func GetObjectRegion(objectID uint64) RegionID { return GetObjectCreator(objectID).Region() }
+
 // GetObjectShard returns the shard that created objectID.
 func GetObjectShard(objectID uint64) ShardID { return ShardID(objectID >> objectSequenceBits) }
 

@@ -2,7 +2,6 @@ package topology
 
 import (
 	"fmt"
-	"math/bits"
 	"strconv"
 	"strings"
 )
@@ -17,14 +16,9 @@ type Region struct {
 // It is the only topology that the state machine depends on.
 type Layout []Region
 
-// GetPlayerShard returns the shard that owns player. The hash (the SplitMix64
-// finalizer, then a multiply-shift reduction) is part of the stored format.
+// GetPlayerShard is ShardMap.GetPlayerShard.
 func (l Layout) GetPlayerShard(player PlayerID) ShardID {
-	hash := player.Account
-	hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
-	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
-	index, _ := bits.Mul64(hash^hash>>31, uint64(l[player.Region].ShardCount))
-	return NewShardID(player.Region, int(index))
+	return l.GetShardMap().GetPlayerShard(player)
 }
 
 // HasShard reports whether shard exists.

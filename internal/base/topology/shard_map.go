@@ -1,5 +1,7 @@
 package topology
 
+import "math/bits"
+
 // ShardMap says which shard owns a key. Code that routes, or that checks
 // ownership, asks it instead of computing a shard from an ID.
 type ShardMap struct{ layout Layout }
@@ -7,12 +9,22 @@ type ShardMap struct{ layout Layout }
 // GetShardMap returns the ownership of a world with this layout.
 func (l Layout) GetShardMap() ShardMap { return ShardMap{l} }
 
-// GetPlayerShard returns the shard that owns player, whose region must exist.
-func (m ShardMap) GetPlayerShard(player PlayerID) ShardID { return m.layout.GetPlayerShard(player) }
+// GetShardMap returns the world's ownership.
+func (w *World) GetShardMap() ShardMap { return w.Regions.GetShardMap() }
+
+// GetPlayerShard returns the shard that owns player, whose region must exist. The hash
+// (the SplitMix64 finalizer, then a multiply-shift reduction) is part of the stored format.
+func (m ShardMap) GetPlayerShard(player PlayerID) ShardID {
+	hash := player.Account
+	hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
+	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
+	index, _ := bits.Mul64(hash^hash>>31, uint64(m.layout[player.Region].ShardCount))
+	return NewShardID(player.Region, int(index))
+}
 
 // GetObjectShard returns the shard that owns a listing, drop, trade or ledger
 // entry. The world may have no such shard; see FindObjectShard.
-func (m ShardMap) GetObjectShard(objectID uint64) ShardID { return GetObjectShard(objectID) }
+func (m ShardMap) GetObjectShard(objectID uint64) ShardID { return GetObjectCreator(objectID) }
 
 // FindObjectShard is GetObjectShard for an ID from a client.
 func (m ShardMap) FindObjectShard(objectID uint64) (shard ShardID, exists bool) {

@@ -74,7 +74,7 @@ func (d *Definition) GetAuctionListingID(worldLayout topology.Layout, copyIndex 
 	layout := d.getLayout(worldLayout)
 	region := copyIndex % len(layout)
 	shard := topology.NewShardID(topology.RegionID(region), (copyIndex/len(layout)+d.getRotation()+1)%layout[region].ShardCount)
-	return objectid.NewDropAuction(shard, objectid.GetCreator(d.ID), d.firstAuctionSequence+uint64(copyIndex))
+	return objectid.NewDropAuction(shard, topology.GetObjectCreator(d.ID), d.firstAuctionSequence+uint64(copyIndex))
 }
 
 func (d *Definition) getAuctionCloseTime() hlc.Timestamp {

@@ -115,7 +115,7 @@ func getDistance(sequence, pointer uint64) uint64 {
 }
 
 func appendObjectID(data []byte, id uint64) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(topology.GetObjectShard(id))), topology.GetObjectSequence(id))
+	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(topology.GetObjectCreator(id))), topology.GetObjectSequence(id))
 }
 
 // appendText encodes an empty text as 0, dictionary element i as 2i+1, and any

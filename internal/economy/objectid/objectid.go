@@ -32,9 +32,6 @@ func New(shard topology.ShardID, kind Kind, sequence uint64) uint64 {
 	return topology.NewObjectID(shard, uint64(kind)<<kindShift|sequence)
 }
 
-// GetCreator returns the shard that New made id from. topology.ShardMap says which one owns it.
-func GetCreator(id uint64) topology.ShardID { return topology.GetObjectShard(id) }
-
 // GetKind returns the kind of id.
 func GetKind(id uint64) Kind { return min(Kind(id>>kindShift&7), DropAuction) }
 

@@ -63,7 +63,7 @@ func (l *leader) buildShedResult(call *Call) command.Result {
 	if l.engine.unreachable != 0 {
 		header := command.Peek(call.Command)
 		isOnListing := header.Operation.GetDescriptor().RateLimitKey == command.RateLimitListing
-		if region := topology.GetObjectShard(header.Target).Region(); isOnListing && l.engine.unreachable.Contains(region) {
+		if region := topology.GetObjectRegion(header.Target); isOnListing && l.engine.unreachable.Contains(region) {
 			return command.Result{Code: command.CodeRegionUnreachable, Region: region}
 		}
 	}
@@ -74,9 +74,9 @@ func (l *leader) getKeyStatus(key rateKey) admission.KeyStatus {
 	owner, layout := l.replica.shard, l.engine.world.Regions
 	switch {
 	case key.role == roleListing:
-		owner = topology.GetObjectShard(key.id)
+		owner = l.engine.world.GetShardMap().GetObjectShard(key.id)
 	case key.role == roleRecipient && int(key.region) < len(layout):
-		owner = layout.GetPlayerShard(topology.PlayerID{Region: key.region, Account: key.id})
+		owner = layout.GetShardMap().GetPlayerShard(topology.PlayerID{Region: key.region, Account: key.id})
 	}
 	status := admission.KeyStatus{IsShared: key.role != roleLocal, Congestion: l.congestion.GetCongestion()}
 	if report := l.congestionReports[owner]; l.engine.now < report.expiresAt {

@@ -54,7 +54,7 @@ func BenchmarkFullSizeIndex(b *testing.B) {
 			payloads := map[topology.ShardID][]byte{}
 			for range batchChangeCount / 2 {
 				index := m.random.IntN(listingCount)
-				shard := topology.GetObjectShard(m.listings[index].ID)
+				shard := topology.GetObjectCreator(m.listings[index].ID)
 				payloads[shard] = AppendRemoval(payloads[shard], m.listings[index].ID)
 				m.appendListing(payloads, index, shard)
 			}

@@ -68,7 +68,7 @@ type placement struct {
 func newPlacement(listing *Listing, stored location) placement {
 	return placement{
 		entry{[orderCount]int64{orderPrice: listing.UnitPrice, orderClosing: int64(listing.ClosesAt)}, listing.ID, stored, listing.Asset},
-		bookKey{listing.Currency, listing.IsAuction, topology.GetObjectShard(listing.ID).Region()},
+		bookKey{listing.Currency, listing.IsAuction, topology.GetObjectRegion(listing.ID)},
 	}
 }
 

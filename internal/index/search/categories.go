@@ -100,7 +100,7 @@ func (x *Index) moveEntries(source *assetBooks, key bookKey, entries []entry, en
 		if priceKey := moved.getKey(orderPrice); !source.move.movedThrough.IsLess(priceKey) || end.IsLess(priceKey) {
 			continue
 		}
-		key.region = topology.GetObjectShard(moved.listingID).Region()
+		key.region = topology.GetObjectRegion(moved.listingID)
 		if x.editor.editBook(source.move.destination, key, &moved); source.category != nil {
 			moved.stored = 0
 			x.editor.editBook(source.category, key, &moved)

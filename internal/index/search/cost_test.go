@@ -89,7 +89,7 @@ func TestSlowSearchesCannotStarveFeed(t *testing.T) {
 	m := createMarket(t, groupCount*groupItemCount, 100, 1)
 	payloads := map[topology.ShardID][]byte{}
 	for _, listing := range m.listings {
-		shard := topology.GetObjectShard(listing.ID)
+		shard := topology.GetObjectCreator(listing.ID)
 		payloads[shard] = AppendRemoval(payloads[shard], listing.ID)
 	}
 	var searchCount atomic.Int64

@@ -106,8 +106,8 @@ func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
 
 // FindDocument returns a copy of the document of an open listing, or false.
 func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
-	shard := topology.GetObjectShard(listingID)
-	if !x.layout.HasShard(shard) {
+	shard, exists := x.layout.GetShardMap().FindObjectShard(listingID)
+	if !exists {
 		return nil, false
 	}
 	x.lock.lockForReader()

@@ -73,8 +73,8 @@ func searchByFullScan(listings map[uint64]Listing, query *Query) (results []Resu
 			query.Currency != 0 && query.Currency != l.Currency ||
 			l.IsAuction && query.ExcludesAuctions || !l.IsAuction && query.ExcludesFixedPrice ||
 			l.UnitPrice < query.MinPrice || l.UnitPrice > query.MaxPrice ||
-			query.ExcludedRegions.Contains(topology.GetObjectShard(l.ID).Region()) ||
-			slices.Contains(query.ExcludedShards, topology.GetObjectShard(l.ID))
+			query.ExcludedRegions.Contains(topology.GetObjectRegion(l.ID)) ||
+			slices.Contains(query.ExcludedShards, topology.GetObjectCreator(l.ID))
 	})
 	slices.SortFunc(matches, func(a, b Listing) int {
 		if query.IsSortedByClosing {

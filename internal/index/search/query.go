@@ -57,7 +57,7 @@ func (x *Index) searchAndCount(query *Query, copyPage func([]Result)) (next *Key
 	s.slots, s.results = s.slots[:0], s.results[:0]
 	for _, found := range s.page[:min(len(s.page), query.Limit)] {
 		listingID := s.orientKey(found.key).ListingID
-		s.slots = append(s.slots, x.getShard(topology.GetObjectShard(listingID)).arena.getSlot(found.stored))
+		s.slots = append(s.slots, x.getShard(x.layout.GetShardMap().GetObjectShard(listingID)).arena.getSlot(found.stored))
 		s.results = append(s.results, Result{ListingID: listingID})
 	}
 	prefetchSlots(s.slots)

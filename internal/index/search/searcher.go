@@ -66,7 +66,7 @@ func (s *searcher) selectShards() {
 		if s.ExcludedRegions.Contains(region) {
 			s.hasExcludedShard = true
 		} else {
-			s.shards.addRange(numbering[region], uint(s.index.layout[region].ShardCount))
+			s.shards.addRange(numbering.firstNumbers[region], uint(s.index.layout[region].ShardCount))
 		}
 	}
 	for _, shard := range s.ExcludedShards {

@@ -6,23 +6,27 @@ import (
 
 const bitsPerWord = 64
 
-// shardNumbering numbers a world's shards from zero. It has the number of each
-// region's first shard.
-type shardNumbering [topology.MaxRegionCount]uint
+// shardNumbering numbers a world's shards from zero.
+type shardNumbering struct {
+	shardMap topology.ShardMap
+	// firstNumbers has the number of each region's first shard.
+	firstNumbers [topology.MaxRegionCount]uint
+}
 
-func newShardNumbering(layout topology.Layout) (numbering shardNumbering) {
+func newShardNumbering(layout topology.Layout) shardNumbering {
+	numbering := shardNumbering{shardMap: layout.GetShardMap()}
 	for region := 1; region < len(layout); region++ {
-		numbering[region] = numbering[region-1] + uint(layout[region-1].ShardCount)
+		numbering.firstNumbers[region] = numbering.firstNumbers[region-1] + uint(layout[region-1].ShardCount)
 	}
 	return numbering
 }
 
 func (n *shardNumbering) getNumber(shard topology.ShardID) uint {
-	return n[shard.Region()] + uint(shard.Index())
+	return n.firstNumbers[shard.Region()] + uint(shard.Index())
 }
 
 func (n *shardNumbering) getOwnerNumber(listingID uint64) uint {
-	return n.getNumber(topology.GetObjectShard(listingID))
+	return n.getNumber(n.shardMap.GetObjectShard(listingID))
 }
 
 // shardSet is an exact set of shard numbers, which allocates only for those from 64 on.

@@ -183,7 +183,7 @@ func (w *writer) putListing(shard topology.ShardID, body []byte) error {
 	if err != nil {
 		return err
 	}
-	if topology.GetObjectShard(listing.ID) != shard {
+	if w.layout.GetShardMap().GetObjectShard(listing.ID) != shard {
 		return fmt.Errorf("listing id=%d belongs to another shard", listing.ID)
 	}
 	contents := w.getShard(shard)

@@ -139,7 +139,7 @@ func (f *faultRunner) findLeader(ctx context.Context, key string) (leader string
 		if err != nil {
 			return "", err
 		}
-		shard = f.target.world.Regions.GetPlayerShard(player)
+		shard = f.target.world.GetShardMap().GetPlayerShard(player)
 	}
 	err = f.pollCell(ctx, f.target.world.FindShardCell(shard), func(status *admin.WorldStatus) error {
 		index := slices.IndexFunc(status.Shards, func(report admin.ShardReport) bool { return report.ID == shard })

@@ -87,7 +87,7 @@ func (c *checker) addCachedViews(read history.Read, requestToken string, listing
 		if !c.isListingSampled(source.GetListingId()) {
 			continue
 		}
-		region := topology.GetObjectShard(source.GetListingId()).Region()
+		region := topology.GetObjectRegion(source.GetListingId())
 		view := cachedView{c.summarizeListing(source), hlc.Timestamp(required[region]), hlc.Timestamp(covered[region])}
 		view.Call = read.Call
 		c.listings.update(source.GetListingId(), func(target *listing) { target.addCachedView(view) })

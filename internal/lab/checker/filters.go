@@ -38,7 +38,7 @@ func (c *checker) findBrokenFilter(query *sunreachv1.SearchListingsRequest, show
 		return "price range"
 	case query.GetType() != "" && (query.GetType() == "auction") != (shown.GetAuction() != nil):
 		return "type"
-	case query.GetRegion() != "" && query.GetRegion() != c.layout[topology.GetObjectShard(shown.GetListingId()).Region()].Name:
+	case query.GetRegion() != "" && query.GetRegion() != c.layout[topology.GetObjectRegion(shown.GetListingId())].Name:
 		return "region"
 	default:
 		return ""

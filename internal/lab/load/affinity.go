@@ -28,7 +28,9 @@ func (w *worker) ownsShard(shard topology.ShardID) bool {
 
 // routeByPlayer sets findShard for a traffic whose requests go to their player's shard.
 func (t *traffic) routeByPlayer(getPlayer func(w *worker, index int) topology.PlayerID) {
-	t.findShard = func(w *worker, index int) topology.ShardID { return w.layout.GetPlayerShard(getPlayer(w, index)) }
+	t.findShard = func(w *worker, index int) topology.ShardID {
+		return w.layout.GetShardMap().GetPlayerShard(getPlayer(w, index))
+	}
 }
 
 // getIndexedRandom returns values that depend only on seed and index, until its next call.
@@ -48,7 +50,7 @@ func (w *worker) drawPartListing(region *regionPlan, isAuction bool) uint64 {
 	if !w.config.HasPartAffinity || region.id != w.region {
 		return listingID
 	}
-	for drawCount := 1; listingID != 0 && !w.ownsShard(topology.GetObjectShard(listingID)) && drawCount < maxDrawCount; drawCount++ {
+	for drawCount := 1; listingID != 0 && !w.ownsShard(w.layout.GetShardMap().GetObjectShard(listingID)) && drawCount < maxDrawCount; drawCount++ {
 		listingID = w.drawListing(region, isAuction)
 	}
 	return listingID

@@ -121,7 +121,7 @@ func (p *plan) addBackgroundReads(region *regionPlan, arrivals schedule) {
 			// Listings are spread evenly, and buildListingRead draws one of this part's.
 			return topology.NewShardID(region.id, w.indexedRandom.IntN(p.layout[region.id].ShardCount))
 		}
-		return p.layout.GetPlayerShard(player)
+		return p.layout.GetShardMap().GetPlayerShard(player)
 	}
 }
 

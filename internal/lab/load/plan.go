@@ -167,7 +167,7 @@ func (p *plan) addAccountRange(region topology.RegionID, count int, newGrant fun
 func (p *plan) addShardPlayers(shard topology.ShardID, count int, newGrant func() *sunreachv1.WriteRequest) []topology.PlayerID {
 	players := make([]topology.PlayerID, 0, count)
 	for ; len(players) < count; p.nextAccount++ {
-		if player := (topology.PlayerID{Region: shard.Region(), Account: p.nextAccount}); p.layout.GetPlayerShard(player) == shard {
+		if player := (topology.PlayerID{Region: shard.Region(), Account: p.nextAccount}); p.layout.GetShardMap().GetPlayerShard(player) == shard {
 			players = append(players, player)
 		}
 	}

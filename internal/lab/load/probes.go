@@ -75,7 +75,7 @@ func (p *plan) addDeliveryProbe(source, destination *regionPlan) {
 		newRead:   func(index int) *request { return p.newWalletPoll(recipients.getPlayer(index)) },
 		isVisible: hasBalance,
 		record: func(w *worker, index int, timing sample) {
-			timing.route.OwnerShard = p.layout.GetPlayerShard(senders.getPlayer(index))
+			timing.route.OwnerShard = p.layout.GetShardMap().GetPlayerShard(senders.getPlayer(index))
 			w.recordExcess(measure.DeliveryExcess, source.id, timing)
 		},
 	})

@@ -132,10 +132,10 @@ func (w *worker) drawNode() uint32 { return uint32(w.nodes[w.random.IntN(len(w.n
 
 // sendFirstCall sends a read, or a write whose player and key are set.
 func (w *worker) sendFirstCall(r *request) {
-	r.route.HomeShard = w.layout.GetPlayerShard(r.player)
+	r.route.HomeShard = w.layout.GetShardMap().GetPlayerShard(r.player)
 	r.route.OwnerShard = r.route.HomeShard
 	if r.target != 0 {
-		r.route.OwnerShard = topology.GetObjectShard(r.target)
+		r.route.OwnerShard = w.layout.GetShardMap().GetObjectShard(r.target)
 		if r.read != nil {
 			r.route.HomeShard = r.route.OwnerShard
 		}

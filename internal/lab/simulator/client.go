@@ -79,7 +79,7 @@ func (s *simulation) startWrite(pending write) {
 		s.failRun("the workload made an invalid request {%v}: %v", pending.request, failure)
 	}
 	s.unfinishedCount++
-	s.attemptWrite(&pending, s.world.Regions.GetPlayerShard(translated.Player), translated.Append(nil), 10*time.Millisecond)
+	s.attemptWrite(&pending, s.world.GetShardMap().GetPlayerShard(translated.Player), translated.Append(nil), 10*time.Millisecond)
 }
 
 func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encoded []byte, backoff time.Duration) {

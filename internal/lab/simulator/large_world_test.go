@@ -38,7 +38,7 @@ func runLargeWorld(t *testing.T, regionCount, nodeCount int, body func(*largeWor
 		}
 		for _, shard := range s.world.Regions.ListShards() {
 			id := topology.PlayerID{Region: shard.Region()}
-			for id.Account++; s.world.Regions.GetPlayerShard(id) != shard; id.Account++ {
+			for id.Account++; s.world.GetShardMap().GetPlayerShard(id) != shard; id.Account++ {
 			}
 			w.players[id.Region] = append(w.players[id.Region], s.world.Regions.FormatPlayer(id))
 			w.listings[id.Region] = append(w.listings[id.Region], 0)

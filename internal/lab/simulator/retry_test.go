@@ -61,7 +61,7 @@ func (s *script) sendAbandonedWrite(entry *machine, request *sunreachv1.WriteReq
 		s.failRun("request {%v} is invalid: %v", request, failure)
 	}
 	s.writer.RecordWrite(request, nil, history.Call{Invoked: s.getWallTime(), Completed: s.getWallTime()})
-	s.sendCall(entry, &shard.Call{Shard: s.world.Regions.GetPlayerShard(translated.Player), Command: translated.Append(nil)}, func(*shard.Call) {})
+	s.sendCall(entry, &shard.Call{Shard: s.world.GetShardMap().GetPlayerShard(translated.Player), Command: translated.Append(nil)}, func(*shard.Call) {})
 }
 
 // The game server dies with grants committed, in flight and unsent, and the

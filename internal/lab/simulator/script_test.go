@@ -54,7 +54,7 @@ func reportFailures(t testing.TB, failures []string) {
 
 func (s *script) createPlayer(shard topology.ShardID, firstAccount uint64) string {
 	id := topology.PlayerID{Region: shard.Region(), Account: firstAccount}
-	for id.Account++; s.world.Regions.GetPlayerShard(id) != shard; id.Account++ {
+	for id.Account++; s.world.GetShardMap().GetPlayerShard(id) != shard; id.Account++ {
 	}
 	name := s.world.Regions.FormatPlayer(id)
 	s.requireWrite(name, `mint{reason:"seed" amounts{asset:"gold" quantity:1000} amounts{asset:"ore" quantity:50}}`)
@@ -64,7 +64,7 @@ func (s *script) createPlayer(shard topology.ShardID, firstAccount uint64) strin
 func (s *script) getShard(name string) topology.ShardID {
 	id, err := s.world.Regions.ParsePlayer(name)
 	s.requireNoError(err)
-	return s.world.Regions.GetPlayerShard(id)
+	return s.world.GetShardMap().GetPlayerShard(id)
 }
 
 func (s *script) newRequest(actor, format string, arguments ...any) *sunreachv1.WriteRequest {

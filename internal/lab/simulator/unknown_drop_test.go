@@ -30,7 +30,7 @@ func (s *script) executeRead(owner topology.ShardID, request *sunreachv1.ReadReq
 
 func (s *script) requireListingRead(id uint64, expectedCode string) {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}}
-	if code, _ := s.executeRead(topology.GetObjectShard(id), request); code != expectedCode {
+	if code, _ := s.executeRead(s.world.GetShardMap().GetObjectShard(id), request); code != expectedCode {
 		s.failRun("get_listing of listing_id=%d has code=%s, expected %s", id, code, expectedCode)
 	}
 }

@@ -91,7 +91,9 @@ func resolveAssetNames(document []byte, assets *catalog.Catalog) []byte {
 
 // setEncodedListings stores results as page's unknown fields, which marshal to
 // the same bytes as its Listings would.
-func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, assets *catalog.Catalog, isStale func(topology.ShardID) bool) {
+func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, assets *catalog.Catalog, shardMap topology.ShardMap,
+	isStale func(topology.ShardID) bool,
+) {
 	sizeBytes := 0
 	for _, result := range results {
 		sizeBytes += maxFieldHeaderSizeBytes + len(result.Document) + len(unreachableSuffix)
@@ -100,7 +102,7 @@ func setEncodedListings(page *sunreachv1.ListingPage, results []search.Result, a
 	for _, result := range results {
 		document := resolveAssetNames(result.Document, assets)
 		var suffix []byte
-		if isStale(topology.GetObjectShard(result.ListingID)) {
+		if isStale(shardMap.GetObjectShard(result.ListingID)) {
 			suffix = unreachableSuffix
 		}
 		encoded = protowire.AppendTag(encoded, listingsField, protowire.BytesType)

@@ -48,7 +48,7 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 	}
 	if len(entries) > int(pageSize) {
 		for _, entry := range history.GetEntries() {
-			positions[topology.GetObjectShard(entry.GetId())] = topology.GetObjectSequence(entry.GetId()) + 1
+			positions[topology.GetObjectCreator(entry.GetId())] = topology.GetObjectSequence(entry.GetId()) + 1
 		}
 		history.NextPageToken = formatCursor(positions, world)
 	}

@@ -131,7 +131,7 @@ func (w *testWorld) executeWrite(request *sunreachv1.WriteRequest) command.Resul
 	translated.Caller = []byte("zone-1")
 	var builder economy.EntryBuilder
 	var evidence []byte
-	id, encoded := w.world.Regions.GetPlayerShard(translated.Player), translated.Append(nil)
+	id, encoded := w.world.GetShardMap().GetPlayerShard(translated.Player), translated.Append(nil)
 	if lookup := w.states[id].PrepareLookup(command.Peek(encoded)); lookup != nil {
 		var err error
 		if evidence, err = lookup(w.stores[id]); err != nil {

@@ -51,7 +51,7 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 	knownShards := r.bucketShards[id]
 	r.mutex.Unlock()
 	waitForSoldCounts := r.startBucketReads(ctx, request, knownShards)
-	creator := topology.GetObjectShard(id)
+	creator := topology.GetObjectCreator(id)
 	response, err := r.readShard(ctx, creator, request)
 	shards := r.rememberBuckets(id, response.GetDrop())
 	if shards == nil {

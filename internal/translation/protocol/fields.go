@@ -113,7 +113,7 @@ func (t *Translator) parsePlayer(field, text string) topology.PlayerID {
 func (t *Translator) checkObjectID(field string, id uint64) uint64 {
 	if id == 0 {
 		t.failField(field, " is required")
-	} else if !t.Layout.HasShard(topology.GetObjectShard(id)) {
+	} else if _, exists := t.Layout.GetShardMap().FindObjectShard(id); !exists {
 		t.failField(field, "=%d is not an ID of this world", id)
 	}
 	return id
