@@ -36,6 +36,7 @@ type ReadRequest struct {
 	//	*ReadRequest_ListLedgerEntries
 	//	*ReadRequest_GetItemHistory
 	//	*ReadRequest_ReadShardLedger
+	//	*ReadRequest_ReadCatalog
 	//	*ReadRequest_SearchListings
 	//	*ReadRequest_GetPriceHistory
 	//	*ReadRequest_GetLeaderboard
@@ -173,6 +174,15 @@ func (x *ReadRequest) GetReadShardLedger() *ReadShardLedgerRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetReadCatalog() *ReadCatalogRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ReadCatalog); ok {
+			return x.ReadCatalog
+		}
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetSearchListings() *SearchListingsRequest {
 	if x != nil {
 		if x, ok := x.Query.(*ReadRequest_SearchListings); ok {
@@ -262,6 +272,10 @@ type ReadRequest_ReadShardLedger struct {
 	ReadShardLedger *ReadShardLedgerRequest `protobuf:"bytes,14,opt,name=read_shard_ledger,json=readShardLedger,proto3,oneof"`
 }
 
+type ReadRequest_ReadCatalog struct {
+	ReadCatalog *ReadCatalogRequest `protobuf:"bytes,15,opt,name=read_catalog,json=readCatalog,proto3,oneof"`
+}
+
 type ReadRequest_SearchListings struct {
 	SearchListings *SearchListingsRequest `protobuf:"bytes,8,opt,name=search_listings,json=searchListings,proto3,oneof"`
 }
@@ -302,6 +316,8 @@ func (*ReadRequest_GetItemHistory) isReadRequest_Query() {}
 
 func (*ReadRequest_ReadShardLedger) isReadRequest_Query() {}
 
+func (*ReadRequest_ReadCatalog) isReadRequest_Query() {}
+
 func (*ReadRequest_SearchListings) isReadRequest_Query() {}
 
 func (*ReadRequest_GetPriceHistory) isReadRequest_Query() {}
@@ -330,6 +346,7 @@ type ReadResponse struct {
 	//	*ReadResponse_LedgerEntryPage
 	//	*ReadResponse_ItemHistory
 	//	*ReadResponse_ShardLedger
+	//	*ReadResponse_CatalogPart
 	//	*ReadResponse_PriceHistory
 	//	*ReadResponse_Leaderboard
 	Result isReadResponse_Result `protobuf_oneof:"result"`
@@ -481,6 +498,15 @@ func (x *ReadResponse) GetShardLedger() *ShardLedger {
 	return nil
 }
 
+func (x *ReadResponse) GetCatalogPart() *CatalogPart {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_CatalogPart); ok {
+			return x.CatalogPart
+		}
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetPriceHistory() *PriceHistory {
 	if x != nil {
 		if x, ok := x.Result.(*ReadResponse_PriceHistory); ok {
@@ -550,6 +576,10 @@ type ReadResponse_ShardLedger struct {
 	ShardLedger *ShardLedger `protobuf:"bytes,14,opt,name=shard_ledger,json=shardLedger,proto3,oneof"`
 }
 
+type ReadResponse_CatalogPart struct {
+	CatalogPart *CatalogPart `protobuf:"bytes,15,opt,name=catalog_part,json=catalogPart,proto3,oneof"`
+}
+
 type ReadResponse_PriceHistory struct {
 	PriceHistory *PriceHistory `protobuf:"bytes,20,opt,name=price_history,json=priceHistory,proto3,oneof"`
 }
@@ -578,15 +608,134 @@ func (*ReadResponse_ItemHistory) isReadResponse_Result() {}
 
 func (*ReadResponse_ShardLedger) isReadResponse_Result() {}
 
+func (*ReadResponse_CatalogPart) isReadResponse_Result() {}
+
 func (*ReadResponse_PriceHistory) isReadResponse_Result() {}
 
 func (*ReadResponse_Leaderboard) isReadResponse_Result() {}
+
+// ReadCatalogRequest is the query with which a node that has no shard gets the
+// catalog. Clients cannot send it.
+type ReadCatalogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response has no data if the catalog has this checksum.
+	KnownChecksum uint64 `protobuf:"fixed64,1,opt,name=known_checksum,json=knownChecksum,proto3" json:"known_checksum,omitempty"`
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCatalogRequest) Reset() {
+	*x = ReadCatalogRequest{}
+	mi := &file_sunreach_v1_read_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCatalogRequest) ProtoMessage() {}
+
+func (x *ReadCatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_read_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCatalogRequest.ProtoReflect.Descriptor instead.
+func (*ReadCatalogRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_read_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadCatalogRequest) GetKnownChecksum() uint64 {
+	if x != nil {
+		return x.KnownChecksum
+	}
+	return 0
+}
+
+func (x *ReadCatalogRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// CatalogPart is a range of a shard's encoded catalog.
+type CatalogPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The checksum and size of the whole.
+	Checksum      uint64 `protobuf:"fixed64,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogPart) Reset() {
+	*x = CatalogPart{}
+	mi := &file_sunreach_v1_read_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogPart) ProtoMessage() {}
+
+func (x *CatalogPart) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_read_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogPart.ProtoReflect.Descriptor instead.
+func (*CatalogPart) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_read_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CatalogPart) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *CatalogPart) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *CatalogPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
 
 var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xfd\b\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xc3\t\n" +
 	"\vReadRequest\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
@@ -599,7 +748,8 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\x10list_player_bids\x18\a \x01(\v2\".sunreach.v1.ListPlayerBidsRequestH\x00R\x0elistPlayerBids\x12W\n" +
 	"\x13list_ledger_entries\x18\f \x01(\v2%.sunreach.v1.ListLedgerEntriesRequestH\x00R\x11listLedgerEntries\x12N\n" +
 	"\x10get_item_history\x18\r \x01(\v2\".sunreach.v1.GetItemHistoryRequestH\x00R\x0egetItemHistory\x12Q\n" +
-	"\x11read_shard_ledger\x18\x0e \x01(\v2#.sunreach.v1.ReadShardLedgerRequestH\x00R\x0freadShardLedger\x12M\n" +
+	"\x11read_shard_ledger\x18\x0e \x01(\v2#.sunreach.v1.ReadShardLedgerRequestH\x00R\x0freadShardLedger\x12D\n" +
+	"\fread_catalog\x18\x0f \x01(\v2\x1f.sunreach.v1.ReadCatalogRequestH\x00R\vreadCatalog\x12M\n" +
 	"\x0fsearch_listings\x18\b \x01(\v2\".sunreach.v1.SearchListingsRequestH\x00R\x0esearchListings\x12Q\n" +
 	"\x11get_price_history\x18\t \x01(\v2#.sunreach.v1.GetPriceHistoryRequestH\x00R\x0fgetPriceHistory\x12M\n" +
 	"\x0fget_leaderboard\x18\n" +
@@ -607,7 +757,7 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\rwatch_listing\x18\v \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\fwatchListing\x12:\n" +
 	"\n" +
 	"watch_drop\x18\x14 \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\twatchDropB\a\n" +
-	"\x05query\"\xc0\x06\n" +
+	"\x05query\"\xff\x06\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -620,11 +770,20 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\bbid_page\x18\t \x01(\v2\x14.sunreach.v1.BidPageH\x00R\abidPage\x12J\n" +
 	"\x11ledger_entry_page\x18\f \x01(\v2\x1c.sunreach.v1.LedgerEntryPageH\x00R\x0fledgerEntryPage\x12=\n" +
 	"\fitem_history\x18\r \x01(\v2\x18.sunreach.v1.ItemHistoryH\x00R\vitemHistory\x12=\n" +
-	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedger\x12@\n" +
+	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedger\x12=\n" +
+	"\fcatalog_part\x18\x0f \x01(\v2\x18.sunreach.v1.CatalogPartH\x00R\vcatalogPart\x12@\n" +
 	"\rprice_history\x18\x14 \x01(\v2\x19.sunreach.v1.PriceHistoryH\x00R\fpriceHistory\x12<\n" +
 	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboard\x12\x18\n" +
 	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
-	"\x06resultB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
+	"\x06result\"S\n" +
+	"\x12ReadCatalogRequest\x12%\n" +
+	"\x0eknown_checksum\x18\x01 \x01(\x06R\rknownChecksum\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\\\n" +
+	"\vCatalogPart\x12\x1a\n" +
+	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04dataB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
 var (
 	file_sunreach_v1_read_proto_rawDescOnce sync.Once
@@ -638,72 +797,76 @@ func file_sunreach_v1_read_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_read_proto_rawDescData
 }
 
-var file_sunreach_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_sunreach_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_sunreach_v1_read_proto_goTypes = []any{
 	(*ReadRequest)(nil),               // 0: sunreach.v1.ReadRequest
 	(*ReadResponse)(nil),              // 1: sunreach.v1.ReadResponse
-	(*GetPlayerRequest)(nil),          // 2: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),         // 3: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),            // 4: sunreach.v1.GetDropRequest
-	(*GetRequestStatusRequest)(nil),   // 5: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 6: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil), // 7: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),     // 8: sunreach.v1.ListPlayerBidsRequest
-	(*ListLedgerEntriesRequest)(nil),  // 9: sunreach.v1.ListLedgerEntriesRequest
-	(*GetItemHistoryRequest)(nil),     // 10: sunreach.v1.GetItemHistoryRequest
-	(*ReadShardLedgerRequest)(nil),    // 11: sunreach.v1.ReadShardLedgerRequest
-	(*SearchListingsRequest)(nil),     // 12: sunreach.v1.SearchListingsRequest
-	(*GetPriceHistoryRequest)(nil),    // 13: sunreach.v1.GetPriceHistoryRequest
-	(*GetLeaderboardRequest)(nil),     // 14: sunreach.v1.GetLeaderboardRequest
-	(*WatchRequest)(nil),              // 15: sunreach.v1.WatchRequest
-	(*Error)(nil),                     // 16: sunreach.v1.Error
-	(*Player)(nil),                    // 17: sunreach.v1.Player
-	(*Listing)(nil),                   // 18: sunreach.v1.Listing
-	(*Drop)(nil),                      // 19: sunreach.v1.Drop
-	(*WriteResponse)(nil),             // 20: sunreach.v1.WriteResponse
-	(*Trade)(nil),                     // 21: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 22: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 23: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),           // 24: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),               // 25: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),               // 26: sunreach.v1.ShardLedger
-	(*PriceHistory)(nil),              // 27: sunreach.v1.PriceHistory
-	(*Leaderboard)(nil),               // 28: sunreach.v1.Leaderboard
+	(*ReadCatalogRequest)(nil),        // 2: sunreach.v1.ReadCatalogRequest
+	(*CatalogPart)(nil),               // 3: sunreach.v1.CatalogPart
+	(*GetPlayerRequest)(nil),          // 4: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),         // 5: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),            // 6: sunreach.v1.GetDropRequest
+	(*GetRequestStatusRequest)(nil),   // 7: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),           // 8: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil), // 9: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),     // 10: sunreach.v1.ListPlayerBidsRequest
+	(*ListLedgerEntriesRequest)(nil),  // 11: sunreach.v1.ListLedgerEntriesRequest
+	(*GetItemHistoryRequest)(nil),     // 12: sunreach.v1.GetItemHistoryRequest
+	(*ReadShardLedgerRequest)(nil),    // 13: sunreach.v1.ReadShardLedgerRequest
+	(*SearchListingsRequest)(nil),     // 14: sunreach.v1.SearchListingsRequest
+	(*GetPriceHistoryRequest)(nil),    // 15: sunreach.v1.GetPriceHistoryRequest
+	(*GetLeaderboardRequest)(nil),     // 16: sunreach.v1.GetLeaderboardRequest
+	(*WatchRequest)(nil),              // 17: sunreach.v1.WatchRequest
+	(*Error)(nil),                     // 18: sunreach.v1.Error
+	(*Player)(nil),                    // 19: sunreach.v1.Player
+	(*Listing)(nil),                   // 20: sunreach.v1.Listing
+	(*Drop)(nil),                      // 21: sunreach.v1.Drop
+	(*WriteResponse)(nil),             // 22: sunreach.v1.WriteResponse
+	(*Trade)(nil),                     // 23: sunreach.v1.Trade
+	(*ListingPage)(nil),               // 24: sunreach.v1.ListingPage
+	(*BidPage)(nil),                   // 25: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),           // 26: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),               // 27: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),               // 28: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),              // 29: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),               // 30: sunreach.v1.Leaderboard
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
-	2,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
-	3,  // 1: sunreach.v1.ReadRequest.get_listing:type_name -> sunreach.v1.GetListingRequest
-	4,  // 2: sunreach.v1.ReadRequest.get_drop:type_name -> sunreach.v1.GetDropRequest
-	5,  // 3: sunreach.v1.ReadRequest.get_request_status:type_name -> sunreach.v1.GetRequestStatusRequest
-	6,  // 4: sunreach.v1.ReadRequest.get_trade:type_name -> sunreach.v1.GetTradeRequest
-	7,  // 5: sunreach.v1.ReadRequest.list_player_listings:type_name -> sunreach.v1.ListPlayerListingsRequest
-	8,  // 6: sunreach.v1.ReadRequest.list_player_bids:type_name -> sunreach.v1.ListPlayerBidsRequest
-	9,  // 7: sunreach.v1.ReadRequest.list_ledger_entries:type_name -> sunreach.v1.ListLedgerEntriesRequest
-	10, // 8: sunreach.v1.ReadRequest.get_item_history:type_name -> sunreach.v1.GetItemHistoryRequest
-	11, // 9: sunreach.v1.ReadRequest.read_shard_ledger:type_name -> sunreach.v1.ReadShardLedgerRequest
-	12, // 10: sunreach.v1.ReadRequest.search_listings:type_name -> sunreach.v1.SearchListingsRequest
-	13, // 11: sunreach.v1.ReadRequest.get_price_history:type_name -> sunreach.v1.GetPriceHistoryRequest
-	14, // 12: sunreach.v1.ReadRequest.get_leaderboard:type_name -> sunreach.v1.GetLeaderboardRequest
-	15, // 13: sunreach.v1.ReadRequest.watch_listing:type_name -> sunreach.v1.WatchRequest
-	15, // 14: sunreach.v1.ReadRequest.watch_drop:type_name -> sunreach.v1.WatchRequest
-	16, // 15: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	17, // 16: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	18, // 17: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	19, // 18: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	20, // 19: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	21, // 20: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	22, // 21: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	23, // 22: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	24, // 23: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	25, // 24: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	26, // 25: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	27, // 26: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
-	28, // 27: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
+	5,  // 1: sunreach.v1.ReadRequest.get_listing:type_name -> sunreach.v1.GetListingRequest
+	6,  // 2: sunreach.v1.ReadRequest.get_drop:type_name -> sunreach.v1.GetDropRequest
+	7,  // 3: sunreach.v1.ReadRequest.get_request_status:type_name -> sunreach.v1.GetRequestStatusRequest
+	8,  // 4: sunreach.v1.ReadRequest.get_trade:type_name -> sunreach.v1.GetTradeRequest
+	9,  // 5: sunreach.v1.ReadRequest.list_player_listings:type_name -> sunreach.v1.ListPlayerListingsRequest
+	10, // 6: sunreach.v1.ReadRequest.list_player_bids:type_name -> sunreach.v1.ListPlayerBidsRequest
+	11, // 7: sunreach.v1.ReadRequest.list_ledger_entries:type_name -> sunreach.v1.ListLedgerEntriesRequest
+	12, // 8: sunreach.v1.ReadRequest.get_item_history:type_name -> sunreach.v1.GetItemHistoryRequest
+	13, // 9: sunreach.v1.ReadRequest.read_shard_ledger:type_name -> sunreach.v1.ReadShardLedgerRequest
+	2,  // 10: sunreach.v1.ReadRequest.read_catalog:type_name -> sunreach.v1.ReadCatalogRequest
+	14, // 11: sunreach.v1.ReadRequest.search_listings:type_name -> sunreach.v1.SearchListingsRequest
+	15, // 12: sunreach.v1.ReadRequest.get_price_history:type_name -> sunreach.v1.GetPriceHistoryRequest
+	16, // 13: sunreach.v1.ReadRequest.get_leaderboard:type_name -> sunreach.v1.GetLeaderboardRequest
+	17, // 14: sunreach.v1.ReadRequest.watch_listing:type_name -> sunreach.v1.WatchRequest
+	17, // 15: sunreach.v1.ReadRequest.watch_drop:type_name -> sunreach.v1.WatchRequest
+	18, // 16: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	19, // 17: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	20, // 18: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	21, // 19: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	22, // 20: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	23, // 21: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	24, // 22: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	25, // 23: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	26, // 24: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	27, // 25: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	28, // 26: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	3,  // 27: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
+	29, // 28: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	30, // 29: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -727,6 +890,7 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_ListLedgerEntries)(nil),
 		(*ReadRequest_GetItemHistory)(nil),
 		(*ReadRequest_ReadShardLedger)(nil),
+		(*ReadRequest_ReadCatalog)(nil),
 		(*ReadRequest_SearchListings)(nil),
 		(*ReadRequest_GetPriceHistory)(nil),
 		(*ReadRequest_GetLeaderboard)(nil),
@@ -744,6 +908,7 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_LedgerEntryPage)(nil),
 		(*ReadResponse_ItemHistory)(nil),
 		(*ReadResponse_ShardLedger)(nil),
+		(*ReadResponse_CatalogPart)(nil),
 		(*ReadResponse_PriceHistory)(nil),
 		(*ReadResponse_Leaderboard)(nil),
 	}
@@ -753,7 +918,7 @@ func file_sunreach_v1_read_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_read_proto_rawDesc), len(file_sunreach_v1_read_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,9 +34,9 @@ func newDiskReadQueue(owner *leader, workers executor.Queue, concurrency admissi
 	return q
 }
 
-// isScan reports whether a query follows a chain of ledger entries, instead of reading one range.
+// isScan reports whether a query follows a chain of ledger entries or encodes the catalog, instead of reading one range.
 func isScan(query *sunreachv1.ReadRequest) bool {
-	return query.GetListLedgerEntries() != nil || query.GetReadShardLedger().GetSerial() != 0
+	return query.GetListLedgerEntries() != nil || query.GetReadShardLedger().GetSerial() != 0 || query.GetReadCatalog() != nil
 }
 
 func (q *readQueue) enqueueDiskRead(read servedRead, now time.Duration) {

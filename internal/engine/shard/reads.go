@@ -53,6 +53,7 @@ type readQueue struct {
 	served        []servedRead
 
 	pointReads, scans *diskReadQueue
+	catalog           catalogImage
 }
 
 func (l *leader) initializeReads() {
@@ -171,6 +172,10 @@ func (l *leader) executeReads() {
 }
 
 func (l *leader) executeRead(call *Call) (cost int) {
+	if request := call.Query.GetReadCatalog(); request != nil {
+		l.reads.served = append(l.reads.served, servedRead{call: call, readDisk: l.reads.queryCatalog(l.replica.GetCatalog(), request)})
+		return 1
+	}
 	skippedBefore := l.replica.reader.GetSkippedRowCount()
 	response, readDisk := l.replica.reader.Query(call.Query)
 	l.reads.served = append(l.reads.served, servedRead{call, response, readDisk})

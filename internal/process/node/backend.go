@@ -26,7 +26,7 @@ func (n *Node) GetQueueDelay() time.Duration { return time.Duration(n.loop.queue
 // GetWorld returns the current topology.
 func (n *Node) GetWorld() *topology.World { return n.world.Load() }
 
-// GetCatalog returns the latest catalog of the local replicas, or nil if none is loaded.
+// GetCatalog returns the latest catalog that the node knows, or nil.
 func (n *Node) GetCatalog() *catalog.Catalog { return n.catalog.Load() }
 
 // GetLeader returns the presumed leader of a shard, or zero.
@@ -117,12 +117,4 @@ func (n *Node) installWorld(world *topology.World) {
 			n.logger.Error("could not save the topology", "error", err)
 		}
 	}, func() {})
-}
-
-// installCatalog ignores the catalog of a replica that lags behind another.
-// Updates never remove an asset.
-func (n *Node) installCatalog(next *catalog.Catalog) {
-	if current := n.GetCatalog(); current == nil || len(next.ListAssets()) >= len(current.ListAssets()) {
-		n.catalog.Store(next)
-	}
 }

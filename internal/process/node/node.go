@@ -143,6 +143,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.loop.engine.Host().Close()
 	defer n.workers.close()
 	defer n.startFeeds()()
+	defer n.startCatalogPolling()()
 	defer n.startScrubbing(disk)()
 	if addresses.MonitoringAddress != "" {
 		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n)

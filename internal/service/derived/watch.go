@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"context"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -9,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -41,14 +43,14 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 
 // observeIndex returns an open listing. The index has no closed listing and no drop.
 func (s *Service) observeIndex(target watchTarget) *observation {
-	if !s.role.Load().isIndexNode {
+	if target.isDrop || !s.role.Load().isIndexNode {
 		return nil
 	}
 	owner := topology.GetObjectShard(target.id)
 	watermark := s.mirror.GetStatus(owner.Region()).Watermarks[owner.Index()]
 	document, exists := s.index.FindDocument(target.id)
 	listing := &sunreachv1.Listing{}
-	if target.isDrop || !exists || listing.UnmarshalVT(resolveAssetNames(document, s.backend.GetCatalog())) != nil {
+	if !exists || listing.UnmarshalVT(resolveAssetNames(document, s.backend.GetCatalog())) != nil {
 		return nil
 	}
 	listing.Unreachable = s.isShardStale(owner, s.getStaleRegions(time.Now()))
@@ -68,22 +70,15 @@ func (s *Service) observeOwner(target watchTarget) *observation {
 	return &observation{response: response, version: listing.GetVersion(), isFinal: listing.GetState() != sunreachv1.ListingState_LISTING_STATE_OPEN}
 }
 
-// completionSignal is the shard.Receiver of one call.
-type completionSignal chan struct{}
-
-func (c completionSignal) Complete([]*shard.Call) { close(c) }
-
 func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
 	if target.isDrop {
 		request.Query = &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}
 	}
-	done := make(completionSignal)
-	call := &shard.Call{Shard: topology.GetObjectShard(target.id), Query: request, Receiver: done}
-	s.backend.Submit([]*shard.Call{call})
-	select {
-	case <-done:
-	case <-time.After(ownerReadTimeout):
+	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)
+	defer cancel()
+	call := &shard.Call{Shard: topology.GetObjectShard(target.id), Query: request}
+	if synchronous.ExecuteCall(ctx, s.backend, call) != nil {
 		return protocol.BuildReadError(command.CodeUnavailable, "the owner of id=%d did not answer within %v", target.id, ownerReadTimeout)
 	}
 	if call.Response == nil {

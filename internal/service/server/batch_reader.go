@@ -82,9 +82,18 @@ func (r *batchReader) readMessage() error {
 		go r.runHandlers(slices.Clone(r.handlerCalls))
 	}
 	if len(r.failedCalls) > 0 {
-		r.Complete(r.failedCalls)
+		r.completeFailedCalls()
 	}
 	return nil
+}
+
+func (r *batchReader) completeFailedCalls() {
+	r.Complete(slices.DeleteFunc(r.failedCalls, func(call *shard.Call) (needsCheck bool) {
+		if needsCheck = hasUnknownAsset(call); needsCheck {
+			r.server.startCatalogCheck(call, r.builder.translator.Catalog, r.batchStream)
+		}
+		return needsCheck
+	}))
 }
 
 // addCall decodes one request into call, and adds it to the list that executes it.

@@ -290,3 +290,41 @@ func TestExportShardStreamsRecordsInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestUnknownAssetIsFinalOnlyIfTheCatalogIsCurrent(t *testing.T) {
+	var extraAssetCount atomic.Uint32
+	failSearch := func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		return protocol.BuildReadError(command.CodeUnknownAsset, "item is not in the catalog"), nil
+	}
+	world := servertest.Start(t, servertest.Options{
+		NodeCount: 1,
+		Script: func(node topology.NodeID, call *shard.Call) bool {
+			servertest.AnswerOK(node, call)
+			call.Response.GetShardLedger().AssetCount += extraAssetCount.Load()
+			return true
+		},
+		Register: func(target *server.Server) {
+			target.RegisterReadHandler((*sunreachv1.ReadRequest_SearchListings)(nil), server.ReadHandler{
+				Read: failSearch,
+				TryRead: func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+					response, _ := failSearch(t.Context(), request)
+					return response
+				},
+			})
+		},
+	})
+	write, read := servertest.NewTransfer("europe:1", "k"), servertest.NewGetPlayer("europe:1")
+	write.GetTransfer().GetAmounts()[0].Asset, read.GetGetPlayer().Assets = "new_item", []string{"new_item"}
+	search := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{}}}
+	for _, expected := range []string{"unknown_asset", "unavailable"} {
+		writes, reads, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{
+			WriteIds: []uint64{1}, Writes: []*sunreachv1.WriteRequest{write}, ReadIds: []uint64{1, 2}, Reads: []*sunreachv1.ReadRequest{read, search},
+		})
+		for _, failure := range []*sunreachv1.Error{writes[1].GetError(), reads[1].GetError(), reads[2].GetError()} {
+			if err != nil || failure.GetCode() != expected {
+				t.Errorf("with %d more assets on the shard: error={%v} and err=%v, expected code=%s", extraAssetCount.Load(), failure, err, expected)
+			}
+		}
+		extraAssetCount.Add(1)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -117,22 +118,9 @@ func (b *callBuilder) getReadResponse(call *shard.Call) *sunreachv1.ReadResponse
 	return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&call.Result, b.translator.Layout, b.translator.Catalog)}
 }
 
-// completionSignal is the Receiver of a single call.
-type completionSignal chan struct{}
-
-func (c completionSignal) Complete([]*shard.Call) { close(c) }
-
 // executeCall submits call and waits for it. After an error the Backend still owns call.
 func (s *Server) executeCall(ctx context.Context, call *shard.Call) error {
-	done := make(completionSignal)
-	call.Receiver = done
-	s.config.Backend.Submit([]*shard.Call{call})
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return convertError(ctx.Err())
-	}
+	return convertError(synchronous.ExecuteCall(ctx, s.config.Backend, call))
 }
 
 // Write executes one write for the auth.Principal of ctx. Every outcome is a
@@ -146,6 +134,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 	builder.beginRequests()
 	if failure := builder.buildWrite(call, request); failure != nil {
 		failCall(call, failure)
+		s.checkCatalog(call, builder.translator.Catalog)
 	} else if err := s.executeCall(ctx, call); err != nil {
 		return nil, err
 	}
@@ -166,8 +155,9 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:
 		failCall(call, failure)
+		s.checkCatalog(call, builder.translator.Catalog)
 	case handler != nil && handler.Start != nil:
-		done := make(completionSignal)
+		done := make(synchronous.Signal)
 		s.startReadHandler(ctx, handler, call, done)
 		select {
 		case <-done:

@@ -46,7 +46,9 @@ func (s *Server) findReadHandler(request *sunreachv1.ReadRequest) *ReadHandler {
 // tryRead reports whether TryRead has answered call.
 func (h *ReadHandler) tryRead(call *shard.Call) bool {
 	if h.TryRead != nil {
-		call.Response = h.TryRead(call.Query)
+		if call.Response = h.TryRead(call.Query); hasUnknownAsset(call) {
+			call.Response = nil // Checking the catalog blocks.
+		}
 	}
 	return call.Response != nil
 }
@@ -82,6 +84,7 @@ func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call 
 	defer func() { <-s.handlerSlots }()
 	ctx, cancel := s.cancelOnDrain(ctx)
 	defer cancel()
+	used := s.config.Backend.GetCatalog()
 	response, err := handler.Read(ctx, call.Query)
 	if err != nil {
 		if s.serving.Err() != nil {
@@ -90,4 +93,5 @@ func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call 
 		response = &sunreachv1.ReadResponse{Error: describeError(err)}
 	}
 	call.Response = response
+	s.checkCatalog(call, used)
 }

@@ -64,7 +64,7 @@ type Backend interface {
 	// GetQueueDelay returns how long inputs have recently waited for the event loop.
 	GetQueueDelay() time.Duration
 	GetWorld() *topology.World
-	// GetCatalog returns nil until the node has loaded a replica, and never after.
+	// GetCatalog returns nil until the node has a catalog, and never after.
 	GetCatalog() *catalog.Catalog
 	// GetLeader returns the last known leader of a shard, or zero.
 	GetLeader(id topology.ShardID) topology.NodeID
@@ -108,6 +108,7 @@ type Server struct {
 	playerLimiter                         *auth.PlayerLimiter
 	serviceStreamSlots, playerStreamSlots *semaphore.Weighted
 	shedder                               loadShedder
+	catalogChecker                        *sharedReader
 	// startedAt is the origin of the shedder's time.
 	startedAt time.Time
 	// logsEveryWrite caches whether the logger has the debug level.
@@ -153,6 +154,7 @@ func New(config Config) *Server {
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	s.registerSharedReads()
+	s.catalogChecker = s.newCatalogChecker()
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)

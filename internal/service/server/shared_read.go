@@ -73,7 +73,7 @@ type refresh struct {
 	answers []func(*sunreachv1.ReadResponse)
 }
 
-// startRead is a ReadHandler.Start for a query that has no parameter but an object's ID.
+// startRead is a ReadHandler.Start for a query that has no parameter but an object's ID, if that.
 func (r *sharedReader) startRead(request *sunreachv1.ReadRequest, _ func() bool, answer func(*sunreachv1.ReadResponse)) {
 	id := routing.GetReadKey(request).ObjectID
 	r.mutex.Lock()

@@ -48,6 +48,8 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 		checkRange(t, "page_size", query.GetItemHistory.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ReadShardLedger:
 		t.failField("read_shard_ledger", " is a query between nodes; use ExportLedger")
+	case *sunreachv1.ReadRequest_ReadCatalog:
+		t.failField("read_catalog", " is a query between nodes; use GetCatalog")
 	case *sunreachv1.ReadRequest_ListPlayerBids:
 		checkRange(t, "page_size", query.ListPlayerBids.GetPageSize(), 0, MaxPageSize)
 	}

@@ -36,6 +36,9 @@ type Script func(node topology.NodeID, call *shard.Call) (isComplete bool)
 func AnswerOK(_ topology.NodeID, call *shard.Call) bool {
 	if call.Query == nil {
 		call.Result = command.Result{Code: command.CodeOK, Operation: command.Peek(call.Command).Operation, Timestamp: 1}
+	} else if call.Query.GetReadShardLedger() != nil {
+		ledger := &sunreachv1.ShardLedger{AssetCount: uint32(len(catalog.GetDefault().ListAssets()))}
+		call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: ledger}}
 	} else {
 		call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{
 			Player: &sunreachv1.Player{Player: call.Query.GetGetPlayer().GetPlayer()},

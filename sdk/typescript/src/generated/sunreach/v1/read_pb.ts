@@ -20,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/read.proto.
  */
 export const file_sunreach_v1_read: GenFile = /*@__PURE__*/
-  fileDesc("ChZzdW5yZWFjaC92MS9yZWFkLnByb3RvEgtzdW5yZWFjaC52MSKfBwoLUmVhZFJlcXVlc3QSMwoKZ2V0X3BsYXllchgBIAEoCzIdLnN1bnJlYWNoLnYxLkdldFBsYXllclJlcXVlc3RIABI1CgtnZXRfbGlzdGluZxgCIAEoCzIeLnN1bnJlYWNoLnYxLkdldExpc3RpbmdSZXF1ZXN0SAASLwoIZ2V0X2Ryb3AYAyABKAsyGy5zdW5yZWFjaC52MS5HZXREcm9wUmVxdWVzdEgAEkIKEmdldF9yZXF1ZXN0X3N0YXR1cxgEIAEoCzIkLnN1bnJlYWNoLnYxLkdldFJlcXVlc3RTdGF0dXNSZXF1ZXN0SAASMQoJZ2V0X3RyYWRlGAUgASgLMhwuc3VucmVhY2gudjEuR2V0VHJhZGVSZXF1ZXN0SAASRgoUbGlzdF9wbGF5ZXJfbGlzdGluZ3MYBiABKAsyJi5zdW5yZWFjaC52MS5MaXN0UGxheWVyTGlzdGluZ3NSZXF1ZXN0SAASPgoQbGlzdF9wbGF5ZXJfYmlkcxgHIAEoCzIiLnN1bnJlYWNoLnYxLkxpc3RQbGF5ZXJCaWRzUmVxdWVzdEgAEkQKE2xpc3RfbGVkZ2VyX2VudHJpZXMYDCABKAsyJS5zdW5yZWFjaC52MS5MaXN0TGVkZ2VyRW50cmllc1JlcXVlc3RIABI+ChBnZXRfaXRlbV9oaXN0b3J5GA0gASgLMiIuc3VucmVhY2gudjEuR2V0SXRlbUhpc3RvcnlSZXF1ZXN0SAASQAoRcmVhZF9zaGFyZF9sZWRnZXIYDiABKAsyIy5zdW5yZWFjaC52MS5SZWFkU2hhcmRMZWRnZXJSZXF1ZXN0SAASPQoPc2VhcmNoX2xpc3RpbmdzGAggASgLMiIuc3VucmVhY2gudjEuU2VhcmNoTGlzdGluZ3NSZXF1ZXN0SAASQAoRZ2V0X3ByaWNlX2hpc3RvcnkYCSABKAsyIy5zdW5yZWFjaC52MS5HZXRQcmljZUhpc3RvcnlSZXF1ZXN0SAASPQoPZ2V0X2xlYWRlcmJvYXJkGAogASgLMiIuc3VucmVhY2gudjEuR2V0TGVhZGVyYm9hcmRSZXF1ZXN0SAASMgoNd2F0Y2hfbGlzdGluZxgLIAEoCzIZLnN1bnJlYWNoLnYxLldhdGNoUmVxdWVzdEgAEi8KCndhdGNoX2Ryb3AYFCABKAsyGS5zdW5yZWFjaC52MS5XYXRjaFJlcXVlc3RIAEIHCgVxdWVyeSKVBQoMUmVhZFJlc3BvbnNlEiEKBWVycm9yGAEgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISGQoRY29uc2lzdGVuY3lfdG9rZW4YAiABKAkSJQoGcGxheWVyGAMgASgLMhMuc3VucmVhY2gudjEuUGxheWVySAASJwoHbGlzdGluZxgEIAEoCzIULnN1bnJlYWNoLnYxLkxpc3RpbmdIABIhCgRkcm9wGAUgASgLMhEuc3VucmVhY2gudjEuRHJvcEgAEjQKDnJlcXVlc3Rfc3RhdHVzGAYgASgLMhouc3VucmVhY2gudjEuV3JpdGVSZXNwb25zZUgAEiMKBXRyYWRlGAcgASgLMhIuc3VucmVhY2gudjEuVHJhZGVIABIwCgxsaXN0aW5nX3BhZ2UYCCABKAsyGC5zdW5yZWFjaC52MS5MaXN0aW5nUGFnZUgAEigKCGJpZF9wYWdlGAkgASgLMhQuc3VucmVhY2gudjEuQmlkUGFnZUgAEjkKEWxlZGdlcl9lbnRyeV9wYWdlGAwgASgLMhwuc3VucmVhY2gudjEuTGVkZ2VyRW50cnlQYWdlSAASMAoMaXRlbV9oaXN0b3J5GA0gASgLMhguc3VucmVhY2gudjEuSXRlbUhpc3RvcnlIABIwCgxzaGFyZF9sZWRnZXIYDiABKAsyGC5zdW5yZWFjaC52MS5TaGFyZExlZGdlckgAEjIKDXByaWNlX2hpc3RvcnkYFCABKAsyGS5zdW5yZWFjaC52MS5QcmljZUhpc3RvcnlIABIvCgtsZWFkZXJib2FyZBgVIAEoCzIYLnN1bnJlYWNoLnYxLkxlYWRlcmJvYXJkSAASDwoHcmVsYXllZBgWIAEoCEIICgZyZXN1bHRCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common, file_sunreach_v1_history, file_sunreach_v1_search, file_sunreach_v1_state, file_sunreach_v1_write]);
+  fileDesc("ChZzdW5yZWFjaC92MS9yZWFkLnByb3RvEgtzdW5yZWFjaC52MSLYBwoLUmVhZFJlcXVlc3QSMwoKZ2V0X3BsYXllchgBIAEoCzIdLnN1bnJlYWNoLnYxLkdldFBsYXllclJlcXVlc3RIABI1CgtnZXRfbGlzdGluZxgCIAEoCzIeLnN1bnJlYWNoLnYxLkdldExpc3RpbmdSZXF1ZXN0SAASLwoIZ2V0X2Ryb3AYAyABKAsyGy5zdW5yZWFjaC52MS5HZXREcm9wUmVxdWVzdEgAEkIKEmdldF9yZXF1ZXN0X3N0YXR1cxgEIAEoCzIkLnN1bnJlYWNoLnYxLkdldFJlcXVlc3RTdGF0dXNSZXF1ZXN0SAASMQoJZ2V0X3RyYWRlGAUgASgLMhwuc3VucmVhY2gudjEuR2V0VHJhZGVSZXF1ZXN0SAASRgoUbGlzdF9wbGF5ZXJfbGlzdGluZ3MYBiABKAsyJi5zdW5yZWFjaC52MS5MaXN0UGxheWVyTGlzdGluZ3NSZXF1ZXN0SAASPgoQbGlzdF9wbGF5ZXJfYmlkcxgHIAEoCzIiLnN1bnJlYWNoLnYxLkxpc3RQbGF5ZXJCaWRzUmVxdWVzdEgAEkQKE2xpc3RfbGVkZ2VyX2VudHJpZXMYDCABKAsyJS5zdW5yZWFjaC52MS5MaXN0TGVkZ2VyRW50cmllc1JlcXVlc3RIABI+ChBnZXRfaXRlbV9oaXN0b3J5GA0gASgLMiIuc3VucmVhY2gudjEuR2V0SXRlbUhpc3RvcnlSZXF1ZXN0SAASQAoRcmVhZF9zaGFyZF9sZWRnZXIYDiABKAsyIy5zdW5yZWFjaC52MS5SZWFkU2hhcmRMZWRnZXJSZXF1ZXN0SAASNwoMcmVhZF9jYXRhbG9nGA8gASgLMh8uc3VucmVhY2gudjEuUmVhZENhdGFsb2dSZXF1ZXN0SAASPQoPc2VhcmNoX2xpc3RpbmdzGAggASgLMiIuc3VucmVhY2gudjEuU2VhcmNoTGlzdGluZ3NSZXF1ZXN0SAASQAoRZ2V0X3ByaWNlX2hpc3RvcnkYCSABKAsyIy5zdW5yZWFjaC52MS5HZXRQcmljZUhpc3RvcnlSZXF1ZXN0SAASPQoPZ2V0X2xlYWRlcmJvYXJkGAogASgLMiIuc3VucmVhY2gudjEuR2V0TGVhZGVyYm9hcmRSZXF1ZXN0SAASMgoNd2F0Y2hfbGlzdGluZxgLIAEoCzIZLnN1bnJlYWNoLnYxLldhdGNoUmVxdWVzdEgAEi8KCndhdGNoX2Ryb3AYFCABKAsyGS5zdW5yZWFjaC52MS5XYXRjaFJlcXVlc3RIAEIHCgVxdWVyeSLHBQoMUmVhZFJlc3BvbnNlEiEKBWVycm9yGAEgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISGQoRY29uc2lzdGVuY3lfdG9rZW4YAiABKAkSJQoGcGxheWVyGAMgASgLMhMuc3VucmVhY2gudjEuUGxheWVySAASJwoHbGlzdGluZxgEIAEoCzIULnN1bnJlYWNoLnYxLkxpc3RpbmdIABIhCgRkcm9wGAUgASgLMhEuc3VucmVhY2gudjEuRHJvcEgAEjQKDnJlcXVlc3Rfc3RhdHVzGAYgASgLMhouc3VucmVhY2gudjEuV3JpdGVSZXNwb25zZUgAEiMKBXRyYWRlGAcgASgLMhIuc3VucmVhY2gudjEuVHJhZGVIABIwCgxsaXN0aW5nX3BhZ2UYCCABKAsyGC5zdW5yZWFjaC52MS5MaXN0aW5nUGFnZUgAEigKCGJpZF9wYWdlGAkgASgLMhQuc3VucmVhY2gudjEuQmlkUGFnZUgAEjkKEWxlZGdlcl9lbnRyeV9wYWdlGAwgASgLMhwuc3VucmVhY2gudjEuTGVkZ2VyRW50cnlQYWdlSAASMAoMaXRlbV9oaXN0b3J5GA0gASgLMhguc3VucmVhY2gudjEuSXRlbUhpc3RvcnlIABIwCgxzaGFyZF9sZWRnZXIYDiABKAsyGC5zdW5yZWFjaC52MS5TaGFyZExlZGdlckgAEjAKDGNhdGFsb2dfcGFydBgPIAEoCzIYLnN1bnJlYWNoLnYxLkNhdGFsb2dQYXJ0SAASMgoNcHJpY2VfaGlzdG9yeRgUIAEoCzIZLnN1bnJlYWNoLnYxLlByaWNlSGlzdG9yeUgAEi8KC2xlYWRlcmJvYXJkGBUgASgLMhguc3VucmVhY2gudjEuTGVhZGVyYm9hcmRIABIPCgdyZWxheWVkGBYgASgIQggKBnJlc3VsdCI8ChJSZWFkQ2F0YWxvZ1JlcXVlc3QSFgoOa25vd25fY2hlY2tzdW0YASABKAYSDgoGb2Zmc2V0GAIgASgEIkEKC0NhdGFsb2dQYXJ0EhAKCGNoZWNrc3VtGAEgASgGEhIKCnNpemVfYnl0ZXMYAiABKAQSDAoEZGF0YRgDIAEoDEI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_common, file_sunreach_v1_history, file_sunreach_v1_search, file_sunreach_v1_state, file_sunreach_v1_write]);
 
 /**
  * ReadRequest is any one read.
@@ -91,6 +91,12 @@ export type ReadRequest = Message<"sunreach.v1.ReadRequest"> & {
      */
     value: ReadShardLedgerRequest;
     case: "readShardLedger";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.ReadCatalogRequest read_catalog = 15;
+     */
+    value: ReadCatalogRequest;
+    case: "readCatalog";
   } | {
     /**
      * @generated from field: sunreach.v1.SearchListingsRequest search_listings = 8;
@@ -214,6 +220,12 @@ export type ReadResponse = Message<"sunreach.v1.ReadResponse"> & {
     case: "shardLedger";
   } | {
     /**
+     * @generated from field: sunreach.v1.CatalogPart catalog_part = 15;
+     */
+    value: CatalogPart;
+    case: "catalogPart";
+  } | {
+    /**
      * @generated from field: sunreach.v1.PriceHistory price_history = 20;
      */
     value: PriceHistory;
@@ -241,4 +253,62 @@ export type ReadResponse = Message<"sunreach.v1.ReadResponse"> & {
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_read, 1);
+
+/**
+ * ReadCatalogRequest is the query with which a node that has no shard gets the
+ * catalog. Clients cannot send it.
+ *
+ * @generated from message sunreach.v1.ReadCatalogRequest
+ */
+export type ReadCatalogRequest = Message<"sunreach.v1.ReadCatalogRequest"> & {
+  /**
+   * The response has no data if the catalog has this checksum.
+   *
+   * @generated from field: fixed64 known_checksum = 1;
+   */
+  knownChecksum: bigint;
+
+  /**
+   * @generated from field: uint64 offset = 2;
+   */
+  offset: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.ReadCatalogRequest.
+ * Use `create(ReadCatalogRequestSchema)` to create a new message.
+ */
+export const ReadCatalogRequestSchema: GenMessage<ReadCatalogRequest> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_read, 2);
+
+/**
+ * CatalogPart is a range of a shard's encoded catalog.
+ *
+ * @generated from message sunreach.v1.CatalogPart
+ */
+export type CatalogPart = Message<"sunreach.v1.CatalogPart"> & {
+  /**
+   * The checksum and size of the whole.
+   *
+   * @generated from field: fixed64 checksum = 1;
+   */
+  checksum: bigint;
+
+  /**
+   * @generated from field: uint64 size_bytes = 2;
+   */
+  sizeBytes: bigint;
+
+  /**
+   * @generated from field: bytes data = 3;
+   */
+  data: Uint8Array;
+};
+
+/**
+ * Describes the message sunreach.v1.CatalogPart.
+ * Use `create(CatalogPartSchema)` to create a new message.
+ */
+export const CatalogPartSchema: GenMessage<CatalogPart> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_read, 3);
 

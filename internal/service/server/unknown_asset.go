@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+	"math"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// A node's catalog may be behind, for example after a pause. unknown_asset is
+// final, so a node answers it only once a shard's leader has confirmed, after the
+// request arrived, that the region's catalog has no more assets than the node's had.
+
+// catalogCheckInterval is the least time between the starts of two such checks.
+const catalogCheckInterval = 20 * time.Millisecond
+
+// assetCountQuery reads no ledger entry. Its response has the size of the shard's catalog.
+var assetCountQuery = &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadShardLedger{
+	ReadShardLedger: &sunreachv1.ReadShardLedgerRequest{FirstSequence: math.MaxUint64},
+}}
+
+var errCatalogBehind = protocol.NewErrorf(command.CodeUnavailable,
+	"the request names an asset that is not in this node's catalog, which may be outdated")
+
+func (s *Server) newCatalogChecker() *sharedReader {
+	return s.newSharedReader(catalogCheckInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		var region topology.RegionID
+		if _, cell := s.config.Backend.GetWorld().FindNode(s.config.Node); cell != nil {
+			region = cell.Region
+		}
+		return s.readShard(ctx, topology.NewShardID(region, 0), request)
+	})
+}
+
+func hasUnknownAsset(call *shard.Call) bool {
+	return call.Response.GetError().GetCode() == command.CodeUnknownAsset.String()
+}
+
+// startCatalogCheck passes call, which failed because used lacks an asset, to
+// receiver. It replaces the failure by a refusal unless used is confirmed as current.
+func (s *Server) startCatalogCheck(call *shard.Call, used *catalog.Catalog, receiver shard.Receiver) {
+	s.catalogChecker.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) {
+		if current := response.GetShardLedger(); current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) {
+			failCall(call, errCatalogBehind)
+		}
+		receiver.Complete([]*shard.Call{call})
+	})
+}
+
+// checkCatalog is startCatalogCheck for any answered call, and blocks.
+func (s *Server) checkCatalog(call *shard.Call, used *catalog.Catalog) {
+	if hasUnknownAsset(call) {
+		done := make(synchronous.Signal)
+		s.startCatalogCheck(call, used, done)
+		<-done
+	}
+}

@@ -1,0 +1,27 @@
+// Package synchronous lets a goroutine wait for a call to a node's event loop.
+package synchronous
+
+import (
+	"context"
+
+	"github.com/sulvane/sunreach/internal/engine/shard"
+)
+
+// Signal is the shard.Receiver of a single call.
+type Signal chan struct{}
+
+// Complete closes the Signal.
+func (s Signal) Complete([]*shard.Call) { close(s) }
+
+// ExecuteCall submits call to node and waits for it. After an error the node still owns call.
+func ExecuteCall(ctx context.Context, node interface{ Submit([]*shard.Call) }, call *shard.Call) error {
+	done := make(Signal)
+	call.Receiver = done
+	node.Submit([]*shard.Call{call})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
