@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/operator/importer"
 )
 
@@ -59,13 +61,35 @@ func (c *importCommand) Run(ctx context.Context) error {
 	defer file.Close()
 	summary, err := job.CheckFile(ctx, file)
 	if err != nil {
-		return fmt.Errorf("%s: %w; nothing was imported", c.File, err)
+		return fmt.Errorf("nothing was imported from %s:\n%w", c.File, err)
 	}
 	fmt.Printf("The file is valid: %d players in %d rows.\n", summary.PlayerCount, summary.RowCount)
 	if _, err := file.Seek(0, io.SeekStart); err != nil || c.DryRun {
 		return err
 	}
+	if job.StartTimestamps, err = getShardTimestamps(adminClient.GetBriefStatus(ctx, world)); err != nil {
+		return err
+	}
 	return c.importFile(ctx, &job, file, summary)
+}
+
+// getShardTimestamps returns the timestamp of each shard's leader.
+func getShardTimestamps(status *admin.WorldStatus) (map[topology.ShardID]hlc.Timestamp, error) {
+	timestamps := map[topology.ShardID]hlc.Timestamp{}
+	for _, node := range status.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			// Without a leader, any ready replica has the earlier writes.
+			if shard := topology.ShardID(replica.GetShard()); replica.GetLeaderNodeId() == uint32(node.ID) || replica.GetReady() && timestamps[shard] == 0 {
+				timestamps[shard] = hlc.Timestamp(node.Status.GetTimestamp())
+			}
+		}
+	}
+	for _, shard := range status.World.Regions.ListShards() {
+		if timestamps[shard] == 0 {
+			return nil, fmt.Errorf("shard %s has no ready replica; nothing was imported", status.World.Regions.FormatShard(shard))
+		}
+	}
+	return timestamps, nil
 }
 
 func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, file io.Reader, summary importer.Summary) error {
@@ -85,10 +109,11 @@ func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, 
 			progress.PlayerCount, summary.PlayerCount, 100*progress.PlayerCount/summary.PlayerCount, progress.ResumeLine)
 	}
 	progress, err := job.ImportFile(ctx, file)
+	fmt.Printf("Players paid: %d. Without assets: %d. Skipped, because they were imported as %q before or precede --from-line: %d.\n",
+		progress.PaidCount, progress.EmptyCount, c.Name, progress.PlayerCount-progress.PaidCount-progress.EmptyCount)
 	if err != nil {
 		return fmt.Errorf("%s: %w; --from-line=%d resumes at the first unfinished player, and --from-line=%d skips that player",
 			c.File, err, progress.ResumeLine, progress.ResumeLine+1)
 	}
-	fmt.Printf("Imported %d players.\n", progress.PlayerCount)
 	return nil
 }

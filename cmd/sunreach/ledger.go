@@ -21,7 +21,7 @@ type ledgerCommand struct {
 	Player ledgerPlayerCommand `cmd:"" help:"Print a player's ledger entries, newest first."`
 	Item   ledgerItemCommand   `cmd:"" help:"Print where a unique item is, and its history."`
 	Events ledgerEventsCommand `cmd:"" help:"Print the new entries of players as JSON lines, until interrupted."`
-	Export ledgerExportCommand `cmd:"" help:"Print every retained entry as JSON lines."`
+	Export ledgerExportCommand `cmd:"" help:"Print the totals of the pruned entries, and every retained entry, as JSON lines."`
 }
 
 type ledgerPlayerCommand struct {
@@ -130,12 +130,29 @@ func (f *ledgerStreamFlags) printStream(ctx context.Context, region, selection s
 				fmt.Fprintln(os.Stderr, "waiting for regions:", names)
 			}
 		}
+		if err := printOpeningTotals(batch.GetOpeningTotals()); err != nil {
+			return err
+		}
 		if err := printEntries(batch.GetEntries()); err != nil {
 			return err
 		}
 		return cursor.advanceCursor(batch.GetCursor())
 	})
 	return errors.Join(err, cursor.saveCursor())
+}
+
+// printOpeningTotals gives each line an id, as an entry has, so that one rule removes repeated lines.
+func printOpeningTotals(openingTotals []*sunreachv1.OpeningTotals) error {
+	for _, totals := range openingTotals {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(totals)
+		if err != nil {
+			return err
+		}
+		if _, err := fmt.Printf("{\"id\":%q,\"opening_totals\":%s}\n", totals.GetShard()+"/"+totals.GetAsset(), encoded); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // printEntries encodes groups of entries in parallel, because JSON encoding

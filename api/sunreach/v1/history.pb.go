@@ -683,7 +683,10 @@ type LedgerBatch struct {
 	// True on the last batch of a complete export, and false on every other batch.
 	// A stream that ends after false was cut short: resume it from the cursor.
 	// A node of version 1 omits the field.
-	IsLast        *bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3,oneof" json:"is_last,omitempty"`
+	IsLast *bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3,oneof" json:"is_last,omitempty"`
+	// In an export: for each shard that starts after pruned entries, their sums.
+	// They precede the shard's entries, and a resumed export does not repeat them.
+	OpeningTotals []*OpeningTotals `protobuf:"bytes,5,rep,name=opening_totals,json=openingTotals,proto3" json:"opening_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +749,100 @@ func (x *LedgerBatch) GetIsLast() bool {
 	return false
 }
 
+func (x *LedgerBatch) GetOpeningTotals() []*OpeningTotals {
+	if x != nil {
+		return x.OpeningTotals
+	}
+	return nil
+}
+
+// OpeningTotals sums one shard's pruned entries of one asset, modulo 2^64.
+// Adding the exported entries gives the totals since the world began.
+type OpeningTotals struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Asset  string                 `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	Minted uint64                 `protobuf:"varint,3,opt,name=minted,proto3" json:"minted,omitempty"`
+	Sunk   uint64                 `protobuf:"varint,4,opt,name=sunk,proto3" json:"sunk,omitempty"`
+	// What the shard's players held before the first exported entry.
+	Available     uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
+	Claimable     uint64 `protobuf:"varint,6,opt,name=claimable,proto3" json:"claimable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpeningTotals) Reset() {
+	*x = OpeningTotals{}
+	mi := &file_sunreach_v1_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpeningTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpeningTotals) ProtoMessage() {}
+
+func (x *OpeningTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpeningTotals.ProtoReflect.Descriptor instead.
+func (*OpeningTotals) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OpeningTotals) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *OpeningTotals) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *OpeningTotals) GetMinted() uint64 {
+	if x != nil {
+		return x.Minted
+	}
+	return 0
+}
+
+func (x *OpeningTotals) GetSunk() uint64 {
+	if x != nil {
+		return x.Sunk
+	}
+	return 0
+}
+
+func (x *OpeningTotals) GetAvailable() uint64 {
+	if x != nil {
+		return x.Available
+	}
+	return 0
+}
+
+func (x *OpeningTotals) GetClaimable() uint64 {
+	if x != nil {
+		return x.Claimable
+	}
+	return 0
+}
+
 // ReadShardLedgerRequest is the query between nodes behind item histories and
 // streams. Clients cannot send it.
 type ReadShardLedgerRequest struct {
@@ -760,7 +857,7 @@ type ReadShardLedgerRequest struct {
 
 func (x *ReadShardLedgerRequest) Reset() {
 	*x = ReadShardLedgerRequest{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[9]
+	mi := &file_sunreach_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +869,7 @@ func (x *ReadShardLedgerRequest) String() string {
 func (*ReadShardLedgerRequest) ProtoMessage() {}
 
 func (x *ReadShardLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[9]
+	mi := &file_sunreach_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +882,7 @@ func (x *ReadShardLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadShardLedgerRequest) GetFirstSequence() uint64 {
@@ -827,14 +924,16 @@ type ShardLedger struct {
 	LastItemEntry *LedgerEntry   `protobuf:"bytes,7,opt,name=last_item_entry,json=lastItemEntry,proto3" json:"last_item_entry,omitempty"`
 	ItemLocation  *ItemLocation  `protobuf:"bytes,8,opt,name=item_location,json=itemLocation,proto3" json:"item_location,omitempty"`
 	// The size of the shard's catalog, which only grows.
-	AssetCount    uint32 `protobuf:"varint,9,opt,name=asset_count,json=assetCount,proto3" json:"asset_count,omitempty"`
+	AssetCount uint32 `protobuf:"varint,9,opt,name=asset_count,json=assetCount,proto3" json:"asset_count,omitempty"`
+	// If first_sequence is zero: the encoded sums of the pruned entries, if there are any.
+	PrunedTotals  []byte `protobuf:"bytes,10,opt,name=pruned_totals,json=prunedTotals,proto3" json:"pruned_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLedger) Reset() {
 	*x = ShardLedger{}
-	mi := &file_sunreach_v1_history_proto_msgTypes[10]
+	mi := &file_sunreach_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +945,7 @@ func (x *ShardLedger) String() string {
 func (*ShardLedger) ProtoMessage() {}
 
 func (x *ShardLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_history_proto_msgTypes[10]
+	mi := &file_sunreach_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +958,7 @@ func (x *ShardLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLedger.ProtoReflect.Descriptor instead.
 func (*ShardLedger) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardLedger) GetFirstRetained() uint64 {
@@ -925,6 +1024,13 @@ func (x *ShardLedger) GetAssetCount() uint32 {
 	return 0
 }
 
+func (x *ShardLedger) GetPrunedTotals() []byte {
+	if x != nil {
+		return x.PrunedTotals
+	}
+	return nil
+}
+
 var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
@@ -980,18 +1086,26 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x13ExportLedgerRequest\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06follow\x18\x03 \x01(\bR\x06follow\"\xac\x01\n" +
+	"\x06follow\x18\x03 \x01(\bR\x06follow\"\xef\x01\n" +
 	"\vLedgerBatch\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.sunreach.v1.LedgerEntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +
 	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\x12\x1c\n" +
-	"\ais_last\x18\x04 \x01(\bH\x00R\x06isLast\x88\x01\x01B\n" +
+	"\ais_last\x18\x04 \x01(\bH\x00R\x06isLast\x88\x01\x01\x12A\n" +
+	"\x0eopening_totals\x18\x05 \x03(\v2\x1a.sunreach.v1.OpeningTotalsR\ropeningTotalsB\n" +
 	"\n" +
-	"\b_is_last\"t\n" +
+	"\b_is_last\"\xa3\x01\n" +
+	"\rOpeningTotals\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
+	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
+	"\x06minted\x18\x03 \x01(\x04R\x06minted\x12\x12\n" +
+	"\x04sunk\x18\x04 \x01(\x04R\x04sunk\x12\x1c\n" +
+	"\tavailable\x18\x05 \x01(\x04R\tavailable\x12\x1c\n" +
+	"\tclaimable\x18\x06 \x01(\x04R\tclaimable\"t\n" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x90\x03\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xb5\x03\n" +
 	"\vShardLedger\x12%\n" +
 	"\x0efirst_retained\x18\x01 \x01(\x04R\rfirstRetained\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x1c\n" +
@@ -1002,7 +1116,9 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x0flast_item_entry\x18\a \x01(\v2\x18.sunreach.v1.LedgerEntryR\rlastItemEntry\x12>\n" +
 	"\ritem_location\x18\b \x01(\v2\x19.sunreach.v1.ItemLocationR\fitemLocation\x12\x1f\n" +
 	"\vasset_count\x18\t \x01(\rR\n" +
-	"assetCount2\xd6\x02\n" +
+	"assetCount\x12#\n" +
+	"\rpruned_totals\x18\n" +
+	" \x01(\fR\fprunedTotals2\xd6\x02\n" +
 	"\x0eHistoryService\x12X\n" +
 	"\x11ListLedgerEntries\x12%.sunreach.v1.ListLedgerEntriesRequest\x1a\x1c.sunreach.v1.LedgerEntryPage\x12N\n" +
 	"\x0eGetItemHistory\x12\".sunreach.v1.GetItemHistoryRequest\x1a\x18.sunreach.v1.ItemHistory\x12L\n" +
@@ -1021,7 +1137,7 @@ func file_sunreach_v1_history_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_history_proto_rawDescData
 }
 
-var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_sunreach_v1_history_proto_goTypes = []any{
 	(*LedgerEntry)(nil),              // 0: sunreach.v1.LedgerEntry
 	(*ListLedgerEntriesRequest)(nil), // 1: sunreach.v1.ListLedgerEntriesRequest
@@ -1032,32 +1148,34 @@ var file_sunreach_v1_history_proto_goTypes = []any{
 	(*StreamEventsRequest)(nil),      // 6: sunreach.v1.StreamEventsRequest
 	(*ExportLedgerRequest)(nil),      // 7: sunreach.v1.ExportLedgerRequest
 	(*LedgerBatch)(nil),              // 8: sunreach.v1.LedgerBatch
-	(*ReadShardLedgerRequest)(nil),   // 9: sunreach.v1.ReadShardLedgerRequest
-	(*ShardLedger)(nil),              // 10: sunreach.v1.ShardLedger
-	(*Amount)(nil),                   // 11: sunreach.v1.Amount
+	(*OpeningTotals)(nil),            // 9: sunreach.v1.OpeningTotals
+	(*ReadShardLedgerRequest)(nil),   // 10: sunreach.v1.ReadShardLedgerRequest
+	(*ShardLedger)(nil),              // 11: sunreach.v1.ShardLedger
+	(*Amount)(nil),                   // 12: sunreach.v1.Amount
 }
 var file_sunreach_v1_history_proto_depIdxs = []int32{
 	0,  // 0: sunreach.v1.LedgerEntryPage.entries:type_name -> sunreach.v1.LedgerEntry
 	5,  // 1: sunreach.v1.ItemHistory.location:type_name -> sunreach.v1.ItemLocation
 	0,  // 2: sunreach.v1.ItemHistory.entries:type_name -> sunreach.v1.LedgerEntry
-	11, // 3: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
+	12, // 3: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
 	0,  // 4: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
-	0,  // 5: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
-	0,  // 6: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
-	5,  // 7: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
-	1,  // 8: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
-	3,  // 9: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
-	6,  // 10: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
-	7,  // 11: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
-	2,  // 12: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
-	4,  // 13: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
-	8,  // 14: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
-	8,  // 15: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 5: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
+	0,  // 6: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
+	0,  // 7: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
+	5,  // 8: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
+	1,  // 9: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
+	3,  // 10: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
+	6,  // 11: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
+	7,  // 12: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
+	2,  // 13: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
+	4,  // 14: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
+	8,  // 15: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
+	8,  // 16: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_history_proto_init() }
@@ -1073,7 +1191,7 @@ func file_sunreach_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_history_proto_rawDesc), len(file_sunreach_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -83,3 +83,18 @@ func decodeTotals(decoder *wire.Decoder) []AssetTotals {
 	}
 	return assets
 }
+
+// EncodePrunedTotals returns the encoding of GetPrunedTotals, or nil if no entry is pruned.
+func (l *Ledger) EncodePrunedTotals() []byte {
+	if l.firstSequence == 1 {
+		return nil
+	}
+	return appendTotals(nil, l.prunedTotals.assets)
+}
+
+// DecodeTotals decodes a result of EncodePrunedTotals.
+func DecodeTotals(encoded []byte) ([]AssetTotals, error) {
+	decoder := wire.NewDecoder(encoded)
+	assets := decodeTotals(&decoder)
+	return assets, decoder.Err()
+}

@@ -26,6 +26,7 @@ type chunk struct {
 	parsed chan struct{}
 	// inventories are unfinished at both ends, where they may continue in another chunk.
 	inventories []inventory
+	problems    []*lineError
 	// err follows the rows of inventories in the file.
 	err error
 }
@@ -34,7 +35,7 @@ type chunk struct {
 type chunkReader struct {
 	text     *bufio.Reader
 	format   *fileFormat
-	finish   func(*inventory) error
+	finish   func(*inventory) *lineError
 	nextLine int
 	isAtEnd  bool
 	// started has the chunks that were read but not yet returned, in file order.
@@ -42,8 +43,9 @@ type chunkReader struct {
 }
 
 // readInventories calls visit for each run of adjacent rows of one player, in
-// file order. finish is called for each before that, on any goroutine.
-func (i *Importer) readInventories(source io.Reader, finish, visit func(*inventory) error) error {
+// file order. finish is called for each before that, on any goroutine. Reading
+// continues after a problem unless report returns an error.
+func (i *Importer) readInventories(source io.Reader, finish func(*inventory) *lineError, visit func(*inventory) error, report func(*lineError) error) error {
 	decoded := transform.NewReader(bufio.NewReaderSize(source, chunkSizeBytes), unicode.BOMOverride(transform.Nop))
 	reader := chunkReader{text: bufio.NewReaderSize(decoded, chunkSizeBytes), finish: finish, nextLine: 1}
 	prefix, _, err := reader.peekText()
@@ -55,10 +57,10 @@ func (i *Importer) readInventories(source io.Reader, finish, visit func(*invento
 		return err
 	}
 	reader.discardText(prefix[:headerSizeBytes])
-	return reader.visitInventories(visit)
+	return reader.visitInventories(visit, report)
 }
 
-func (r *chunkReader) visitInventories(visit func(*inventory) error) error {
+func (r *chunkReader) visitInventories(visit func(*inventory) error, report func(*lineError) error) error {
 	// current is the last inventory so far, to which the next chunk may add rows.
 	var current *inventory
 	visitCurrent := func() error {
@@ -66,8 +68,8 @@ func (r *chunkReader) visitInventories(visit func(*inventory) error) error {
 			return nil
 		}
 		if !current.isFinished {
-			if err := r.finish(current); err != nil {
-				return err
+			if problem := r.finish(current); problem != nil {
+				return report(problem)
 			}
 		}
 		return visit(current)
@@ -78,6 +80,11 @@ func (r *chunkReader) visitInventories(visit func(*inventory) error) error {
 			return visitCurrent()
 		} else if err != nil {
 			return err
+		}
+		for _, problem := range next.problems {
+			if err := report(problem); err != nil {
+				return err
+			}
 		}
 		for index := range next.inventories {
 			added := &next.inventories[index]
@@ -150,16 +157,15 @@ func findLastRowEnd(text []byte) int {
 	}
 }
 
-func (c *chunk) parse(format *fileFormat, finish func(*inventory) error) {
+func (c *chunk) parse(format *fileFormat, finish func(*inventory) *lineError) {
 	defer close(c.parsed)
-	c.inventories, c.err = format.parseRows(c.text, c.firstLine)
+	c.inventories, c.problems, c.err = format.parseRows(c.text, c.firstLine)
 	if c.isTruncated && c.err == nil {
 		c.err = fmt.Errorf("line %d: the row exceeds the limit of %d bytes", c.firstLine, chunkSizeBytes)
 	}
 	for index := 1; index < len(c.inventories)-1; index++ {
-		if err := finish(&c.inventories[index]); err != nil {
-			c.inventories, c.err = c.inventories[:index+1], err
-			return
+		if problem := finish(&c.inventories[index]); problem != nil {
+			c.problems = append(c.problems, problem)
 		}
 		c.inventories[index].isFinished = true
 	}

@@ -6,7 +6,9 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -15,7 +17,9 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 const (
@@ -32,6 +36,9 @@ type Importer struct {
 	Name string
 	// FromLine skips the players that start before this line.
 	FromLine int
+	// StartTimestamps has a timestamp for each shard that follows its earlier writes and
+	// precedes those of this run. An older result is thus that of an earlier run.
+	StartTimestamps map[topology.ShardID]hlc.Timestamp
 	// WindowSize is the number of outstanding requests.
 	WindowSize int
 	// Submit sends a request to the given home region of its player.
@@ -50,31 +57,40 @@ type Summary struct {
 type Progress struct {
 	// PlayerCount includes the players before FromLine.
 	PlayerCount int
+	// PaidCount has the players who received assets in this run, and EmptyCount those whose quantities
+	// are all zero. The others were skipped: they precede FromLine, or were imported under Name before.
+	PaidCount, EmptyCount int
 	// ResumeLine is a FromLine that skips only committed players.
 	ResumeLine int
 }
 
-// CheckFile validates the whole file and sends nothing.
+// CheckFile validates the whole file and sends nothing. The error has a line for each problem.
 func (i *Importer) CheckFile(ctx context.Context, source io.Reader) (Summary, error) {
+	type accountLine struct {
+		account uint64
+		line    int
+	}
 	var summary Summary
-	accounts := make([][]uint64, len(i.Layout))
+	problems, accounts := problemSet{}, make([][]accountLine, len(i.Layout))
 	err := i.readInventories(source, i.normalizeInventory, func(next *inventory) error {
 		summary.PlayerCount++
 		summary.RowCount += next.rowCount
-		accounts[next.player.Region] = append(accounts[next.player.Region], next.player.Account)
+		accounts[next.player.Region] = append(accounts[next.player.Region], accountLine{next.player.Account, next.firstLine})
 		return ctx.Err()
-	})
-	if err != nil {
-		return Summary{}, err
-	}
+	}, func(found *lineError) error { return cmp.Or(ctx.Err(), problems.addProblem(found)) })
 	for region, regionAccounts := range accounts {
-		slices.Sort(regionAccounts)
-		for index := 1; index < len(regionAccounts); index++ {
-			if account := regionAccounts[index]; account == regionAccounts[index-1] {
-				return Summary{}, fmt.Errorf("the rows of player %q are not adjacent; sort the file by player",
-					i.Layout.FormatPlayer(topology.PlayerID{Region: topology.RegionID(region), Account: account}))
+		slices.SortFunc(regionAccounts, func(a, b accountLine) int {
+			return cmp.Or(cmp.Compare(a.account, b.account), cmp.Compare(a.line, b.line))
+		})
+		for index := 1; index < len(regionAccounts) && err == nil; index++ {
+			if current := regionAccounts[index]; current.account == regionAccounts[index-1].account {
+				err = problems.addProblem(&lineError{current.line, fmt.Errorf("the rows of player %q are not adjacent; sort the file by player",
+					i.Layout.FormatPlayer(topology.PlayerID{Region: topology.RegionID(region), Account: current.account}))})
 			}
 		}
+	}
+	if err := errors.Join(problems.joinProblems(), err); err != nil {
+		return Summary{}, err
 	}
 	return summary, nil
 }
@@ -84,6 +100,7 @@ type outstandingRequest struct {
 	call           client.Call
 	done           chan struct{}
 	line           int
+	shard          topology.ShardID
 	isLastOfPlayer bool
 }
 
@@ -92,7 +109,9 @@ type importRun struct {
 	window                       []outstandingRequest
 	submittedCount, retiredCount int
 	progress                     Progress
-	nextReport                   time.Time
+	// isPlayerPaid is for the player whose requests are being retired.
+	isPlayerPaid bool
+	nextReport   time.Time
 }
 
 // ImportFile mints the inventories of a file that CheckFile accepted. It stops
@@ -107,7 +126,8 @@ func (i *Importer) ImportFile(ctx context.Context, source io.Reader) (Progress, 
 		slot.done = make(chan struct{}, 1)
 		slot.call = client.Call{Timeout: requestTimeout, Done: func(*client.Call) { slot.done <- struct{}{} }}
 	}
-	err := i.readInventories(source, i.buildRequests, func(next *inventory) error { return run.submitInventory(ctx, next) })
+	err := i.readInventories(source, i.buildRequests, func(next *inventory) error { return run.submitInventory(ctx, next) },
+		func(found *lineError) error { return found })
 	for err == nil && run.retiredCount < run.submittedCount {
 		err = run.retireRequest(ctx)
 	}
@@ -127,6 +147,7 @@ func (r *importRun) submitInventory(ctx context.Context, next *inventory) error 
 		}
 		slot := &r.window[r.submittedCount%len(r.window)]
 		slot.call.Write, slot.line, slot.isLastOfPlayer = request, next.firstLine, index == len(next.requests)-1
+		slot.shard = r.Layout.GetPlayerShard(next.player)
 		r.submittedCount++
 		r.Submit(next.player.Region, &slot.call)
 	}
@@ -141,12 +162,19 @@ func (r *importRun) retireRequest(ctx context.Context) error {
 		return ctx.Err()
 	case <-slot.done:
 	}
-	if response := &slot.call.WriteResponse; response.Outcome != sunreachv1.Outcome_OUTCOME_OK {
+	response, isEmpty := &slot.call.WriteResponse, slot.call.Write.GetCreatePlayer() != nil
+	if response.Outcome != sunreachv1.Outcome_OUTCOME_OK && (!isEmpty || response.Error.GetCode() != command.CodePlayerExists.String()) {
 		return fmt.Errorf("line %d: player %q: %s: %s: %s", slot.line, slot.call.Write.Player,
 			response.Outcome, response.Error.GetCode(), response.Error.GetMessage())
 	}
+	r.isPlayerPaid = r.isPlayerPaid || hlc.Timestamp(response.Timestamp) > r.StartTimestamps[slot.shard]
 	if r.retiredCount++; slot.isLastOfPlayer {
-		r.progress.PlayerCount++
+		if r.progress.PlayerCount++; isEmpty {
+			r.progress.EmptyCount++
+		} else if r.isPlayerPaid {
+			r.progress.PaidCount++
+		}
+		r.isPlayerPaid = false
 	}
 	if now := time.Now(); now.After(r.nextReport) {
 		r.nextReport = now.Add(progressInterval)

@@ -33,7 +33,7 @@ func newRecorder() *recorder {
 			description += fmt.Sprintf(" %s=%d%s", amount.Asset, amount.Quantity, amount.Attributes)
 		}
 		r.requests = append(r.requests, description)
-		call.WriteResponse.Outcome = sunreachv1.Outcome_OUTCOME_OK
+		call.WriteResponse.Outcome, call.WriteResponse.Timestamp = sunreachv1.Outcome_OUTCOME_OK, 1
 		if call.Write.Player == r.failingPlayer {
 			call.WriteResponse.Outcome = sunreachv1.Outcome_OUTCOME_UNKNOWN
 		}
@@ -96,11 +96,39 @@ func TestInvalidFileSendsNothing(t *testing.T) {
 	}
 }
 
+func TestAllProblemsAreReportedAtOnce(t *testing.T) {
+	const rows = "mars:1,gold,1\neurope:4,glod,1\neurope:5,gold,x\neurope:6,glod,2\neurope:1,gems,1\neurope:7,gold,900000000000000\neurope:7,gold,900000000000000\n"
+	_, err := newRecorder().importText(t, cleanFile+rows)
+	lines := strings.Split(fmt.Sprint(err), "\n")
+	expected := []string{"line 6: player", `line 7: asset "glod" is not in the catalog (and on 1 more lines)`, "line 8: quantity", "line 10: the rows of", "line 11: player"}
+	if !slices.EqualFunc(lines, expected, strings.HasPrefix) {
+		t.Errorf("the error has the lines %q, expected %q", lines, expected)
+	}
+	text := cleanFile
+	for index := range 2 * maxProblemCount {
+		text += fmt.Sprintf("europe:9,asset_%d,1\n", index)
+	}
+	if _, err := newRecorder().importText(t, text); !errors.Is(err, errTooManyProblems) || strings.Count(err.Error(), "\n") != maxProblemCount {
+		t.Errorf("error = %v, expected %d problems", err, maxProblemCount)
+	}
+}
+
+func TestAssetNameMatchesInAnyLetterCase(t *testing.T) {
+	r := newRecorder()
+	var err error
+	if r.Catalog, err = catalog.Parse([]byte(`assets = [{ id = 1, name = "gold", kind = "currency" }, { id = 2, name = "IronOre", kind = "stackable" }]`)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.importText(t, "player,asset,quantity\neurope:1,IronOre,1\neurope:1,ironore,2"); err != nil || !slices.Equal(r.requests, []string{"europe:1 import:test:0 IronOre=3"}) {
+		t.Errorf("requests = %q, error = %v", r.requests, err)
+	}
+}
+
 func TestResumeLineSkipsOnlyCommittedPlayers(t *testing.T) {
 	r := newRecorder()
 	r.failingPlayer = "oceania:2"
 	progress, err := r.importText(t, cleanFile)
-	if err == nil || progress != (Progress{PlayerCount: 1, ResumeLine: 4}) {
+	if err == nil || progress != (Progress{PlayerCount: 1, PaidCount: 1, ResumeLine: 4}) {
 		t.Fatalf("progress = %+v, error = %v", progress, err)
 	}
 	resumed := newRecorder()
@@ -143,7 +171,7 @@ func TestLargeFileIsImportedInOrderAndResumes(t *testing.T) {
 	r.failingPlayer = "europe:9000"
 	progress, err := r.importText(t, text)
 	expectedLine := 1 + strings.Count(text[:strings.Index(text, "europe:9000,")], "\n")
-	if err == nil || progress != (Progress{PlayerCount: 8999, ResumeLine: expectedLine}) || !slices.Equal(r.requests[:9000], expected[:9000]) {
+	if err == nil || progress != (Progress{PlayerCount: 8999, PaidCount: 8999, ResumeLine: expectedLine}) || !slices.Equal(r.requests[:9000], expected[:9000]) {
 		t.Fatalf("progress = %+v, error = %v, expected 8999 players in file order and line %d", progress, err, expectedLine)
 	}
 	resumed := newRecorder()

@@ -23,9 +23,9 @@ type inventory struct {
 	requests   []*sunreachv1.WriteRequest
 }
 
-func (i *Importer) normalizeInventory(target *inventory) error {
+func (i *Importer) normalizeInventory(target *inventory) *lineError {
 	if err := target.normalizeRows(i.Catalog.GetRules()); err != nil {
-		return fmt.Errorf("line %d: player %q: %w", target.firstLine, i.Layout.FormatPlayer(target.player), err)
+		return &lineError{target.firstLine, fmt.Errorf("player %q: %w", i.Layout.FormatPlayer(target.player), err)}
 	}
 	return nil
 }
@@ -89,7 +89,7 @@ func (v *inventory) splitMints() [][]*sunreachv1.Amount {
 }
 
 // buildRequests sets target.requests, unless FromLine skips the player.
-func (i *Importer) buildRequests(target *inventory) error {
+func (i *Importer) buildRequests(target *inventory) *lineError {
 	if target.firstLine < i.FromLine {
 		return nil
 	}

@@ -35,8 +35,9 @@ type row struct {
 
 // fileFormat is what the header says about the rows. Goroutines share it.
 type fileFormat struct {
-	layout    topology.Layout
-	assets    *catalog.Catalog
+	layout topology.Layout
+	// assets is keyed by the name in lower case.
+	assets    map[string]*catalog.Asset
 	separator rune
 	// columns maps a field's index to its column, or to -1 if its heading is empty.
 	columns []int
@@ -60,7 +61,10 @@ func (f *fileFormat) newRowReader(text []byte, firstLine int) *rowReader {
 
 // parseHeader takes the start of a file, and returns the offset of its first row.
 func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int, err error) {
-	format = &fileFormat{layout: i.Layout, assets: i.Catalog, separator: ','}
+	format = &fileFormat{layout: i.Layout, assets: map[string]*catalog.Asset{}, separator: ','}
+	for _, asset := range i.Catalog.ListAssets() {
+		format.assets[strings.ToLower(asset.Name)] = i.Catalog.GetAsset(asset.ID)
+	}
 	// No heading contains a separator, so the first one in the file is the file's.
 	if index := bytes.IndexAny(prefix, ",;\t"); index >= 0 {
 		format.separator = rune(prefix[index])
@@ -89,22 +93,22 @@ func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int
 	return format, int(reader.records.InputOffset()), nil
 }
 
-// parseRows groups the rows of text by player, up to the first invalid one.
-func (f *fileFormat) parseRows(text []byte, firstLine int) ([]inventory, error) {
+// parseRows groups the valid rows of text by player, up to the first error of CSV syntax.
+func (f *fileFormat) parseRows(text []byte, firstLine int) (inventories []inventory, problems []*lineError, err error) {
 	reader := f.newRowReader(text, firstLine)
-	var inventories []inventory
 	// The inventories share one array, which has an element for each line.
 	unusedRows := make([]row, bytes.Count(text, []byte{'\n'})+1)
 	for {
 		record, line, err := reader.readRecord()
 		if errors.Is(err, io.EOF) {
-			return inventories, nil
+			return inventories, problems, nil
 		} else if err != nil {
-			return inventories, err
+			return inventories, problems, err
 		}
 		next, err := reader.parseRecord(record)
 		if err != nil {
-			return inventories, fmt.Errorf("line %d: %w", line, err)
+			problems = append(problems, &lineError{line, err})
+			continue
 		}
 		if len(inventories) == 0 || inventories[len(inventories)-1].player != reader.player {
 			inventories = append(inventories, inventory{player: reader.player, firstLine: line, rows: unusedRows[:0]})
@@ -146,11 +150,12 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 	}
 	if text := fields[columnPlayer]; text != r.playerText || text == "" {
 		if r.player, err = r.layout.ParsePlayer(strings.ToLower(text)); err != nil {
+			r.playerText = ""
 			return row{}, fmt.Errorf("player %w", err)
 		}
 		r.playerText = text
 	}
-	if parsed.asset = r.assets.FindAsset(strings.ToLower(fields[columnAsset])); parsed.asset == nil {
+	if parsed.asset = r.assets[strings.ToLower(fields[columnAsset])]; parsed.asset == nil {
 		return row{}, fmt.Errorf("asset %.80q is not in the catalog", fields[columnAsset])
 	}
 	maxQuantity := parsed.asset.BalanceLimit

@@ -239,7 +239,7 @@ func checkAuditAfterPruning(c *testCluster) {
 	catalogPath := filepath.Join(c.t.TempDir(), "catalog.toml")
 	shortRetention := strings.Replace(string(catalog.GetDefaultFile()), `ledger = "168h"`, `ledger = "1s"`, 1)
 	c.checkError(os.WriteFile(catalogPath, []byte(shortRetention), 0o600))
-	c.runCommand("catalog", "update", catalogPath)
+	c.runCommand("catalog", "update", "--confirm-pruning", catalogPath)
 	c.waitForText(func() string {
 		c.mintAsset("europe:1", "gold")
 		return c.readHTTP("/v1/players/europe:1/ledger")

@@ -40,6 +40,7 @@ type stream struct {
 	// positions follows the entries that were sent or are in entries.
 	positions     cursor
 	entries       []*sunreachv1.LedgerEntry
+	openingTotals []*sunreachv1.OpeningTotals
 	missingShards map[topology.ShardID]struct{}
 
 	// Each shard has either a goroutine that sends to updates, or a subscription that signals wake.
@@ -271,6 +272,11 @@ func (s *stream) applyUpdate(next update) error {
 		return err
 	}
 	accounts := s.accounts[next.shard]
+	if accounts == nil && position == 0 && next.GetFirstRetained() > 1 {
+		if err := s.sendOpeningTotals(next.shard, next.chunk); err != nil {
+			return err
+		}
+	}
 	for index := range entries {
 		entry := &entries[index]
 		if _, isSelected := accounts[entry.Account]; !isSelected && accounts != nil || entry.Sequence >= next.endSequence {
@@ -278,7 +284,7 @@ func (s *stream) applyUpdate(next update) error {
 		}
 		built := s.reader.buildEntry(entry, next.shard, next.GetAssetCount())
 		if built == nil {
-			return protocol.NewErrorf(command.CodeUnavailable, "the node's catalog is older than that of shard %s, and lacks asset id=%d", next.shard, entry.Asset)
+			return newOlderCatalogError(next.shard, entry.Asset)
 		}
 		if err := s.addEntry(next.shard, built); err != nil {
 			return err
@@ -304,8 +310,8 @@ func (s *stream) sendBatch() error {
 	}
 	batch := &sunreachv1.LedgerBatch{
 		Entries: s.entries, Cursor: formatCursor(s.positions, s.world), MissingRegions: listRegionNames(s.world.Regions, missingRegions),
-		IsLast: new(s.isComplete),
+		IsLast: new(s.isComplete), OpeningTotals: s.openingTotals,
 	}
-	s.entries = nil
+	s.entries, s.openingTotals = nil, nil
 	return s.send(batch)
 }

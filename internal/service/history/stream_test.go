@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -182,17 +183,23 @@ func TestExportResumesAfterEveryBatch(t *testing.T) {
 			}
 		}
 		var entries []*sunreachv1.LedgerEntry
+		var openingTotals []*sunreachv1.OpeningTotals
 		for request := (&sunreachv1.ExportLedgerRequest{}); len(entries) < len(expected); {
 			export := openStream(t, w.service.ExportLedger, request)
 			batch := <-export.batches
-			if len(batch.GetEntries()) == 0 {
+			if len(batch.GetEntries())+len(batch.GetOpeningTotals()) == 0 {
 				t.Fatalf("the export ended after %d entries with err=%v", len(entries), export.err)
 			}
 			entries, request = append(entries, batch.GetEntries()...), &sunreachv1.ExportLedgerRequest{Cursor: batch.GetCursor()}
+			openingTotals = append(openingTotals, batch.GetOpeningTotals()...)
 			export.cancel()
 			synctest.Wait()
 		}
 		checkQuantities(t, entries, expected...)
+		pruned := &sunreachv1.OpeningTotals{Shard: "oceania/0", Asset: "gold", Minted: 1_000_000, Available: 1_000_000}
+		if len(openingTotals) != 1 || !proto.Equal(openingTotals[0], pruned) {
+			t.Errorf("opening_totals = %v, expected only {%v}", openingTotals, pruned)
+		}
 
 		export := openStream(t, w.service.ExportLedger, &sunreachv1.ExportLedgerRequest{Regions: []string{"oceania"}})
 		if entries = export.receiveEntries(time.Hour); len(entries) != len(expected)/2 || export.err != nil {

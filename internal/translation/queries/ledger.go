@@ -102,6 +102,9 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 			return response, query.readItemEntries(reader, request, result)
 		}
 	}
+	if request.GetFirstSequence() == 0 {
+		result.PrunedTotals = r.Holdings.Ledger.EncodePrunedTotals()
+	}
 	sequence := max(request.GetFirstSequence(), query.view.FirstSequence)
 	if query.view.IsInMemory(sequence) && query.readPages(nil, sequence, result) == nil {
 		return response, nil

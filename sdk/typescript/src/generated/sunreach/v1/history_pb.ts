@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/history.proto.
  */
 export const file_sunreach_v1_history: GenFile = /*@__PURE__*/
-  fileDesc("ChlzdW5yZWFjaC92MS9oaXN0b3J5LnByb3RvEgtzdW5yZWFjaC52MSKXAgoLTGVkZ2VyRW50cnkSCgoCaWQYASABKAQSEQoJdGltZXN0YW1wGAIgASgDEg4KBnBsYXllchgDIAEoCRIPCgd2ZXJzaW9uGAQgASgEEgwKBGtpbmQYBSABKAkSDwoHaG9sZGluZxgGIAEoCRINCgVhc3NldBgHIAEoCRIQCghxdWFudGl0eRgIIAEoAxIOCgZzZXJpYWwYCSABKAQSDwoHYmFsYW5jZRgKIAEoAxIOCgZyZWFzb24YCyABKAkSDwoHc2VydmljZRgMIAEoCRIUCgxjb3VudGVycGFydHkYDSABKAkSFAoMcmVmZXJlbmNlX2lkGA4gASgEEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgPIAEoBCKQAQoYTGlzdExlZGdlckVudHJpZXNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRINCgVhc3NldBgCIAEoCRIXCg9zdGFydF90aW1lc3RhbXAYAyABKAMSFQoNZW5kX3RpbWVzdGFtcBgEIAEoAxIRCglwYWdlX3NpemUYBSABKA0SEgoKcGFnZV90b2tlbhgGIAEoCSJlCg9MZWRnZXJFbnRyeVBhZ2USKQoHZW50cmllcxgBIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIOCgZwcnVuZWQYAyABKAgiTgoVR2V0SXRlbUhpc3RvcnlSZXF1ZXN0Eg4KBnNlcmlhbBgBIAEoBBIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSKXAQoLSXRlbUhpc3RvcnkSKwoIbG9jYXRpb24YASABKAsyGS5zdW5yZWFjaC52MS5JdGVtTG9jYXRpb24SKQoHZW50cmllcxgCIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EhcKD25leHRfcGFnZV90b2tlbhgDIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYBCADKAkiZgoMSXRlbUxvY2F0aW9uEg0KBXN0YXRlGAEgASgJEg4KBnBsYXllchgCIAEoCRIUCgxyZWZlcmVuY2VfaWQYAyABKAQSIQoEaXRlbRgEIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI2ChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg8KB3BsYXllcnMYASADKAkSDgoGY3Vyc29yGAIgASgJIkYKE0V4cG9ydExlZGdlclJlcXVlc3QSDwoHcmVnaW9ucxgBIAMoCRIOCgZjdXJzb3IYAiABKAkSDgoGZm9sbG93GAMgASgIIoMBCgtMZWRnZXJCYXRjaBIpCgdlbnRyaWVzGAEgAygLMhguc3VucmVhY2gudjEuTGVkZ2VyRW50cnkSDgoGY3Vyc29yGAIgASgJEhcKD21pc3NpbmdfcmVnaW9ucxgDIAMoCRIUCgdpc19sYXN0GAQgASgISACIAQFCCgoIX2lzX2xhc3QiUwoWUmVhZFNoYXJkTGVkZ2VyUmVxdWVzdBIWCg5maXJzdF9zZXF1ZW5jZRgBIAEoBBIOCgZzZXJpYWwYAiABKAQSEQoJbWF4X2NvdW50GAMgASgNIp4CCgtTaGFyZExlZGdlchIWCg5maXJzdF9yZXRhaW5lZBgBIAEoBBIVCg1uZXh0X3NlcXVlbmNlGAIgASgEEhEKCXRpbWVzdGFtcBgDIAEoAxINCgVwYWdlcxgEIAMoDBIUCgxlbmRfc2VxdWVuY2UYBSABKAQSLgoMaXRlbV9lbnRyaWVzGAYgAygLMhguc3VucmVhY2gudjEuTGVkZ2VyRW50cnkSMQoPbGFzdF9pdGVtX2VudHJ5GAcgASgLMhguc3VucmVhY2gudjEuTGVkZ2VyRW50cnkSMAoNaXRlbV9sb2NhdGlvbhgIIAEoCzIZLnN1bnJlYWNoLnYxLkl0ZW1Mb2NhdGlvbhITCgthc3NldF9jb3VudBgJIAEoDTLWAgoOSGlzdG9yeVNlcnZpY2USWAoRTGlzdExlZGdlckVudHJpZXMSJS5zdW5yZWFjaC52MS5MaXN0TGVkZ2VyRW50cmllc1JlcXVlc3QaHC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeVBhZ2USTgoOR2V0SXRlbUhpc3RvcnkSIi5zdW5yZWFjaC52MS5HZXRJdGVtSGlzdG9yeVJlcXVlc3QaGC5zdW5yZWFjaC52MS5JdGVtSGlzdG9yeRJMCgxTdHJlYW1FdmVudHMSIC5zdW5yZWFjaC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Ghguc3VucmVhY2gudjEuTGVkZ2VyQmF0Y2gwARJMCgxFeHBvcnRMZWRnZXISIC5zdW5yZWFjaC52MS5FeHBvcnRMZWRnZXJSZXF1ZXN0Ghguc3VucmVhY2gudjEuTGVkZ2VyQmF0Y2gwAUI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_common]);
+  fileDesc("ChlzdW5yZWFjaC92MS9oaXN0b3J5LnByb3RvEgtzdW5yZWFjaC52MSKXAgoLTGVkZ2VyRW50cnkSCgoCaWQYASABKAQSEQoJdGltZXN0YW1wGAIgASgDEg4KBnBsYXllchgDIAEoCRIPCgd2ZXJzaW9uGAQgASgEEgwKBGtpbmQYBSABKAkSDwoHaG9sZGluZxgGIAEoCRINCgVhc3NldBgHIAEoCRIQCghxdWFudGl0eRgIIAEoAxIOCgZzZXJpYWwYCSABKAQSDwoHYmFsYW5jZRgKIAEoAxIOCgZyZWFzb24YCyABKAkSDwoHc2VydmljZRgMIAEoCRIUCgxjb3VudGVycGFydHkYDSABKAkSFAoMcmVmZXJlbmNlX2lkGA4gASgEEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgPIAEoBCKQAQoYTGlzdExlZGdlckVudHJpZXNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRINCgVhc3NldBgCIAEoCRIXCg9zdGFydF90aW1lc3RhbXAYAyABKAMSFQoNZW5kX3RpbWVzdGFtcBgEIAEoAxIRCglwYWdlX3NpemUYBSABKA0SEgoKcGFnZV90b2tlbhgGIAEoCSJlCg9MZWRnZXJFbnRyeVBhZ2USKQoHZW50cmllcxgBIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIOCgZwcnVuZWQYAyABKAgiTgoVR2V0SXRlbUhpc3RvcnlSZXF1ZXN0Eg4KBnNlcmlhbBgBIAEoBBIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSKXAQoLSXRlbUhpc3RvcnkSKwoIbG9jYXRpb24YASABKAsyGS5zdW5yZWFjaC52MS5JdGVtTG9jYXRpb24SKQoHZW50cmllcxgCIAMoCzIYLnN1bnJlYWNoLnYxLkxlZGdlckVudHJ5EhcKD25leHRfcGFnZV90b2tlbhgDIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYBCADKAkiZgoMSXRlbUxvY2F0aW9uEg0KBXN0YXRlGAEgASgJEg4KBnBsYXllchgCIAEoCRIUCgxyZWZlcmVuY2VfaWQYAyABKAQSIQoEaXRlbRgEIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI2ChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg8KB3BsYXllcnMYASADKAkSDgoGY3Vyc29yGAIgASgJIkYKE0V4cG9ydExlZGdlclJlcXVlc3QSDwoHcmVnaW9ucxgBIAMoCRIOCgZjdXJzb3IYAiABKAkSDgoGZm9sbG93GAMgASgIIrcBCgtMZWRnZXJCYXRjaBIpCgdlbnRyaWVzGAEgAygLMhguc3VucmVhY2gudjEuTGVkZ2VyRW50cnkSDgoGY3Vyc29yGAIgASgJEhcKD21pc3NpbmdfcmVnaW9ucxgDIAMoCRIUCgdpc19sYXN0GAQgASgISACIAQESMgoOb3BlbmluZ190b3RhbHMYBSADKAsyGi5zdW5yZWFjaC52MS5PcGVuaW5nVG90YWxzQgoKCF9pc19sYXN0InEKDU9wZW5pbmdUb3RhbHMSDQoFc2hhcmQYASABKAkSDQoFYXNzZXQYAiABKAkSDgoGbWludGVkGAMgASgEEgwKBHN1bmsYBCABKAQSEQoJYXZhaWxhYmxlGAUgASgEEhEKCWNsYWltYWJsZRgGIAEoBCJTChZSZWFkU2hhcmRMZWRnZXJSZXF1ZXN0EhYKDmZpcnN0X3NlcXVlbmNlGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIRCgltYXhfY291bnQYAyABKA0itQIKC1NoYXJkTGVkZ2VyEhYKDmZpcnN0X3JldGFpbmVkGAEgASgEEhUKDW5leHRfc2VxdWVuY2UYAiABKAQSEQoJdGltZXN0YW1wGAMgASgDEg0KBXBhZ2VzGAQgAygMEhQKDGVuZF9zZXF1ZW5jZRgFIAEoBBIuCgxpdGVtX2VudHJpZXMYBiADKAsyGC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeRIxCg9sYXN0X2l0ZW1fZW50cnkYByABKAsyGC5zdW5yZWFjaC52MS5MZWRnZXJFbnRyeRIwCg1pdGVtX2xvY2F0aW9uGAggASgLMhkuc3VucmVhY2gudjEuSXRlbUxvY2F0aW9uEhMKC2Fzc2V0X2NvdW50GAkgASgNEhUKDXBydW5lZF90b3RhbHMYCiABKAwy1gIKDkhpc3RvcnlTZXJ2aWNlElgKEUxpc3RMZWRnZXJFbnRyaWVzEiUuc3VucmVhY2gudjEuTGlzdExlZGdlckVudHJpZXNSZXF1ZXN0Ghwuc3VucmVhY2gudjEuTGVkZ2VyRW50cnlQYWdlEk4KDkdldEl0ZW1IaXN0b3J5EiIuc3VucmVhY2gudjEuR2V0SXRlbUhpc3RvcnlSZXF1ZXN0Ghguc3VucmVhY2gudjEuSXRlbUhpc3RvcnkSTAoMU3RyZWFtRXZlbnRzEiAuc3VucmVhY2gudjEuU3RyZWFtRXZlbnRzUmVxdWVzdBoYLnN1bnJlYWNoLnYxLkxlZGdlckJhdGNoMAESTAoMRXhwb3J0TGVkZ2VyEiAuc3VucmVhY2gudjEuRXhwb3J0TGVkZ2VyUmVxdWVzdBoYLnN1bnJlYWNoLnYxLkxlZGdlckJhdGNoMAFCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
 
 /**
  * LedgerEntry is one change of one asset of one player.
@@ -417,6 +417,14 @@ export type LedgerBatch = Message<"sunreach.v1.LedgerBatch"> & {
    * @generated from field: optional bool is_last = 4;
    */
   isLast?: boolean | undefined;
+
+  /**
+   * In an export: for each shard that starts after pruned entries, their sums.
+   * They precede the shard's entries, and a resumed export does not repeat them.
+   *
+   * @generated from field: repeated sunreach.v1.OpeningTotals opening_totals = 5;
+   */
+  openingTotals: OpeningTotals[];
 };
 
 /**
@@ -425,6 +433,53 @@ export type LedgerBatch = Message<"sunreach.v1.LedgerBatch"> & {
  */
 export const LedgerBatchSchema: GenMessage<LedgerBatch> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_history, 8);
+
+/**
+ * OpeningTotals sums one shard's pruned entries of one asset, modulo 2^64.
+ * Adding the exported entries gives the totals since the world began.
+ *
+ * @generated from message sunreach.v1.OpeningTotals
+ */
+export type OpeningTotals = Message<"sunreach.v1.OpeningTotals"> & {
+  /**
+   * @generated from field: string shard = 1;
+   */
+  shard: string;
+
+  /**
+   * @generated from field: string asset = 2;
+   */
+  asset: string;
+
+  /**
+   * @generated from field: uint64 minted = 3;
+   */
+  minted: bigint;
+
+  /**
+   * @generated from field: uint64 sunk = 4;
+   */
+  sunk: bigint;
+
+  /**
+   * What the shard's players held before the first exported entry.
+   *
+   * @generated from field: uint64 available = 5;
+   */
+  available: bigint;
+
+  /**
+   * @generated from field: uint64 claimable = 6;
+   */
+  claimable: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.OpeningTotals.
+ * Use `create(OpeningTotalsSchema)` to create a new message.
+ */
+export const OpeningTotalsSchema: GenMessage<OpeningTotals> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_history, 9);
 
 /**
  * ReadShardLedgerRequest is the query between nodes behind item histories and
@@ -456,7 +511,7 @@ export type ReadShardLedgerRequest = Message<"sunreach.v1.ReadShardLedgerRequest
  * Use `create(ReadShardLedgerRequestSchema)` to create a new message.
  */
 export const ReadShardLedgerRequestSchema: GenMessage<ReadShardLedgerRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 9);
+  messageDesc(file_sunreach_v1_history, 10);
 
 /**
  * ShardLedger is a range of one shard's ledger.
@@ -520,6 +575,13 @@ export type ShardLedger = Message<"sunreach.v1.ShardLedger"> & {
    * @generated from field: uint32 asset_count = 9;
    */
   assetCount: number;
+
+  /**
+   * If first_sequence is zero: the encoded sums of the pruned entries, if there are any.
+   *
+   * @generated from field: bytes pruned_totals = 10;
+   */
+  prunedTotals: Uint8Array;
 };
 
 /**
@@ -527,7 +589,7 @@ export type ShardLedger = Message<"sunreach.v1.ShardLedger"> & {
  * Use `create(ShardLedgerSchema)` to create a new message.
  */
 export const ShardLedgerSchema: GenMessage<ShardLedger> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_history, 10);
+  messageDesc(file_sunreach_v1_history, 11);
 
 /**
  * HistoryService reads the ledger. Any node accepts any request.
