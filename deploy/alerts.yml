@@ -20,6 +20,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} waits for a peer before it may vote."}
 
+      - alert: SunreachShardHalted
+        expr: sunreach_replica_halted == 1
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has lost entries that other shards depend on, and has stopped."}
+
       - alert: SunreachNodeDown
         expr: up{job="sunreach"} == 0
         for: 1m

@@ -26,6 +26,8 @@ const (
 	headerTagEpoch = iota + 1
 	headerTagTimestampLead
 	headerTagUnconfirmedGap
+	headerTagRestored
+	headerTagHaltCause
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -93,7 +95,11 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	}
 	buffer = wire.AppendOptional(buffer, headerTagEpoch, s.context.Epoch)
 	buffer = wire.AppendOptional(buffer, headerTagTimestampLead, uint64(s.context.Clock.Timestamp-s.context.Clock.Now))
-	return wire.AppendOptional(buffer, headerTagUnconfirmedGap, uint64(s.context.Clock.UnconfirmedGap))
+	buffer = wire.AppendOptional(buffer, headerTagUnconfirmedGap, uint64(s.context.Clock.UnconfirmedGap))
+	if s.isRestored {
+		buffer = wire.AppendOptional(buffer, headerTagRestored, 1)
+	}
+	return wire.AppendOptional(buffer, headerTagHaltCause, s.haltCause)
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -124,6 +130,7 @@ func (s *State) loadHeader(header []byte) error {
 	s.context.Epoch = decoder.ReadOptional(headerTagEpoch)
 	s.context.Clock.Now = s.context.Clock.Timestamp - hlc.Timestamp(decoder.ReadOptional(headerTagTimestampLead))
 	s.context.Clock.UnconfirmedGap = time.Duration(decoder.ReadOptional(headerTagUnconfirmedGap))
+	s.isRestored, s.haltCause = decoder.ReadOptional(headerTagRestored) != 0, decoder.ReadOptional(headerTagHaltCause)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}
@@ -178,11 +185,13 @@ func (s *State) GetHash() uint64 {
 	addRecord(headerKey, records.AppendIntegers(s.appendHeader(nil), s.context.Keys.GetHash(), s.holdings.Ledger.GetHash()))
 	s.context.Records.VisitRecords(addRecord)
 	for channel := range s.inbox.Channels() {
-		addRecord([]byte("inbox"), records.AppendIntegers(nil, uint64(channel.Source), uint64(channel.Lane), channel.HighWaterMark))
+		value := records.AppendIntegers(nil, uint64(channel.Source), uint64(channel.Lane), channel.HighWaterMark)
+		addRecord([]byte("inbox"), wire.AppendOptional(value, 0, s.inbox.GetPosition(channel.Source, channel.Lane).Checksum))
 	}
 	for channel := range s.messages.Outbox.Channels() {
 		key := records.AppendIntegers(nil, uint64(channel.Destination), uint64(channel.Lane), channel.Acknowledged, channel.Last)
-		addRecord([]byte("outbox"), key)
+		acknowledged := s.messages.Outbox.Seek(channel.Destination, channel.Lane, outbox.Position{}, 0)
+		addRecord([]byte("outbox"), wire.AppendOptional(key, 0, acknowledged.Checksum))
 		for sequence, encoded := range s.messages.Outbox.Messages(channel.Destination, channel.Lane) {
 			addRecord(binary.AppendUvarint(key, sequence), encoded)
 		}

@@ -14,8 +14,8 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime
-// applies first; without one, the cell time is the timestamp.
+// and then any number of tagged parts, which apply in order. A partCellTime and
+// the receipts apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -25,6 +25,7 @@ const (
 	partAcknowledgement
 	partCommandWithAbsentTarget
 	partCellTime
+	partReceipt
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -99,14 +100,21 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		output.reset(s.context.Clock.Timestamp)
 		return
 	}
-	version, entryTime, err := s.checkEntry(entry)
+	checked, err := s.checkEntry(entry)
 	if err != nil {
 		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.context.Shard, index, err))
 	}
 	previousTime := s.context.Clock.Now
-	s.context.Version = version
-	s.context.Clock.Advance(entryTime)
+	s.context.Version = checked.version
+	s.context.Clock.Advance(checked.time)
 	output.reset(s.context.Clock.Timestamp)
+	if s.applyReceipts(checked.receipts); s.IsHalted() {
+		refuseCommands(entry[entryHeaderSizeBytes:], output)
+		return
+	}
+	if s.isRestored {
+		s.startEpoch()
+	}
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
@@ -136,6 +144,7 @@ type entryPart struct {
 	// A partCellTime has these.
 	cellTime   hlc.Timestamp
 	continuity hlc.Continuity
+	receipt    outbox.Receipt
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -153,6 +162,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		if p.continuity, p.cellTime = hlc.Continuity(decoder.ReadUint8()), hlc.Timestamp(decoder.ReadUvarint()); p.continuity > hlc.Accepted {
 			decoder.Fail()
 		}
+	case partReceipt:
+		p.receipt = outbox.ReadReceipt(decoder)
 	default:
 		decoder.Fail()
 	}

@@ -53,6 +53,10 @@ type State struct {
 
 	// archiveMarks is in ascending order.
 	archiveMarks []archiveMark
+	// isRestored is set from a restore until the next entry.
+	isRestored bool
+	// haltCause is zero, or 1 more than the shard whose receipt halted this one.
+	haltCause uint64
 
 	// The remaining fields are buffers.
 

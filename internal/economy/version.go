@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 // unregisteredRecordTypes has the second byte of the keys of kv.SpaceState that
@@ -20,15 +21,21 @@ const unregisteredRecordTypes = string(recordHeader) + "IOP" + "EKW" + "BGL"
 // highest of any entry or message so far. It is constant during an entry.
 func (s *State) GetVersion() format.Version { return s.context.Version }
 
-// checkEntry returns the version and time at which the shard must apply entry, or an
-// error if this binary cannot apply all of it. It changes nothing.
-func (s *State) checkEntry(entry []byte) (format.Version, hlc.EntryTime, error) {
-	entryTime := hlc.EntryTime{Timestamp: GetEntryTimestamp(entry), CellTime: GetEntryTimestamp(entry)}
+// checkedEntry is what applies before an entry's commands and messages.
+type checkedEntry struct {
+	version  format.Version
+	time     hlc.EntryTime
+	receipts []outbox.Receipt
+}
+
+// checkEntry returns an error if this binary cannot apply all of entry. It changes nothing.
+func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
+	checked.time = hlc.EntryTime{Timestamp: GetEntryTimestamp(entry), CellTime: GetEntryTimestamp(entry)}
 	entryVersion := format.Version(entry[0])
 	if err := entryVersion.Check(); err != nil {
-		return 0, entryTime, err
+		return checked, err
 	}
-	version := max(s.context.Version, entryVersion)
+	checked.version = max(s.context.Version, entryVersion)
 	decoder := wire.NewDecoder(entry)
 	decoder.ReadFixed(entryHeaderSizeBytes)
 	var part entryPart
@@ -36,10 +43,13 @@ func (s *State) checkEntry(entry []byte) (format.Version, hlc.EntryTime, error) 
 		part.decode(&decoder)
 		// In an entry of format.Version1, every binary answers invalid_argument instead.
 		if operation, isUnknown := command.FindUnknownOperation(part.command); isUnknown && entryVersion > format.Version1 {
-			return 0, entryTime, fmt.Errorf("operation=%d is unknown to this binary", operation)
+			return checked, fmt.Errorf("operation=%d is unknown to this binary", operation)
 		}
 		if part.tag == partCellTime {
-			entryTime.CellTime, entryTime.Continuity = part.cellTime, part.continuity
+			checked.time.CellTime, checked.time.Continuity = part.cellTime, part.continuity
+		}
+		if part.tag == partReceipt {
+			checked.receipts = append(checked.receipts, part.receipt)
 		}
 		if part.tag != partMessages {
 			continue
@@ -47,12 +57,12 @@ func (s *State) checkEntry(entry []byte) (format.Version, hlc.EntryTime, error) 
 		for encoded := range part.batch.Messages() {
 			messageVersion, err := message.CheckVersion(encoded)
 			if err != nil {
-				return 0, entryTime, fmt.Errorf("message from shard %s: %w", part.batch.Source, err)
+				return checked, fmt.Errorf("message from shard %s: %w", part.batch.Source, err)
 			}
-			version = max(version, messageVersion)
+			checked.version = max(checked.version, messageVersion)
 		}
 	}
-	return version, entryTime, decoder.Err()
+	return checked, decoder.Err()
 }
 
 // checkRecordTypes fails if reader has a state record that loading would skip.

@@ -31,7 +31,7 @@ type Context struct {
 	// Version selects the rules. Encoders and decoders do not consult it: they
 	// omit a field that is zero, and only the rules of its version set it.
 	Version format.Version
-	// Epoch increases with each restore of the shard.
+	// Epoch is zero, or the time of the shard's last restore; see StartEpoch.
 	Epoch   uint64
 	Clock   hlc.LogClock
 	Catalog *catalog.Catalog

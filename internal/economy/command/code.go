@@ -79,6 +79,7 @@ const (
 	CodeCursorExpired
 	CodeEntryNotFound
 	CodeUpgradeNotFinalized // Value: the cluster version that the request needs
+	CodeIDRateLimited
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -147,6 +148,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeItemNotFound:         {"item_not_found", OutcomeError, "no unique item has the serial"},
 	CodeCursorExpired:        {"cursor_expired", OutcomeError, "the ledger entries that follow the cursor are no longer retained"},
 	CodeEntryNotFound:        {"entry_not_found", OutcomeRejected, "corrected_entry_id is not in the player's ledger"},
+	CodeIDRateLimited:        {"id_rate_limited", OutcomeRefused, "the shard was restored too recently to issue that many IDs"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

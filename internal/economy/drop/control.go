@@ -21,6 +21,11 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 	if result := s.CheckAssetKind(request.Currency, catalog.KindCurrency); result.Code != 0 {
 		return result
 	}
+	for kind, count := range [...]uint32{objectid.Serial: terms.StockCount + terms.AuctionCount, objectid.Drop: 1, objectid.DropAuction: terms.AuctionCount} {
+		if result := s.CheckIDs(objectid.Kind(kind), uint64(count)); result.Code != 0 {
+			return result
+		}
+	}
 	if weights := terms.RegionWeights[:len(s.Layout)]; slices.Max(weights) == 0 {
 		copy(weights, slices.Repeat([]uint32{1}, len(weights)))
 	}

@@ -3,6 +3,7 @@ package holdings
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 // Move cannot fail, so the checks of this file precede it.
@@ -66,7 +67,7 @@ func (h *Holdings) CheckMints(owner *Player, debits, credits []command.Amount) c
 			}
 		}
 	}
-	return command.Passed
+	return h.context.CheckIDs(objectid.Serial, uint64(uniqueCount))
 }
 
 // sumQuantities returns the total of asset in amounts, which must not overflow.

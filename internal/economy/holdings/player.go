@@ -100,7 +100,7 @@ func (h *Holdings) CountPlayers() int { return h.players.Len() }
 // ChangePlayer must precede each change to a player's stored fields or value.
 // It increments the version, and returns owner.
 func (h *Holdings) ChangePlayer(owner *Player) *Player {
-	h.players.Edit(owner).Version++
+	h.players.Edit(owner).Version = h.context.GetNextVersion(owner.Value.Version)
 	return owner
 }
 

@@ -18,7 +18,7 @@ import (
 // PrepareEntryLookup returns the lookup of a command whose target is a ledger entry. lookUpKey may be nil.
 func (r *Rules) PrepareEntryLookup(header command.Header, lookUpKey func(kv.Reader) ([]byte, error)) func(kv.Reader) ([]byte, error) {
 	view, sequence := r.Holdings.Ledger.GetView(), topology.GetObjectSequence(header.Target)
-	exists := r.Shards.GetObjectShard(header.Target) == r.Shard && sequence < view.NextSequence
+	exists := r.Shards.GetObjectShard(header.Target) == r.Shard && view.HasAssigned(sequence)
 	return func(reader kv.Reader) (evidence []byte, err error) {
 		var isOwnEntry bool
 		if exists {

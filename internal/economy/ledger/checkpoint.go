@@ -125,7 +125,7 @@ func (l *Ledger) encodeHeader() []byte {
 	} {
 		value = binary.AppendUvarint(value, field)
 	}
-	return wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data)
+	return appendGaps(wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data), l.gaps)
 }
 
 func (l *Ledger) loadHeader(_, value []byte) error {
@@ -139,7 +139,7 @@ func (l *Ledger) loadHeader(_, value []byte) error {
 	l.writer.storedFirstSequence = l.firstSequence
 	l.openTotals.AddTotals(decodeTotals(&decoder))
 	openPage := decoder.ReadBytes()
-	if len(openPage) == 0 {
+	if l.gaps = readGaps(&decoder); len(openPage) == 0 || decoder.Err() != nil {
 		return decoder.Err()
 	}
 	// Encoding the entries again restores the page and the encoder's context.

@@ -68,6 +68,8 @@ type Ledger struct {
 	// openPage starts at openPageSequence. Its data is nil until it has an entry.
 	openPage         pageEncoder
 	openPageSequence uint64
+	// gaps is in ascending order. Its elements are never overwritten.
+	gaps []gap
 	// segments are the closed, retained segments, in order.
 	segments []segment
 	// openTotals sums the open segment, and prunedTotals the pruned ones.

@@ -23,13 +23,14 @@ type View struct {
 	pages    []page
 	openPage page
 	items    []itemRecord
+	gaps     []gap
 }
 
 // GetView returns a view of the current entries, in constant time.
 func (l *Ledger) GetView() View {
 	return View{
 		FirstSequence: l.firstSequence, NextSequence: l.nextSequence,
-		pages: l.pages, openPage: l.getOpenPage(), items: l.items,
+		pages: l.pages, openPage: l.getOpenPage(), items: l.items, gaps: l.gaps,
 	}
 }
 
@@ -53,7 +54,7 @@ func (v *View) getFirstInMemory() uint64 {
 }
 
 // IsInMemory reports whether ScanPages from sequence leaves its reader unused.
-func (v *View) IsInMemory(sequence uint64) bool { return sequence >= v.getFirstInMemory() }
+func (v *View) IsInMemory(sequence uint64) bool { return v.skipGaps(sequence) >= v.getFirstInMemory() }
 
 // ScanPages visits the page that holds sequence and those after it, until visit
 // returns false. A page is valid only during the call.
@@ -61,7 +62,7 @@ func (v *View) ScanPages(reader kv.Reader, sequence uint64, visit func(page []by
 	if sequence < v.FirstSequence {
 		return ErrPruned
 	}
-	if sequence >= v.NextSequence {
+	if sequence = v.skipGaps(sequence); sequence >= v.NextSequence {
 		return nil
 	}
 	if !v.IsInMemory(sequence) {
@@ -125,7 +126,7 @@ func (r *chainReader) readEntries(view *View, reader kv.Reader, account, sequenc
 	return nil
 }
 
-// WalkChain visits the entry of sequence, which is below NextSequence, and then
+// WalkChain visits the entry of sequence, which HasAssigned must accept, and then
 // the same player's earlier entries, until visit returns false. It returns
 // ErrPruned if the chain continues before FirstSequence. The entry is valid only
 // during the call. If expectedAccount is not the player's, the first page is read twice.

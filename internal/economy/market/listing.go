@@ -176,7 +176,7 @@ func (l *Listings) setDeadline(value *record, closesAt hlc.Timestamp) {
 // publishListing ends a change to a listing. attributes is needed only if its
 // item has left the shard. Consecutive changes to a hot listing coalesce.
 func (l *Listings) publishListing(value *record, attributes []byte) {
-	value.Version++
+	value.Version = l.GetNextVersion(value.Version)
 	if value.Serial != 0 && value.DropID == 0 && value.State == StateOpen {
 		attributes = l.Holdings.CopyAttributes(value.Serial)
 	}

@@ -119,6 +119,9 @@ func (l *Listings) executeCreate(request *command.Command, seller *holdings.Play
 	if result := l.Holdings.CheckDebits(seller, request.Debits, true); result.Code != 0 {
 		return result
 	}
+	if result := l.CheckIDs(objectid.Listing, 1); result.Code != 0 {
+		return result
+	}
 
 	id, goods := l.IDs.AllocateIDs(objectid.Listing, 1), &request.Debits[0]
 	created := l.rows.Insert(id)

@@ -29,6 +29,8 @@ func (id channelID) getLane() Lane { return Lane(id) }
 type channel struct {
 	id                 channelID
 	acknowledged, last uint64
+	// acknowledgedChecksum is that of the Position at acknowledged.
+	acknowledgedChecksum uint64
 	// pages hold exactly the messages in (acknowledged, last]. Their bytes are
 	// never overwritten, so batches and checkpoints alias them.
 	pages []Batch
@@ -62,7 +64,7 @@ func (c *channel) appendMessage(source topology.ShardID, message []byte) {
 
 // discardThrough drops the messages up to sequence, which is in (acknowledged, last].
 func (c *channel) discardThrough(sequence uint64) {
-	c.acknowledged = sequence
+	c.acknowledged, c.acknowledgedChecksum = sequence, c.seek(Position{}, sequence).Checksum
 	if sequence == c.last && len(c.pages) == 1 {
 		c.pages = c.pages[:0]
 		return

@@ -38,6 +38,9 @@ func scanChannelRecords(reader kv.Reader, recordType byte, decode func(channelID
 		}
 		decoder := wire.NewDecoder(value)
 		decode(channelID(binary.BigEndian.Uint32(suffix)), &decoder)
+		if decoder.Len() != 0 {
+			decoder.Fail()
+		}
 		return decoder.Err()
 	})
 }
@@ -48,8 +51,8 @@ func (o *Outbox) BeginCheckpoint(batch *kv.Batch) {
 	o.checkpoint = batch
 	for _, source := range o.dirty {
 		source.isDirty = false
-		batch.Set(makeChannelKey(recordChannel, source.id),
-			binary.AppendUvarint(binary.AppendUvarint(nil, source.acknowledged), source.last))
+		value := binary.AppendUvarint(binary.AppendUvarint(nil, source.acknowledged), source.last)
+		batch.Set(makeChannelKey(recordChannel, source.id), wire.AppendOptional(value, checksumTag, source.acknowledgedChecksum))
 		for len(source.storedPageEnds) > 0 && source.storedPageEnds[0] <= source.acknowledged {
 			batch.Delete(makePageKey(source.id, source.storedPageEnds[0]))
 			source.storedPageEnds = source.storedPageEnds[1:]
@@ -90,6 +93,7 @@ func Load(source topology.ShardID, reader kv.Reader) (*Outbox, error) {
 	err := scanChannelRecords(reader, recordChannel, func(id channelID, decoder *wire.Decoder) {
 		target := loaded.getOrCreateChannel(id)
 		target.acknowledged, target.last = decoder.ReadUvarint(), decoder.ReadUvarint()
+		target.acknowledgedChecksum = decoder.ReadOptional(checksumTag)
 		loaded.messageCount += int(target.last - target.acknowledged)
 		if id.getLane().IsStaging() && target.last > target.acknowledged {
 			loaded.stagedRegions = loaded.stagedRegions.With(id.getPeer().Region())

@@ -19,8 +19,9 @@ type Inbox struct {
 }
 
 type inboundChannel struct {
-	highWaterMark uint64
-	isDirty       bool
+	// applied.Sequence is the high-water mark.
+	applied Position
+	isDirty bool
 }
 
 // InboundChannel describes the receiving end of a channel.
@@ -37,7 +38,7 @@ func NewInbox() *Inbox { return &Inbox{channels: map[channelID]*inboundChannel{}
 func LoadInbox(reader kv.Reader) (*Inbox, error) {
 	loaded := NewInbox()
 	err := scanChannelRecords(reader, recordHighWaterMark, func(id channelID, decoder *wire.Decoder) {
-		loaded.channels[id] = &inboundChannel{highWaterMark: decoder.ReadUvarint()}
+		loaded.channels[id] = &inboundChannel{applied: Position{decoder.ReadUvarint(), decoder.ReadOptional(checksumTag)}}
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load inbox: %w", err)
@@ -47,10 +48,15 @@ func LoadInbox(reader kv.Reader) (*Inbox, error) {
 
 // GetHighWaterMark returns the sequence number of a channel's last accepted message.
 func (i *Inbox) GetHighWaterMark(source topology.ShardID, lane Lane) uint64 {
+	return i.GetPosition(source, lane).Sequence
+}
+
+// GetPosition returns the position after a channel's last accepted message.
+func (i *Inbox) GetPosition(source topology.ShardID, lane Lane) Position {
 	if target := i.channels[newChannelID(source, lane)]; target != nil {
-		return target.highWaterMark
+		return target.applied
 	}
-	return 0
+	return Position{}
 }
 
 // Accept calls apply for each message of batch above the channel's high-water
@@ -68,7 +74,7 @@ func (i *Inbox) Accept(batch Batch, apply func(message []byte)) {
 		target = &inboundChannel{}
 		i.channels[id] = target
 	}
-	target.highWaterMark = batch.GetLastSequence()
+	target.applied = target.applied.Extend(batch)
 	if !target.isDirty {
 		target.isDirty = true
 		i.dirty = append(i.dirty, id)
@@ -82,7 +88,7 @@ func (i *Inbox) Accept(batch Batch, apply func(message []byte)) {
 func (i *Inbox) Channels() iter.Seq[InboundChannel] {
 	return func(yield func(InboundChannel) bool) {
 		for _, id := range slices.Sorted(maps.Keys(i.channels)) {
-			if !yield(InboundChannel{id.getPeer(), id.getLane(), i.channels[id].highWaterMark}) {
+			if !yield(InboundChannel{id.getPeer(), id.getLane(), i.channels[id].applied.Sequence}) {
 				return
 			}
 		}
@@ -94,7 +100,7 @@ func (i *Inbox) WriteCheckpoint(batch *kv.Batch) {
 	for _, id := range i.dirty {
 		source := i.channels[id]
 		source.isDirty = false
-		batch.Set(makeChannelKey(recordHighWaterMark, id), binary.AppendUvarint(nil, source.highWaterMark))
+		batch.Set(makeChannelKey(recordHighWaterMark, id), wire.AppendOptional(binary.AppendUvarint(nil, source.applied.Sequence), checksumTag, source.applied.Checksum))
 	}
 	i.dirty = i.dirty[:0]
 }

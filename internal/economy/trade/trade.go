@@ -101,6 +101,9 @@ func (s *Set) executeOpen(request *command.Command, opener *holdings.Player) com
 	if result := s.Holdings.CheckDebits(opener, request.Debits, true); result.Code != 0 {
 		return result
 	}
+	if result := s.CheckIDs(objectid.Trade, 1); result.Code != 0 {
+		return result
+	}
 	created := s.rows.Insert(s.IDs.AllocateIDs(objectid.Trade, 1))
 	value := &created.Value
 	value.sides[0].player, value.sides[1].player = request.Player, request.Counterparty
@@ -183,7 +186,7 @@ func (s *Set) decideOffer(request *message.Request) command.Result {
 	value := s.rows.Edit(target)
 	previousOffer := s.takeOffer(target, party, party.player)
 	s.putOffer(target, party, holdings.InMessage(request.Player), request.Amounts, nil)
-	value.offerVersion++
+	value.offerVersion = s.GetNextVersion(value.offerVersion)
 	party.isConfirmed, other.isConfirmed = false, false
 	s.Messages.SendSettlement(&message.Settlement{
 		Player: request.Player, HoldID: request.HoldID, Result: command.NewOfferResult(value.offerVersion), Refund: previousOffer,

@@ -27,6 +27,13 @@ type Segment struct {
 	Generation uint64
 	// Timestamp is not before that of any entry that created a message.
 	Timestamp hlc.Timestamp
+	// StartChecksum is that of the channel's position before FirstSequence.
+	// Append and Decode leave it to the frame.
+	StartChecksum uint64
+}
+
+func (s *Segment) getStart() outbox.Position {
+	return outbox.Position{Sequence: s.FirstSequence - 1, Checksum: s.StartChecksum}
 }
 
 // Append appends the segment's encoding to buffer.
@@ -52,6 +59,8 @@ type Acknowledgement struct {
 	Origin     topology.NodeID
 	Generation uint64
 	Sequence   uint64
+	// Checksum is that of the channel's position at Sequence. Append and Decode leave it to the frame.
+	Checksum uint64
 	// ResumeSequence, if not zero, is the first message of a gap.
 	ResumeSequence uint64
 	// Timestamp is not before that of the entry that applied Sequence.

@@ -27,8 +27,8 @@ const (
 
 type inboundChannel struct {
 	channelKey
-	// queuedSequence is the last message that is applied, proposed or queued.
-	queuedSequence uint64
+	// queued follows the last message that is applied, proposed or queued.
+	queued outbox.Position
 	// reportedSequence is the high-water mark in the last acknowledgement.
 	reportedSequence uint64
 	// The latest segment's fields, and the node that it arrived from.
@@ -41,13 +41,25 @@ type inboundChannel struct {
 	isUnreported       bool
 }
 
+// queuedBatch is a batch and the position that it starts at.
+type queuedBatch struct {
+	outbox.Batch
+	start outbox.Position
+}
+
+// split returns the first maxCount messages and the remaining ones.
+func (q queuedBatch) split(maxCount int) (outbox.Batch, queuedBatch) {
+	head, tail := q.Split(maxCount)
+	return head, queuedBatch{tail, q.start.Extend(head)}
+}
+
 // Receiver queues incoming messages, in channel order, for one shard's log.
 type Receiver struct {
 	destination topology.ShardID
 	inbox       *outbox.Inbox
 	channels    map[channelKey]*inboundChannel
 	// The senders' windows bound the queues.
-	queues     [outbox.LaneCount]deque.Deque[outbox.Batch]
+	queues     [outbox.LaneCount]deque.Deque[queuedBatch]
 	unreported []*inboundChannel
 	congestion admission.Congestion
 }
@@ -62,22 +74,27 @@ func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
 	key := channelKey{segment.Source, segment.Lane}
 	channel := r.channels[key]
 	if channel == nil {
-		channel = &inboundChannel{channelKey: key, queuedSequence: r.inbox.GetHighWaterMark(key.remote, key.lane)}
+		channel = &inboundChannel{channelKey: key, queued: r.inbox.GetPosition(key.remote, key.lane)}
 		r.channels[key] = channel
 	}
 	channel.origin, channel.previousHop, channel.generation = segment.Origin, previousHop, segment.Generation
 	channel.timestamp = max(channel.timestamp, segment.Timestamp)
 	addOnce(&r.unreported, channel, &channel.isUnreported)
-	channel.hasGap = segment.FirstSequence > channel.queuedSequence+1
-	if channel.hasGap || segment.GetLastSequence() <= channel.queuedSequence {
+	channel.hasGap = segment.FirstSequence > channel.queued.Sequence+1
+	if channel.hasGap || segment.GetLastSequence() <= channel.queued.Sequence {
 		channel.needsReply = true
 		return
 	}
-	batch := segment.Batch
-	if duplicateCount := int(channel.queuedSequence + 1 - batch.FirstSequence); duplicateCount > 0 {
-		_, batch = batch.Split(duplicateCount)
+	batch := queuedBatch{segment.Batch, segment.getStart()}
+	if duplicateCount := int(channel.queued.Sequence - batch.start.Sequence); duplicateCount > 0 {
+		_, batch = batch.split(duplicateCount)
 	}
-	channel.queuedSequence = batch.GetLastSequence()
+	if batch.start != channel.queued {
+		// The source has lost entries and reused their sequence numbers. The reply shows it that.
+		channel.needsReply = true
+		return
+	}
+	channel.queued = batch.start.Extend(batch.Batch)
 	r.queues[key.lane].PushBack(batch)
 }
 
@@ -109,9 +126,9 @@ func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.B
 	for sizeBytes := 0; queue.Len() > 0 && count < maxCount && sizeBytes < maxSizeBytes; {
 		var batch outbox.Batch
 		if front := queue.At(0); front.Count > maxCount-count {
-			batch, *front = front.Split(maxCount - count)
+			batch, *front = front.split(maxCount - count)
 		} else {
-			batch = queue.PopFront()
+			batch = queue.PopFront().Batch
 		}
 		count += batch.Count
 		sizeBytes += len(batch.Data)
@@ -126,7 +143,7 @@ func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID
 		for queue := &r.queues[lane]; queue.Len() > 0; {
 			batch := queue.PopFront()
 			channel := r.channels[channelKey{batch.Source, batch.Lane}]
-			visit(Segment{batch, channel.origin, channel.generation, channel.timestamp}, channel.previousHop)
+			visit(Segment{batch.Batch, channel.origin, channel.generation, channel.timestamp, batch.start.Checksum}, channel.previousHop)
 		}
 	}
 }
@@ -141,22 +158,23 @@ func (r *Receiver) NeedsReport() bool { return len(r.unreported) > 0 }
 // advanced or that needs a reply. timestamp is the shard's current one.
 func (r *Receiver) Report(timestamp hlc.Timestamp, send func(nextHop topology.NodeID, acknowledgement Acknowledgement)) {
 	r.unreported = slices.DeleteFunc(r.unreported, func(channel *inboundChannel) bool {
-		mark := r.inbox.GetHighWaterMark(channel.remote, channel.lane)
+		applied := r.inbox.GetPosition(channel.remote, channel.lane)
+		mark := applied.Sequence
 		if mark > channel.reportedSequence || channel.needsReply {
 			acknowledgement := Acknowledgement{
 				Source: channel.remote, Destination: r.destination, Lane: channel.lane,
-				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Timestamp: timestamp,
+				Origin: channel.origin, Generation: channel.generation, Sequence: mark, Checksum: applied.Checksum, Timestamp: timestamp,
 			}
 			if mark >= channel.reportedSequence+minCongestedMessageCount {
 				acknowledgement.Congestion = r.congestion
 			}
 			if channel.hasGap {
-				acknowledgement.ResumeSequence = channel.queuedSequence + 1
+				acknowledgement.ResumeSequence = channel.queued.Sequence + 1
 			}
 			channel.reportedSequence, channel.needsReply, channel.hasGap = mark, false, false
 			send(channel.previousHop, acknowledgement)
 		}
-		channel.isUnreported = mark < channel.queuedSequence
+		channel.isUnreported = mark < channel.queued.Sequence
 		return !channel.isUnreported
 	})
 }

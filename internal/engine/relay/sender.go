@@ -45,11 +45,13 @@ type outboundChannel struct {
 	channelKey
 	generation uint64
 	// acknowledged may be ahead of the outbox, until it is logged.
-	acknowledged, nextSequence uint64
-	inFlight                   deque.Deque[sentSegment]
-	inFlightBytes              int
-	probeAt                    time.Duration
-	unansweredProbeCount       int
+	acknowledged outbox.Position
+	// sent is the position before the next message to send.
+	sent                 outbox.Position
+	inFlight             deque.Deque[sentSegment]
+	inFlightBytes        int
+	probeAt              time.Duration
+	unansweredProbeCount int
 	// Whether the channel is in the Sender's list of that name.
 	isReady, isActive, isUnlogged bool
 }
@@ -80,8 +82,8 @@ func (s *Sender) markChanged(destination topology.ShardID, lane outbox.Lane) {
 	key := channelKey{destination, lane}
 	channel := s.channels[key]
 	if channel == nil {
-		acknowledged, _ := s.outbox.GetRange(destination, lane)
-		channel = &outboundChannel{channelKey: key, acknowledged: acknowledged, nextSequence: acknowledged + 1}
+		acknowledged := s.outbox.Seek(destination, lane, outbox.Position{}, 0)
+		channel = &outboundChannel{channelKey: key, acknowledged: acknowledged, sent: acknowledged}
 		s.channels[key] = channel
 	}
 	addOnce(&s.ready, channel, &channel.isReady)
@@ -104,16 +106,18 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 		windowSizeBytes = backlogWindowSizeBytes
 	}
 	_, last := s.outbox.GetRange(channel.remote, channel.lane)
-	for channel.nextSequence <= last && channel.inFlightBytes < windowSizeBytes {
-		batch := s.outbox.Read(channel.remote, channel.lane, channel.nextSequence, maxSegmentSizeBytes)
+	for channel.sent.Sequence < last && channel.inFlightBytes < windowSizeBytes {
+		// An entry of an earlier leader may have trimmed the outbox further.
+		start := s.outbox.Seek(channel.remote, channel.lane, channel.sent, 0)
+		batch := s.outbox.Read(channel.remote, channel.lane, start.Sequence+1, maxSegmentSizeBytes)
 		if channel.inFlight.Len() == 0 {
 			s.postponeProbe(channel, now)
 		}
-		channel.nextSequence = batch.GetLastSequence() + 1
+		channel.sent = start.Extend(batch)
 		channel.inFlight.PushBack(sentSegment{batch.GetLastSequence(), len(batch.Data)})
 		channel.inFlightBytes += len(batch.Data)
 		addOnce(&s.active, channel, &channel.isActive)
-		s.network.SendSegment(Segment{Batch: batch, Generation: channel.generation, Timestamp: timestamp})
+		s.network.SendSegment(Segment{Batch: batch, Generation: channel.generation, Timestamp: timestamp, StartChecksum: start.Checksum})
 	}
 }
 
@@ -124,7 +128,7 @@ func (s *Sender) postponeProbe(channel *outboundChannel, now time.Duration) {
 // Probe sends a probe on each channel that has stopped making progress.
 func (s *Sender) Probe(now time.Duration) {
 	s.active = slices.DeleteFunc(s.active, func(channel *outboundChannel) bool {
-		channel.isActive = channel.acknowledged+1 < channel.nextSequence
+		channel.isActive = channel.acknowledged.Sequence < channel.sent.Sequence
 		return !channel.isActive
 	})
 	for _, channel := range s.active {
@@ -136,23 +140,29 @@ func (s *Sender) Probe(now time.Duration) {
 			channel.unansweredProbeCount = 1
 			s.network.ReportUnresponsive(channel.remote)
 		}
-		probe := outbox.Batch{Source: s.source, Destination: channel.remote, Lane: channel.lane, FirstSequence: channel.nextSequence}
-		s.network.SendSegment(Segment{Batch: probe, Generation: channel.generation})
+		probe := outbox.Batch{Source: s.source, Destination: channel.remote, Lane: channel.lane, FirstSequence: channel.sent.Sequence + 1}
+		s.network.SendSegment(Segment{Batch: probe, Generation: channel.generation, StartChecksum: channel.sent.Checksum})
 	}
 }
 
-// Acknowledge opens a channel's window, and rewinds it if there is a gap.
-func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration) {
+// Acknowledge opens a channel's window, and rewinds it if there is a gap. It ignores an
+// acknowledgement of messages that the outbox lacks, and returns false.
+func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration) (isKnown bool) {
 	channel := s.channels[channelKey{acknowledgement.Destination, acknowledgement.Lane}]
 	if channel == nil {
-		return
+		return true
 	}
 	channel.unansweredProbeCount = 0
-	if acknowledgement.Sequence > channel.acknowledged {
-		channel.acknowledged = acknowledgement.Sequence
-		channel.nextSequence = max(channel.nextSequence, channel.acknowledged+1)
+	applied := outbox.Position{Sequence: acknowledgement.Sequence, Checksum: acknowledgement.Checksum}
+	if applied != channel.sent && applied.IsAheadOf(s.outbox.Seek(channel.remote, channel.lane, channel.acknowledged, applied.Sequence)) {
+		return false
+	}
+	if applied.Sequence > channel.acknowledged.Sequence {
+		if channel.acknowledged = applied; applied.Sequence > channel.sent.Sequence {
+			channel.sent = applied
+		}
 		s.postponeProbe(channel, now)
-		for channel.inFlight.Len() > 0 && channel.inFlight.At(0).lastSequence <= channel.acknowledged {
+		for channel.inFlight.Len() > 0 && channel.inFlight.At(0).lastSequence <= applied.Sequence {
 			channel.inFlightBytes -= channel.inFlight.PopFront().sizeBytes
 		}
 		addOnce(&s.unlogged, channel, &channel.isUnlogged)
@@ -162,6 +172,7 @@ func (s *Sender) Acknowledge(acknowledgement Acknowledgement, now time.Duration)
 	if acknowledgement.ResumeSequence != 0 && acknowledgement.Generation == channel.generation {
 		s.rewindChannel(channel, acknowledgement.ResumeSequence)
 	}
+	return true
 }
 
 // Rewind retransmits everything unacknowledged to destination, which has a new leader.
@@ -184,7 +195,7 @@ func (s *Sender) RewindMatching(matches func(destination topology.ShardID, lane 
 
 func (s *Sender) rewindChannel(channel *outboundChannel, resumeSequence uint64) {
 	channel.generation, channel.unansweredProbeCount = channel.generation+1, 0
-	channel.nextSequence = max(min(resumeSequence, channel.nextSequence), channel.acknowledged+1)
+	channel.sent = s.outbox.Seek(channel.remote, channel.lane, channel.acknowledged, min(max(resumeSequence, 1)-1, channel.sent.Sequence))
 	channel.inFlight, channel.inFlightBytes = deque.Deque[sentSegment]{}, 0
 	addOnce(&s.ready, channel, &channel.isReady)
 }
@@ -194,7 +205,7 @@ func (s *Sender) rewindChannel(channel *outboundChannel, resumeSequence uint64) 
 func (s *Sender) DrainAcknowledgements(visit func(destination topology.ShardID, lane outbox.Lane, sequence uint64)) {
 	for _, channel := range s.unlogged {
 		channel.isUnlogged = false
-		visit(channel.remote, channel.lane, channel.acknowledged)
+		visit(channel.remote, channel.lane, channel.acknowledged.Sequence)
 	}
 	s.unlogged = s.unlogged[:0]
 }

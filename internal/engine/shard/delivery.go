@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -52,7 +53,9 @@ func (e *Engine) relayMessages() {
 	}
 	for _, replica := range e.replicas {
 		if replica.leader != nil {
-			replica.leader.sender.Transmit(e.now, replica.GetTimestamp())
+			if !replica.IsHalted() {
+				replica.leader.sender.Transmit(e.now, replica.GetTimestamp())
+			}
 			replica.leader.startLookups()
 		}
 	}
@@ -62,7 +65,9 @@ func (e *Engine) relayMessages() {
 func (e *Engine) routeSegment(segment unroutedSegment) {
 	if leader := e.getLocalLeader(segment.Destination); leader != nil {
 		leader.observeTimestamp(segment.Timestamp)
-		leader.receiver.Receive(segment.Segment, segment.previousHop)
+		if !leader.replica.IsHalted() {
+			leader.receiver.Receive(segment.Segment, segment.previousHop)
+		}
 		return
 	}
 	to := e.getNextHop(segment.Destination, segment.Origin == e.self)
@@ -72,10 +77,19 @@ func (e *Engine) routeSegment(segment unroutedSegment) {
 	case !e.mayForward(segment, to):
 	case getLaneClass(segment.Lane) == transport.ClassBulk:
 		e.scheduleFrame(to, e.now)
-		to.bulk = segment.Append(append(to.bulk, byte(recordSegment)))
+		to.bulk = segment.Append(appendChecksumKind(to.bulk, recordSegment, recordChecksumSegment, segment.StartChecksum))
 	default:
-		to.live = segment.Append(e.beginRecord(to, recordSegment))
+		e.scheduleFrame(to, e.now)
+		to.live = segment.Append(appendChecksumKind(to.live, recordSegment, recordChecksumSegment, segment.StartChecksum))
 	}
+}
+
+// appendChecksumKind starts a record of withChecksum, or of plain if checksum is zero.
+func appendChecksumKind(buffer []byte, plain, withChecksum recordKind, checksum uint64) []byte {
+	if checksum == 0 {
+		return append(buffer, byte(plain))
+	}
+	return binary.LittleEndian.AppendUint64(append(buffer, byte(withChecksum)), checksum)
 }
 
 // mayForward keeps stale hints from forming a loop. The node after the origin
@@ -103,8 +117,8 @@ func (e *Engine) rewindChannels(matches func(destination topology.ShardID, lane 
 	}
 }
 
-func (e *Engine) receiveSegment(from *peer, decoder *wire.Decoder) {
-	var segment relay.Segment
+func (e *Engine) receiveSegment(from *peer, checksum uint64, decoder *wire.Decoder) {
+	segment := relay.Segment{StartChecksum: checksum}
 	segment.Decode(decoder)
 	e.checkShard(segment.Source, decoder)
 	e.checkShard(segment.Destination, decoder)
@@ -141,11 +155,11 @@ func (e *Engine) sendAcknowledgement(nextHop topology.NodeID, acknowledgement re
 		sendAt += acknowledgementDelay
 	}
 	e.scheduleFrame(to, sendAt)
-	to.live = acknowledgement.Append(append(to.live, byte(recordAcknowledgement)))
+	to.live = acknowledgement.Append(appendChecksumKind(to.live, recordAcknowledgement, recordChecksumAcknowledgement, acknowledgement.Checksum))
 }
 
-func (e *Engine) receiveAcknowledgement(decoder *wire.Decoder) {
-	var acknowledgement relay.Acknowledgement
+func (e *Engine) receiveAcknowledgement(checksum uint64, decoder *wire.Decoder) {
+	acknowledgement := relay.Acknowledgement{Checksum: checksum}
 	acknowledgement.Decode(decoder)
 	e.checkShard(acknowledgement.Source, decoder)
 	e.checkShard(acknowledgement.Destination, decoder)
@@ -164,7 +178,10 @@ func (e *Engine) acceptAcknowledgement(acknowledgement relay.Acknowledgement) {
 		// The entry that trims the outbox must follow the one that applied the
 		// messages, or a cut between them would lose the messages.
 		leader.observeTimestamp(acknowledgement.Timestamp)
-		leader.sender.Acknowledge(acknowledgement, e.now)
+		if !leader.sender.Acknowledge(acknowledgement, e.now) && acknowledgement.Lane <= outbox.LaneBacklog {
+			applied := outbox.Position{Sequence: acknowledgement.Sequence, Checksum: acknowledgement.Checksum}
+			leader.suspectReceipt(outbox.Receipt{Peer: acknowledgement.Destination, Lane: acknowledgement.Lane, Applied: applied})
+		}
 		leader.recordCongestion(acknowledgement.Destination, acknowledgement.Congestion)
 	}
 }

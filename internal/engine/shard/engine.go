@@ -267,6 +267,7 @@ func (e *Engine) runTick() {
 		replica.expireWaiters(e.now)
 		if replica.leader != nil {
 			replica.leader.sender.Probe(e.now)
+			replica.leader.requestReceipts()
 		}
 	}
 }

@@ -35,6 +35,11 @@ const (
 	recordWorld
 	// recordTimestamp is sent from format.Version2.
 	recordTimestamp
+	// These are a checksum and then the fields of the plain record. A checksum is zero in format.Version1.
+	recordChecksumSegment
+	recordChecksumAcknowledgement
+	recordReceiptRequest
+	recordReceipts
 )
 
 // peer is another node of the world.
@@ -155,9 +160,17 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 	case recordResult:
 		e.receiveResult(from, decoder)
 	case recordSegment:
-		e.receiveSegment(from, decoder)
+		e.receiveSegment(from, 0, decoder)
+	case recordChecksumSegment:
+		e.receiveSegment(from, decoder.ReadUint64(), decoder)
 	case recordAcknowledgement:
-		e.receiveAcknowledgement(decoder)
+		e.receiveAcknowledgement(0, decoder)
+	case recordChecksumAcknowledgement:
+		e.receiveAcknowledgement(decoder.ReadUint64(), decoder)
+	case recordReceiptRequest:
+		e.receiveReceiptRequest(from, decoder)
+	case recordReceipts:
+		e.receiveReceipts(from, decoder)
 	case recordLeader:
 		e.receiveLeader(decoder)
 	case recordPing:

@@ -71,6 +71,7 @@ type leader struct {
 
 	sender   *relay.Sender
 	receiver *relay.Receiver
+	receipts receiptCheck
 	reads    readQueue
 }
 
@@ -99,13 +100,18 @@ func (l *leader) hasWork() bool {
 	return l.isServing && (len(l.reads.unrequested) > 0 || l.canPropose() && l.needsEntry())
 }
 
-func (l *leader) canPropose() bool { return l.isServing && l.proposals.Len() < maxProposalCount }
+func (l *leader) canPropose() bool {
+	return l.isServing && l.proposals.Len() < maxProposalCount && !l.isAwaitingReceipts()
+}
 
 func (l *leader) needsEntry() bool {
-	if l.queue.Len() > 0 || l.receiver.HasMessages() {
+	if l.queue.Len() > 0 || l.receiver.HasMessages() || len(l.receipts.suspects) > 0 {
 		return true
 	}
-	if l.proposals.Len() == 0 && l.replica.Outbox().HasReleasableMessages(l.engine.unreachable) {
+	if l.replica.IsHalted() {
+		return false
+	}
+	if l.proposals.Len() == 0 && (l.replica.IsInitial() || l.replica.Outbox().HasReleasableMessages(l.engine.unreachable)) {
 		return true
 	}
 	deadline := l.replica.GetNextDeadline()
@@ -123,6 +129,7 @@ func (l *leader) propose(isTick bool) {
 	builder := &engine.entryBuilder
 	builder.Reset()
 	builder.Version = max(engine.world.GetClusterVersion(), l.replica.GetVersion())
+	l.logSuspectReceipts(builder)
 	if engine.now-l.acknowledgementsLoggedAt >= tickInterval/2 {
 		l.acknowledgementsLoggedAt = engine.now
 		l.sender.DrainAcknowledgements(builder.AddAcknowledgement)

@@ -45,6 +45,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 	if replica.leader == nil && status.IsServing {
 		replica.leader = newLeader(e, replica, status.Term)
 		e.announceLeadership(replica.shard, status.Term)
+		replica.leader.startReceiptCheck()
 	}
 	if status.Leader != replica.knownLeader {
 		replica.knownLeader, replica.detourAt = status.Leader, e.now+detourDelay

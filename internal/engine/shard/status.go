@@ -142,7 +142,10 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	status := describeRaftState(source)
 	if state := e.GetState(source.Shard); state != nil {
 		status.Outbox = e.describeOutbox(state.Outbox())
-		status.ClusterVersion = uint32(state.GetVersion())
+		status.ClusterVersion, status.Ready = uint32(state.GetVersion()), status.Ready && !state.IsInitial()
+		if peer, isHalted := state.GetHaltCause(); isHalted {
+			status.HaltReason = fmt.Sprintf("it has lost entries whose effects shard %s has applied", e.world.Regions.FormatShard(peer))
+		}
 		clock := state.GetClock()
 		status.TimeLeadMs, status.RetentionDelayMs = toMilliseconds(max(0, clock.Now.Sub(e.GetCellTime()))), toMilliseconds(clock.UnconfirmedGap)
 		dropID, opensAt := state.FindLatestDrop(clock.Now.Add(time.Minute))

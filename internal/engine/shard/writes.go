@@ -35,7 +35,15 @@ type keyLookup struct {
 
 // acceptCall queues a call that has reached its shard's leader.
 func (l *leader) acceptCall(call *Call) {
-	if call.Command == nil {
+	switch {
+	case l.replica.IsHalted():
+		l.engine.failCall(call, command.CodeUnavailable)
+		return
+	case l.replica.IsInitial():
+		// The first entry follows the receipt check, and decides whether the shard halts.
+		l.engine.deferCall(call)
+		return
+	case call.Command == nil:
 		l.enqueueRead(call)
 		return
 	}

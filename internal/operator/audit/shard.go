@@ -63,7 +63,7 @@ type itemLocation struct {
 type ledgerReplay struct {
 	totals                      ledger.Totals
 	firstSequence, nextSequence uint64
-	gapCount                    int
+	entryCount, misorderedCount uint64
 	lastKeyedWrite              hlc.Timestamp
 	// fingerprints has each account's entries minus its holdings.
 	fingerprints accountSums
@@ -72,9 +72,10 @@ type ledgerReplay struct {
 func (r *ledgerReplay) addEntry(entry *ledger.Entry) {
 	if r.nextSequence == 0 {
 		r.firstSequence = entry.Sequence
-	} else if entry.Sequence != r.nextSequence {
-		r.gapCount++
+	} else if entry.Sequence < r.nextSequence {
+		r.misorderedCount++
 	}
+	r.entryCount++
 	r.nextSequence = entry.Sequence + 1
 	r.totals.AddEntry(entry)
 	if isKeyedWrite(entry) {
@@ -276,13 +277,14 @@ func (s *replicaAudit) checkAssets() {
 func (s *replicaAudit) checkLedger() {
 	replay := &s.replay
 	firstSequence, nextSequence := s.retained.GetRange()
-	s.LedgerEntryCount = nextSequence - firstSequence
+	view := s.retained.GetView()
+	s.LedgerEntryCount = view.CountEntries()
 	if replay.nextSequence == 0 {
 		replay.firstSequence, replay.nextSequence = firstSequence, firstSequence
 	}
-	if replay.firstSequence != firstSequence || replay.nextSequence != nextSequence || replay.gapCount > 0 {
-		s.addViolation("the ledger has sequences [%d, %d) with gap_count=%d, expected [%d, %d)",
-			replay.firstSequence, replay.nextSequence, replay.gapCount, firstSequence, nextSequence)
+	if replay.firstSequence < firstSequence || replay.nextSequence > nextSequence || replay.entryCount != s.LedgerEntryCount || replay.misorderedCount > 0 {
+		s.addViolation("the ledger has sequences [%d, %d) with entry_count=%d and misordered_count=%d, expected entry_count=%d in [%d, %d)",
+			replay.firstSequence, replay.nextSequence, replay.entryCount, replay.misorderedCount, s.LedgerEntryCount, firstSequence, nextSequence)
 	}
 	// Pruning keeps totals by asset, but not by player.
 	if firstSequence > 1 {

@@ -8,6 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/operator/audit"
 	"github.com/sulvane/sunreach/internal/process/node"
 )
@@ -69,6 +70,10 @@ func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) 
 	file := b.Shards[slices.IndexFunc(b.Shards, func(file ShardFile) bool { return file.Shard == shard })]
 	batch := &kv.Batch{}
 	err := file.read(b.directory, func(key, value []byte) error {
+		value, err := economy.MarkRestored(shard, key, value)
+		if err != nil {
+			return err
+		}
 		if batch.Set(key, value); batch.SizeBytes() < restoreBatchSizeBytes {
 			return nil
 		}

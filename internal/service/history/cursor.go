@@ -19,7 +19,7 @@ const cursorFormatVersion = 1
 // no element for a shard whose position is not yet known; see also startTimeFlag.
 type cursor map[topology.ShardID]uint64
 
-// formatCursor includes the world's epoch, because a restore reuses sequence numbers.
+// formatCursor includes the world's epoch, because a restore undoes entries that the cursor has passed.
 func formatCursor(positions cursor, world *topology.World) string {
 	data := binary.LittleEndian.AppendUint64([]byte{cursorFormatVersion}, uint64(world.Epoch))
 	for _, shard := range slices.Sorted(maps.Keys(positions)) {

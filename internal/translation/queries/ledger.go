@@ -47,10 +47,11 @@ func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest
 	if failure != nil {
 		return failure, nil
 	}
-	if sequence > owner.Value.LedgerHead {
+	query := r.newLedgerQuery()
+	if sequence > owner.Value.LedgerHead || !query.view.HasAssigned(sequence) {
 		return buildPageTokenError(request.GetPageToken()), nil
 	}
-	query, account, sequence := r.newLedgerQuery(), owner.Key, cmp.Or(sequence, owner.Value.LedgerHead)
+	account, sequence := owner.Key, cmp.Or(sequence, owner.Value.LedgerHead)
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
 		return query.readPlayerEntries(reader, request, account, sequence)
 	}

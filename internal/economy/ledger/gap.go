@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/sulvane/sunreach/internal/base/wire"
+)
+
+// gapsTag is that of the header's optional number of gaps, which the gaps follow.
+const gapsTag = 1
+
+// gap is a range [first, end) of sequence numbers that a restore has skipped.
+type gap struct{ first, end uint64 }
+
+// SkipTo makes sequence the next one to be assigned, unless the ledger has passed it.
+func (l *Ledger) SkipTo(sequence uint64) {
+	if sequence <= l.nextSequence {
+		return
+	}
+	if l.openPage.data != nil {
+		l.sealPage() // A page has consecutive entries.
+	}
+	l.gaps = append(l.gaps, gap{l.nextSequence, sequence})
+	l.nextSequence = sequence
+}
+
+// skipGaps returns the first sequence number from sequence on that is in no gap.
+func (v *View) skipGaps(sequence uint64) uint64 {
+	for _, skipped := range v.gaps {
+		if sequence >= skipped.first && sequence < skipped.end {
+			sequence = skipped.end
+		}
+	}
+	return sequence
+}
+
+// HasAssigned reports whether sequence is that of an entry, retained or not.
+func (v *View) HasAssigned(sequence uint64) bool {
+	return sequence < v.NextSequence && v.skipGaps(sequence) == sequence
+}
+
+// CountEntries returns the number of retained entries.
+func (v *View) CountEntries() uint64 {
+	count := v.NextSequence - v.FirstSequence
+	for _, skipped := range v.gaps {
+		count -= max(skipped.end, v.FirstSequence) - max(skipped.first, v.FirstSequence)
+	}
+	return count
+}
+
+func appendGaps(buffer []byte, gaps []gap) []byte {
+	buffer = wire.AppendOptional(buffer, gapsTag, uint64(len(gaps)))
+	for _, skipped := range gaps {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, skipped.first), skipped.end)
+	}
+	return buffer
+}
+
+func readGaps(decoder *wire.Decoder) (gaps []gap) {
+	for count := decoder.ReadOptional(gapsTag); count > 0 && decoder.Err() == nil; count-- {
+		gaps = append(gaps, gap{decoder.ReadUvarint(), decoder.ReadUvarint()})
+	}
+	return gaps
+}

@@ -1,0 +1,74 @@
+package economy
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
+)
+
+// A shard loses committed entries in two ways. A restore takes all shards back to
+// one cut, and they continue in a new epoch. If only its own disks go back, other
+// shards contradict it, and it halts.
+
+// MarkRestored returns the value to store for a record of a shard's backup. The
+// marked shard starts a new epoch with its first entry.
+func MarkRestored(shard topology.ShardID, key, value []byte) ([]byte, error) {
+	if !bytes.Equal(key, headerKey) {
+		return value, nil
+	}
+	s := newState(shard)
+	if err := s.loadHeader(value); err != nil {
+		return nil, fmt.Errorf("restore shard %s: %w", shard, err)
+	}
+	s.isRestored, s.context.Version = true, max(s.context.Version, format.Version2)
+	return s.appendHeader(nil), nil
+}
+
+// IsInitial reports whether the shard has applied no entry since its genesis or restore.
+func (s *State) IsInitial() bool { return s.isRestored || s.context.Clock.Timestamp == 0 }
+
+func (s *State) startEpoch() {
+	ledgerSequence, holdID := s.context.StartEpoch()
+	s.holdings.Ledger.SkipTo(ledgerSequence)
+	s.holds.LastID, s.isRestored = max(s.holds.LastID, holdID), false
+}
+
+// AddReceipt adds another shard's receipt, which halts the shard if it is ahead
+// of it. The entry must be of format.Version2 or later.
+func (b *EntryBuilder) AddReceipt(receipt outbox.Receipt) {
+	b.parts = receipt.Append(append(b.parts, partReceipt))
+}
+
+// IsHalted reports whether the shard has lost entries that another shard depends on.
+// It then refuses every command, and no entry changes anything but its time.
+func (s *State) IsHalted() bool { return s.haltCause != 0 }
+
+// GetHaltCause returns the shard whose receipt halted this one.
+func (s *State) GetHaltCause() (peer topology.ShardID, isHalted bool) {
+	return topology.ShardID(s.haltCause - 1), s.IsHalted()
+}
+
+// applyReceipts applies the receipts of an entry, before its other parts.
+func (s *State) applyReceipts(receipts []outbox.Receipt) {
+	for _, receipt := range receipts {
+		if !s.IsHalted() && receipt.IsAheadOf(s.messages.Outbox, s.inbox) {
+			s.haltCause = uint64(receipt.Peer) + 1
+		}
+	}
+}
+
+// refuseCommands is applyParts for a halted shard.
+func refuseCommands(encoded []byte, output *Output) {
+	decoder := wire.NewDecoder(encoded)
+	var part entryPart
+	for decoder.Len() > 0 {
+		if part.decode(&decoder); part.command != nil {
+			output.Results = append(output.Results, command.NewResult(command.CodeUnavailable))
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+)
+
+// checksumTag is that of the optional checksum in the record of either end of a channel.
+const checksumTag = 1
+
+// Position identifies the first Sequence messages of a channel. A shard that has
+// lost entries assigns sequence numbers again, so those alone do not.
+type Position struct {
+	Sequence uint64
+	// Checksum covers the messages of format.Version2 and later. It is zero before the first.
+	Checksum uint64
+}
+
+// Extend returns the position after batch, which must start right after p.
+func (p Position) Extend(batch Batch) Position {
+	for message := range batch.Messages() {
+		if version, _ := SplitMessageVersion(message); version >= format.Version2 {
+			p.Checksum = (p.Checksum>>32|p.Checksum<<32)*0x9e3779b97f4a7c15 ^ xxhash.Sum64(message)
+		}
+	}
+	p.Sequence += uint64(batch.Count)
+	return p
+}
+
+// Seek returns the position of a channel that is nearest to sequence, among those
+// that the outbox has and that do not precede start. It takes time proportional
+// to the distance from start, which is a position of the channel or zero.
+func (o *Outbox) Seek(destination topology.ShardID, lane Lane, start Position, sequence uint64) Position {
+	if source := o.channelsByID[newChannelID(destination, lane)]; source != nil {
+		return source.seek(start, sequence)
+	}
+	return Position{}
+}
+
+func (c *channel) seek(position Position, sequence uint64) Position {
+	if position.Sequence <= c.acknowledged {
+		position = Position{c.acknowledged, c.acknowledgedChecksum}
+	}
+	for _, page := range c.pages[c.findPage(position.Sequence+1):] {
+		if position.Sequence >= sequence {
+			break
+		}
+		head, _ := skipBefore(page, position.Sequence+1).Split(int(min(sequence-position.Sequence, math.MaxInt32)))
+		position = position.Extend(head)
+	}
+	return position
+}
+
+// Receipt is what another shard has committed about one channel with this shard.
+// Everything in it follows from entries that this shard committed earlier.
+type Receipt struct {
+	Peer topology.ShardID
+	Lane Lane
+	// Applied is how far Peer has applied this shard's messages.
+	Applied Position
+	// Acknowledged is how many of Peer's messages this shard has acknowledged.
+	Acknowledged uint64
+}
+
+// NewReceipt returns what the shard with the given ends has committed about its channels with remote.
+func NewReceipt(sent *Outbox, received *Inbox, remote topology.ShardID, lane Lane) Receipt {
+	acknowledged, _ := sent.GetRange(remote, lane)
+	return Receipt{Peer: sent.source, Lane: lane, Applied: received.GetPosition(remote, lane), Acknowledged: acknowledged}
+}
+
+// IsAheadOf reports whether the receipt follows from entries that the shard with the given ends lacks.
+func (r Receipt) IsAheadOf(sent *Outbox, received *Inbox) bool {
+	return r.Acknowledged > received.GetHighWaterMark(r.Peer, r.Lane) || r.Applied.IsAheadOf(sent.Seek(r.Peer, r.Lane, Position{}, r.Applied.Sequence))
+}
+
+// IsAheadOf reports whether p has messages that a channel lacks, given the channel's position nearest to p.
+func (p Position) IsAheadOf(nearest Position) bool {
+	return p.Sequence > nearest.Sequence || p.Sequence == nearest.Sequence && p.Checksum != nearest.Checksum
+}
+
+// Append appends the receipt's encoding to buffer.
+func (r Receipt) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(append(buffer, byte(r.Lane)), uint64(r.Peer))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, r.Acknowledged), r.Applied.Sequence)
+	return binary.LittleEndian.AppendUint64(buffer, r.Applied.Checksum)
+}
+
+// ReadReceipt reads a value written by Receipt.Append.
+func ReadReceipt(decoder *wire.Decoder) Receipt {
+	receipt := Receipt{
+		Lane: Lane(decoder.ReadUint8()), Peer: topology.ShardID(decoder.ReadUvarint()),
+		Acknowledged: decoder.ReadUvarint(), Applied: Position{decoder.ReadUvarint(), decoder.ReadUint64()},
+	}
+	if receipt.Lane >= laneStagingEven {
+		decoder.Fail()
+	}
+	return receipt
+}
