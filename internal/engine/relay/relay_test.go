@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -57,7 +58,7 @@ func (l *testLink) schedule(deliver func()) {
 func (l *testLink) SendSegment(segment Segment) {
 	l.sentMessageCount += segment.Count
 	decoder := wire.NewDecoder(segment.Append(nil))
-	var decoded Segment
+	decoded := Segment{StartChecksum: segment.StartChecksum}
 	if decoded.Decode(&decoder); decoder.Err() != nil {
 		l.t.Fatalf("segment %+v does not decode", segment)
 	}
@@ -71,7 +72,8 @@ func (l *testLink) ReportUnresponsive(topology.ShardID) {}
 func (l *testLink) appendMessages(lane outbox.Lane, count int) {
 	for range count {
 		l.appendedCounts[lane]++
-		l.outbox.Append(testDestination, lane, binary.LittleEndian.AppendUint64(make([]byte, 16), l.appendedCounts[lane]))
+		message := append(outbox.AppendMessageVersion(nil, format.Latest), make([]byte, 15)...)
+		l.outbox.Append(testDestination, lane, binary.LittleEndian.AppendUint64(message, l.appendedCounts[lane]))
 	}
 }
 
@@ -91,9 +93,13 @@ func (l *testLink) runCycle() {
 	})
 	l.receiver.Report(0, func(_ topology.NodeID, acknowledgement Acknowledgement) {
 		decoder := wire.NewDecoder(acknowledgement.Append(nil))
-		var decoded Acknowledgement
+		decoded := Acknowledgement{Checksum: acknowledgement.Checksum}
 		decoded.Decode(&decoder)
-		l.schedule(func() { l.sender.Acknowledge(decoded, l.now) })
+		l.schedule(func() {
+			if !l.sender.Acknowledge(decoded, l.now) {
+				l.t.Fatalf("the sender does not recognize %+v", decoded)
+			}
+		})
 	})
 	l.sender.DrainAcknowledgements(l.outbox.Acknowledge)
 	l.sender.Probe(l.now)
@@ -129,6 +135,29 @@ func TestMessagesApplyOnceInOrderDespiteFaultsAndLeaderChanges(t *testing.T) {
 		}
 		link.faultProbability = 0
 		link.runUntilDelivered(3 * time.Second)
+	}
+}
+
+func TestReceiverAppliesNothingFromSenderThatLostMessages(t *testing.T) {
+	link := newTestLink(t, 1)
+	link.appendMessages(outbox.LaneMarket, 2)
+	link.runUntilDelivered(time.Second)
+	for _, sentCount := range []int{1, 2, 3} {
+		fork := outbox.New(testSource)
+		for range sentCount {
+			fork.Append(testDestination, outbox.LaneMarket, outbox.AppendMessageVersion(nil, format.Latest))
+		}
+		sender := NewSender(testSource, fork, link)
+		link.receiver.Receive(Segment{Batch: fork.Read(testDestination, outbox.LaneMarket, 1, 1<<10)}, 1)
+		unknownCount := 0
+		link.receiver.Report(0, func(_ topology.NodeID, acknowledgement Acknowledgement) {
+			if !sender.Acknowledge(acknowledgement, link.now) {
+				unknownCount++
+			}
+		})
+		if link.receiver.HasMessages() || unknownCount != 1 {
+			t.Errorf("sent_count=%d: has_messages=%t and unknown_count=%d, expected false and 1", sentCount, link.receiver.HasMessages(), unknownCount)
+		}
 	}
 }
 

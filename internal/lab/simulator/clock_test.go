@@ -144,6 +144,7 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 			s.failRun("timestamps lead by %v, so the fast region had no effect", lead)
 		}
 		s.requireWrite(s.sender, "cancel_listing{listing_id:%d}", listingID)
+		s.runFor(duration) // The last periodic transfer must precede the final audit.
 	}))
 }
 

@@ -1,0 +1,33 @@
+# The cluster version
+
+## Problem
+
+Commit 0328a7b was released with no way to change a rule. Two builds that differed by one operation computed different state
+hashes from one entry, an unknown record type was skipped at load, and an old binary opened a new one's directory. Nearly every
+correction that followed needed a changed rule or format, so this came first.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How a shard learns the version | Every entry's first byte, which was already a format number, and the first byte of a message | A "set version" command: it needs a retry loop per shard, and a message from a faster shard would still overtake it |
+| When in an entry the version rises | Before anything applies, from a scan of the whole entry. The same scan finds unknown operations and kinds | At the message: commands are decoded 32 steps ahead, so the result would depend on the prefetch window |
+| An unknown operation | Stops the replica in an entry of version 2. In one of version 1 it stays `invalid_argument`, as 0328a7b answers | Stopping always: the two binaries would differ on one log |
+| Where nodes keep the version | A field of the gossiped topology that is merged by maximum, apart from the topology's own version | A new topology version: a concurrent `topology` command, or the operator's stale `world.toml`, would undo the finalization |
+| The promise | A new log segment with the higher version in its header, the only marker that 0328a7b checks before it writes | A marker file, which 0328a7b ignores |
+| Refusing old binaries | `hello` carries the finalized version. A node that is behind is refused once, adopts the version from the reply, and redials; an old binary cannot | The promised version in `hello`: an interrupted first phase would split a world that may still roll back. A longer `hello`: 0328a7b would read the rest as a frame |
+| Optional fields | A tag and a value, omitted when zero | Bare trailing fields: the second one cannot be told from the first when the first is zero |
+| `buf breaking` | Against a committed descriptor set (22 KB) | Against git, which a source archive or shallow clone lacks |
+
+A drop's definition is in the middle of several records and messages, so its layout is announced by a flag in its phase instead of a trailing tag.
+
+## Costs
+
+A message of version 2 has 2 more bytes, and a transfer or request 26 more, for its key and fingerprint. A key record has its account.
+Nothing reads the keys, a bid's source shard or a key's account yet: they are there because older data can never get them.
+
+## What the tests found
+
+- The upgrade under load (upgrade, rollback, second upgrade, finalization, with an audit of all replicas after each) takes 9 s on six nodes, and passed at its first run.
+- Finalizing in every fourth simulator seed exposed, at seed 176 of the first 300, a stale learner that a leader on the same node never removed.
+- Not covered: a connection with an old binary that was opened between the two phases stays open. That node stops at the first entry or message of version 2.
