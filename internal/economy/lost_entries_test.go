@@ -105,7 +105,7 @@ func TestShardBehindItsPeerHalts(t *testing.T) {
 func TestRestoredShardStaysBelowIDsOfNextRestore(t *testing.T) {
 	w := newCheckedWorld(t)
 	ana := w.addPlayer(0, 1000)
-	w.addPlayer(w.layout.GetPlayerShard(topology.PlayerID{}), 0)
+	w.addPlayer(w.layout.GetShardMap().GetPlayerShard(topology.PlayerID{}), 0)
 	restore := w.backUp()
 	const dropFormat = "create_drop {item: 'sword' currency: 'gold' price: 1 stock_count: %d auction_count: %d auction {starting_bid: 1} auction_duration_ms: 60000}"
 	var lastSerial, lastAuctionID uint64
