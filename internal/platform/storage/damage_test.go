@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/cockroachdb/pebble/v2/vfs/vfstest"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/platform/storage"
@@ -81,7 +84,14 @@ func TestStoreIsIntactOrEmptyAfterAnyDamageToAnyFile(t *testing.T) {
 	for _, filePath := range listDataFiles(t, newPopulatedFileSystem(t)) {
 		for name, damage := range damageFuncs {
 			t.Run(fmt.Sprint(path.Base(filePath), " ", name), func(t *testing.T) {
-				fileSystem := damage(t, newPopulatedFileSystem(t), filePath)
+				// A node rebuilds without restarting its process, so no file may stay open.
+				fileSystem, dumpOpenFiles := vfstest.WithOpenFileTracking(damage(t, newPopulatedFileSystem(t), filePath))
+				defer func() {
+					var openFiles strings.Builder
+					if dumpOpenFiles(&openFiles); openFiles.Len() > 0 {
+						t.Error(openFiles.String())
+					}
+				}()
 				disk := openDisk(t, fileSystem)
 				if err := disk.Scrub(t.Context()); err != nil {
 					requireNoError(t, disk.Close())
@@ -131,4 +141,44 @@ func TestBlobFileLostWhileOpenIsCorruption(t *testing.T) {
 	disk = openDisk(t, fileSystem)
 	requireEqualContents(t, disk.Store, kv.NewMemory())
 	requireNoError(t, disk.Close())
+}
+
+func TestCorruptionIsRememberedAcrossAPowerLossAndSetAsideEachTime(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	for number, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
+		var isUnreadable atomic.Bool
+		disk := openDisk(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isUnreadable.Load() && operation.Kind == errorfs.OpFileReadAt {
+				return errno
+			}
+			return nil
+		})))
+		requireNoError(t, errors.Join(disk.Store.Write(nil, drawBatch(rand.New(rand.NewPCG(1, 1)))), disk.Store.Flush()))
+		isUnreadable.Store(true)
+		if err := disk.Scrub(t.Context()); !errors.Is(err, storage.ErrCorrupt) {
+			t.Fatalf("errno=%q: Scrub returned %v; expected ErrCorrupt", errno, err)
+		}
+		fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		requireNoError(t, errors.Join(disk.Close(), openDisk(t, fileSystem).Close()))
+		_, err := fileSystem.Stat(fmt.Sprintf("data/corrupt-%d/store", number+1))
+		requireNoError(t, err)
+	}
+}
+
+// A compaction can delete a table after the scrub has listed it.
+func TestScrubSkipsADeletedTable(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	var isDeleted atomic.Bool
+	disk := openDisk(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isDeleted.Load() && operation.Kind == errorfs.OpOpen {
+			return syscall.ENOENT
+		}
+		return nil
+	})))
+	var batch kv.Batch
+	batch.Set([]byte("key"), []byte("value"))
+	requireNoError(t, errors.Join(disk.Store.Write(nil, &batch), disk.Store.Flush()))
+	_, err := readAll(disk.Store) // Pebble keeps the table open.
+	isDeleted.Store(true)
+	requireNoError(t, errors.Join(err, disk.Scrub(t.Context()), disk.Close()))
 }
