@@ -41,6 +41,29 @@ func normalizeText(text string) string {
 
 // listWeights returns the weights of normalized text, which are valid until the next call.
 func (f *textFolder) listWeights(text string) []uint32 {
+	// No ASCII character combines with another, and a table is ten times faster than the collator.
+	table := getASCIIWeights()
+	f.weights = f.weights[:0]
+	for _, character := range []byte(text) {
+		if character >= utf8.RuneSelf {
+			return f.collateText(text)
+		}
+		f.weights = append(f.weights, table[character]...)
+	}
+	return f.weights
+}
+
+var getASCIIWeights = sync.OnceValue(func() *[utf8.RuneSelf][]uint32 {
+	var table [utf8.RuneSelf][]uint32
+	folder := textFolders.Get().(*textFolder)
+	defer textFolders.Put(folder)
+	for character := range table {
+		table[character] = slices.Clone(folder.collateText(string(rune(character))))
+	}
+	return &table
+})
+
+func (f *textFolder) collateText(text string) []uint32 {
 	f.buffer.Reset()
 	f.weights = f.weights[:0]
 	// A loose key has only primary weights: two bytes each, or three if the first bit is set.

@@ -208,6 +208,11 @@ func checkSearchesDuringChurn(t *testing.T, layout topology.Layout) {
 			if random.IntN(10) == 0 {
 				listing.Document = append(listing.Document, make([]byte, random.IntN(1500))...)
 			}
+			// A partial sale changes only the document.
+			if previous, exists := listings[listingID]; exists && random.IntN(3) == 0 {
+				previous.Document = listing.Document
+				listing = previous
+			}
 			listings[listingID] = listing
 			payloads[shard] = AppendListing(payloads[shard], &listing)
 		}

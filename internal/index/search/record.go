@@ -3,6 +3,7 @@
 package search
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -94,6 +95,11 @@ func decodeListing(body []byte) (Listing, error) {
 
 // getDocument returns the document of a body that decodeListing has accepted.
 func getDocument(body []byte) []byte { return body[body[listingIDSizeBytes]:] }
+
+// hasSameHeader reports whether body has the filtered and sorted values of accepted, which decodeListing has accepted.
+func hasSameHeader(accepted, body []byte) bool {
+	return bytes.HasPrefix(body, accepted[:accepted[listingIDSizeBytes]])
+}
 
 // getListingID reads the body of an itemListing or itemRemoval.
 func getListingID(body []byte) uint64 { return binary.LittleEndian.Uint64(body) }

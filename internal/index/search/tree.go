@@ -33,12 +33,6 @@ func (n *node) getCapacity() int {
 	return leafCapacity
 }
 
-// halveCandidates returns the half of candidates that has the result of findChild.
-func halveCandidates(candidates []node, by order, key Key) []node {
-	half := len(candidates) / 2
-	return candidates[half&(key.countIfLess(candidates[half].ranges[by].lower)-1):][:len(candidates)-half]
-}
-
 // findChild returns the index of the last child that begins at or before key, or else zero.
 func (n *node) findChild(by order, key Key) int {
 	index := 0
@@ -48,11 +42,23 @@ func (n *node) findChild(by order, key Key) int {
 	return index
 }
 
+// findChildOnRoute is findChild, but fast if expected is right for the node's depth.
+func (n *node) findChildOnRoute(by order, key Key, expected *route, depth int) int {
+	index := int(expected[depth%len(expected)])
+	if index < len(n.children) && (index == 0 || !key.IsLess(n.children[index].ranges[by].lower)) &&
+		(index+1 == len(n.children) || key.IsLess(n.children[index+1].ranges[by].lower)) {
+		return index
+	}
+	return n.findChild(by, key)
+}
+
 // treeEditor modifies trees. It holds all full-size leaves in few heap objects.
 type treeEditor struct {
 	numbering  shardNumbering
 	allocator  flat.Allocator[entry]
 	freeLeaves [][]entry
+	// paths are those that were prefetched for the current item.
+	paths []path
 }
 
 func (t *treeEditor) allocateLeaf() []entry {
@@ -103,13 +109,16 @@ func (t *treeEditor) insertEntry(root *node, by order, added *entry) {
 		t.recomputeSummary(root)
 	}
 	current, key := root, added.getKey(by)
-	for t.extendSummary(current, added); current.children != nil; t.extendSummary(current, added) {
-		index := current.findChild(by, key)
+	expected := findRoute(t.paths, root, key)
+	t.extendSummary(current, added)
+	for depth := 0; current.children != nil; depth++ {
+		index := current.findChildOnRoute(by, key, &expected, depth)
 		if child := &current.children[index]; child.countElements() == child.getCapacity() {
 			current.children = slices.Insert(current.children, index+1, t.splitNode(child, by))
 			index += 1 - key.countIfLess(current.children[index+1].ranges[by].lower)
 		}
 		current = &current.children[index]
+		t.extendSummary(current, added)
 	}
 	if count := len(current.entries); count == cap(current.entries) && 2*count >= leafCapacity {
 		current.entries = append(t.allocateLeaf(), current.entries...)
@@ -138,13 +147,14 @@ func (t *treeEditor) splitNode(full *node, by order) (upper node) {
 
 // removeEntry deletes an entry that the tree at root has.
 func (t *treeEditor) removeEntry(root *node, by order, removed *entry) {
-	t.removeFromSubtree(root, by, removed)
+	expected := findRoute(t.paths, root, removed.getKey(by))
+	t.removeFromSubtree(root, by, removed, &expected, 0)
 	for len(root.children) == 1 {
 		*root = root.children[0]
 	}
 }
 
-func (t *treeEditor) removeFromSubtree(current *node, by order, removed *entry) {
+func (t *treeEditor) removeFromSubtree(current *node, by order, removed *entry, expected *route, depth int) {
 	if current.children == nil {
 		index, last := 0, len(current.entries)-1
 		for current.entries[index].listingID != removed.listingID {
@@ -152,8 +162,8 @@ func (t *treeEditor) removeFromSubtree(current *node, by order, removed *entry) 
 		}
 		current.entries[index], current.entries = current.entries[last], current.entries[:last]
 	} else {
-		index := current.findChild(by, removed.getKey(by))
-		t.removeFromSubtree(&current.children[index], by, removed)
+		index := current.findChildOnRoute(by, removed.getKey(by), expected, depth)
+		t.removeFromSubtree(&current.children[index], by, removed, expected, depth+1)
 		t.mergeChild(current, index)
 	}
 	t.shrinkSummary(current, removed)

@@ -25,6 +25,8 @@ type queuedItem struct {
 	body  []byte
 	// listings is the shard's map, or nil if the item is not about a listing.
 	listings *flat.Map[uint64, storedListing]
+	// The item's paths are those of the prefetcher from firstPathIndex to endPathIndex.
+	firstPathIndex, endPathIndex int
 }
 
 // writer applies items in groups. It warms the cache for a group while searches
@@ -109,14 +111,16 @@ func (w *writer) prefetchListings() {
 // prefetchEdits warms the cache with the paths that the items will probably edit.
 func (w *writer) prefetchEdits() {
 	w.prefetchListings()
+	w.prefetcher.paths = w.prefetcher.paths[:0]
 	for index := range w.items {
 		item := &w.items[index]
 		if item.listings == nil {
 			continue
 		}
+		firstPathIndex := len(w.prefetcher.paths)
 		if stored, exists := item.listings.Get(getListingID(item.body)); exists {
 			previousBody := w.getShard(item.shard).arena.get(stored.location)
-			if bytes.Equal(previousBody, item.body) {
+			if item.kind == itemListing && hasSameHeader(previousBody, item.body) {
 				continue
 			}
 			w.addPaths(previousBody, 0)
@@ -124,6 +128,7 @@ func (w *writer) prefetchEdits() {
 		if item.kind == itemListing {
 			w.addPaths(item.body, 1)
 		}
+		item.firstPathIndex, item.endPathIndex = firstPathIndex, len(w.prefetcher.paths)
 	}
 	w.prefetcher.prefetchPaths()
 }
@@ -155,6 +160,7 @@ func (w *writer) applyItems() {
 		w.prefetchEdits()
 	}
 	for _, item := range w.items {
+		w.editor.paths = w.prefetcher.paths[item.firstPathIndex:item.endPathIndex]
 		if err := w.applyItem(item); err != nil {
 			w.recordFailure(item.shard, err)
 		}
@@ -189,16 +195,18 @@ func (w *writer) putListing(shard topology.ShardID, body []byte) error {
 	contents := w.getShard(shard)
 	stored, exists := contents.listings.Get(listing.ID)
 	var previous Listing
+	keepsKeys := false
 	if exists {
 		previousBody := contents.arena.get(stored.location)
 		if bytes.Equal(previousBody, body) {
 			contents.listings.Set(listing.ID, storedListing{stored.location, contents.generation})
 			return nil
 		}
+		keepsKeys = hasSameHeader(previousBody, body)
 		previous, _ = decodeListing(previousBody) // It was validated when it was stored.
 	}
 	updated := contents.arena.store(stored.location, body)
-	if updated != stored.location || !hasSameEntries(&previous, &listing) {
+	if updated != stored.location || !keepsKeys {
 		if exists {
 			w.editListing(&previous, 0)
 		}
@@ -217,9 +225,4 @@ func (w *writer) removeListing(contents *shardContents, listingID uint64) {
 	w.editListing(&listing, 0)
 	contents.arena.free(stored.location)
 	contents.listings.Delete(listingID)
-}
-
-func hasSameEntries(a, b *Listing) bool {
-	return a.Asset == b.Asset && a.Currency == b.Currency && a.IsAuction == b.IsAuction &&
-		a.UnitPrice == b.UnitPrice && a.ClosesAt == b.ClosesAt
 }

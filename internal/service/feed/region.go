@@ -28,8 +28,6 @@ type RegionStatus struct {
 	// AdvancedAt is when the region's cut last advanced.
 	AdvancedAt time.Time
 	cut        hlc.Timestamp
-	// replaced is closed when a newer status is published.
-	replaced chan struct{}
 }
 
 // HasReached reports whether every shard that has not stalled is applied up to timestamp.
@@ -52,7 +50,7 @@ type regionFeed struct {
 	changedAt atomic.Int64
 	// loadingAt is the timestamp for kindLoading.
 	loadingAt     atomic.Int64
-	waiterCount   atomic.Int32
+	waiters       waiterList
 	applyRequests chan struct{}
 	// batch is reused by applyShards.
 	batch []shardRecords
@@ -64,7 +62,7 @@ func (r *regionFeed) initialize(shardCount int) {
 	for range shardCount {
 		r.shards = append(r.shards, &shardFeed{})
 	}
-	r.status.Store(&RegionStatus{Watermarks: make([]hlc.Timestamp, shardCount), replaced: make(chan struct{})})
+	r.status.Store(&RegionStatus{Watermarks: make([]hlc.Timestamp, shardCount)})
 	r.applyRequests = make(chan struct{}, 1)
 	r.flushed.Store(new(make(chan struct{})))
 }
@@ -122,7 +120,6 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 		Watermarks: make([]hlc.Timestamp, len(region.shards)),
 		AdvancedAt: previous.AdvancedAt,
 		cut:        max(previous.cut, computeCut(region.shards)),
-		replaced:   make(chan struct{}),
 	}
 	if status.cut > previous.cut {
 		status.AdvancedAt = now
@@ -133,7 +130,7 @@ func (m *Mirror) ApplyRegion(regionID topology.RegionID, now time.Time) error {
 	}
 	status.Watermark = slices.Min(status.Watermarks)
 	region.status.Store(status)
-	close(previous.replaced)
+	region.waiters.wakeWaiters(status)
 	return errs
 }
 
@@ -226,20 +223,20 @@ func (m *Mirror) WaitForTimestamp(ctx context.Context, regionID topology.RegionI
 	if status.HasReached(timestamp) {
 		return status
 	}
-	region.waiterCount.Add(1)
-	defer region.waiterCount.Add(-1)
+	// The status is read again after joining the list, so no wake-up is lost.
+	reached := region.waiters.addWaiter(timestamp)
+	defer region.waiters.removeWaiter(reached)
 	trySend(region.applyRequests)
-	for !status.HasReached(timestamp) {
+	for status = region.status.Load(); !status.HasReached(timestamp); status = region.status.Load() {
 		timeout := min(time.Until(deadline), time.Until(status.AdvancedAt.Add(stallThreshold)))
 		if timeout <= 0 || ctx.Err() != nil {
 			break
 		}
 		select {
-		case <-status.replaced:
+		case <-reached:
 		case <-time.After(timeout):
 		case <-ctx.Done():
 		}
-		status = region.status.Load()
 	}
 	return status
 }
