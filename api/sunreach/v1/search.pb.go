@@ -27,7 +27,8 @@ type SearchListingsRequest struct {
 	// Catalog names of item types.
 	Assets   []string `protobuf:"bytes,1,rep,name=assets,proto3" json:"assets,omitempty"`
 	Category string   `protobuf:"bytes,2,opt,name=category,proto3" json:"category,omitempty"`
-	// A substring of the item type's name or display name, in any letter case.
+	// Words that all occur in the item type's name or display name, in any order
+	// and also inside longer words. Letter case and accents are ignored.
 	Name     string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Currency string `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
 	// Inclusive bounds. An auction's unit price is its highest or else its

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -105,6 +106,8 @@ type Catalog struct {
 	categories                map[string]*Selection
 	names                     *nameIndex
 	categoriesOnce, namesOnce sync.Once
+	// baseTexts is the first part of names, or that of an earlier catalog, or nil.
+	baseTexts atomic.Pointer[textIndex]
 }
 
 // New validates rules and a copy of assets and returns their Catalog.

@@ -89,8 +89,25 @@ func TestSelectionsMatchFullScan(t *testing.T) {
 	for index := range names {
 		names[index] = generateWord(random, 5) + " " + generateWord(random, 4)
 	}
-	assets := createNamedCatalog(t, names)
-	for range 500 {
+	// Each update renames some assets and adds others. The last renames too many to keep the first index.
+	var previous *Catalog
+	for _, update := range []struct{ renamedCount, expectedPartCount int }{{0, 1}, {0, 2}, {200, 2}, {200, 2}, {2000, 1}} {
+		for range update.renamedCount {
+			names[random.IntN(len(names))] = generateWord(random, 7)
+		}
+		names = append(names, names[:update.renamedCount/10]...)
+		assets := createNamedCatalog(t, names)
+		assets.InheritNameIndex(previous)
+		if checkSelections(t, random, assets); len(assets.names.parts) != update.expectedPartCount {
+			t.Errorf("the name index has %d parts after %d renames, expected %d", len(assets.names.parts), update.renamedCount, update.expectedPartCount)
+		}
+		previous = assets
+	}
+}
+
+func checkSelections(t *testing.T, random *rand.Rand, assets *Catalog) {
+	t.Helper()
+	for range 100 {
 		words := []string{generateWord(random, 1+random.IntN(4)), generateWord(random, 1+random.IntN(2))}[:1+random.IntN(2)]
 		selected, category := assets.SelectName(strings.Join(words, " ")), ""
 		if random.IntN(2) == 0 {
@@ -122,10 +139,17 @@ func BenchmarkSelectName(b *testing.B) {
 	assets := createNamedCatalog(b, names)
 	b.Run("build_index", func(b *testing.B) {
 		for b.Loop() {
-			assets.buildNameIndex()
+			buildTextIndex(assets.assets)
 		}
 	})
 	assets.PrepareNameSearch()
+	updated := createNamedCatalog(b, append([]string{"Renamed"}, names[1:]...))
+	updated.InheritNameIndex(assets)
+	b.Run("update_index", func(b *testing.B) {
+		for b.Loop() {
+			updated.buildNameParts()
+		}
+	})
 	for _, text := range []string{"abcdefa", "sword", "epee abcd", "e of sword"} {
 		b.Run(text, func(b *testing.B) {
 			for b.Loop() {

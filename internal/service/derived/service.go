@@ -57,6 +57,8 @@ type Service struct {
 	rankings   rankingCache
 	watches    watchHub
 	queryCount atomic.Uint64
+	// lastCatalog is the last result of getCatalog.
+	lastCatalog atomic.Pointer[catalog.Catalog]
 }
 
 // New returns an empty Service. It uses backend only after Start and in queries.
@@ -109,9 +111,19 @@ func (s *Service) Start(config feed.Config) (stop func()) {
 	}
 }
 
+// getCatalog returns the node's catalog or nil. A new one takes over the name index of the last.
+func (s *Service) getCatalog() *catalog.Catalog {
+	assets := s.backend.GetCatalog()
+	if previous := s.lastCatalog.Load(); assets != nil && assets != previous {
+		assets.InheritNameIndex(previous)
+		s.lastCatalog.Store(assets)
+	}
+	return assets
+}
+
 // installCatalog prepares an index node for searches by the names and categories of the current catalog.
 func (s *Service) installCatalog(ctx context.Context) {
-	if assets := s.backend.GetCatalog(); assets != nil && s.role.Load().isIndexNode {
+	if assets := s.getCatalog(); assets != nil && s.role.Load().isIndexNode {
 		s.index.InstallCatalog(ctx, assets)
 		assets.PrepareNameSearch()
 	}
@@ -131,7 +143,7 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func(now 
 }
 
 func (s *Service) newTranslator() *protocol.Translator {
-	return &protocol.Translator{Layout: s.layout, Catalog: s.backend.GetCatalog()}
+	return &protocol.Translator{Layout: s.layout, Catalog: s.getCatalog()}
 }
 
 // getStaleRegions returns the regions that are unreachable or whose feed is silent.

@@ -33,7 +33,8 @@ export type SearchListingsRequest = Message<"sunreach.v1.SearchListingsRequest">
   category: string;
 
   /**
-   * A substring of the item type's name or display name, in any letter case.
+   * Words that all occur in the item type's name or display name, in any order
+   * and also inside longer words. Letter case and accents are ignored.
    *
    * @generated from field: string name = 3;
    */
