@@ -103,3 +103,12 @@ func TestScanTotalsVisitsEachAssetOnceInBoundedSteps(t *testing.T) {
 	requireEqual(t, "step count", stepCount, 2)
 	requireEqual(t, "held quantities", held[1]+" "+held[10]+" "+held[70000], "100 5 7")
 }
+
+func TestPlayerReadAllocatesOnlyItsResponse(t *testing.T) {
+	w := newCheckedWorld(t)
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: w.addPlayer(0, 10)}}}
+	const expectedCount = 4 // The response, the player's name, the page and its amounts.
+	if count := testing.AllocsPerRun(10, func() { w.shards[0].leader.reader.Query(request) }); count > expectedCount {
+		t.Errorf("get_player made %.0f allocations, expected at most %d", count, expectedCount)
+	}
+}

@@ -132,7 +132,9 @@ func (h *Holdings) VisitStacks(owner *Player, firstAsset catalog.AssetID, visit 
 
 // ClaimableStacks iterates over the claimable currencies and stackable items, by asset ID.
 func (h *Holdings) ClaimableStacks(owner *Player) iter.Seq2[catalog.AssetID, *Sum] {
-	return h.sums.All(h.getExtension(owner).claimableStacks)
+	return func(yield func(catalog.AssetID, *Sum) bool) {
+		h.visitSums(h.getExtension(owner).claimableStacks, yield)
+	}
 }
 
 // VisitInventories visits the available and claimable value of every player, without Attributes.

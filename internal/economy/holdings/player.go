@@ -143,7 +143,21 @@ func (h *Holdings) CountIndexedIDs(owner *Player, index Index) int {
 
 // IndexedIDs iterates over an index of owner, from firstID on.
 func (h *Holdings) IndexedIDs(owner *Player, index Index, firstID uint64) iter.Seq2[uint64, *struct{}] {
-	return h.idSets.AllFrom(h.getIndex(owner, index), firstID)
+	return func(yield func(uint64, *struct{}) bool) { h.visitIndex(owner, index, firstID, yield) }
+}
+
+// The iterators only wrap these methods, so that they are inlined and a loop over them does not allocate.
+
+func (h *Holdings) visitIndex(owner *Player, index Index, firstID uint64, yield func(uint64, *struct{}) bool) {
+	if ids := h.getIndex(owner, index); ids.Len() > 0 {
+		h.idSets.AllFrom(ids, firstID)(yield)
+	}
+}
+
+func (h *Holdings) visitSums(sums flat.Vector, yield func(catalog.AssetID, *Sum) bool) {
+	if sums.Len() > 0 {
+		h.sums.All(sums)(yield)
+	}
 }
 
 // ChangeHeldFunds maintains the sum of owner's funds that requests and bids have
@@ -156,7 +170,7 @@ func (h *Holdings) ChangeHeldFunds(owner *Player, currency catalog.AssetID, chan
 
 // HeldFunds iterates over the sums of ChangeHeldFunds, by currency ID.
 func (h *Holdings) HeldFunds(owner *Player) iter.Seq2[catalog.AssetID, *Sum] {
-	return h.sums.All(h.getExtension(owner).heldFunds)
+	return func(yield func(catalog.AssetID, *Sum) bool) { h.visitSums(h.getExtension(owner).heldFunds, yield) }
 }
 
 // GetCount returns the counter of ChangeCount.
