@@ -7,7 +7,7 @@ VERSION ?=
 BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/process/version.release=$(VERSION)"
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 
-.PHONY: build release test simulate mutate lint lint-go lint-api generate
+.PHONY: build release test fuzz simulate mutate lint lint-go lint-api generate
 
 build:
 	$(BUILD) -o bin/sunreach ./cmd/sunreach
@@ -33,6 +33,16 @@ test:
 # Runs SEED_COUNT seeds of the deterministic simulator. SEED alone replays one.
 simulate:
 	go run ./cmd/sunreach simulate --seed $(or $(SEED),1) --seed-count $(or $(SEED_COUNT),$(if $(SEED),1,10000))
+
+# Runs each fuzz test of PACKAGES for FUZZ_TIME. `make test` runs only their seed corpora.
+FUZZ_TIME ?= 30s
+fuzz:
+	@status=0; for package in $$(go list $(PACKAGES)); do \
+	  for name in $$(go test -list '^Fuzz' $$package | grep '^Fuzz'); do \
+	    echo "$$package $$name"; \
+	    go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x $$package || status=1; \
+	  done; \
+	done; exit $$status
 
 # Lists changes to PACKAGES that pass their tests. MUTATE_FLAGS=-help lists the options.
 mutate:
@@ -70,7 +80,7 @@ console-screenshot: build internal/operator/console/node_modules
 	node internal/operator/console/browser/screenshot.js docs/images/console.png
 
 # The TypeScript client also needs Node.js and npm, so it has targets of its own.
-.PHONY: generate-typescript lint-typescript test-typescript
+.PHONY: generate-typescript lint-typescript test-typescript test-typescript-browser
 
 sdk/typescript/node_modules: sdk/typescript/package-lock.json
 	cd sdk/typescript && npm ci --no-audit --no-fund && touch node_modules
@@ -86,3 +96,7 @@ lint-typescript: sdk/typescript/node_modules
 
 test-typescript: build sdk/typescript/node_modules
 	cd sdk/typescript && npm test
+
+# Needs Chromium.
+test-typescript-browser: sdk/typescript/node_modules
+	cd sdk/typescript && npm run build && node --test --test-timeout=600000 browser/client.test.js

@@ -24,7 +24,7 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
-func dialWithToken(t *testing.T, world *servertest.World, token string) *grpc.ClientConn {
+func dialWithToken(t testing.TB, world *servertest.World, token string) *grpc.ClientConn {
 	connection, err := client.Dial(world.Nodes[0].GRPCAddress, client.Options{Token: token})
 	if err != nil {
 		t.Fatal(err)

@@ -72,7 +72,7 @@ export async function executeRead(request, region = "") {
 /** Returns the state that request sets, which a later write can set otherwise, or undefined. */
 function getSetting({ player, freeze_player: freeze, set_switch: change, control_drop: control }) {
   if (freeze) {
-    return `freeze ${player.toLowerCase()}`;
+    return `freeze ${player.toLowerCase().replace(/:0+(?=\d)/, ":")}`;
   }
   if (change) {
     return `switch ${change.feature} ${change.reason ?? ""}`;
