@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -14,40 +15,57 @@ type faultKind struct {
 	inject func(*faultInjector, *machine) (heal func())
 }
 
-var faultKinds = []faultKind{
-	{"kill", (*faultInjector).killNode},
-	{"terminate", (*faultInjector).terminateNode},
-	{"pause", (*faultInjector).pauseNode},
-	{"power_loss", (*faultInjector).cutNodePower},
+var (
+	killFault         = faultKind{"kill", (*faultInjector).killNode}
+	pauseFault        = faultKind{"pause", (*faultInjector).pauseNode}
+	powerLossFault    = faultKind{"power_loss", (*faultInjector).cutNodePower}
+	emptyDiskFault    = faultKind{"empty_disk", (*faultInjector).wipeDisk}
+	oldDiskFault      = faultKind{"old_disk", (*faultInjector).restoreOldDisk}
+	replacementFault  = faultKind{"machine_replacement", (*faultInjector).replaceMachine}
+	addCellFault      = faultKind{"add_cell_command", (*faultInjector).runAddCell}
+	pausedLeaderFault = faultKind{"old_disk_with_paused_leader", (*faultInjector).damageDiskWithPausedLeader}
+	moveFault         = faultKind{"shard_move", (*faultInjector).moveShard}
+)
+
+// abruptFaults take effect at once, so they can be aimed at a protocol step.
+var abruptFaults = []faultKind{
+	killFault, pauseFault, powerLossFault, emptyDiskFault, oldDiskFault,
 	{"power_loss_during_write", (*faultInjector).tearWrite},
 	{"power_loss_of_region", (*faultInjector).cutRegionPower},
-	{"empty_disk", (*faultInjector).wipeDisk},
-	{"old_disk", (*faultInjector).restoreOldDisk},
-	{"flipped_bit", (*faultInjector).flipBit},
-	{"disk_loss_with_lagging_peer", (*faultInjector).damageDiskWithLaggingPeer},
-	{"full_disk", (*faultInjector).fillDisk},
 	{"stalled_disk", (*faultInjector).stallDisk},
-	{"failed_fsync", (*faultInjector).failSync},
-	{"clock_step", (*faultInjector).stepClock},
 	{"node_partition", (*faultInjector).isolateNode},
 	{"one_way_partition", (*faultInjector).cutOneWay},
 	{"partial_partition", (*faultInjector).cutPartially},
+}
+
+var faultKinds = slices.Concat(abruptFaults, []faultKind{
+	replacementFault, pausedLeaderFault, addCellFault,
+	{"terminate", (*faultInjector).terminateNode},
+	{"long_pause", (*faultInjector).pauseForLong},
+	{"flipped_bit", (*faultInjector).flipBit},
+	{"disk_loss_with_lagging_peer", (*faultInjector).damageDiskWithLaggingPeer},
+	{"full_disk", (*faultInjector).fillDisk},
+	{"failed_fsync", (*faultInjector).failSync},
+	{"clock_step", (*faultInjector).stepClock},
+	{"successive_clock_steps", (*faultInjector).stepClocksInTurn},
 	{"region_partition", (*faultInjector).cutRegion},
 	{"flapping_partition", (*faultInjector).flapLink},
 	{"lossy_network", (*faultInjector).degradeNetwork},
-	{"machine_replacement", (*faultInjector).replaceMachine},
-}
+	{"replace_node_command", (*faultInjector).runReplaceNode},
+})
 
 // faultInjector overlaps faults freely, with two exceptions that the guarantees
 // exclude: a second damaged disk in a region before the first is repaired, and
-// a second wrong clock in a region.
+// two wrong clocks at a time in a region.
 type faultInjector struct {
 	*simulation
 	// heals has the function that ends each fault, or nil once it has run.
-	heals     []func()
-	isStopped bool
-	// damaged and wrongClocks are indexed by region.
+	heals                   []func()
+	isStopped, isOverriding bool
+	// damaged, wrongClocks and replacements are indexed by region.
 	damaged, wrongClocks [topology.MaxRegionCount]*machine
+	// replacements are the machines that replaced others since the last damage.
+	replacements [topology.MaxRegionCount][]*machine
 	// oldDisks has copies that were taken earlier in the run.
 	oldDisks map[*machine][]disk
 }
@@ -64,18 +82,38 @@ func (f *faultInjector) start(duration time.Duration) {
 			kinds = append(kinds, kind)
 		}
 	}
-	// Few worlds have two cells in a region, so those move shards often.
-	for range 3 * (len(f.world.Cells) - len(f.world.Regions)) {
-		kinds = append(kinds, faultKind{"shard_move", (*faultInjector).moveShard})
+	for range f.random.IntN(4) {
+		kinds = append(kinds, faultKind{"aimed_at_step", (*faultInjector).aimAtStep})
+	}
+	// Few worlds have a cell of five or two cells in a region, so those get their own faults often.
+	if len(f.world.Cells[0].Nodes) == 5 {
+		kinds = append(kinds, pausedLeaderFault, pausedLeaderFault)
+	}
+	if len(f.world.Cells) > len(f.world.Regions) {
+		kinds = append(kinds, moveFault, moveFault,
+			faultKind{"remove_cell_command", (*faultInjector).runRemoveCell},
+			faultKind{"replacements_during_move", (*faultInjector).replaceSourcesDuringMove})
+	}
+	for _, member := range f.listShardMachines(0) {
+		f.saveDisk(member)
 	}
 	maxInterval := drawElement(f.random, []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second})
-	for at := time.Duration(0); at < duration; at += f.random.drawDuration(0, maxInterval) {
+	firstAt := time.Duration(0)
+	// A topology command proceeds only in a healthy region, so this one starts before the faults.
+	if f.random.drawBool(0.12) {
+		firstAt = f.random.drawDuration(500*time.Millisecond, 3*time.Second)
+		f.injectFault(addCellFault, f.drawMachine(), 0)
+	}
+	for at := firstAt; at < duration; at += f.random.drawDuration(0, maxInterval) {
 		f.scheduleAfter(at, func() {
-			target := f.drawMachine()
-			f.oldDisks[target] = append(f.oldDisks[target], target.disk.copyAfterPowerLoss(f.random))
+			f.saveDisk(f.drawMachine())
 		})
 		f.scheduleAfter(at, func() { f.injectFault(drawElement(f.random, kinds), f.drawMachine(), f.drawFaultDuration()) })
 	}
+}
+
+func (f *faultInjector) saveDisk(target *machine) {
+	f.oldDisks[target] = append(f.oldDisks[target], target.disk.copyAfterPowerLoss(f.random))
 }
 
 func (f *faultInjector) drawFaultDuration() time.Duration {
@@ -202,20 +240,31 @@ func (f *faultInjector) cutRegionPower(target *machine) func() {
 	}
 }
 
-// beginDamage stops target and reports true, if its region has repaired the previous damage.
-func (f *faultInjector) beginDamage(target *machine) bool {
-	if previous := f.damaged[target.region]; previous != nil {
-		for _, shard := range f.world.Regions.ListShards() {
-			members := f.listShardMachines(shard)
-			if slices.Contains(members, previous) {
-				members = []*machine{previous}
-			}
-			if shard.Region() == target.region && slices.ContainsFunc(members, func(member *machine) bool { return !member.isReplicaReady(shard) }) {
+// isRepaired reports whether no shard depends on what damaged, which may be nil, has lost.
+func (f *faultInjector) isRepaired(damaged *machine) bool {
+	if damaged == nil {
+		return true
+	}
+	for index := range f.world.Regions[damaged.region].ShardCount {
+		shard := topology.NewShardID(damaged.region, index)
+		if members := f.listShardMachines(shard); slices.Contains(members, damaged) {
+			if !damaged.getReplicaStatus(shard).IsReady {
 				return false
 			}
+		} else if slices.ContainsFunc(members, func(member *machine) bool { return !member.isReplicaReady(shard) }) {
+			return false
 		}
 	}
-	f.damaged[target.region] = target
+	return true
+}
+
+// beginDamage stops target and reports true, if its region has repaired the previous damage.
+func (f *faultInjector) beginDamage(target *machine) bool {
+	region := target.region
+	if target.isReplaced || !f.isRepaired(f.damaged[region]) || slices.ContainsFunc(f.replacements[region], func(added *machine) bool { return !f.isRepaired(added) }) {
+		return false
+	}
+	f.damaged[region], f.replacements[region] = target, nil
 	target.killProcess()
 	return true
 }
@@ -244,31 +293,6 @@ func (f *faultInjector) flipBit(target *machine) func() {
 	return target.startProcess
 }
 
-// damageDiskWithLaggingPeer is the schedule that loses acknowledged writes
-// without a quarantine. One peer falls behind while target and the others
-// commit. Then target loses those writes, and can reach only that peer.
-func (f *faultInjector) damageDiskWithLaggingPeer(target *machine) func() {
-	lagging := drawElement(f.random, f.listRegionPeers(target))
-	oldDisk := target.disk.copyAfterPowerLoss(f.random)
-	healLag := f.network.cutLinks([]*machine{lagging}, f.listRegionPeers(lagging), false)
-	f.scheduleStep(f.random.drawDuration(300*time.Millisecond, time.Second), func() {
-		f.injectFault(faultKind{"old_disk", func(*faultInjector, *machine) func() {
-			if target.isReplaced || !f.beginDamage(target) {
-				return nil
-			}
-			if target.disk = oldDisk; f.random.drawBool(0.3) {
-				target.disk = newDisk(oldDisk.world)
-			}
-			target.startProcess()
-			others := slices.DeleteFunc(f.listRegionPeers(target), func(other *machine) bool { return other == lagging })
-			return f.network.cutLinks([]*machine{target, lagging}, others, false)
-		}}, target, f.random.drawDuration(time.Second, 2*time.Second))
-		healLag()
-	})
-	f.heals = append(f.heals, healLag)
-	return func() {}
-}
-
 func (f *faultInjector) fillDisk(target *machine) func() {
 	target.disk.files.isFull = true
 	return func() { target.disk.files.isFull = false }
@@ -295,17 +319,26 @@ func (f *faultInjector) failSync(target *machine) func() {
 	return func() { files.beforeSync = nil }
 }
 
+func (f *faultInjector) drawClockStep() time.Duration {
+	bound := drawElement(f.random, []time.Duration{400 * time.Millisecond, 10 * time.Second, 48 * time.Hour})
+	return f.random.drawDuration(-bound, bound)
+}
+
 func (f *faultInjector) stepClock(target *machine) func() {
-	if f.wrongClocks[target.region] == nil {
-		f.wrongClocks[target.region] = target
-	}
-	if f.wrongClocks[target.region] != target {
+	return f.stepClockBy(target, f.drawClockStep())
+}
+
+// stepClockBy returns an idempotent function that corrects the clock, or nil.
+func (f *faultInjector) stepClockBy(target *machine, step time.Duration) func() {
+	if f.wrongClocks[target.region] != nil {
 		return nil
 	}
-	bound := drawElement(f.random, []time.Duration{400 * time.Millisecond, 10 * time.Second, 48 * time.Hour})
-	step := f.random.drawDuration(-bound, bound)
+	f.wrongClocks[target.region] = target
 	target.clockOffset += step
-	return func() { target.clockOffset -= step }
+	return sync.OnceFunc(func() {
+		f.wrongClocks[target.region] = nil
+		target.clockOffset -= step
+	})
 }
 
 func (f *faultInjector) isolateNode(target *machine) func() {

@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -47,11 +48,13 @@ type machine struct {
 	process *process
 	// refusesConnections is false for a machine without power, which is silent.
 	refusesConnections bool
-	// isReplaced means that the machine has left the topology for good.
+	// isReplaced means that the machine has left the topology for good, alone or with its cell.
 	isReplaced     bool
 	clockOffset    time.Duration
 	isDiskStalled  bool
 	maxSyncLatency time.Duration
+	// Each of cycleWatchers is called after every cycle, until it returns true.
+	cycleWatchers []func(*replication.Host) (isDone bool)
 }
 
 // addMachine adds the machine of a node of the current topology, with an empty disk.
@@ -117,6 +120,12 @@ func (m *machine) cutPower() {
 	isFull := m.disk.files.isFull
 	m.disk = m.disk.copyAfterPowerLoss(m.random)
 	m.disk.files.isFull = isFull
+}
+
+// destroy ends the machine for good. It refuses no connection.
+func (m *machine) destroy() {
+	m.killProcess()
+	m.isReplaced, m.refusesConnections = true, false
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -246,6 +255,7 @@ func (p *process) runCycle() {
 	}
 	p.engine.Submit(calls)
 	p.engine.Flush()
+	p.cycleWatchers = slices.DeleteFunc(p.cycleWatchers, func(watch func(*replication.Host) bool) bool { return watch(p.engine.Host()) })
 	const minCycleDuration = 20 * time.Microsecond
 	p.scheduleCycle(max(p.startedAt+p.engine.GetNextDeadline(), p.now+minCycleDuration))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 // publishWorld gives the topology to one running node, which spreads it.
@@ -34,62 +35,177 @@ func (f *faultInjector) republishWorld() {
 	}
 }
 
-// moveShard moves a shard of the first region to its other cell, if it has two.
-// The previous move need not have finished.
-func (f *faultInjector) moveShard(*machine) func() {
-	cells := f.world.Cells
-	if len(cells) < 2 || cells[1].Region != 0 {
+// getRegionStatus is what the operator's commands see of a region.
+func (f *faultInjector) getRegionStatus(region topology.RegionID) *admin.WorldStatus {
+	var reports []admin.NodeReport
+	for _, node := range f.world.ListRegionNodes(region) {
+		report := admin.NodeReport{Node: node}
+		if process := f.machines[node.ID-1].process; process != nil && !process.isPaused {
+			report.Status = process.engine.GetStatus()
+		}
+		reports = append(reports, report)
+	}
+	return admin.SummarizeRegion(f.world, reports, region)
+}
+
+// repeatCommand polls as a topology command does, until it is done or the faults stop.
+func (f *faultInjector) repeatCommand(attempt func() (isDone bool)) {
+	if !attempt() {
+		f.scheduleStep(pollInterval, func() { f.repeatCommand(attempt) })
+	}
+}
+
+// drawMove returns the move of a shard of the first region, or nil if that has one cell.
+func (f *faultInjector) drawMove() *topology.Move {
+	shard := topology.NewShardID(0, f.random.IntN(f.world.Regions[0].ShardCount))
+	cells := slices.DeleteFunc(slices.Clone(f.world.Cells), func(cell topology.Cell) bool {
+		return cell.Region != 0 || slices.Contains(cell.Shards, shard)
+	})
+	if len(cells) == 0 {
 		return nil
 	}
-	move := topology.Move{Shard: topology.NewShardID(0, f.random.IntN(f.world.Regions[0].ShardCount)), Cell: cells[0].Name}
-	if slices.Contains(cells[0].Shards, move.Shard) {
-		move.Cell = cells[1].Name
-	}
+	return &topology.Move{Shard: shard, Cell: drawElement(f.random, cells).Name}
+}
+
+func (f *faultInjector) publishMove(move topology.Move) {
 	next, err := f.world.MoveShard(move)
 	f.requireNoError(err)
 	f.logger.Info("moving a shard", "shard", move.Shard, "cell", move.Cell)
 	f.publishWorld(next)
+}
+
+// moveShard does not wait for the previous move or for a healthy region.
+func (f *faultInjector) moveShard(*machine) func() {
+	move := f.drawMove()
+	if move == nil {
+		return nil
+	}
+	f.publishMove(*move)
 	return func() {}
 }
 
-// replaceMachine destroys a machine, and starts an empty one with a new ID
-// instead. While one replica is gone for good, the restart of another one blocks
-// its cell until an operator overrides the quarantine, as the guarantees say.
-func (f *faultInjector) replaceMachine(target *machine) func() {
-	node, _ := f.world.FindNode(target.id)
-	next, err := f.world.ReplaceNode(node.Name, topology.Machine{Host: fmt.Sprintf("spare-%d.invalid", len(f.machines))})
+// moveShards moves one shard at a time, and only while the first region has no
+// problem. At such a moment without a move, it calls done.
+func (f *faultInjector) moveShards(planMove func() *topology.Move, done func()) {
+	f.repeatCommand(func() bool {
+		if f.getRegionStatus(0).CheckHealth() != nil {
+			return false
+		}
+		move := planMove()
+		if move == nil {
+			done()
+		} else {
+			f.publishMove(*move)
+		}
+		return move == nil
+	})
+}
+
+func (f *faultInjector) newSpareMachine(offset int) topology.Machine {
+	return topology.Machine{Host: fmt.Sprintf("spare-%d.invalid", len(f.machines)+offset)}
+}
+
+// runAddCell gives the first region a second cell, unless it has one. It then
+// rebalances, or removes the first cell.
+func (f *faultInjector) runAddCell(target *machine) func() {
+	if f.drawMove() != nil {
+		return f.runRemoveCell(target)
+	}
+	var spares []topology.Machine
+	for offset := range drawElement(f.random, []int{3, 3, 5}) {
+		spares = append(spares, f.newSpareMachine(offset))
+	}
+	next, err := f.world.AddCell(0, spares)
 	f.requireNoError(err)
+	f.publishWorld(next)
+	for _, node := range next.Cells[len(next.Cells)-1].Nodes {
+		f.scheduleAfter(f.random.drawDuration(0, 300*time.Millisecond), f.addMachine(node.ID).startProcess)
+	}
+	if f.random.drawBool(0.5) {
+		return f.runRemoveCell(target)
+	}
+	f.moveShards(func() *topology.Move { return f.world.PlanRebalance(0) }, func() { f.result.EventCounts["cells_rebalanced"]++ })
+	return func() {}
+}
+
+// runRemoveCell drains the cell of the first shard, and removes it.
+func (f *faultInjector) runRemoveCell(*machine) func() {
+	name := f.world.FindShardCell(0).Name
+	f.moveShards(func() *topology.Move {
+		// After an error, such as another command's removal of a cell, RemoveCell fails too.
+		move, _ := f.world.PlanDrain(name)
+		return move
+	}, func() {
+		next, err := f.world.RemoveCell(name)
+		if err != nil {
+			return
+		}
+		for _, node := range f.world.FindCellByName(name).Nodes {
+			f.machines[node.ID-1].destroy()
+		}
+		f.result.EventCounts["cell_removed"]++
+		f.logger.Info("removing a cell", "cell", name)
+		f.publishWorld(next)
+	})
+	return func() {}
+}
+
+// replaceMachine destroys a machine if the fault model permits a lost disk, and replaces it.
+func (f *faultInjector) replaceMachine(target *machine) func() {
 	if !f.beginDamage(target) {
 		return nil
 	}
-	target.isReplaced, target.refusesConnections = true, false
-	f.publishWorld(next)
-	replacement := f.addMachine(next.LastNodeID)
-	f.damaged[target.region] = replacement
-	f.overrideBlockedReplicas(replacement)
-	return replacement.startProcess
+	return f.publishReplacement(target).startProcess
 }
 
-// overrideBlockedReplicas is an operator who follows the advice of status for as
-// long as the replaced machine is its region's only damage.
-func (f *faultInjector) overrideBlockedReplicas(replacement *machine) {
-	if f.damaged[replacement.region] != replacement {
-		return
+// runReplaceNode replaces a running machine as soon as the command's own check permits it.
+func (f *faultInjector) runReplaceNode(target *machine) func() {
+	f.repeatCommand(func() bool { return target.isReplaced || f.replaceNode(target) })
+	return func() {}
+}
+
+// replaceNode reports whether the command has accepted the replacement.
+func (f *faultInjector) replaceNode(target *machine) bool {
+	node, _ := f.world.FindNode(target.id)
+	if !f.isRepaired(f.damaged[target.region]) || f.getRegionStatus(target.region).CheckNodeRemoval(node.Name) != nil {
+		return false
 	}
-	for _, peer := range f.listRegionPeers(replacement) {
-		process := peer.process
-		if process == nil {
-			continue
-		}
+	f.result.EventCounts["node_replaced_by_command"]++
+	f.publishReplacement(target).startProcess()
+	return true
+}
+
+// publishReplacement destroys target, and returns an empty machine with a new ID instead.
+func (f *faultInjector) publishReplacement(target *machine) *machine {
+	node, _ := f.world.FindNode(target.id)
+	next, err := f.world.ReplaceNode(node.Name, f.newSpareMachine(0))
+	f.requireNoError(err)
+	f.logger.Info("replacing a node", "node", target.id, "replacement", next.LastNodeID)
+	target.destroy()
+	f.publishWorld(next)
+	replacement := f.addMachine(next.LastNodeID)
+	f.damaged[target.region], f.replacements[target.region] = nil, append(f.replacements[target.region], replacement)
+	if !f.isOverriding {
+		f.isOverriding = true
+		f.overrideBlockedReplicas()
+	}
+	return replacement
+}
+
+// overrideBlockedReplicas is an operator who follows the advice of status for a
+// replica that waits only for replaced machines, unless its disk may be an old copy.
+func (f *faultInjector) overrideBlockedReplicas() {
+	for _, member := range f.listMachines(func(member *machine) bool { return member.process != nil && member != f.damaged[member.region] }) {
+		process := member.process
 		for _, status := range process.engine.Host().GetStatus().Replicas {
 			if status.IsBlocked && !slices.ContainsFunc(status.WaitingFor, func(id topology.NodeID) bool { return !f.machines[id-1].isReplaced }) {
 				process.post(func() {
 					err := process.engine.Host().OverrideQuarantine(status.Shard)
-					f.logger.Info("overriding a quarantine", "node", peer.id, "shard", status.Shard, "error", err)
+					f.logger.Info("overriding a quarantine", "node", member.id, "shard", status.Shard, "error", err)
 					f.result.EventCounts["quarantine_override"]++
 				})
 			}
 		}
 	}
-	f.scheduleAfter(time.Second, func() { f.overrideBlockedReplicas(replacement) })
+	f.scheduleAfter(time.Second, f.overrideBlockedReplicas)
 }

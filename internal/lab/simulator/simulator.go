@@ -227,12 +227,16 @@ func newRegion(index, machineCount, shardCount int) topology.RegionSpecification
 	return region
 }
 
-// drawRegions returns one to three regions. The first may have a cell of five,
-// or two cells to move shards between.
+// drawRegions returns one to three regions, or rarely five. The first may have a
+// cell of five, or two cells to move shards between.
 func drawRegions(random source) []topology.RegionSpecification {
 	machineCount := drawElement(random, []int{3, 3, 5, 6})
 	regions := []topology.RegionSpecification{newRegion(0, machineCount, machineCount/3+random.IntN(2))}
-	for range drawElement(random, []int{0, 1, 1, 1, 2}) {
+	otherCount := drawElement(random, []int{0, 0, 1, 1, 1, 2})
+	if random.drawBool(0.06) {
+		otherCount = 4
+	}
+	for range otherCount {
 		regions = append(regions, newRegion(len(regions), 3, 1+random.IntN(2)))
 	}
 	return regions

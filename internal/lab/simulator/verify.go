@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -119,13 +118,24 @@ func (s *simulation) listShardMachines(shard topology.ShardID) (machines []*mach
 	return machines
 }
 
+// getReplicaStatus returns the zero value unless the machine runs with the latest
+// topology and has a replica of shard.
+func (m *machine) getReplicaStatus(shard topology.ShardID) replication.ReplicaStatus {
+	if m.process != nil && m.process.engine.GetWorld().Version == m.world.Version {
+		for _, status := range m.process.engine.Host().GetStatus().Replicas {
+			if status.Shard == shard {
+				return status
+			}
+		}
+	}
+	return replication.ReplicaStatus{}
+}
+
 // isReplicaReady reports whether the machine has a caught-up voter of shard,
 // whose membership is that of the latest topology.
 func (m *machine) isReplicaReady(shard topology.ShardID) bool {
-	return m.process != nil && m.process.engine.GetWorld().Version == m.world.Version &&
-		slices.ContainsFunc(m.process.engine.Host().GetStatus().Replicas, func(status replication.ReplicaStatus) bool {
-			return status.Shard == shard && status.IsReady && status.IsPlaced
-		})
+	status := m.getReplicaStatus(shard)
+	return status.IsReady && status.IsPlaced
 }
 
 func (s *simulation) findUnreadyShard() string {
