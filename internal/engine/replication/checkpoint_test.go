@@ -61,6 +61,7 @@ func TestReplicaThatAwaitsSnapshotIsNotReady(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+// The data is deleted, so without an error the records would seem not to exist.
 func TestReaderFailsAfterSnapshotReplacesItsData(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 3)
@@ -69,9 +70,17 @@ func TestReaderFailsAfterSnapshotReplacesItsData(t *testing.T) {
 	c.isolate(lagging)
 	c.runFor(5 * time.Second)
 	clear(c.cutLinks)
-	c.waitUntil("a snapshot is installed", func() bool { return lagging.process.host.GetStatus().SnapshotCount > 0 })
-	if _, err := reader.Get([]byte{kv.SpaceState, 1}); !errors.Is(err, replication.ErrNoReplica) {
-		c.failf("Get returned %v; expected ErrNoReplica", err)
+	interruptedError := reader.Scan(nil, nil, func(_, _ []byte) bool {
+		c.stepUntil("a snapshot is installed", func() bool { return lagging.process.host.GetStatus().SnapshotCount > 0 })
+		return false
+	})
+	c.runFor(time.Second)
+	_, getError := reader.Get([]byte{kv.SpaceState, 1})
+	_, scanError := loadRegisters(reader)
+	for call, err := range map[string]error{"a Scan in progress": interruptedError, "Get": getError, "Scan": scanError} {
+		if !errors.Is(err, replication.ErrNoReplica) {
+			t.Errorf("%s returned %v; expected ErrNoReplica", call, err)
+		}
 	}
 }
 

@@ -49,6 +49,8 @@ type node struct {
 	// The process does not run before pausedUntil, nor its disk before stalledUntil.
 	pausedUntil, stalledUntil time.Duration
 	process                   *process
+	// queueLatencies delay both the work of a queue's tasks and their completion.
+	queueLatencies [executor.QueueCount]time.Duration
 	// frameCount counts the frames sent to the node.
 	frameCount int
 }
@@ -193,11 +195,11 @@ func (p *process) Run(queue executor.Queue, work, done func()) {
 			return
 		}
 		work()
-		c.schedule(c.drawDuration(c.diskLatency), func() {
+		c.schedule(c.drawDuration(c.diskLatency)+p.node.queueLatencies[queue], func() {
 			p.runCycle(func() {
 				if done(); isOrdered {
 					if p.queues[queue] = p.queues[queue][1:]; len(p.queues[queue]) > 0 {
-						c.schedule(0, p.queues[queue][0])
+						c.schedule(p.node.queueLatencies[queue], p.queues[queue][0])
 					}
 				}
 			})
@@ -208,7 +210,7 @@ func (p *process) Run(queue executor.Queue, work, done func()) {
 			return
 		}
 	}
-	c.schedule(c.drawDuration(c.diskLatency), attempt)
+	c.schedule(c.drawDuration(c.diskLatency)+p.node.queueLatencies[queue], attempt)
 }
 
 // RunParallel implements executor.Executor.

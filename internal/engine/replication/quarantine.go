@@ -85,7 +85,8 @@ func (g *group) checkAcknowledgements(report *report) {
 
 // repeatReports discounts the reports so far, because a node that may have led
 // has reported that it does not. It may have committed an entry with a forgotten
-// acknowledgement after the others reported, and have lost its own unsynced copy.
+// acknowledgement after the others reported. Its own log then sets no floor if it
+// has since become a learner, or has lost its unsynced copy.
 func (g *group) repeatReports() { g.quarantine.minProbedAt = g.lastProbedAt + 1 }
 
 // evaluateReports ends the quarantine, or lowers the floor: the entries that

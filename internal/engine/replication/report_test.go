@@ -61,7 +61,7 @@ func TestSettledLeaderOfLatestTermAnswersForLearner(t *testing.T) {
 }
 
 // Node 2 reports. Then it stores index 2, and leader 5 commits that with a
-// forgotten acknowledgement, loses its own unsynced copy and reports.
+// forgotten acknowledgement. The next report of node 5 does not show that entry.
 func TestReportsFromBeforeLeaderRestartedAreRepeated(t *testing.T) {
 	short, long := report{term: 1, last: position{1, 1}}, report{term: 1, last: position{1, 2}}
 	leader := report{term: 1, last: position{1, 2}, isLeader: true}
