@@ -14,7 +14,7 @@ import (
 
 // Session is a scope of monotonic reads and read-your-writes, typically one
 // player. It carries the consistency token from responses to later searches.
-// It is safe for concurrent use.
+// It is safe for concurrent use. The zero value can serve as Call.Session.
 type Session struct {
 	client *Client
 	// isShared is true for the session of Client.Read and Client.Write.

@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/lab/load"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 	"github.com/sulvane/sunreach/internal/operator/provision"
+	"github.com/sulvane/sunreach/internal/process/heap"
 )
 
 type benchCommand struct {
@@ -132,6 +133,7 @@ func runBench(ctx context.Context, options bench.Options) (*bench.Report, error)
 	// default setting would collect many times a second and delay its sends.
 	const generatorGCPercent = 400
 	debug.SetGCPercent(generatorGCPercent)
+	options.PrefaultHeap = heap.ReserveHugePages()
 	report, err := bench.Run(ctx, options)
 	if report != nil {
 		fmt.Println()

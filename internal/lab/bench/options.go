@@ -61,6 +61,9 @@ type Options struct {
 	// StartAt, if set, is the end of the warm-up on part 0's clock.
 	StartAt time.Time
 
+	// PrefaultHeap, if set, is called before the load starts; see heap.ReserveHugePages.
+	PrefaultHeap func()
+
 	// Action, if set, runs from the start of the warm-up. The final check waits
 	// for it, and its error ends the run. If it returns while the world has a
 	// fault, the check fails.

@@ -117,8 +117,13 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	heap.PrefaultMarkBitmaps()
-	return r.shareFixtures(ctx, fixtures)
+	if err := r.shareFixtures(ctx, fixtures); err != nil {
+		return err
+	}
+	if heap.PrefaultMarkBitmaps(); r.PrefaultHeap != nil {
+		r.PrefaultHeap()
+	}
+	return nil
 }
 
 func (r *run) shareFixtures(ctx context.Context, own *load.Fixtures) error {

@@ -83,7 +83,9 @@ func (r *run) openTarget(ctx context.Context) (_ *target, err error) {
 func (r *run) newClusterConfig(worldCatalog *catalog.Catalog) cluster.Config {
 	world, config := r.scenario.World, r.Local
 	config.Catalog, config.CPUs, config.Seed, config.Regions = worldCatalog, world.NodeCPUs, r.Seed, nil
+	config.NodeCoreCounts = map[string]int{}
 	for _, region := range world.Regions {
+		config.NodeCoreCounts[region.Name] = region.NodeCoreCount
 		cellCount := max(region.CellCount, 1)
 		config.Regions = append(config.Regions, cluster.Region{
 			Name: region.Name, CellCount: cellCount, ReplicaCount: world.NodesPerCell, ShardCount: cellCount * world.ShardsPerCell,

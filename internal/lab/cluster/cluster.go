@@ -60,6 +60,9 @@ type Config struct {
 	CPUs []int
 	// Environment has additional "NAME=value" entries for the nodes, such as GOMAXPROCS.
 	Environment []string
+	// NodeCoreCounts has the GOMAXPROCS of each node of a region, by the region's name. Without
+	// it, every node's scheduler and collector act as if the whole machine were theirs.
+	NodeCoreCounts map[string]int
 	// ConfigureNode, if not nil, changes a node's configuration before it is written.
 	ConfigureNode func(topology.Node, *node.Config)
 	// BootstrapNode replaces the writing of a new world's empty shards, for a restore.
@@ -197,6 +200,7 @@ func (c *Cluster) startNewNodes(world *topology.World) error {
 			if err != nil {
 				return err
 			}
+			newMember.coreCount = c.config.NodeCoreCounts[world.Regions[cell.Region].Name]
 			if _, err := c.emulator.AddNode(description, cell.Region, getProxyAddress(description)); err != nil {
 				return err
 			}

@@ -20,6 +20,8 @@ import (
 type member struct {
 	node   topology.Node
 	config node.Config
+	// coreCount is zero for the runtime's default.
+	coreCount int
 
 	mutex sync.Mutex
 	// executable, if set, replaces Config.Executable.

@@ -32,6 +32,9 @@ func (c *Cluster) startProcess(owner *member) (*process, error) {
 	defer logFile.Close()
 	command := exec.Command(cmp.Or(owner.executable, c.config.Executable), "node", "--config", c.directory.GetConfigPath(owner.node.Name))
 	command.Env = append(os.Environ(), c.config.Environment...)
+	if owner.coreCount > 0 {
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", owner.coreCount))
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	child := &process{command: command, exited: make(chan struct{})}
 	started := make(chan error)

@@ -110,7 +110,10 @@ func (g *Generator) addWorkers() {
 		for _, w := range workers {
 			if workerCount++; owner == g.config.PartIndex {
 				w.Generator, w.history, w.measurements = g, g.config.Recorder.NewWriter(), measure.NewMeasurements()
-				w.attemptMeasurements, w.players = measure.NewMeasurements(), map[topology.PlayerID]playerState{}
+				w.attemptMeasurements = measure.NewMeasurements()
+				if g.hasPlayerState() {
+					w.allocatePlayers(g.regions[w.region])
+				}
 				w.random, w.groupSize = rand.New(rand.NewPCG(g.config.Seed, workerCount)), len(workers)
 			}
 		}

@@ -94,14 +94,14 @@ func emitByPart(t *testing.T, hasAffinity bool, name string, overrides ...string
 		generator := &Generator{plan: planned, config: config, clock: measure.NewClock(0)}
 		w := &worker{
 			Generator: generator, region: topology.RegionID(workerIndex / workerCount), index: workerIndex % workerCount,
-			count: workerCount, random: rand.New(rand.NewPCG(1, uint64(workerIndex))), players: map[topology.PlayerID]playerState{},
+			count: workerCount, random: rand.New(rand.NewPCG(1, uint64(workerIndex))),
 		}
 		for w.startCursors(planned.loadTraffics); len(w.cursors) > 0; {
 			w.emitDue(time.Hour)
 		}
 		for _, sent := range w.outgoing {
-			if session := w.players[sent.request.player].session; sent.request.class < classPoll && (sent.Session != session || (session != nil) != described.Client.HasSessions) {
-				t.Fatalf("%s of player %v has session %p, expected %p", sent.request.operation, sent.request.player, sent.Session, session)
+			if r := sent.request; described.Client.HasSessions && r.class <= classSearch && sent.Session != &w.findPlayer(r.player).session {
+				t.Fatalf("%s of player %v has session %p, expected the player's", r.operation, r.player, sent.Session)
 			}
 			requests[config.PartIndex] = append(requests[config.PartIndex], sent.request)
 		}

@@ -16,7 +16,7 @@ const maxSkewedDrawCount, maxPlayerDrawCount = 16, 1024
 
 // playerState is what a game server keeps for an online player.
 type playerState struct {
-	session *client.Session
+	session client.Session
 	// The earliest times of the player's next background requests, from the start of the warm-up.
 	nextWriteTime, nextReadTime time.Duration
 }
@@ -76,52 +76,66 @@ func (p *plan) getWriteInterval() time.Duration {
 	return 0
 }
 
+// allocatePlayers returns the states of the worker's active players of region. One array for all
+// of them keeps the heap from growing during the run, and is quick to collect.
+func (w *worker) allocatePlayers(region *regionPlan) []playerState {
+	if w.players[region.id] == nil {
+		w.players[region.id] = make([]playerState, region.activeRanks.count/w.count+1)
+	}
+	return w.players[region.id]
+}
+
+// findPlayer returns nil unless player is one of the worker's active players.
+func (w *worker) findPlayer(player topology.PlayerID) *playerState {
+	region := w.regions[player.Region]
+	if !w.hasPlayerState() || player.Account-1 >= uint64(region.playerCount) {
+		return nil
+	}
+	rank := region.activeOrder.findIndex(int(player.Account - 1))
+	if rank >= region.activeRanks.count || rank%w.count != w.index {
+		return nil
+	}
+	return &w.allocatePlayers(region)[rank/w.count]
+}
+
 // reserveWrite reports whether player's limit allows a write at the given time, and counts it if so.
 func (w *worker) reserveWrite(player topology.PlayerID, at time.Duration) bool {
-	if w.getWriteInterval() > 0 && w.players[player].nextWriteTime > at+w.scenario.Warmup.Duration {
+	state := w.findPlayer(player)
+	return state == nil || w.reserveInterval(&state.nextWriteTime, at, w.getWriteInterval())
+}
+
+// reserveRead is reserveWrite for a read.
+func (w *worker) reserveRead(player topology.PlayerID, at time.Duration) bool {
+	state := w.findPlayer(player)
+	return state == nil || w.reserveInterval(&state.nextReadTime, at, time.Duration(float64(w.getWriteInterval())/w.scenario.Background.ReadsPerWrite))
+}
+
+func (w *worker) reserveInterval(nextTime *time.Duration, at, interval time.Duration) bool {
+	elapsed := at + w.scenario.Warmup.Duration
+	if interval > 0 && *nextTime > elapsed {
 		return false
 	}
-	w.reserveNextWrite(player, at)
+	*nextTime = elapsed + interval
 	return true
 }
 
 // reserveNextWrite counts a write of player at the first time from earliest on that its limit allows, and returns that time.
 func (w *worker) reserveNextWrite(player topology.PlayerID, earliest time.Duration) time.Duration {
-	interval, warmup := w.getWriteInterval(), w.scenario.Warmup.Duration
-	if interval == 0 {
-		return earliest
+	if state := w.findPlayer(player); state != nil {
+		earliest = max(earliest, state.nextWriteTime-w.scenario.Warmup.Duration)
 	}
-	state := w.players[player]
-	at := max(earliest, state.nextWriteTime-warmup)
-	state.nextWriteTime = at + warmup + interval
-	w.players[player] = state
-	return at
+	w.reserveWrite(player, earliest)
+	return earliest
 }
 
-// reserveRead is reserveWrite for a read.
-func (w *worker) reserveRead(player topology.PlayerID, at time.Duration) bool {
-	interval := time.Duration(float64(w.getWriteInterval()) / w.scenario.Background.ReadsPerWrite)
-	if interval == 0 {
-		return true
-	}
-	state, elapsed := w.players[player], at+w.scenario.Warmup.Duration
-	if state.nextReadTime > elapsed {
-		return false
-	}
-	state.nextReadTime = elapsed + interval
-	w.players[player] = state
-	return true
-}
-
-// getSession returns the session of the player that makes r, or nil.
+// getSession returns the session of the player that makes r, or nil. The session of
+// one who only takes part in a drop or views it starts with r.
 func (w *worker) getSession(r *request) *client.Session {
 	if !w.scenario.Client.HasSessions || r.class >= classPoll {
 		return nil
 	}
-	state := w.players[r.player]
-	if state.session == nil {
-		state.session = w.client.NewSession()
-		w.players[r.player] = state
+	if state := w.findPlayer(r.player); state != nil {
+		return &state.session
 	}
-	return state.session
+	return w.client.NewSession()
 }

@@ -31,6 +31,7 @@ type regionPlan struct {
 	// activeRanks and activeSeed select the players of the background load.
 	activeRanks *zipf
 	activeSeed  uint64
+	activeOrder inversePermutation
 	// otherWeights draws another region.
 	otherWeights weights
 	unfunded     accountRange
@@ -94,6 +95,7 @@ func (p *plan) describePopulation() error {
 			activeSeed:   p.seeds.Uint64(),
 			otherWeights: p.getOtherWeights(id),
 		})
+		p.regions[id].activeOrder = newInversePermutation(playerCount, p.regions[id].activeSeed)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"math/big"
 	"math/bits"
 	"math/rand/v2"
 )
@@ -103,6 +104,20 @@ const permutationPrime = 1<<61 - 1
 func permuteIndex(index, count int, seed uint64) int {
 	high, low := bits.Mul64(uint64(index)+seed>>1, permutationPrime)
 	return int(bits.Rem64(high, low, uint64(count)))
+}
+
+// inversePermutation undoes permuteIndex for one count and seed.
+type inversePermutation struct{ count, factor, offset uint64 }
+
+func newInversePermutation(count int, seed uint64) inversePermutation {
+	factor := new(big.Int).ModInverse(big.NewInt(permutationPrime), big.NewInt(int64(count)))
+	return inversePermutation{uint64(count), factor.Uint64(), uint64(count) - seed>>1%uint64(count)}
+}
+
+// findIndex returns the index that permuteIndex maps to permuted.
+func (p inversePermutation) findIndex(permuted int) int {
+	high, low := bits.Mul64(uint64(permuted), p.factor)
+	return int((bits.Rem64(high, low, p.count) + p.offset) % p.count)
 }
 
 // hashFraction maps (seed, index) to a uniform number from 0 up to 1.

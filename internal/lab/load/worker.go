@@ -85,8 +85,8 @@ type worker struct {
 	lastFailure    string
 	// ownListings are recent listings of this worker, for it to cancel.
 	ownListings []ownListing
-	// players has the state of each player that this worker has sent a request for, if hasPlayerState.
-	players map[topology.PlayerID]playerState
+	// players has the worker's active players by region, in the order of their ranks.
+	players [topology.MaxRegionCount][]playerState
 	// created collects the objects of a set-up phase.
 	created Fixtures
 	err     error

@@ -77,6 +77,8 @@ type Region struct {
 	Name      string  `toml:"name"`
 	Weight    float64 `toml:"weight"`
 	CellCount int     `toml:"cell_count"`
+	// NodeCoreCount, if positive, is the GOMAXPROCS of each of the region's nodes.
+	NodeCoreCount int `toml:"node_core_count"`
 	// ListingWeight, if positive, replaces Weight in the division of the seeded listings.
 	ListingWeight float64 `toml:"listing_weight"`
 }

@@ -141,6 +141,7 @@ func (v *validator) checkWorld() {
 		names[region.Name] = true
 		checkRange(v, prefix+"weight", region.Weight, 1e-6, maxCount)
 		checkRange(v, prefix+"listing_weight", region.ListingWeight, 0, maxCount)
+		checkRange(v, prefix+"node_core_count", region.NodeCoreCount, 0, 1024)
 		checkRange(v, prefix+"cell_count", region.CellCount, 0, topology.MaxShardsPerRegion)
 	})
 	checkEach("world.links", world.Links, func(prefix string, link Link) {

@@ -37,6 +37,17 @@ func StartTuning(ctx context.Context) {
 	go followHeap(ctx, reserveAddresses())
 }
 
+// ReserveHugePages is StartTuning for a process that sets its own target percentage. The returned
+// function makes the memory resident that the heap will use before its next collection.
+func ReserveHugePages() (prefault func()) {
+	reserved := reserveAddresses()
+	return func() {
+		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+		metrics.Read(goal)
+		reserved.prefault(goal[0].Value.Uint64() / 4 * 5)
+	}
+}
+
 // followHeap adjusts the collector's target percentage, unless the operator has
 // set GOGC, and keeps resident the memory that the heap will use before the next
 // collection. In a virtual machine the first touch of a huge page can take 10 ms,
