@@ -124,3 +124,16 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestDecodeSharesOnlyEqualCatalogs(t *testing.T) {
+	other, err := New(GetDefault().GetRules(), GetDefault().ListAssets()[:3])
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, _ := Decode(GetDefault().Append(nil))
+	second, _ := Decode(GetDefault().Append(nil))
+	third, _ := Decode(other.Append(nil))
+	if first == nil || first != second || len(third.ListAssets()) != 3 {
+		t.Errorf("decoded %p and %p from one encoding and %d assets from another, expected one catalog and 3 assets", first, second, len(third.ListAssets()))
+	}
+}

@@ -1,10 +1,13 @@
 package catalog
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync"
 	"time"
+	"weak"
 
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
@@ -33,10 +36,38 @@ func (c *Catalog) Append(buffer []byte) []byte {
 	return buffer
 }
 
+// latestDecoded lets a node's shards share one Catalog. A copy for each would take as
+// much of every garbage collection as the rest of their state.
+var latestDecoded struct {
+	sync.Mutex
+	digest  [sha256.Size]byte
+	catalog weak.Pointer[Catalog]
+}
+
 // Decode parses and validates an encoding written by Append. The result does
-// not alias data.
+// not alias data, and may be that of an earlier call with the same encoding.
 func Decode(data []byte) (*Catalog, error) {
-	decoder := wire.NewDecoder(data)
+	digest := sha256.Sum256(data)
+	latestDecoded.Lock()
+	defer latestDecoded.Unlock()
+	if known := latestDecoded.catalog.Value(); known != nil && latestDecoded.digest == digest {
+		return known, nil
+	}
+	decoded, err := decodeCatalog(data)
+	if err == nil {
+		latestDecoded.digest, latestDecoded.catalog = digest, weak.Make(decoded)
+	}
+	return decoded, err
+}
+
+func decodeCatalog(data []byte) (*Catalog, error) {
+	// All names are parts of text, which is one object for the collector.
+	decoder, text := wire.NewDecoder(data), string(data)
+	readText := func() string {
+		length := len(decoder.ReadBytes())
+		end := len(text) - decoder.Len()
+		return text[end-length : end]
+	}
 	if version := decoder.ReadUint8(); decoder.Err() == nil && version != encodingVersion {
 		return nil, fmt.Errorf("catalog encoding version=%d is not supported; this release reads %d", version, encodingVersion)
 	}
@@ -61,9 +92,9 @@ func Decode(data []byte) (*Catalog, error) {
 	for index := range assets {
 		assets[index] = Asset{
 			ID:           AssetID(readBounded(math.MaxUint32)),
-			Name:         string(decoder.ReadBytes()),
-			DisplayName:  string(decoder.ReadBytes()),
-			Category:     string(decoder.ReadBytes()),
+			Name:         readText(),
+			DisplayName:  readText(),
+			Category:     readText(),
 			Kind:         Kind(decoder.ReadUint8()),
 			IsSoulbound:  decoder.ReadBool(),
 			BalanceLimit: int64(decoder.ReadUvarint()),

@@ -1,7 +1,8 @@
 package flat
 
-// maxDenseLength bounds the part of a SparseArray that needs no hashing.
-const maxDenseLength = 1 << 12
+// maxDenseLength bounds the part of a SparseArray that needs no hashing, and no object
+// for each element. It covers a catalog of the greatest size with consecutive IDs.
+const maxDenseLength = 1 << 18
 
 // SparseArray has an element for every uint32. It suits asset IDs, which are
 // usually small. A pointer to an element is valid until the next Put.

@@ -33,7 +33,7 @@ type Holdings struct {
 	items   records.Table[item]
 	totals  records.Table[Totals]
 	// totalsRows caches the rows of totals, which are never removed.
-	totalsRows flat.SparseArray[*records.Row[Totals]]
+	totalsRows flat.SparseArray[flat.Handle]
 	// held counts the value in the shard's records, by asset. Load recomputes it from them.
 	held flat.SparseArray[Sum]
 

@@ -28,8 +28,8 @@ func (h *Holdings) PrefetchAsset(asset catalog.AssetID) {
 	queue := &h.context.PrefetchQueue
 	prefetch.AddLine(queue, h.context.Catalog.GetAsset(asset))
 	prefetch.AddLine(queue, h.held.Find(uint32(asset)))
-	if totals := h.totalsRows.Find(uint32(asset)); totals != nil && *totals != nil {
-		prefetch.AddValue(queue, *totals)
+	if totals := h.totalsRows.Find(uint32(asset)); totals != nil && *totals != 0 {
+		prefetch.AddValue(queue, h.totals.GetRow(*totals))
 	}
 	h.Ledger.Prefetch(queue, uint32(asset))
 }

@@ -128,13 +128,15 @@ func (h *Holdings) ScanTotals(cursor, maxCount int, visit func(*Totals)) (nextCu
 
 func (h *Holdings) editTotals(asset catalog.AssetID) *Totals {
 	cached := h.totalsRows.Put(uint32(asset))
-	if *cached == nil {
-		if *cached = h.totals.Find(uint64(asset)); *cached == nil {
-			*cached = h.totals.Insert(uint64(asset))
-			(*cached).Value.Asset = asset
+	if *cached == 0 {
+		row := h.totals.Find(uint64(asset))
+		if row == nil {
+			row = h.totals.Insert(uint64(asset))
+			row.Value.Asset = asset
 		}
+		*cached = row.GetHandle()
 	}
-	return h.totals.Edit(*cached)
+	return h.totals.Edit(h.totals.GetRow(*cached))
 }
 
 func appendTotals(buffer []byte, source *records.Row[Totals]) []byte {

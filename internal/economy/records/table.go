@@ -83,6 +83,12 @@ func (t *Table[V]) Find(key uint64) *Row[V] {
 	return t.rows.Get(handle)
 }
 
+// GetHandle returns a reference to the row that the garbage collector need not follow.
+func (r *Row[V]) GetHandle() flat.Handle { return r.handle }
+
+// GetRow returns the row with handle, which must not have been removed.
+func (t *Table[V]) GetRow(handle flat.Handle) *Row[V] { return t.rows.Get(handle) }
+
 // PrefetchSlot queues the index slot of key.
 func (t *Table[V]) PrefetchSlot(queue *prefetch.Queue, key uint64) { t.index.Prefetch(queue, key) }
 
