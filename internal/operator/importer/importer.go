@@ -147,7 +147,7 @@ func (r *importRun) submitInventory(ctx context.Context, next *inventory) error 
 		}
 		slot := &r.window[r.submittedCount%len(r.window)]
 		slot.call.Write, slot.line, slot.isLastOfPlayer = request, next.firstLine, index == len(next.requests)-1
-		slot.shard = r.Layout.GetPlayerShard(next.player)
+		slot.shard = r.Layout.GetShardMap().GetPlayerShard(next.player)
 		r.submittedCount++
 		r.Submit(next.player.Region, &slot.call)
 	}

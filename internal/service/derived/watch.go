@@ -33,7 +33,7 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 	}
 	now := time.Now()
 	added := &viewer{
-		afterVersion: watch.AfterVersion, required: hlc.Timestamp(watch.Token[topology.GetObjectShard(watch.ID).Region()]),
+		afterVersion: watch.AfterVersion, required: hlc.Timestamp(watch.Token[topology.GetObjectRegion(watch.ID)]),
 		deadline: now.Add(watch.Wait), isCancelled: isCancelled, answer: answer,
 	}
 	if !s.watches.addViewer(watchTarget{watch.ID, isDrop}, added, now) {
@@ -46,7 +46,7 @@ func (s *Service) observeIndex(target watchTarget) *observation {
 	if target.isDrop || !s.role.Load().isIndexNode {
 		return nil
 	}
-	owner := topology.GetObjectShard(target.id)
+	owner := s.layout.GetShardMap().GetObjectShard(target.id)
 	watermark := s.mirror.GetStatus(owner.Region()).Watermarks[owner.Index()]
 	document, exists := s.index.FindDocument(target.id)
 	listing := &sunreachv1.Listing{}
@@ -77,7 +77,7 @@ func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)
 	defer cancel()
-	call := &shard.Call{Shard: topology.GetObjectShard(target.id), Query: request}
+	call := &shard.Call{Shard: s.layout.GetShardMap().GetObjectShard(target.id), Query: request}
 	if synchronous.ExecuteCall(ctx, s.backend, call) != nil {
 		return protocol.BuildReadError(command.CodeUnavailable, "the owner of id=%d did not answer within %v", target.id, ownerReadTimeout)
 	}

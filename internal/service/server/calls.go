@@ -54,7 +54,7 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 		return failure
 	}
 	translated.Caller = b.principal.GetCaller()
-	call.Shard, call.Wait = b.translator.Layout.GetPlayerShard(translated.Player), protocol.GetWait(request)
+	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.Command = translated.Append(call.Command)
 	if level, isLogged := b.server.getLogLevel(translated.Operation); isLogged {
 		b.server.config.Logger.Log(context.Background(), level, "write received", "key_id", formatKeyID(translated.Key),

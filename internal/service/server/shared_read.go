@@ -8,7 +8,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/routing"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -34,7 +33,7 @@ func (s *Server) registerSharedReads() {
 
 	counter := new(readCounter)
 	listings := s.newSharedReader(listingRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-		return s.readShard(ctx, topology.GetObjectShard(request.GetGetListing().GetListingId()), request)
+		return s.readShard(ctx, s.config.Backend.GetWorld().GetShardMap().GetObjectShard(request.GetGetListing().GetListingId()), request)
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetListing)(nil), ReadHandler{
 		Accepts: func(request *sunreachv1.ReadRequest) bool {

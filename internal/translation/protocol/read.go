@@ -21,9 +21,9 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 	switch key := routing.GetReadKey(request); key.Field {
 	case "":
 	case routing.FieldPlayer:
-		shard, hasShard = t.Layout.GetPlayerShard(t.parsePlayer(key.Field, key.Player)), true
+		shard, hasShard = t.Layout.GetShardMap().GetPlayerShard(t.parsePlayer(key.Field, key.Player)), true
 	default:
-		shard, hasShard = topology.GetObjectShard(t.checkObjectID(key.Field, key.ObjectID)), true
+		shard, hasShard = t.Layout.GetShardMap().GetObjectShard(t.checkObjectID(key.Field, key.ObjectID)), true
 	}
 	switch query := request.GetQuery().(type) {
 	case nil:
