@@ -18,3 +18,24 @@ every table, and scans for the values in blob files. At first it scanned the who
 scans only the key ranges of tables that refer to blob files, two tasks at a time. The second read stays, because loading skips the filters too.
 
 With the scrub, the same seed ran its 30 minutes and 895 faults with every cell recovering, and so did seed 72.
+
+## Damage that Pebble does not report
+
+`flip-bit` chose only logs and tables, so nothing had damaged a blob file's footer. Pebble 2.1.7 passes no file to its own corruption report
+in two places, and panics there: when it opens a blob file that is missing, short or has a bad footer, and when a blob rewrite reads a bad block.
+The scrub reached the first at every start. The second was found by reading Pebble's source, and then reproduced. `EIO` was only logged.
+
+| Option | Verdict |
+| --- | --- |
+| A newer Pebble | There is none in version 2 |
+| `recover` around reads | Compactions and rewrites run on Pebble's own goroutines |
+| A marker that counts crashes | Crashes once, and would discard data after any unrelated panic |
+| Turn rewrites off | Gives up reclaiming space to avoid one of the two panics |
+| `blob.FileReader.Layout` to verify a file | Formats every block as text |
+| A file system wrapper that checks first | Chosen |
+
+The wrapper verifies the footer at each open and classifies read errors. Pebble finds a missing blob file in its own directory listing, without
+opening it, so a read-only open first compares the files with the manifest; that reads the manifest twice per start. Before a rewrite, its input's blocks are
+verified, while Pebble holds its mutex. Neither cost has been measured on a large store.
+
+`EACCES`, `EMFILE` and `ENOSPC` are not corruption: they tend to affect all nodes of a cell at once, and a rebuild would then discard every replica.

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,5 +47,32 @@ func TestBackupIsEitherDurableOrAbsent(t *testing.T) {
 
 	if _, err := createBackup(t.Context()); err == nil || !strings.Contains(err.Error(), "a backup needs a new directory") {
 		t.Errorf("a second backup has error=%v; expected a refusal", err)
+	}
+}
+
+func TestShardFileIsDurableAndDescribed(t *testing.T) {
+	recorder := durabletest.Record(t)
+	directory := writeSampleBackup(t)
+	recorder.CheckTree(t, directory)
+	opened, err := Open(directory)
+	requireNoError(t, err)
+	information, err := os.Stat(getShardPath(directory, 0))
+	if requireNoError(t, err); opened.GetSizeBytes() != information.Size() || opened.Shards[0].RecordCount != sampleRecordCount {
+		t.Errorf("the manifest has %+v; expected size_bytes=%d and record_count=%d", opened.Shards[0], information.Size(), sampleRecordCount)
+	}
+}
+
+func TestBackupWithoutItsManifestIsIncomplete(t *testing.T) {
+	directory := writeSampleBackup(t)
+	requireNoError(t, os.Remove(filepath.Join(directory, manifestName)))
+	if _, err := Open(directory); err == nil || !strings.Contains(err.Error(), "is not a complete backup") {
+		t.Errorf("Open returned %v; expected an incomplete backup", err)
+	}
+}
+
+func TestDamagedLengthIsRefusedBeforeItIsAllocated(t *testing.T) {
+	_, err := readField(bufio.NewReader(bytes.NewReader(binary.AppendUvarint(nil, maxFieldSizeBytes+1))))
+	if err == nil || !strings.Contains(err.Error(), "exceeds the limit") {
+		t.Errorf("readField returned %v; expected the limit", err)
 	}
 }
