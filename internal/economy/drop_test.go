@@ -256,3 +256,20 @@ func TestWaitersSurviveCloseButNotCancellation(t *testing.T) {
 		})
 	}
 }
+
+// A shard of the fifth region has an ID of more than 14 bits.
+func TestAuctionOfDropFromAnyRegionIsNeverReportedMissing(t *testing.T) {
+	layout := topology.Layout{
+		{Name: "east", ShardCount: 1}, {Name: "west", ShardCount: 1}, {Name: "europe", ShardCount: 1},
+		{Name: "asia", ShardCount: 1}, {Name: "oceania", ShardCount: 1},
+	}
+	for creatorRegion := topology.RegionID(1); int(creatorRegion) < len(layout); creatorRegion++ {
+		t.Run("creator="+layout[creatorRegion].Name, func(t *testing.T) {
+			w := newWorld(t, layout, 1)
+			bidder := w.addPlayer(0, 1000)
+			w.isolateRegion(0, true)
+			dropID := w.requireWrite("ok", layout[creatorRegion].Name+":0", "create_drop {item: 'sword' currency: 'gold' %s}", dropAuctionTerms).Reference
+			w.requireWrite("region_unreachable", bidder, bidFormat, w.getDrop(dropID).GetAuctionListingIds()[0], 10)
+		})
+	}
+}

@@ -15,7 +15,7 @@ import (
 func (s *Set) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown bool) {
 	creator = s.Shards.GetObjectShard(id)
 	if objectid.IsDropAuction(id) {
-		creator = objectid.GetDropAuctionCreator(id)
+		creator = objectid.GetDropAuctionCreator(id, s.Version)
 	} else if objectid.GetKind(id) != objectid.Drop {
 		return 0, false
 	}

@@ -5,7 +5,10 @@
 // memory is known to be closed without a disk read.
 package objectid
 
-import "github.com/sulvane/sunreach/internal/base/topology"
+import (
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
 
 // Kind is what an ID identifies. The values are part of the stored format.
 type Kind uint64
@@ -48,9 +51,13 @@ func NewDropAuction(shard, creator topology.ShardID, sequence uint64) uint64 {
 // IsDropAuction reports whether id is the listing of a drop's auctioned copy.
 func IsDropAuction(id uint64) bool { return GetKind(id) == DropAuction }
 
-// GetDropAuctionCreator returns the low 14 bits of NewDropAuction's creator.
-func GetDropAuctionCreator(id uint64) topology.ShardID {
-	return topology.ShardID(GetSequence(id) >> dropAuctionSequenceBits)
+// GetDropAuctionCreator returns NewDropAuction's creator, whose top two bits overlap
+// the kind. The rules of format.Version1 ignore those bits.
+func GetDropAuctionCreator(id uint64, version format.Version) topology.ShardID {
+	if version < format.Version2 {
+		id = GetSequence(id)
+	}
+	return topology.ShardID(id >> dropAuctionSequenceBits)
 }
 
 // Allocator assigns the IDs of one shard.

@@ -95,7 +95,7 @@ type simulation struct {
 // Run simulates one seed. A panic of a node is a failure of the run.
 func Run(options Options) *Result {
 	options.isUpgrade = options.Seed%upgradeSeedInterval == 0
-	return runScript(options, drawRegions, func(s *simulation) {
+	return runScript(options, options.drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
 		workload, faults := newWorkload(s), newFaultInjector(s)
 		workload.start(duration)
@@ -228,13 +228,17 @@ func newRegion(index, machineCount, shardCount int) topology.RegionSpecification
 }
 
 // drawRegions returns one to three regions, or rarely five. The first may have a
-// cell of five, or two cells to move shards between.
-func drawRegions(random source) []topology.RegionSpecification {
+// cell of five, or two cells to move shards between. A world that starts at
+// format.Version1 has at most four, since those rules misread the ID of an auction
+// of a drop from a later region.
+func (o Options) drawRegions(random source) []topology.RegionSpecification {
 	machineCount := drawElement(random, []int{3, 3, 5, 6})
 	regions := []topology.RegionSpecification{newRegion(0, machineCount, machineCount/3+random.IntN(2))}
 	otherCount := drawElement(random, []int{0, 0, 1, 1, 1, 2})
 	if random.drawBool(0.06) {
-		otherCount = 4
+		if otherCount = 4; o.isUpgrade {
+			otherCount--
+		}
 	}
 	for range otherCount {
 		regions = append(regions, newRegion(len(regions), 3, 1+random.IntN(2)))
