@@ -7,7 +7,7 @@ VERSION ?=
 BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/process/version.release=$(VERSION)"
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 
-.PHONY: build release test fuzz simulate mutate lint lint-go lint-api generate
+.PHONY: build release test check-model fuzz simulate mutate lint lint-go lint-api generate
 
 build:
 	$(BUILD) -o bin/sunreach ./cmd/sunreach
@@ -29,6 +29,10 @@ check-advisories:
 
 test:
 	go test -race $(PACKAGES)
+
+# Runs the model checks of the restart quarantine. MODEL_FLAGS=-slow adds the larger bounds.
+check-model:
+	go test ./internal/lab/recoverymodel -timeout 0 $(MODEL_FLAGS)
 
 # Runs SEED_COUNT seeds of the deterministic simulator. SEED alone replays one.
 simulate:
