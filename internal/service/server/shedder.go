@@ -19,7 +19,7 @@ const (
 	// The limit is the number of requests that the node serves in targetLatency.
 	targetLatency = 100 * time.Millisecond
 	// minConcurrencyLimit keeps batches efficient on a node that cannot meet targetLatency.
-	minConcurrencyLimit = 16384
+	minConcurrencyLimit = 4096
 	// The limit grows by limitGrowthFactor in each interval with a queue delay under idleDelay.
 	idleDelay           = 5 * time.Millisecond
 	limitGrowthFactor   = 1.25
@@ -37,7 +37,7 @@ const (
 // Requests that wait for an election, a disk or another region use no CPU, so
 // the limit applies only while requests also wait for the event loop.
 type loadShedder struct {
-	// runningCount is the number of admitted requests without a result, except watches.
+	// runningCount is the number of admitted requests without a result, except watches and shared reads.
 	runningCount atomic.Int64
 	// servedCount counts this interval's results other than overloaded.
 	servedCount  atomic.Int64

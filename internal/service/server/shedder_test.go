@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -21,6 +22,8 @@ type nodeModel struct {
 	now         time.Duration
 	queuedCount int
 	isStalled   bool
+	// capacity replaces modelCapacity.
+	capacity int
 }
 
 type modelResult struct {
@@ -44,7 +47,7 @@ func (m *nodeModel) run(duration time.Duration, groups ...[][]byte) modelResult 
 			result.refusedCounts[index] += refused.Len()
 		}
 		if !m.isStalled {
-			servedCount := min(m.queuedCount, modelCapacity)
+			servedCount := min(m.queuedCount, cmp.Or(m.capacity, modelCapacity))
 			m.queuedCount -= servedCount
 			m.shedder.finishRequests(servedCount, 0)
 			result.servedCount += servedCount
@@ -54,7 +57,7 @@ func (m *nodeModel) run(duration time.Duration, groups ...[][]byte) modelResult 
 }
 
 func (m *nodeModel) getQueueDelay() time.Duration {
-	return time.Duration(m.queuedCount) * time.Millisecond / modelCapacity
+	return time.Duration(m.queuedCount) * time.Millisecond / time.Duration(cmp.Or(m.capacity, modelCapacity))
 }
 
 // encodeTransfers returns count transfers. An empty sender or recipient differs for each.
@@ -84,6 +87,19 @@ func TestSheddingKeepsGoodputAndEnds(t *testing.T) {
 		if result := model.run(2*time.Second, encodeTransfers(modelCapacity*8/10, "", "")); result.refusedCounts[0] > 0 || model.shedder.limit != 0 {
 			t.Errorf("after %d times the capacity: refused %d, limit=%v", factor, result.refusedCounts[0], model.shedder.limit)
 		}
+	}
+}
+
+// A node of the full scale serves fewer requests than modelCapacity, because they are costlier.
+func TestSlowNodeKeepsTheTargetLatencyAndRecoversUnderLoad(t *testing.T) {
+	const capacity = 60
+	model, normal := &nodeModel{capacity: capacity}, capacity*9/10
+	model.run(29*time.Second, encodeTransfers(3*normal, "", ""))
+	if result := model.run(time.Second, encodeTransfers(3*normal, "", "")); result.servedCount < 950*capacity || model.getQueueDelay() > targetLatency {
+		t.Errorf("at three times the load: served %d in 1 s with a delay of %v", result.servedCount, model.getQueueDelay())
+	}
+	if result := model.run(2*time.Second, encodeTransfers(normal, "", "")); result.refusedCounts[0] > 0 || model.queuedCount > 0 || model.shedder.limit != 0 {
+		t.Errorf("2 s later: refused %d, %d are queued, limit=%v", result.refusedCounts[0], model.queuedCount, model.shedder.limit)
 	}
 }
 
