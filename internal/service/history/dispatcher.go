@@ -12,7 +12,7 @@ import (
 
 // recentChunkCount is the number of chunks that a dispatcher keeps, so that a
 // stream can join although the dispatcher has advanced since its last read.
-const recentChunkCount = 8
+const recentChunkCount = 32
 
 // dispatcher follows one shard for all event streams that have caught up with it.
 // It looks each entry up once, so its cost does not depend on the number of
@@ -25,13 +25,17 @@ type dispatcher struct {
 	// stop ends the goroutine that reads the shard. It is nil while there is no subscription.
 	stop      context.CancelFunc
 	byAccount map[uint64][]*subscription
-	// The entries in [firstSequence, nextSequence) have been dispatched, and are in recent.
-	firstSequence, nextSequence uint64
-	recent                      [][]ledger.Entry
-	// assetCount is the size of the shard's catalog.
-	assetCount uint32
+	// The entries before nextSequence have been dispatched, and recent has the last of them.
+	nextSequence uint64
+	recent       []dispatchedChunk
 	// isMissing says that the last read failed.
 	isMissing bool
+}
+
+// dispatchedChunk is a chunk of which the entries from firstSequence on were new.
+type dispatchedChunk struct {
+	*chunk
+	firstSequence uint64
 }
 
 // subscription is one stream's interest in one shard. The dispatcher's mutex guards it.
@@ -61,63 +65,65 @@ func (r *shardReader) subscribe(shard topology.ShardID, accounts map[uint64]stru
 	defer d.mutex.Unlock()
 	if d.stop == nil {
 		d.start(sequence)
-	} else if sequence < d.firstSequence {
+	} else if sequence < d.getFirstSequence() {
 		return nil
 	}
 	added := &subscription{dispatcher: d, accounts: accounts, wake: wake, sequence: sequence}
 	for account := range accounts {
 		d.byAccount[account] = append(d.byAccount[account], added)
 	}
-	for _, entries := range d.recent {
-		for index := range entries {
-			if entry := &entries[index]; entry.Sequence >= sequence {
+	for _, dispatched := range d.recent {
+		if sequence < dispatched.GetEndSequence() {
+			_ = dispatched.visitEntries(shard, max(sequence, dispatched.firstSequence), func(entry *ledger.Entry) { // It has been decoded before.
 				if _, isSelected := accounts[entry.Account]; isSelected {
-					added.deliver(entry, d.reader.buildEntry(entry, shard, d.assetCount))
+					added.deliver(entry, r.buildEntry(entry, shard, dispatched.GetAssetCount()))
 				}
-			}
+			})
 		}
 	}
 	return added
 }
 
+func (d *dispatcher) getFirstSequence() uint64 {
+	if len(d.recent) == 0 {
+		return d.nextSequence
+	}
+	return d.recent[0].firstSequence
+}
+
 func (d *dispatcher) start(sequence uint64) {
 	var ctx context.Context
 	ctx, d.stop = context.WithCancel(context.Background())
-	d.byAccount, d.firstSequence, d.nextSequence, d.isMissing = map[uint64][]*subscription{}, sequence, sequence, false
+	d.byAccount, d.recent, d.nextSequence, d.isMissing = map[uint64][]*subscription{}, nil, sequence, false
 	go d.reader.followPages(ctx, d.shard, sequence, d.reader.pollPages, func(next *chunk) bool {
-		entries, err := next.selectEntries(d.shard, sequence)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		switch {
-		case ctx.Err() != nil:
-		case next.err != nil:
-			d.isMissing = true
-		case err != nil:
-			d.detachAll() // Each stream's own read reports the error.
-		default:
-			sequence, d.assetCount = max(sequence, next.GetEndSequence()), next.GetAssetCount()
-			d.dispatchEntries(entries, sequence)
+		if ctx.Err() == nil {
+			d.dispatchChunk(next)
 		}
 		return ctx.Err() == nil
 	})
 }
 
-func (d *dispatcher) dispatchEntries(entries []ledger.Entry, nextSequence uint64) {
-	d.isMissing, d.nextSequence = false, nextSequence
-	if len(entries) == 0 {
+func (d *dispatcher) dispatchChunk(next *chunk) {
+	if d.isMissing = next.err != nil; d.isMissing {
 		return
 	}
-	if d.recent = append(d.recent, entries); len(d.recent) > recentChunkCount {
-		d.recent = slices.Delete(d.recent, 0, 1)
-		d.firstSequence = d.recent[0][0].Sequence
-	}
-	for index := range entries {
-		entry := &entries[index]
+	firstSequence := d.nextSequence
+	err := next.visitEntries(d.shard, firstSequence, func(entry *ledger.Entry) {
 		if subscriptions := d.byAccount[entry.Account]; len(subscriptions) > 0 {
-			built := d.reader.buildEntry(entry, d.shard, d.assetCount)
+			built := d.reader.buildEntry(entry, d.shard, next.GetAssetCount())
 			for _, subscribed := range subscriptions {
 				subscribed.deliver(entry, built)
 			}
+		}
+		d.nextSequence = entry.Sequence + 1
+	})
+	if err != nil {
+		d.detachAll() // Each stream's own read reports the error.
+	} else if d.nextSequence > firstSequence {
+		if d.recent = append(d.recent, dispatchedChunk{next, firstSequence}); len(d.recent) > recentChunkCount {
+			d.recent = slices.Delete(d.recent, 0, 1)
 		}
 	}
 }

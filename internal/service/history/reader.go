@@ -2,9 +2,7 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"sort"
 	"sync"
 	"time"
 
@@ -48,9 +46,6 @@ type chunk struct {
 	// Exactly one of ShardLedger and err is nil.
 	*sunreachv1.ShardLedger
 	err error
-	// getEntries decodes the pages once, so a chunk stays small while it waits
-	// for a slow consumer.
-	getEntries func() ([]ledger.Entry, error)
 }
 
 // callQueue is a shard.Receiver with capacity for all of its calls.
@@ -91,7 +86,7 @@ func (r *shardReader) readShards(ctx context.Context, requests map[topology.Shar
 func (r *shardReader) newChunk(call *shard.Call) *chunk {
 	result := call.Response.GetShardLedger()
 	if result != nil {
-		return &chunk{ShardLedger: result, getEntries: sync.OnceValues(func() ([]ledger.Entry, error) { return decodeEntries(result) })}
+		return &chunk{ShardLedger: result}
 	}
 	detail := call.Response.GetError()
 	if detail == nil {
@@ -100,33 +95,30 @@ func (r *shardReader) newChunk(call *shard.Call) *chunk {
 	return &chunk{err: &protocol.Error{Code: protocol.FindCode(detail.GetCode()), Message: detail.GetMessage()}}
 }
 
-func decodeEntries(source *sunreachv1.ShardLedger) (entries []ledger.Entry, err error) {
-	for index, page := range source.GetPages() {
-		if index == 0 {
-			entries = make([]ledger.Entry, 0, min(source.GetEndSequence()-ledger.GetFirstSequence(page), 1<<16))
-		}
-		err = errors.Join(err, ledger.VisitPage(page, func(entry *ledger.Entry) { entries = append(entries, *entry) }))
-	}
-	return entries, err
-}
-
-// selectEntries returns the entries from position on, which is zero for the oldest retained one.
-func (c *chunk) selectEntries(id topology.ShardID, position uint64) ([]ledger.Entry, error) {
+// visitEntries visits the entries from position on, which is zero for the oldest retained one.
+// An entry is valid only during the call, and its texts alias the chunk.
+func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*ledger.Entry)) error {
 	switch {
 	case c.err != nil:
-		return nil, c.err
+		return c.err
 	case position != 0 && position < c.GetFirstRetained():
-		return nil, protocol.NewErrorf(command.CodeCursorExpired, "cursor is at sequence %d of shard %s, which retains entries from %d on",
+		return protocol.NewErrorf(command.CodeCursorExpired, "cursor is at sequence %d of shard %s, which retains entries from %d on",
 			position, id, c.GetFirstRetained())
 	case position > c.GetNextSequence():
-		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "cursor is at sequence %d of shard %s, which has only %d entries",
+		return protocol.NewErrorf(command.CodeInvalidArgument, "cursor is at sequence %d of shard %s, which has only %d entries",
 			position, id, c.GetNextSequence()-1)
 	}
-	entries, err := c.getEntries()
-	if err != nil {
-		return nil, fmt.Errorf("decode the ledger of shard %s: %w", id, err)
+	for _, page := range c.GetPages() {
+		err := ledger.VisitPage(page, func(entry *ledger.Entry) {
+			if entry.Sequence >= position {
+				visit(entry)
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("decode the ledger of shard %s: %w", id, err)
+		}
 	}
-	return entries[sort.Search(len(entries), func(index int) bool { return entries[index].Sequence >= position }):], nil
+	return nil
 }
 
 // buildEntry returns nil if the node's catalog is older than the shard's, which has shardAssetCount assets, and lacks the entry's.

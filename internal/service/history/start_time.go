@@ -3,11 +3,11 @@ package history
 import (
 	"context"
 	"math"
-	"sort"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
 
 const (
@@ -42,16 +42,16 @@ func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, 
 		if last = r.readPages(ctx, shard, high-min(distance, (high-low+1)/2)); last.err != nil {
 			break
 		}
-		entries, err := last.getEntries()
+		low = max(low, last.GetFirstRetained())
+		err := last.visitEntries(shard, 0, func(entry *ledger.Entry) {
+			if entry.Timestamp < start {
+				low = max(low, entry.Sequence+1)
+			} else {
+				high = min(high, entry.Sequence)
+			}
+		})
 		if err != nil {
 			return 0, err
-		}
-		index := sort.Search(len(entries), func(index int) bool { return entries[index].Timestamp >= start })
-		if low = max(low, last.GetFirstRetained()); index > 0 {
-			low = entries[index-1].Sequence + 1
-		}
-		if index < len(entries) {
-			high = entries[index].Sequence
 		}
 	}
 	if low > 1 && low <= last.GetFirstRetained() {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -267,28 +269,25 @@ func (s *stream) applyUpdate(next update) error {
 	if position&startTimeFlag != 0 {
 		position = next.startSequence
 	}
-	entries, err := next.selectEntries(next.shard, position)
-	if err != nil {
-		return err
-	}
 	accounts := s.accounts[next.shard]
 	if accounts == nil && position == 0 && next.GetFirstRetained() > 1 {
 		if err := s.sendOpeningTotals(next.shard, next.chunk); err != nil {
 			return err
 		}
 	}
-	for index := range entries {
-		entry := &entries[index]
-		if _, isSelected := accounts[entry.Account]; !isSelected && accounts != nil || entry.Sequence >= next.endSequence {
-			continue
+	var addErr error
+	err := next.visitEntries(next.shard, position, func(entry *ledger.Entry) {
+		if _, isSelected := accounts[entry.Account]; !isSelected && accounts != nil || entry.Sequence >= next.endSequence || addErr != nil {
+			return
 		}
-		built := s.reader.buildEntry(entry, next.shard, next.GetAssetCount())
-		if built == nil {
-			return newOlderCatalogError(next.shard, entry.Asset)
+		if built := s.reader.buildEntry(entry, next.shard, next.GetAssetCount()); built != nil {
+			addErr = s.addEntry(next.shard, built)
+		} else {
+			addErr = newOlderCatalogError(next.shard, entry.Asset)
 		}
-		if err := s.addEntry(next.shard, built); err != nil {
-			return err
-		}
+	})
+	if err := cmp.Or(addErr, err); err != nil {
+		return err
 	}
 	s.positions[next.shard] = max(position, next.endSequence)
 	return nil
