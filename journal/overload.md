@@ -98,3 +98,19 @@ machine with a peak of about 140,000, measured 96.5% and 93.9% by the new defini
 
 Separate runs avoid both the drift and the choice of a definition: each offers one constant rate to a new world for 20 s. [performance.md](../docs/performance.md#beyond-the-specified-load) has
 them. The seeds' runs followed each other, and the machine was about a tenth faster for the last seed than for the first, so only a row's figures compare.
+
+## The minimum limit under a mixed load
+
+**Problem.** With reads and searches a node serves far fewer than 164,000 requests/s, so the minimum of 16,384 was its limit, and not the 100 ms.
+In the model of `TestSlowNodeKeepsTheTargetLatencyAndRecoversUnderLoad`, a node of 60,000 requests/s queued for 272 ms, and still had a backlog 2 s after the overload.
+
+`launch-day-surge` in one region on three cores, both binaries at once on a machine with a load average of 60 to 100. All runs are invalid, because the generator lagged,
+and other work took the nodes' cores at random. The normal load is 10,500 writes/s, and the surge of 31,500 exceeds the capacity. Seeds 2 and 3:
+
+| Minimum | Writes/s in the surge | Median local write, whole run | First second after the surge with a write p99 under 150 ms | `recovery_seconds` |
+| --- | --- | --- | --- | --- |
+| 16,384 | 19,760; 25,949 | 590; 356 ms | After 8 s; after 5 s | 10; not reached |
+| 4,096 | 19,174; 23,076 | 197; 201 ms | After 2 s; after 3 s | 5; not reached |
+
+"After 8 s" is a lower bound. We chose 4,096, which cost 3% and 11% of the goodput in those runs. One run with a surge just at the capacity (18,000 writes/s, seed 1) went
+the other way: a worst p99 of 2,654 ms against 991, and a recovery of 13 s against 3, though both had a p99 under 70 ms after 4 s. The `overload` scenario was not repeated.

@@ -2,8 +2,10 @@ package monitoring
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -21,6 +23,9 @@ const (
 	bucketIndexStep  = 2
 )
 
+// totalsTimeout and statusTimeout together are less than Prometheus's default timeout of 10 s.
+const totalsTimeout = 3 * time.Second
+
 // collector's labels are regions, lanes, result codes and the node's own
 // shards. A player, listing or asset is never a label.
 type collector struct{ source Source }
@@ -29,9 +34,12 @@ type collector struct{ source Source }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
-	defer cancel()
-	status, err := c.source.GetStatus(ctx, &sunreachv1.GetNodeStatusRequest{OmitBalancedItems: true})
+	status, err := c.getStatus(&sunreachv1.GetNodeStatusRequest{OmitBalancedItems: true}, totalsTimeout)
+	hasTotals := err == nil
+	if errors.Is(err, context.DeadlineExceeded) {
+		// The totals take many cycles, so they are what an overloaded node cannot report.
+		status, err = c.getStatus(&sunreachv1.GetNodeStatusRequest{OmitTotals: true}, statusTimeout)
+	}
 	if err != nil {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
@@ -40,8 +48,17 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	metrics.writeNode(status)
 	layout := c.source.GetWorld().Regions
 	for _, replica := range status.Replicas {
-		metrics.withLabel("shard", layout.FormatShard(topology.ShardID(replica.Shard))).writeReplica(replica)
+		labeled := metrics.withLabel("shard", layout.FormatShard(topology.ShardID(replica.Shard)))
+		if labeled.writeReplica(replica); hasTotals {
+			labeled.writeGauge("unbalanced_assets", "Assets whose running totals violate conservation.", float64(len(admin.ListUnbalancedAssets(replica))))
+		}
 	}
+}
+
+func (c collector) getStatus(request *sunreachv1.GetNodeStatusRequest, timeout time.Duration) (*sunreachv1.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return c.source.GetStatus(ctx, request)
 }
 
 type metricWriter struct {
@@ -150,7 +167,6 @@ func (w metricWriter) writeReplica(replica *sunreachv1.ReplicaStatus) {
 	w.writeGauge("replica_checkpoint_index", "The log index of the last checkpoint.", float64(replica.CheckpointIndex))
 	w.writeGauge("queued_commands", "Commands that wait for admission.", float64(replica.QueuedCommandCount))
 	w.writeCounter("shed_total", "Commands refused as overloaded.", replica.ShedCount)
-	w.writeGauge("unbalanced_assets", "Assets whose running totals violate conservation.", float64(len(admin.ListUnbalancedAssets(replica))))
 	hottestRate := 0.0
 	for _, key := range replica.HotKeys {
 		hottestRate = max(hottestRate, key.RequestsPerSecond)

@@ -19,7 +19,7 @@ import (
 type fixedSource struct{ status *sunreachv1.NodeStatus }
 
 func (s fixedSource) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	if request.GetOmitTotals() || !request.GetOmitBalancedItems() {
+	if s.status != nil && (request.GetOmitTotals() || !request.GetOmitBalancedItems()) {
 		return nil, fmt.Errorf("request={%v}, expected the totals without those of balanced items", request)
 	}
 	return s.GetReadiness(ctx)
@@ -67,6 +67,24 @@ func TestHealthChecksDoNotReadTheFullStatus(t *testing.T) {
 		if response.Code != http.StatusOK {
 			t.Errorf("%s has status %d, expected 200", path, response.Code)
 		}
+	}
+}
+
+// overloadedSource times out if it is asked for totals.
+type overloadedSource struct{ fixedSource }
+
+func (s overloadedSource) GetStatus(_ context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	if !request.GetOmitTotals() {
+		return nil, context.DeadlineExceeded
+	}
+	return s.status, nil
+}
+
+func TestOverloadedNodeReportsItsMetricsWithoutTheTotals(t *testing.T) {
+	response := httptest.NewRecorder()
+	newHandler(overloadedSource{fixedSource{createStatus()}}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	if metrics := response.Body.String(); !strings.Contains(metrics, "sunreach_node_slow 1") || strings.Contains(metrics, "unbalanced_assets") {
+		t.Errorf("the metrics have status %d, expected all but unbalanced_assets", response.Code)
 	}
 }
 

@@ -121,7 +121,7 @@ func (d *dispatcher) dispatchChunk(next *chunk) {
 	})
 	if err != nil {
 		d.detachAll() // Each stream's own read reports the error.
-	} else if d.nextSequence > firstSequence {
+	} else if d.nextSequence = max(d.nextSequence, next.GetEndSequence()); d.nextSequence > firstSequence {
 		if d.recent = append(d.recent, dispatchedChunk{next, firstSequence}); len(d.recent) > recentChunkCount {
 			d.recent = slices.Delete(d.recent, 0, 1)
 		}

@@ -39,7 +39,8 @@ func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, 
 	// The entries before low are older than start or pruned, and those from high on are not older.
 	low, high := last.GetFirstRetained(), last.GetNextSequence()
 	for distance := uint64(initialSearchDistance); last.err == nil && low < high; distance = min(4*distance, high) {
-		if last = r.readPages(ctx, shard, high-min(distance, (high-low+1)/2)); last.err != nil {
+		probe := high - min(distance, (high-low+1)/2)
+		if last = r.readPages(ctx, shard, probe); last.err != nil {
 			break
 		}
 		low = max(low, last.GetFirstRetained())
@@ -52,6 +53,9 @@ func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, 
 		})
 		if err != nil {
 			return 0, err
+		}
+		if low <= probe { // A restore leaves a gap in the sequence numbers, and probe may be in it.
+			high = min(high, probe)
 		}
 	}
 	if low > 1 && low <= last.GetFirstRetained() {
