@@ -67,8 +67,15 @@ Entries on demand would remove the rest, but every leader of the region would ha
 Scanning every balance each second costs too much, and a heap cannot lower a score. A shard tracks exactly the players above
 a threshold, 300 to 2,000 of them, and rescans in short steps only when too many have fallen below it. The threshold includes
 the account, because seeded worlds give everybody the same balance. Sending each shard's top 100 to every node would grow
-with nodes times shards, so a shard omits entries below its region's 200th. If more than half of a region's leaders fall at
-once, the ranking is therefore inexact for one more round. A node without an index fetches that floor from an index node each second.
+with nodes times shards, so a shard omits entries below its region's 200th. A node without an index fetches that floor from an index node each second.
+
+The floor made a leaderboard empty, and not stale, when its top 200 spent everything. A region's shards now share 1,600 entries that they send whatever the floor, so up to
+16 shards are always exact. In a larger region a summary also names the best entry that it left out. If that one belongs in the merged top 100, the node keeps the previous ranking
+and its timestamp until the floor has followed. That cutoff is sent from cluster version 2 on.
+
+A shard reports a balance as a score only if its catalog says that the asset is a currency, so one that received a new currency before the catalog update never ranked it.
+It now rescans when an update adds a currency, and publishes no summary meanwhile. Listings that it had encoded with `#ID` get their names when they are read. Publishing them again
+was the alternative, but would not repair what a version 1 replica has published.
 
 Summaries were first published by a timer on each replica. A token would then have made nearly every query wait for the next round, since
 no two nodes had the same one. Now each replica publishes at the first entry of each second of log time, and a token names a round.

@@ -6,8 +6,8 @@ Each region must search 3M listings at a p99 under 20 ms and up to 40,000 search
 about 40,000 listings a second.
 
 All figures are from one 32-core virtual machine that other work loaded heavily (load average 15 to 110), unless they say
-otherwise. Compare them only within a row or table. `go test ./internal/search -run xxx -bench .` and
-`go test ./internal/derived -run xxx -bench Queries` repeat them.
+otherwise. Compare them only within a row or table. `go test ./internal/index/search -run xxx -bench .` and
+`go test ./internal/service/derived -run xxx -bench Queries` repeat them.
 
 ## Which nodes hold it
 
@@ -42,9 +42,9 @@ gives 165 index nodes. A third of the nodes would be 200, and a fixed number wou
 A relay through unary gRPC costs more than the search, so the Go client computes the index nodes itself, and the `relayed` flag takes
 it away from one that is still loading. A refusal would have done that too, but HTTP clients would have seen it.
 
-## Structure
+## The first structure
 
-There are two sorted lists (by price, by closing time) per item type, currency and listing type. Each is a two-level B+
+Version 1 had two sorted lists (by price, by closing time) per item type, currency and listing type. Each is a two-level B+
 tree. A search keeps the best page so far and scans each matching list until it cannot improve, so no heap of iterators is
 needed. An entry carries both sort values, so "closing soonest within a price range" either filters the closing list or
 scans the price range, whichever its estimate says is shorter.
@@ -96,3 +96,86 @@ Three alternating runs of `BenchmarkFullSizeIndex`, with 3M listings of 5,000 it
 
 With one read-write lock, a writer queued behind a wide search blocks every other search too. Wide searches and writers therefore take a
 second, outer lock.
+
+## One page for every search
+
+Under a load generator whose players search with their sessions' tokens, version 1 collapsed and stayed down. A scan skipped the listings of
+lagging shards and of other regions one by one, under the lock. So lag made searches dearer, which starved the feed and added lag. Searches by name,
+by category and without an item type had costs of their own that grew with 55,000 item types.
+
+Two prototypes and the final design, on 3M listings of 55,000 item types in 30 shards. The first three columns are the worst of two or three runs of the prototypes'
+benchmark. The last has two runs of `BenchmarkFullSizeIndex`, which uses the same data, at load averages of 30 and 90.
+
+| µs | Version 1 | Lists per region, category and world, with a shard mask per leaf | Copy-on-write trees | **Summarized trees** | Their rows read |
+| --- | --- | --- | --- | --- | --- |
+| One item type, Zipf | 3.6 | 7.9 | 17 | 5.1, 5.5 | |
+| A region whose cheap listings are sold | 1,100 | 1.9 | 2.5 | 2.6, 2.4 | 139 |
+| Token ahead of every shard | 6,700 | 0.7 | 0.3 | 0.3, 0.2 | 2 |
+| Token ahead of the shard with the 50,000 cheapest | 530 | 5.6 | 7.1 | 3.5, 2.8 | 157 |
+| Closing order within a price range | 33 | 45 | 42 | 12, 11 | 1,615 |
+| A category, from a price | 340 | 5.1 | 6.0 | 3.9, 4.7 | 432 |
+| All types, from a price | 6,800 | 3.1 | 6.4 | 7.7, 7.0 | 535 |
+| 50 arbitrary types | 13 | 23 | 400 | 7.5, 7.1 | 140 |
+| 5,000 arbitrary types | 1,600 | 4,600 | 33 | 8.4, 7.8 | 485 |
+| 540 types, from a price | | | | 153, 101 | 6,783 |
+| 1,375 types that are all expensive | | | | 388, 353 | 15,639 |
+| One change | 2.8 | 7.7 | 14 | 7.9, and 6.1 with the route hints | |
+| Bytes per listing | 278 | 494 | 846 | BYTES | |
+
+What makes the difference:
+
+- **A summary per subtree:** its ranges of price and closing time, and its shards. The shard set is exact for any number of shards; the prototype's mask of 64 bits
+  was not. It also replaces books per region for item types, whose ten seeks had doubled the cost of the commonest search. Categories and the world keep books per region.
+- **The price tree serves the closing order too,** best first by the summaries' closing times. That replaces a scan of the whole price range.
+- **Plans run side by side.** For a set of types, filtering the world's trees wins if the set has cheap listings, and merging the types' own trees if not. The table's second
+  and third design each have one of these, and each loses a row by a factor of 17 or more. No estimate knows the correlation, so a search always advances the plan that has cost least.
+- **Unsorted leaves.** An insertion writes one cache line instead of moving half a leaf. There are ten times more edits of a tree than searches.
+- **Route hints.** A group's edits are prefetched in lockstep outside the lock, and then searched their trees again. Reusing the prefetch's route gave 13.0 and 9.8 µs per change against
+  15.7 and 12.8, in pairs that ran at the same time at a load average of 75. In a node the cost was about 14 µs before that, because each batch finds the caches cold.
+
+It is not one page in two cases. A set of types that avoids the world's best listings costs about ten rows per type; an index for arbitrary sets would need a tree per set. A deep page by closing time in a
+narrow price range costs the lesser of that range and the rows that the filter rejects.
+
+The price is three times the trees. Two ways to save a third were reasoned through and not built. Category bits in the world's summaries would lose exactness in combination with
+shards and ranges. Merging the categories for a world-wide search would cost a seek per category, and catalogs may have thousands.
+
+### The lock
+
+`sync.RWMutex` makes a writer wait until the scheduler has run every reader that the previous writer blocked, so the feed starved on a saturated node even with cheap searches: 44,000 and 56,000 incomplete
+pages of 280,000 in the prototype, against 2,700 with a lock whose waiting readers have no claim. The prototype then slept to let searches in. Now a writer prefetches outside the lock, which leaves them the gaps, and keeps
+the lock for as long as it had to wait for it, up to 25 ms. The first test of that passed without the mechanism, because its woken searches never won a gap. It now takes the lock from the writer's own iterator.
+
+### Names
+
+Scanning the catalog was 23% of the CPU with 4% of searches by name. Stripping combining marks after NFKD was rejected on paper: it misses ø, ł, đ and œ, and it deletes the vowels of Devanagari and Thai.
+Primary collation weights handle all of those. `x/text/search` uses them, but only scans. So the weights, numbered densely, go into a suffix array, and a frequent word's matches are cached as a bit set.
+
+With 200,000 assets a word takes under 1 µs, and an intersection of three frequent words 90 to 140 µs. Building took 1.1 s, and 0.7 s with a table for ASCII. Searches by name would wait that long after
+every catalog update, so an update keeps the old array and indexes only the changed names: 13 ms.
+
+## A lagging index
+
+After a pause a node held searches for 400 ms and then returned pages with missing regions, beside healthy peers.
+
+| Option | Result |
+| --- | --- |
+| Relay whenever the index lags by 1.5 s | Raised reads' p99 during a pause from 546 to 1,545 ms in the prototype. Healthy nodes, whose remote feeds came through the paused one, probably relayed to it. |
+| Refuse, so that the client moves | Not built. It needs the same knowledge of the peers, or all nodes refuse during a cut. It also spends the clients' retry budgets, and HTTP callers would see it. |
+| **Ask the peers for their watermarks, and relay only to one that is ahead** | Chosen. The `relayed` flag already moves the Go client, so about 20 searches a second are relayed. |
+
+The probe is an ordinary search that matches nothing, so version 1 nodes answer it too, and it is sent only while a query has a reason. The first rule wanted the peer's report to cover the token. A report is older than
+a fresh token, so a node 15 s behind still waited 85 ms. Now an old watermark yields to any current one.
+
+`BenchmarkRecovery` with one cell, 500,000 listings, 15,000 new ones and 10,000 searches a second. Both versions have the new trees, and ran at the same time, once, at a load average near 100:
+
+| | Before | After |
+| --- | --- | --- |
+| p99 in the second after a pause of 15 s ends | 406 ms | 31 ms |
+| Pages with missing regions after it | 9,259, for 3 s | 0 |
+| Pages with missing regions in the 14 s after a restart | 2,696 | 0 |
+| Worst second's p99 in those | 124 ms | 83 ms |
+
+The restarted node still relayed after 13 s. When the pause began, both versions returned 4,000 to 5,000 incomplete pages: the paused node's shards had no leader, so no index could reach the token.
+`launch-day-pause` at scale 0.04 showed no difference, because that index catches up within a second.
+
+The feed's log kept 10 s of changes, and copied them at each trim under the mutex that the event loop takes. It now seals segments of 128 KiB without copying, and keeps 30 s.

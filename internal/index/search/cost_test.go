@@ -2,13 +2,8 @@ package search
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"reflect"
-	"runtime"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,37 +78,23 @@ func TestExcludedListingsAreNotVisited(t *testing.T) {
 	}
 }
 
-// Each search holds the lock for much longer than a group of changes takes.
+// A slow search starts whenever the writer has released the lock.
 func TestSlowSearchesCannotStarveFeed(t *testing.T) {
-	const groupCount, searcherCount = 200, 4
+	const groupCount = 60
 	m := createMarket(t, groupCount*groupItemCount, 100, 1)
-	payloads := map[topology.ShardID][]byte{}
-	for _, listing := range m.listings {
-		shard := topology.GetObjectCreator(listing.ID)
-		payloads[shard] = AppendRemoval(payloads[shard], listing.ID)
-	}
-	var searchCount atomic.Int64
-	var isFinished atomic.Bool
-	var group sync.WaitGroup
-	for range searcherCount {
-		group.Go(func() {
-			for !isFinished.Load() {
-				m.index.Search(&Query{MaxPrice: math.MaxInt64, Limit: 1}, func([]Result) {
-					searchCount.Add(1)
-					time.Sleep(2 * maxLockExtension)
-				})
+	searchCount := 0
+	failures := m.index.ApplyChanges(func(yield func(topology.ShardID, []byte) bool) {
+		for index, listing := range m.listings {
+			if index%groupItemCount == 0 && m.index.lock.mutex.TryRLock() {
+				searchCount++
+				time.AfterFunc(2*maxLockExtension, m.index.lock.unlockForReader)
 			}
-		})
-	}
-	for searchCount.Load() == 0 {
-		runtime.Gosched()
-	}
-	failures := m.index.ApplyChanges(maps.All(payloads))
-	isFinished.Store(true)
-	group.Wait()
-	// A writer that let the searches in after each group would have waited for groupCount rounds of them.
-	if roundCount := searchCount.Load() / searcherCount; len(failures) > 0 || m.index.CountListings() != 0 || roundCount > groupCount/2 {
-		t.Errorf("%d groups of changes waited for %d rounds of searches, and left %d listings and failures=%v",
-			groupCount, roundCount, m.index.CountListings(), slices.Collect(maps.Values(failures)))
+			if !yield(topology.GetObjectCreator(listing.ID), AppendRemoval(nil, listing.ID)) {
+				return
+			}
+		}
+	})
+	if len(failures) > 0 || m.index.CountListings() != 0 || searchCount > groupCount*3/4 {
+		t.Errorf("%d groups of changes waited for %d searches, and left %d listings and failures=%v", groupCount, searchCount, m.index.CountListings(), failures)
 	}
 }

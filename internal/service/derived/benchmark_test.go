@@ -17,7 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
 
-var listingCount = flag.Int("listings", 3_000_000, "number of listings in BenchmarkQueries")
+var listingCount = flag.Int("listings", 3_000_000, "number of listings in BenchmarkQueries and BenchmarkRecovery")
 
 const (
 	// The large item type has one listing in largeItemShare, and the small one a hundred.
@@ -221,16 +221,21 @@ func (w *benchmarkWorld) measureViewers(b *testing.B) {
 
 func dropResult[Result any](_ Result, err error) error { return err }
 
-// BenchmarkQueries runs on one cell of real processes that holds all the listings.
-func BenchmarkQueries(b *testing.B) {
+// startBenchmarkWorld starts one cell of real processes that holds all the listings.
+func startBenchmarkWorld(b *testing.B) *benchmarkWorld {
 	running := clustertest.Start(b, cluster.Config{Regions: []cluster.Region{{Name: homeRegion}}})
 	economy, err := client.Connect(b.Context(), running.GetProfile().GetClientOptions())
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer economy.Close()
+	b.Cleanup(func() { economy.Close() })
 	w := &benchmarkWorld{B: b, cluster: running, economy: economy}
 	w.seedListings()
+	return w
+}
+
+func BenchmarkQueries(b *testing.B) {
+	w := startBenchmarkWorld(b)
 	w.measureInterfaces()
 	for range 3 {
 		b.Run("load", w.measureLoad)
