@@ -120,7 +120,7 @@ benchmark. The last has two runs of `BenchmarkFullSizeIndex`, which uses the sam
 | 540 types, from a price | | | | 153, 101 | 6,783 |
 | 1,375 types that are all expensive | | | | 388, 353 | 15,639 |
 | One change | 2.8 | 7.7 | 14 | 7.9, and 6.1 with the route hints | |
-| Bytes per listing | 278 | 494 | 846 | BYTES | |
+| Bytes per listing | 278 | 494 | 846 | 498 | |
 
 What makes the difference:
 
