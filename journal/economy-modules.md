@@ -33,6 +33,7 @@ The fixture has the entries themselves, not a seed, so a change to the generator
 | Auctions of a drop | `drop` imports `market`, which sees it through an interface | A second auction implementation |
 | `Result` | Named constructors and getters; the two stored integers stay exported | Unexported fields: tests and the details of rejections use them everywhere |
 | Reads | `translation/queries`, on a view of the modules | Protobuf in the state machine |
+| Ownership | `topology.ShardMap`, with separate functions for an ID's creator and region | A map in the log, which only splitting a shard needs. Today's is derived from the layout |
 
 Only the chosen options were built.
 

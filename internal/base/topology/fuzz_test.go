@@ -8,7 +8,7 @@ func FuzzParseIDs(f *testing.F) {
 	layout := Layout{{Name: "europe", ShardCount: 1}, {Name: "oceania", ShardCount: 6}}
 	f.Fuzz(func(t *testing.T, text string) {
 		if player, err := layout.ParsePlayer(text); err == nil {
-			if again, err := layout.ParsePlayer(layout.FormatPlayer(player)); err != nil || again != player || !layout.HasShard(layout.GetPlayerShard(player)) {
+			if again, err := layout.ParsePlayer(layout.FormatPlayer(player)); err != nil || again != player || !layout.HasShard(layout.GetShardMap().GetPlayerShard(player)) {
 				t.Errorf("player %v is %v after a round trip, error = %v", player, again, err)
 			}
 		}

@@ -64,8 +64,5 @@ func GetObjectCreator(objectID uint64) ShardID { return ShardID(objectID >> obje
 // GetObjectRegion returns the region of a listing, drop or trade, which never changes.
 func GetObjectRegion(objectID uint64) RegionID { return GetObjectCreator(objectID).Region() }
 
-// GetObjectShard returns the shard that created objectID.
-func GetObjectShard(objectID uint64) ShardID { return ShardID(objectID >> objectSequenceBits) }
-
 // GetObjectSequence returns the sequence that NewObjectID made objectID from.
 func GetObjectSequence(objectID uint64) uint64 { return objectID & (1<<objectSequenceBits - 1) }

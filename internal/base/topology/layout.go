@@ -16,11 +16,6 @@ type Region struct {
 // It is the only topology that the state machine depends on.
 type Layout []Region
 
-// GetPlayerShard is ShardMap.GetPlayerShard.
-func (l Layout) GetPlayerShard(player PlayerID) ShardID {
-	return l.GetShardMap().GetPlayerShard(player)
-}
-
 // HasShard reports whether shard exists.
 func (l Layout) HasShard(shard ShardID) bool {
 	return int(shard.Region()) < len(l) && shard.Index() < l[shard.Region()].ShardCount

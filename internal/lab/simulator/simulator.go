@@ -127,7 +127,7 @@ func overloadShard(w *workload, faults *faultInjector) {
 	actor := w.players[0]
 	id, err := w.world.Regions.ParsePlayer(actor.id)
 	w.requireNoError(err)
-	if leader := w.findLeader(w.world.Regions.GetPlayerShard(id)); leader != nil {
+	if leader := w.findLeader(w.world.GetShardMap().GetPlayerShard(id)); leader != nil {
 		faults.injectFault(faultKind{"overload", (*faultInjector).stallDisk}, leader, 300*time.Millisecond)
 		for range 3000 {
 			w.scheduleAfter(w.random.drawDuration(0, 100*time.Millisecond), func() { w.issueExchange(actor) })

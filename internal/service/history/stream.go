@@ -90,7 +90,7 @@ func newEventStream(ctx context.Context, reader *shardReader, request *sunreachv
 		if err != nil {
 			return nil, protocol.NewErrorf(command.CodeInvalidArgument, "players[%d]=%.300s", index, err)
 		}
-		shard := s.world.Regions.GetPlayerShard(player)
+		shard := s.world.GetShardMap().GetPlayerShard(player)
 		if s.accounts[shard] == nil {
 			s.accounts[shard] = map[uint64]struct{}{}
 			if s.positions[shard] == 0 {
