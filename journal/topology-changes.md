@@ -17,3 +17,18 @@ The remaining hazard is two copies of the world directory used at the same time.
 
 Shards move one per version, and the next move waits until the region has no problem. That bounds snapshot traffic, and a
 repeated command simply plans again from the current placement.
+
+## Which nodes may be removed
+
+`replace-node` counted ready replicas of the shards that the topology places on the node's cell. During a move the topology names the
+destination while the source still votes. So with a dead destination node, two source nodes could be replaced in turn, and the shard lost its
+majority for good. The dead node itself could not be replaced, because learners are never ready.
+
+| Option | Result |
+| --- | --- |
+| Refuse while any shard is moving | Not built: replacing the dead destination is the only way to finish that move |
+| Report both halves of a joint configuration | Not built: nodes of the first release report only their union |
+| Judge by the leader's voters, and tolerate one missing voter unless they equal the placement | Chosen. It is exact for a cell of three and for a placed shard, and otherwise stricter than needed |
+
+A snapshot of the voters is not enough, since the leader may have proposed a change, or act on an older topology. The check refuses in both cases.
+A leader of the first release does not report a proposed change.
