@@ -179,6 +179,9 @@ func FuzzApplyCommand(f *testing.F) {
 		f.Add(request.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if _, isUnknown := command.FindUnknownOperation(encoded); isUnknown {
+			t.Skip("a leader refuses an operation of a later binary, and a replica stops at one")
+		}
 		w, _ := newPopulatedWorld(t)
 		w.shards[0].builder.AddCommand(encoded, nil)
 		w.shards[0].queuedKeys = append(w.shards[0].queuedKeys, command.Peek(encoded).Key)

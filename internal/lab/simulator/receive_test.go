@@ -64,7 +64,7 @@ func TestTruncatedRecordsAreDropped(t *testing.T) {
 // trustedContentFailure matches the intended effects of a well-formed segment
 // that no shard could have sent. A shard stops at an invalid message rather than
 // lose its value, and it adopts any later timestamp to keep cuts consistent.
-var trustedContentFailure = regexp.MustCompile(`economy\.\(\*State\)\.applyMessage|microseconds in the future`)
+var trustedContentFailure = regexp.MustCompile(`economy\.\(\*State\)\.(applyMessage|requireValidMessage)|message from shard \S+ kind=\d+ is unknown|microseconds in the future`)
 
 // FuzzReceive requires that no records make a node panic, replicas diverge or
 // a leader stop answering. Peers are trusted, so well-formed records may mint
