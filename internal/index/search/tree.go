@@ -52,28 +52,34 @@ func (n *node) findChildOnRoute(by order, key Key, expected *route, depth int) i
 	return n.findChild(by, key)
 }
 
-// treeEditor modifies trees. It holds all full-size leaves in few heap objects.
+// leafCapacities are the sizes through which the only leaf of a small tree grows.
+var leafCapacities = [...]int{2, 6, 18, leafCapacity}
+
+// treeEditor modifies trees. It holds all leaves in few heap objects, because the garbage
+// collector has a cache miss for each object, and most of a large catalog's trees are one small leaf.
 type treeEditor struct {
-	numbering  shardNumbering
-	allocator  flat.Allocator[entry]
-	freeLeaves [][]entry
+	numbering shardNumbering
 	// paths are those that were prefetched for the current item.
 	paths []path
+	// These are indexed as leafCapacities is.
+	allocators [len(leafCapacities)]flat.Allocator[entry]
+	freeLeaves [len(leafCapacities)][][]entry
 }
 
-func (t *treeEditor) allocateLeaf() []entry {
-	if last := len(t.freeLeaves) - 1; last >= 0 {
-		entries := t.freeLeaves[last]
-		t.freeLeaves = t.freeLeaves[:last]
+// allocateLeaf returns an empty leaf with room for at least minCapacity entries.
+func (t *treeEditor) allocateLeaf(minCapacity int) []entry {
+	class, _ := slices.BinarySearch(leafCapacities[:], minCapacity)
+	if last := len(t.freeLeaves[class]) - 1; last >= 0 {
+		entries := t.freeLeaves[class][last]
+		t.freeLeaves[class] = t.freeLeaves[class][:last]
 		return entries
 	}
-	return t.allocator.Allocate(leafCapacity)[:0]
+	return t.allocators[class].Allocate(leafCapacities[class])[:0]
 }
 
 func (t *treeEditor) releaseLeaf(entries []entry) {
-	// The only leaf of a small tree is smaller.
-	if cap(entries) == leafCapacity {
-		t.freeLeaves = append(t.freeLeaves, entries[:0])
+	if class, isLeaf := slices.BinarySearch(leafCapacities[:], cap(entries)); isLeaf {
+		t.freeLeaves[class] = append(t.freeLeaves[class], entries[:0])
 	}
 }
 
@@ -120,8 +126,9 @@ func (t *treeEditor) insertEntry(root *node, by order, added *entry) {
 		current = &current.children[index]
 		t.extendSummary(current, added)
 	}
-	if count := len(current.entries); count == cap(current.entries) && 2*count >= leafCapacity {
-		current.entries = append(t.allocateLeaf(), current.entries...)
+	if full := current.entries; len(full) == cap(full) {
+		current.entries = append(t.allocateLeaf(len(full)+1), full...)
+		t.releaseLeaf(full)
 	}
 	current.entries = append(current.entries, *added)
 }
@@ -138,7 +145,7 @@ func (t *treeEditor) splitNode(full *node, by order) (upper node) {
 			}
 			return cmp.Compare(a.listingID, b.listingID)
 		})
-		full.entries, upper.entries = full.entries[:leafCapacity/2], append(t.allocateLeaf(), full.entries[leafCapacity/2:]...)
+		full.entries, upper.entries = full.entries[:leafCapacity/2], append(t.allocateLeaf(leafCapacity), full.entries[leafCapacity/2:]...)
 	}
 	t.recomputeSummary(full)
 	t.recomputeSummary(&upper)
