@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// nodeNiceness keeps the WAN emulator and a load generator on schedule while the nodes fill the machine.
+const nodeNiceness = 5
+
 // startBoundToThread starts command so that the kernel kills it when the
 // calling thread ends. Its own process group keeps the terminal's Ctrl-C from it.
 func startBoundToThread(command *exec.Cmd, cpus []int) error {
@@ -20,6 +23,8 @@ func startBoundToThread(command *exec.Cmd, cpus []int) error {
 			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
 		}
 	}
+	// The process inherits the thread's priority. It may be lower than this already.
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nodeNiceness)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return command.Start()
 }

@@ -27,8 +27,6 @@ import (
 )
 
 const (
-	// clientPeakRate is the rate of requests for which one client is provisioned.
-	clientPeakRate = 60_000
 	// workerPeakRate is the rate of calls, duplicates included, of one worker.
 	workerPeakRate = 40_000
 	// maxSeedAddressCount bounds the nodes that a client asks for the routes at once.
@@ -125,7 +123,7 @@ func (g *Generator) addWorkers() {
 	callsPerRequest := 1 + settings.LostResponseShare + settings.FanOutShare*float64(settings.FanOutCount) + settings.LateDuplicateShare
 	for _, region := range g.regions {
 		parts, peakRate := g.config.RegionParts[region.id], g.getPeakRate(region.id)
-		clientCount := cmp.Or(settings.CountPerRegion, int(math.Ceil(peakRate/clientPeakRate)))
+		clientCount := cmp.Or(settings.CountPerRegion, int(math.Ceil(peakRate/settings.PeakRequestsPerSecond)))
 		clientCount = (clientCount + len(parts) - 1) / len(parts) * len(parts)
 		groupSize := int(math.Ceil(peakRate * callsPerRequest / workerPeakRate / float64(clientCount)))
 		for clientIndex := range clientCount {

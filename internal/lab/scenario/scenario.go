@@ -252,9 +252,11 @@ type ClosedLoop struct {
 
 // Client describes the game servers. The shares apply to every write.
 type Client struct {
-	// CountPerRegion is the number of game servers. Zero derives it from the peak rate.
-	CountPerRegion int      `toml:"count_per_region"`
-	SendWindow     Duration `toml:"send_window"`
+	// CountPerRegion is the number of game servers. Zero gives a region one for each
+	// PeakRequestsPerSecond of its peak rate.
+	CountPerRegion        int      `toml:"count_per_region"`
+	PeakRequestsPerSecond float64  `toml:"peak_requests_per_second"`
+	SendWindow            Duration `toml:"send_window"`
 	// AttemptTimeout is zero for the client's default, as SendWindow is.
 	AttemptTimeout Duration `toml:"attempt_timeout"`
 	// HasSessions sends each player's requests through a client.Session of its own.

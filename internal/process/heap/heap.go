@@ -38,13 +38,13 @@ func StartTuning(ctx context.Context) {
 }
 
 // ReserveHugePages is StartTuning for a process that sets its own target percentage. The returned
-// function makes the memory resident that the heap will use before its next collection.
+// function makes the memory resident that the heap will use until its live size has tripled.
 func ReserveHugePages() (prefault func()) {
 	reserved := reserveAddresses()
 	return func() {
 		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 		metrics.Read(goal)
-		reserved.prefault(goal[0].Value.Uint64() / 4 * 5)
+		reserved.prefault(3 * goal[0].Value.Uint64())
 	}
 }
 
