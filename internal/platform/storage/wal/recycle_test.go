@@ -2,9 +2,12 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 const smallSegmentSizeBytes = 256
@@ -77,5 +80,19 @@ func TestSegmentShorterThanItsHeaderIsCorrupt(t *testing.T) {
 		if _, err := decodeSegment(header[:length:length]); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("length=%d has error=%v; expected ErrCorrupt", length, err)
 		}
+	}
+}
+
+func TestClosedLogWritesNothing(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	log := openLog(t, fileSystem, smallSegmentSizeBytes)
+	appendBatch(t, log, make([]byte, smallSegmentSizeBytes))
+	if err := log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	_, appendError := log.Append([]byte("batch"))
+	raiseError := log.RaiseVersion(format.Latest)
+	if segments := listFileNumbers(t, fileSystem, segmentSuffix); !errors.Is(appendError, fs.ErrClosed) || !errors.Is(raiseError, fs.ErrClosed) || len(segments) != 1 {
+		t.Errorf("Append returned %v and RaiseVersion %v, with segments=%v; expected ErrClosed twice and one segment", appendError, raiseError, segments)
 	}
 }

@@ -1,0 +1,39 @@
+# Mutation testing
+
+**Problem.** Fifteen deliberate changes to critical rules passed every test. Coverage does not show such gaps, because the lines run.
+
+| Option | Verdict |
+| --- | --- |
+| Gremlins 0.6 | Not run. We wanted a random sample and the removal of a call, which is the mutation behind a missing sync |
+| A program of our own over `go test -overlay` | Chosen: `tools/mutate`. It copies no tree and changes no source file |
+
+`make mutate PACKAGES=...` swaps operators, disables conditions, and removes statements and calls that return only an error. It skips lines that no test
+reaches, and runs the tests with `-short`, so tests on real processes kill nothing. A timeout counts as detected. The sample depends on the seed and on the code.
+
+## Counts
+
+| Package | Run | Mutants | Uncovered | Sampled | Detected | Survived | Invalid |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `platform/storage/wal` | First | 131 | 1 | 120 | 88 | 32 | 0 |
+| | With new tests, and the code of cluster versions | 147 | 2 | 120 | 100 | 20 | 0 |
+| `platform/storage` | First | 166 | 14 | 120 | 78 | 40 | 2 |
+| | With new tests, on the first half of that sample | 166 | 14 | 60 | 45 | 13 | 2 |
+| `operator/backup` | First | 52 | 18 | 34 | 23 | 10 | 1 |
+| | With new tests | 52 | 17 | 35 | 29 | 5 | 1 |
+
+## Gaps that mattered
+
+- **Log.** Nothing checked that a recycled segment is renamed or reused, so a log that grew forever passed. Nor that `Open` syncs the directory, that a
+  segment shorter than its header is refused, or that a closed log starts no segment.
+- **Store.** The corruption marker could go unsynced, a second corruption could reuse `corrupt-1`, a table that a compaction had deleted could count as
+  corruption, and files could stay open across a rebuild.
+- **Backup.** A shard file could go unsynced, the manifest's size and record count could be zero, and a damaged length could allocate any amount.
+
+The survivors that remain are mostly tuning (filters, block sizes, pacing), log lines, closes and equivalent boundaries. The comparison of a blob
+file's size with the manifest survives because the check of its footer finds the same damage. The backup's uncovered mutants are not measured: `Create` and
+the restore are tested on real processes.
+
+## A rule that another rule hides
+
+A sender takes over the timestamp of an acknowledgement, so that no cut has the acknowledgement without the credit. The first two tests of that rule
+passed without it. Pings between cells carry a timestamp too, and behind a gateway an acknowledgement waits for a ping. The test now uses a world without gateways.
