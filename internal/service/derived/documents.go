@@ -32,6 +32,23 @@ const maxFieldHeaderSizeBytes = 3
 type listingEncoder struct {
 	state    *economy.State
 	document []byte
+	// lastChangeIndexes is keyed by listing ID, and empty between calls.
+	lastChangeIndexes map[uint64]int
+}
+
+// appendChanges appends the last image of each listing in an entry's changes.
+// The index applies an entry in steps, between which a search would see the others.
+func (e *listingEncoder) appendChanges(payload []byte, changes []economy.ListingImage) []byte {
+	for index := range changes {
+		e.lastChangeIndexes[changes[index].ID] = index
+	}
+	for index := range changes {
+		if e.lastChangeIndexes[changes[index].ID] == index {
+			delete(e.lastChangeIndexes, changes[index].ID)
+			payload = e.appendListing(payload, &changes[index])
+		}
+	}
+	return payload
 }
 
 func (e *listingEncoder) appendListing(payload []byte, listing *economy.ListingImage) []byte {

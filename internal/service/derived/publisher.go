@@ -52,7 +52,7 @@ func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change 
 // published even if it is never installed.
 func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) (onInstall func()) {
 	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}}
-	encoder := listingEncoder{state: state}
+	encoder := listingEncoder{state: state, lastChangeIndexes: map[uint64]int{}}
 	state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
 		snapshot.Data = encoder.appendListing(snapshot.Data, &listing)
 	})
@@ -105,10 +105,7 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 			updateTracker(p.nextTracker, shard, change)
 		}
 	}
-	p.payload = p.payload[:0]
-	for changeIndex := range output.ListingChanges {
-		p.payload = p.encoder.appendListing(p.payload, &output.ListingChanges[changeIndex])
-	}
+	p.payload = p.encoder.appendChanges(p.payload[:0], output.ListingChanges)
 	for rowIndex := range output.PriceChanges {
 		p.payload = search.AppendPriceRow(p.payload, &output.PriceChanges[rowIndex])
 	}

@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/service/feed"
 )
 
 // loadEmptyReplica loads shard 0 with the default catalog.
@@ -82,5 +84,25 @@ func TestFeedContinuesAcrossReplacedAndDiscardedReplicas(t *testing.T) {
 		if _, exists := service.index.FindDocument(listingID); exists != expected {
 			t.Errorf("listing %d: exists=%v, expected %v", listingID, exists, expected)
 		}
+	}
+}
+
+// The index applies an entry in several steps. A state between two requests of one
+// entry has no timestamp of its own, so a search must not be able to show it.
+func TestOnlyLastStateOfEntryIsPublished(t *testing.T) {
+	publishChanges := func(quantitiesByID ...[2]int64) []byte {
+		service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, nil, slog.New(slog.DiscardHandler))
+		loadEmptyReplica(t, service, 1)()
+		output := &economy.Output{Timestamp: 2}
+		for _, change := range quantitiesByID {
+			listing := economy.Listing{ID: uint64(change[0]), State: economy.ListingOpen, Asset: 100, Currency: 1, Quantity: change[1], UnitPrice: 1}
+			output.ListingChanges = append(output.ListingChanges, economy.ListingImage{Listing: listing})
+		}
+		service.OnApply(0, 2, output)
+		return service.mirror.AppendUpdates(nil, &feed.Cursor{Index: 1}, false)[0].Data
+	}
+	actual := publishChanges([2]int64{7, 30}, [2]int64{8, 5}, [2]int64{7, 28}, [2]int64{9, 1}, [2]int64{7, 2})
+	if expected := publishChanges([2]int64{8, 5}, [2]int64{9, 1}, [2]int64{7, 2}); !bytes.Equal(actual, expected) {
+		t.Errorf("the entry's changes have %d bytes, expected the %d of each listing's last state", len(actual), len(expected))
 	}
 }
