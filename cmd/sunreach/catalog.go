@@ -8,6 +8,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 type catalogCommand struct {
@@ -93,7 +94,7 @@ func (c *catalogUpdateCommand) checkFile(ctx context.Context, content []byte) er
 	if err != nil {
 		return err
 	}
-	changes, err := current.ListChanges(next, content)
+	changes, err := current.ListChanges(next, content, format.Latest)
 	if err != nil {
 		return err
 	}

@@ -7,11 +7,13 @@ import (
 	"github.com/alecthomas/kong"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 )
 
 type playerCommand struct {
 	Show       playerShowCommand       `cmd:"" help:"Print a player's assets, holds and pending requests."`
 	Request    playerRequestCommand    `cmd:"" help:"Print the recorded result of one of a player's idempotency keys."`
+	Abandon    playerAbandonCommand    `cmd:"" help:"Print the result of a key, or make sure that its write never executes."`
 	Grant      playerGrantCommand      `cmd:"" help:"Mint assets for a player."`
 	Compensate playerCompensateCommand `cmd:"" help:"Correct a ledger entry."`
 	Freeze     playerFreezeCommand     `cmd:"" help:"Reject a player's writes."`
@@ -38,13 +40,29 @@ func (c *playerShowCommand) Run(ctx context.Context) error {
 type playerRequestCommand struct {
 	connectionFlags
 	playerArgument
-	Key string `arg:"" help:"Idempotency key."`
+	Key                 string `arg:"" help:"Idempotency key."`
+	IncludePlayerWrites bool   `help:"Also find a write that was made with a player token."`
 }
 
 func (c *playerRequestCommand) Run(ctx context.Context) error {
 	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{
-		GetRequestStatus: &sunreachv1.GetRequestStatusRequest{Player: c.Player, IdempotencyKey: c.Key},
+		GetRequestStatus: &sunreachv1.GetRequestStatusRequest{Player: c.Player, IdempotencyKey: c.Key, IncludePlayerWrites: c.IncludePlayerWrites},
 	}}, (*sunreachv1.ReadResponse).GetRequestStatus)
+}
+
+type playerAbandonCommand struct {
+	connectionFlags
+	playerArgument
+	Key string `arg:"" help:"Idempotency key."`
+}
+
+func (c *playerAbandonCommand) Run(ctx context.Context) error {
+	flags := writeFlags{connectionFlags: c.connectionFlags, Key: c.Key}
+	err := flags.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}}})
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && failure.Outcome == sunreachv1.Outcome_OUTCOME_REJECTED {
+		return nil
+	}
+	return err
 }
 
 type playerGrantCommand struct {

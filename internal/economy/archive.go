@@ -1,6 +1,9 @@
 package economy
 
 import (
+	"iter"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
@@ -8,17 +11,20 @@ import (
 // archiveMarkCount is the number of pruning steps per retention period.
 const archiveMarkCount = 16
 
-// archiveMark has the last IDs that were assigned at some time.
+// archiveMark has the last IDs up to which all objects were closed at some time.
+// In format.Version1 it has the last IDs that were assigned.
 type archiveMark struct {
 	timestamp                      hlc.Timestamp
 	listingSequence, tradeSequence uint64
 }
 
-// pruneArchive deletes the objects that were created so long ago that they
-// have been closed for the ledger's retention.
+// pruneArchive deletes the objects that have been closed for the ledger's retention.
 func (s *State) pruneArchive() {
 	rules, marks := s.context.Catalog.GetRules(), s.archiveMarks
-	retention := rules.LedgerRetention + rules.MaxListingDuration
+	retention := rules.LedgerRetention
+	if s.context.Version == format.Version1 {
+		retention += rules.MaxListingDuration
+	}
 	if len(marks) > 0 && s.context.Clock.Now < marks[len(marks)-1].timestamp.Add(retention/archiveMarkCount) {
 		return
 	}
@@ -26,7 +32,15 @@ func (s *State) pruneArchive() {
 		s.deleteArchiveRange(objectid.Listing, marks[0].listingSequence)
 		s.deleteArchiveRange(objectid.Trade, marks[0].tradeSequence)
 	}
-	lastSequences := &s.context.IDs.LastSequences
+	lastSequences := s.context.IDs.LastSequences
+	if s.context.Version >= format.Version2 {
+		for _, openIDs := range [...]iter.Seq[uint64]{s.listings.OpenIDs, s.trades.OpenIDs} {
+			for id := range openIDs {
+				kind := objectid.GetKind(id)
+				lastSequences[kind] = min(lastSequences[kind], objectid.GetSequence(id)-1)
+			}
+		}
+	}
 	s.archiveMarks = append(marks, archiveMark{s.context.Clock.Now, lastSequences[objectid.Listing], lastSequences[objectid.Trade]})
 }
 

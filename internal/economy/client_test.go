@@ -93,6 +93,11 @@ func (w *world) requireKeyedWrite(expectedCode, player, key, format string, argu
 	w.t.Helper()
 	id := w.queueWrite(player, key, format, arguments...)
 	w.runUntilIdle()
+	// The entry that follows a jump in time can outdate the lookup, which the engine then repeats.
+	if result := w.results[id]; result.Code == command.CodeNeedsLookup && result.GetLookupTarget() == 0 {
+		w.queueWrite(player, key, format, arguments...)
+		w.runUntilIdle()
+	}
 	requireEqual(w.t, fmt.Sprintf(format, arguments...), w.results[id].Code.String(), expectedCode)
 	return w.results[id]
 }

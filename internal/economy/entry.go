@@ -105,7 +105,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.context.Shard, index, err))
 	}
 	previousTime := s.context.Clock.Now
-	s.context.Version = checked.version
+	s.raiseVersion(checked.version)
 	s.context.Clock.Advance(checked.time)
 	output.reset(s.context.Clock.Timestamp)
 	if s.applyReceipts(checked.receipts); s.IsHalted() {

@@ -1,11 +1,8 @@
 package economy
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
-	"github.com/sulvane/sunreach/internal/economy/idempotency"
 )
 
 // applyCommand executes a command at most once for its key, and sets result.
@@ -16,6 +13,10 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		return
 	}
 	if *result = s.checkKey(request, evidence); result.Code != 0 {
+		return
+	}
+	if request.HasCanonicalKey() {
+		*result = s.recordAlias(request)
 		return
 	}
 
@@ -46,65 +47,7 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 	if result.Timestamp == 0 {
 		result.Timestamp, result.Region = s.context.Clock.Timestamp, s.context.Shard.Region()
 	}
-	origin := idempotency.Origin{Fingerprint: request.Fingerprint}
-	if s.context.Version >= format.Version2 {
-		origin.Account, origin.HasAccount = request.Player.Account, true
-	}
-	if outcome == command.OutcomePending {
-		s.context.Keys.InsertPending(request.Key, origin, result)
-	} else {
-		s.context.Keys.InsertFinal(request.Key, origin, result)
-	}
-}
-
-// checkKey passes only if the command's key has never been used.
-func (s *State) checkKey(request *command.Command, evidence []byte) command.Result {
-	if request.Operation.GetDescriptor().Target == command.TargetLedgerEntry {
-		if len(evidence) == 0 {
-			return command.NewResult(command.CodeNeedsLookup)
-		}
-		evidence = evidence[1:] // See inventory.Rules.PrepareEntryLookup.
-	}
-	record, status := s.context.Keys.Check(request.Key, evidence)
-	switch status {
-	case idempotency.StatusNew:
-		return command.Passed
-	case idempotency.StatusExpired:
-		return command.NewResult(command.CodeKeyExpired)
-	case idempotency.StatusFuture:
-		return command.NewResult(command.CodeKeyInFuture)
-	case idempotency.StatusNeedsLookup:
-		return command.NewResult(command.CodeNeedsLookup)
-	}
-	if record.Fingerprint != request.Fingerprint {
-		return command.NewResult(command.CodeKeyConflict)
-	}
-	return record.Result
-}
-
-// FindResult returns the answer that a command's key already has, without
-// changing the state: its pending or final result, or key_conflict.
-func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
-	if s.lookupCommand.Decode(encoded) != nil {
-		return command.Passed, false
-	}
-	switch result := s.checkKey(&s.lookupCommand, evidence); result.Code {
-	case 0, command.CodeNeedsLookup, command.CodeKeyExpired, command.CodeKeyInFuture:
-		return command.Passed, false
-	default:
-		return result, true
-	}
-}
-
-// PrepareLookup returns nil if memory decides the command. Otherwise it
-// returns a function, safe to call on any goroutine, that reads the evidence
-// for EntryBuilder.AddCommand from disk.
-func (s *State) PrepareLookup(header command.Header) func(kv.Reader) ([]byte, error) {
-	lookUpKey := s.context.Keys.PrepareLookup(header.Key)
-	if header.Operation.GetDescriptor().Target == command.TargetLedgerEntry {
-		return s.inventory.PrepareEntryLookup(header, lookUpKey)
-	}
-	return lookUpKey
+	s.recordResult(request, result)
 }
 
 // checkPlayer applies the preconditions that the operation's descriptor

@@ -64,6 +64,7 @@ type State struct {
 	window        window
 	localMessage  message.Incoming
 	lookupCommand command.Command
+	fingerprinter command.Fingerprinter
 }
 
 // newState returns a state whose records have not been loaded.

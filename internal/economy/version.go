@@ -65,6 +65,16 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 	return checked, decoder.Err()
 }
 
+// raiseVersion makes the shard apply the rules of version, which is not lower than its own.
+func (s *State) raiseVersion(version format.Version) {
+	if s.context.Version == format.Version1 && version > format.Version1 {
+		// These marks include open objects. The next mark covers their closed ones.
+		s.archiveMarks = nil
+	}
+	s.context.Version = version
+	s.context.Keys.SetVersion(version)
+}
+
 // checkRecordTypes fails if reader has a state record that loading would skip.
 func (s *State) checkRecordTypes(reader kv.Reader) error {
 	knownTypes := unregisteredRecordTypes + string(s.context.Records.ListRecordTypes())

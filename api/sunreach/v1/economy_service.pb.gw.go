@@ -236,6 +236,8 @@ func local_request_EconomyService_GetDrop_0(ctx context.Context, marshaler runti
 	return msg, metadata, err
 }
 
+var filter_EconomyService_GetRequestStatus_0 = &utilities.DoubleArray{Encoding: map[string]int{"player": 0, "idempotency_key": 1}, Base: []int{1, 1, 2, 0, 0}, Check: []int{0, 1, 1, 2, 3}}
+
 func request_EconomyService_GetRequestStatus_0(ctx context.Context, marshaler runtime.Marshaler, client EconomyServiceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq GetRequestStatusRequest
@@ -257,6 +259,12 @@ func request_EconomyService_GetRequestStatus_0(ctx context.Context, marshaler ru
 	protoReq.IdempotencyKey, err = runtime.String(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "idempotency_key", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_GetRequestStatus_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
@@ -286,6 +294,12 @@ func local_request_EconomyService_GetRequestStatus_0(ctx context.Context, marsha
 	protoReq.IdempotencyKey, err = runtime.String(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "idempotency_key", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_GetRequestStatus_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	msg, err := server.GetRequestStatus(ctx, &protoReq)
 	return msg, metadata, err

@@ -885,8 +885,10 @@ type GetRequestStatusRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Player         string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
 	IdempotencyKey string                 `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Also find a write that was made with a player token. That token implies it.
+	IncludePlayerWrites bool `protobuf:"varint,3,opt,name=include_player_writes,json=includePlayerWrites,proto3" json:"include_player_writes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetRequestStatusRequest) Reset() {
@@ -931,6 +933,13 @@ func (x *GetRequestStatusRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *GetRequestStatusRequest) GetIncludePlayerWrites() bool {
+	if x != nil {
+		return x.IncludePlayerWrites
+	}
+	return false
 }
 
 // GetTradeRequest reads a trade from the shard that decides it.
@@ -1505,10 +1514,11 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\rwaiting_count\x18\x05 \x01(\rR\fwaitingCount\x12\x1d\n" +
 	"\n" +
 	"sold_count\x18\x06 \x01(\rR\tsoldCount\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"Z\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\x8e\x01\n" +
 	"\x17GetRequestStatusRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\",\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x122\n" +
+	"\x15include_player_writes\x18\x03 \x01(\bR\x13includePlayerWrites\",\n" +
 	"\x0fGetTradeRequest\x12\x19\n" +
 	"\btrade_id\x18\x01 \x01(\x04R\atradeId\"\xaa\x01\n" +
 	"\x05Trade\x12\x19\n" +

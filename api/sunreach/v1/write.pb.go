@@ -171,6 +171,7 @@ type WriteRequest struct {
 	//	*WriteRequest_OfferTrade
 	//	*WriteRequest_ConfirmTrade
 	//	*WriteRequest_CancelTrade
+	//	*WriteRequest_AbandonKey
 	//	*WriteRequest_CreateDrop
 	//	*WriteRequest_ControlDrop
 	//	*WriteRequest_FreezePlayer
@@ -399,6 +400,15 @@ func (x *WriteRequest) GetCancelTrade() *CancelTrade {
 	return nil
 }
 
+func (x *WriteRequest) GetAbandonKey() *AbandonKey {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_AbandonKey); ok {
+			return x.AbandonKey
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetCreateDrop() *CreateDrop {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_CreateDrop); ok {
@@ -530,6 +540,10 @@ type WriteRequest_CancelTrade struct {
 	CancelTrade *CancelTrade `protobuf:"bytes,21,opt,name=cancel_trade,json=cancelTrade,proto3,oneof"`
 }
 
+type WriteRequest_AbandonKey struct {
+	AbandonKey *AbandonKey `protobuf:"bytes,22,opt,name=abandon_key,json=abandonKey,proto3,oneof"`
+}
+
 type WriteRequest_CreateDrop struct {
 	CreateDrop *CreateDrop `protobuf:"bytes,40,opt,name=create_drop,json=createDrop,proto3,oneof"`
 }
@@ -589,6 +603,8 @@ func (*WriteRequest_OfferTrade) isWriteRequest_Operation() {}
 func (*WriteRequest_ConfirmTrade) isWriteRequest_Operation() {}
 
 func (*WriteRequest_CancelTrade) isWriteRequest_Operation() {}
+
+func (*WriteRequest_AbandonKey) isWriteRequest_Operation() {}
 
 func (*WriteRequest_CreateDrop) isWriteRequest_Operation() {}
 
@@ -750,6 +766,45 @@ func (x *WriteResponse) GetRejectedByFact() bool {
 	return false
 }
 
+// AbandonKey settles a write whose outcome is unknown, under that write's player
+// and key. The response is the write's own, if it was recorded. Otherwise it is
+// the rejection key_abandoned, and the write can never execute.
+type AbandonKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonKey) Reset() {
+	*x = AbandonKey{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonKey) ProtoMessage() {}
+
+func (x *AbandonKey) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonKey.ProtoReflect.Descriptor instead.
+func (*AbandonKey) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
+}
+
 // CreatePlayer creates a player with nothing. A first grant does so too.
 type CreatePlayer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -759,7 +814,7 @@ type CreatePlayer struct {
 
 func (x *CreatePlayer) Reset() {
 	*x = CreatePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[2]
+	mi := &file_sunreach_v1_write_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +826,7 @@ func (x *CreatePlayer) String() string {
 func (*CreatePlayer) ProtoMessage() {}
 
 func (x *CreatePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[2]
+	mi := &file_sunreach_v1_write_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +839,7 @@ func (x *CreatePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePlayer.ProtoReflect.Descriptor instead.
 func (*CreatePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{3}
 }
 
 // Mint creates assets for the player.
@@ -798,7 +853,7 @@ type Mint struct {
 
 func (x *Mint) Reset() {
 	*x = Mint{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[3]
+	mi := &file_sunreach_v1_write_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +865,7 @@ func (x *Mint) String() string {
 func (*Mint) ProtoMessage() {}
 
 func (x *Mint) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[3]
+	mi := &file_sunreach_v1_write_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +878,7 @@ func (x *Mint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mint.ProtoReflect.Descriptor instead.
 func (*Mint) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mint) GetAmounts() []*Amount {
@@ -851,7 +906,7 @@ type Sink struct {
 
 func (x *Sink) Reset() {
 	*x = Sink{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[4]
+	mi := &file_sunreach_v1_write_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +918,7 @@ func (x *Sink) String() string {
 func (*Sink) ProtoMessage() {}
 
 func (x *Sink) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[4]
+	mi := &file_sunreach_v1_write_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +931,7 @@ func (x *Sink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sink.ProtoReflect.Descriptor instead.
 func (*Sink) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sink) GetAmounts() []*Amount {
@@ -905,7 +960,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[5]
+	mi := &file_sunreach_v1_write_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +972,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[5]
+	mi := &file_sunreach_v1_write_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +985,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Exchange) GetSink() []*Amount {
@@ -966,7 +1021,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[6]
+	mi := &file_sunreach_v1_write_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1033,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[6]
+	mi := &file_sunreach_v1_write_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1046,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Transfer) GetRecipient() string {
@@ -1024,7 +1079,7 @@ type CreateListing struct {
 
 func (x *CreateListing) Reset() {
 	*x = CreateListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	mi := &file_sunreach_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1091,7 @@ func (x *CreateListing) String() string {
 func (*CreateListing) ProtoMessage() {}
 
 func (x *CreateListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[7]
+	mi := &file_sunreach_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1104,7 @@ func (x *CreateListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateListing.ProtoReflect.Descriptor instead.
 func (*CreateListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateListing) GetItem() *Amount {
@@ -1107,7 +1162,7 @@ type AuctionTerms struct {
 
 func (x *AuctionTerms) Reset() {
 	*x = AuctionTerms{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[8]
+	mi := &file_sunreach_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1174,7 @@ func (x *AuctionTerms) String() string {
 func (*AuctionTerms) ProtoMessage() {}
 
 func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[8]
+	mi := &file_sunreach_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1187,7 @@ func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionTerms.ProtoReflect.Descriptor instead.
 func (*AuctionTerms) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuctionTerms) GetStartingBid() int64 {
@@ -1187,7 +1242,7 @@ type CancelListing struct {
 
 func (x *CancelListing) Reset() {
 	*x = CancelListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[9]
+	mi := &file_sunreach_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1254,7 @@ func (x *CancelListing) String() string {
 func (*CancelListing) ProtoMessage() {}
 
 func (x *CancelListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[9]
+	mi := &file_sunreach_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1267,7 @@ func (x *CancelListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelListing.ProtoReflect.Descriptor instead.
 func (*CancelListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CancelListing) GetListingId() uint64 {
@@ -1236,7 +1291,7 @@ type Buy struct {
 
 func (x *Buy) Reset() {
 	*x = Buy{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[10]
+	mi := &file_sunreach_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1303,7 @@ func (x *Buy) String() string {
 func (*Buy) ProtoMessage() {}
 
 func (x *Buy) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[10]
+	mi := &file_sunreach_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1316,7 @@ func (x *Buy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buy.ProtoReflect.Descriptor instead.
 func (*Buy) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Buy) GetListingId() uint64 {
@@ -1305,7 +1360,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[11]
+	mi := &file_sunreach_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1372,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[11]
+	mi := &file_sunreach_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1385,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Bid) GetListingId() uint64 {
@@ -1364,7 +1419,7 @@ type BuyDrop struct {
 
 func (x *BuyDrop) Reset() {
 	*x = BuyDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[12]
+	mi := &file_sunreach_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1431,7 @@ func (x *BuyDrop) String() string {
 func (*BuyDrop) ProtoMessage() {}
 
 func (x *BuyDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[12]
+	mi := &file_sunreach_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1444,7 @@ func (x *BuyDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyDrop.ProtoReflect.Descriptor instead.
 func (*BuyDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BuyDrop) GetDropId() uint64 {
@@ -1408,7 +1463,7 @@ type ClaimDeliveries struct {
 
 func (x *ClaimDeliveries) Reset() {
 	*x = ClaimDeliveries{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[13]
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1475,7 @@ func (x *ClaimDeliveries) String() string {
 func (*ClaimDeliveries) ProtoMessage() {}
 
 func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[13]
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1488,7 @@ func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimDeliveries.ProtoReflect.Descriptor instead.
 func (*ClaimDeliveries) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
 }
 
 // AcquireLease increments the player's lease epoch, which fences the previous holder.
@@ -1445,7 +1500,7 @@ type AcquireLease struct {
 
 func (x *AcquireLease) Reset() {
 	*x = AcquireLease{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1512,7 @@ func (x *AcquireLease) String() string {
 func (*AcquireLease) ProtoMessage() {}
 
 func (x *AcquireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1525,7 @@ func (x *AcquireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLease.ProtoReflect.Descriptor instead.
 func (*AcquireLease) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
 }
 
 // OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -1486,7 +1541,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1553,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1566,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenTrade) GetCounterparty() string {
@@ -1547,7 +1602,7 @@ type OfferTrade struct {
 
 func (x *OfferTrade) Reset() {
 	*x = OfferTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1614,7 @@ func (x *OfferTrade) String() string {
 func (*OfferTrade) ProtoMessage() {}
 
 func (x *OfferTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1627,7 @@ func (x *OfferTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTrade.ProtoReflect.Descriptor instead.
 func (*OfferTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OfferTrade) GetTradeId() uint64 {
@@ -1600,7 +1655,7 @@ type ConfirmTrade struct {
 
 func (x *ConfirmTrade) Reset() {
 	*x = ConfirmTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1667,7 @@ func (x *ConfirmTrade) String() string {
 func (*ConfirmTrade) ProtoMessage() {}
 
 func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1680,7 @@ func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTrade.ProtoReflect.Descriptor instead.
 func (*ConfirmTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmTrade) GetTradeId() uint64 {
@@ -1652,7 +1707,7 @@ type CancelTrade struct {
 
 func (x *CancelTrade) Reset() {
 	*x = CancelTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1719,7 @@ func (x *CancelTrade) String() string {
 func (*CancelTrade) ProtoMessage() {}
 
 func (x *CancelTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1732,7 @@ func (x *CancelTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTrade.ProtoReflect.Descriptor instead.
 func (*CancelTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelTrade) GetTradeId() uint64 {
@@ -1715,7 +1770,7 @@ type CreateDrop struct {
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1782,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1795,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -1831,7 +1886,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1898,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1911,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -1886,7 +1941,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1953,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1966,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -1945,7 +2000,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2012,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2025,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -1990,7 +2045,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2057,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2070,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -2038,7 +2093,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2105,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2118,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -2101,7 +2156,7 @@ type Compensate struct {
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2168,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2181,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -2170,7 +2225,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2237,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2250,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -2216,7 +2271,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xb1\f\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xed\f\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -2243,6 +2298,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"offerTrade\x12@\n" +
 	"\rconfirm_trade\x18\x14 \x01(\v2\x19.sunreach.v1.ConfirmTradeH\x00R\fconfirmTrade\x12=\n" +
 	"\fcancel_trade\x18\x15 \x01(\v2\x18.sunreach.v1.CancelTradeH\x00R\vcancelTrade\x12:\n" +
+	"\vabandon_key\x18\x16 \x01(\v2\x17.sunreach.v1.AbandonKeyH\x00R\n" +
+	"abandonKey\x12:\n" +
 	"\vcreate_drop\x18( \x01(\v2\x17.sunreach.v1.CreateDropH\x00R\n" +
 	"createDrop\x12=\n" +
 	"\fcontrol_drop\x18) \x01(\v2\x18.sunreach.v1.ControlDropH\x00R\vcontrolDrop\x12@\n" +
@@ -2272,7 +2329,9 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\roffer_version\x18\n" +
 	" \x01(\x04R\fofferVersion\x12\x18\n" +
 	"\adeposit\x18\v \x01(\x03R\adeposit\x12(\n" +
-	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\"\x0e\n" +
+	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\"\f\n" +
+	"\n" +
+	"AbandonKey\"\x0e\n" +
 	"\fCreatePlayer\"M\n" +
 	"\x04Mint\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +
@@ -2401,87 +2460,89 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_sunreach_v1_write_proto_goTypes = []any{
 	(DropAction)(0),         // 0: sunreach.v1.DropAction
 	(Feature)(0),            // 1: sunreach.v1.Feature
 	(*WriteRequest)(nil),    // 2: sunreach.v1.WriteRequest
 	(*WriteResponse)(nil),   // 3: sunreach.v1.WriteResponse
-	(*CreatePlayer)(nil),    // 4: sunreach.v1.CreatePlayer
-	(*Mint)(nil),            // 5: sunreach.v1.Mint
-	(*Sink)(nil),            // 6: sunreach.v1.Sink
-	(*Exchange)(nil),        // 7: sunreach.v1.Exchange
-	(*Transfer)(nil),        // 8: sunreach.v1.Transfer
-	(*CreateListing)(nil),   // 9: sunreach.v1.CreateListing
-	(*AuctionTerms)(nil),    // 10: sunreach.v1.AuctionTerms
-	(*CancelListing)(nil),   // 11: sunreach.v1.CancelListing
-	(*Buy)(nil),             // 12: sunreach.v1.Buy
-	(*Bid)(nil),             // 13: sunreach.v1.Bid
-	(*BuyDrop)(nil),         // 14: sunreach.v1.BuyDrop
-	(*ClaimDeliveries)(nil), // 15: sunreach.v1.ClaimDeliveries
-	(*AcquireLease)(nil),    // 16: sunreach.v1.AcquireLease
-	(*OpenTrade)(nil),       // 17: sunreach.v1.OpenTrade
-	(*OfferTrade)(nil),      // 18: sunreach.v1.OfferTrade
-	(*ConfirmTrade)(nil),    // 19: sunreach.v1.ConfirmTrade
-	(*CancelTrade)(nil),     // 20: sunreach.v1.CancelTrade
-	(*CreateDrop)(nil),      // 21: sunreach.v1.CreateDrop
-	(*RegionWeight)(nil),    // 22: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),     // 23: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),    // 24: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),   // 25: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),       // 26: sunreach.v1.SetSwitch
-	(*Compensate)(nil),      // 27: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),   // 28: sunreach.v1.UpdateCatalog
-	(Outcome)(0),            // 29: sunreach.v1.Outcome
-	(*Error)(nil),           // 30: sunreach.v1.Error
-	(*Amount)(nil),          // 31: sunreach.v1.Amount
+	(*AbandonKey)(nil),      // 4: sunreach.v1.AbandonKey
+	(*CreatePlayer)(nil),    // 5: sunreach.v1.CreatePlayer
+	(*Mint)(nil),            // 6: sunreach.v1.Mint
+	(*Sink)(nil),            // 7: sunreach.v1.Sink
+	(*Exchange)(nil),        // 8: sunreach.v1.Exchange
+	(*Transfer)(nil),        // 9: sunreach.v1.Transfer
+	(*CreateListing)(nil),   // 10: sunreach.v1.CreateListing
+	(*AuctionTerms)(nil),    // 11: sunreach.v1.AuctionTerms
+	(*CancelListing)(nil),   // 12: sunreach.v1.CancelListing
+	(*Buy)(nil),             // 13: sunreach.v1.Buy
+	(*Bid)(nil),             // 14: sunreach.v1.Bid
+	(*BuyDrop)(nil),         // 15: sunreach.v1.BuyDrop
+	(*ClaimDeliveries)(nil), // 16: sunreach.v1.ClaimDeliveries
+	(*AcquireLease)(nil),    // 17: sunreach.v1.AcquireLease
+	(*OpenTrade)(nil),       // 18: sunreach.v1.OpenTrade
+	(*OfferTrade)(nil),      // 19: sunreach.v1.OfferTrade
+	(*ConfirmTrade)(nil),    // 20: sunreach.v1.ConfirmTrade
+	(*CancelTrade)(nil),     // 21: sunreach.v1.CancelTrade
+	(*CreateDrop)(nil),      // 22: sunreach.v1.CreateDrop
+	(*RegionWeight)(nil),    // 23: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),     // 24: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),    // 25: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),   // 26: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),       // 27: sunreach.v1.SetSwitch
+	(*Compensate)(nil),      // 28: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),   // 29: sunreach.v1.UpdateCatalog
+	(Outcome)(0),            // 30: sunreach.v1.Outcome
+	(*Error)(nil),           // 31: sunreach.v1.Error
+	(*Amount)(nil),          // 32: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
-	8,  // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
-	7,  // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
-	5,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
-	6,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
-	9,  // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
-	11, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
-	12, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
-	13, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
-	14, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
-	4,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
-	15, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
-	16, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
-	17, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
-	18, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
-	19, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
-	20, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
-	21, // 16: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	23, // 17: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	24, // 18: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	25, // 19: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	26, // 20: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	27, // 21: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	28, // 22: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	29, // 23: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	30, // 24: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	31, // 25: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	31, // 26: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	31, // 27: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	31, // 28: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	31, // 29: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	31, // 30: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	10, // 31: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	31, // 32: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	31, // 33: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	22, // 34: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	10, // 35: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	0,  // 36: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	1,  // 37: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	31, // 38: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	31, // 39: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	9,  // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
+	8,  // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
+	6,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
+	7,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
+	10, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
+	12, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
+	13, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
+	14, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
+	15, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
+	5,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
+	16, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
+	17, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
+	18, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
+	19, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
+	20, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
+	21, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
+	4,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
+	22, // 17: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	24, // 18: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	25, // 19: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	26, // 20: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	27, // 21: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	28, // 22: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	29, // 23: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	30, // 24: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	31, // 25: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	32, // 26: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	32, // 27: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	32, // 28: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	32, // 29: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	32, // 30: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	32, // 31: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	11, // 32: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	32, // 33: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	32, // 34: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	23, // 35: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	11, // 36: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	0,  // 37: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	1,  // 38: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	32, // 39: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	32, // 40: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -2507,6 +2568,7 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_OfferTrade)(nil),
 		(*WriteRequest_ConfirmTrade)(nil),
 		(*WriteRequest_CancelTrade)(nil),
+		(*WriteRequest_AbandonKey)(nil),
 		(*WriteRequest_CreateDrop)(nil),
 		(*WriteRequest_ControlDrop)(nil),
 		(*WriteRequest_FreezePlayer)(nil),
@@ -2521,7 +2583,7 @@ func file_sunreach_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 )
 
@@ -76,10 +77,10 @@ func (a Asset) listSettings() []setting {
 }
 
 // isPruning reports whether the value of key in next keeps less history than that in r.
-func (r Rules) isPruning(key string, next Rules) bool {
+func (r Rules) isPruning(key string, next Rules, version format.Version) bool {
 	switch key {
-	case keyMaxListingDuration: // Closed listings and trades are kept for this sum.
-		return next.MaxListingDuration < r.MaxListingDuration && next.MaxListingDuration+next.LedgerRetention < r.MaxListingDuration+r.LedgerRetention
+	case keyMaxListingDuration: // In format.Version1, closed listings and trades are kept for this sum.
+		return version == format.Version1 && next.MaxListingDuration < r.MaxListingDuration && next.MaxListingDuration+next.LedgerRetention < r.MaxListingDuration+r.LedgerRetention
 	case keyLedgerRetention:
 		return next.LedgerRetention < r.LedgerRetention
 	case keyLedgerSizeLimit:
@@ -90,8 +91,8 @@ func (r Rules) isPruning(key string, next Rules) bool {
 	return false
 }
 
-// ListChanges compares c with next, which is the result of Parse for file.
-func (c *Catalog) ListChanges(next *Catalog, file []byte) (changes []Change, err error) {
+// ListChanges compares c with next, which is the result of Parse for file, under the rules of version.
+func (c *Catalog) ListChanges(next *Catalog, file []byte, version format.Version) (changes []Change, err error) {
 	tables, err := tomlfile.DecodeTable(file)
 	if err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func (c *Catalog) ListChanges(next *Catalog, file []byte) (changes []Change, err
 		if current := currentSettings[index]; current != updated {
 			tableName, key, _ := strings.Cut(updated.key, ".")
 			table, _ := tables[tableName].(map[string]any)
-			changes = append(changes, Change{updated.key, current.value, updated.value, table[key] == nil, c.rules.isPruning(updated.key, next.rules)})
+			changes = append(changes, Change{updated.key, current.value, updated.value, table[key] == nil, c.rules.isPruning(updated.key, next.rules, version)})
 		}
 	}
 	assetTables, _ := tables["assets"].([]any)

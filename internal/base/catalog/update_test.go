@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 const (
@@ -37,7 +39,7 @@ func checkFile(t *testing.T, currentFile, nextFile string, isPruningConfirmed bo
 	if err != nil {
 		t.Fatal(err)
 	}
-	changes, err := current.ListChanges(next, []byte(nextFile))
+	changes, err := current.ListChanges(next, []byte(nextFile), format.Version1)
 	if err != nil {
 		t.Fatal(err)
 	}

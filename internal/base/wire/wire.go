@@ -168,9 +168,17 @@ func AppendOptional(buffer []byte, tag uint8, value uint64) []byte {
 // ReadOptional reads a value written by AppendOptional. It returns zero, and
 // reads nothing, unless the next byte is tag.
 func (d *Decoder) ReadOptional(tag uint8) uint64 {
-	if d.Len() == 0 || d.data[d.offset] != tag {
+	if !d.SkipTag(tag) {
 		return 0
 	}
-	d.offset++
 	return d.ReadUvarint()
+}
+
+// SkipTag reads the next byte if it is tag, and reports whether it was.
+func (d *Decoder) SkipTag(tag uint8) bool {
+	if d.Len() == 0 || d.data[d.offset] != tag {
+		return false
+	}
+	d.offset++
+	return true
 }

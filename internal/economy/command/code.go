@@ -80,6 +80,8 @@ const (
 	CodeEntryNotFound
 	CodeUpgradeNotFinalized // Value: the cluster version that the request needs
 	CodeIDRateLimited
+	CodeKeyAbandoned
+	CodeKeyRedirect // internal: the engine repeats the command under the key in Reference and Value
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -107,6 +109,8 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeKeyConflict:          {"key_conflict", OutcomeError, "the idempotency key was used with other parameters"},
 	CodeKeyExpired:           {"key_expired", OutcomeError, "the idempotency key is older than the retention"},
 	CodeKeyInFuture:          {"key_in_future", OutcomeError, "the idempotency key's time is too far in the future"},
+	CodeKeyAbandoned:         {"key_abandoned", OutcomeRejected, "no write was executed under the idempotency key, and none will be"},
+	CodeKeyRedirect:          {"key_redirect", OutcomeRefused, "the request is recorded under another ID of its idempotency key"},
 	CodeKeyNotFound:          {"key_not_found", OutcomeError, "no request is recorded under the idempotency key"},
 	CodeStaleLease:           {"stale_lease", OutcomeError, "lease_epoch is not the player's current epoch"},
 	CodeUnknownAsset:         {"unknown_asset", OutcomeError, "the asset is not in the catalog, or is of the wrong kind"},

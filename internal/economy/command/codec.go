@@ -11,9 +11,26 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-// An encoded command is the key, the player, the lease epoch, the caller, and
+// An encoded command is the key, optionally canonicalKeyMarker and the canonical key, the player, the lease epoch, the caller, and
 // then the fingerprinted part: the operation and its fields. The log entry or
 // frame that contains it carries the format version.
+
+// canonicalKeyMarker is no region's ID, so it differs from the first byte of a player.
+const canonicalKeyMarker = 0xff
+
+func readKeys(decoder *wire.Decoder) (key, canonicalKey KeyID) {
+	if key = ReadKeyID(decoder); decoder.SkipTag(canonicalKeyMarker) {
+		canonicalKey = ReadKeyID(decoder)
+	}
+	return key, canonicalKey
+}
+
+// ReplaceKey returns a copy of the encoded command that has only key.
+func ReplaceKey(encoded []byte, key KeyID) []byte {
+	decoder := wire.NewDecoder(encoded)
+	readKeys(&decoder)
+	return append(AppendKeyID(nil, key), encoded[len(encoded)-decoder.Len():]...)
+}
 
 // Header is what routing and admission need to know about a command.
 type Header struct {
@@ -36,7 +53,8 @@ func (h Header) HasTargetKey() bool {
 
 // readHeaderStart reads the fields that precede those of the operation.
 func readHeaderStart(decoder *wire.Decoder) Header {
-	header := Header{Key: ReadKeyID(decoder), Player: ReadPlayer(decoder)}
+	key, _ := readKeys(decoder)
+	header := Header{Key: key, Player: ReadPlayer(decoder)}
 	decoder.ReadUvarint()
 	decoder.ReadBytes()
 	header.Operation = Operation(decoder.ReadUint8())
@@ -69,8 +87,14 @@ func Peek(encoded []byte) Header {
 
 // Append appends the command's encoding to buffer.
 func (c *Command) Append(buffer []byte) []byte {
-	buffer = AppendPlayer(AppendKeyID(buffer, c.Key), c.Player)
-	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, c.LeaseEpoch), c.Caller)
+	if buffer = AppendKeyID(buffer, c.Key); c.HasCanonicalKey() {
+		buffer = AppendKeyID(append(buffer, canonicalKeyMarker), c.CanonicalKey)
+	}
+	return c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller))
+}
+
+// appendPayload appends the fingerprinted part.
+func (c *Command) appendPayload(buffer []byte) []byte {
 	buffer = append(buffer, byte(c.Operation))
 	descriptor := c.Operation.GetDescriptor()
 	fields := descriptor.fields
@@ -122,7 +146,8 @@ func (c *Command) Append(buffer []byte) []byte {
 // Decode overwrites the command with encoded. Byte slices alias encoded.
 func (c *Command) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
-	c.Key, c.Player = ReadKeyID(&decoder), ReadPlayer(&decoder)
+	c.Key, c.CanonicalKey = readKeys(&decoder)
+	c.Player = ReadPlayer(&decoder)
 	c.LeaseEpoch, c.Caller = decoder.ReadUvarint(), decoder.ReadBytes()
 	c.Fingerprint = xxhash.Sum64(encoded[len(encoded)-decoder.Len():])
 	c.Operation = Operation(decoder.ReadUint8())

@@ -107,7 +107,9 @@ type DropTerms struct {
 type Command struct {
 	Operation Operation
 	Key       KeyID
-	Player    topology.PlayerID
+	// CanonicalKey is the ID of the key's canonical spelling, or zero if that is Key.
+	CanonicalKey KeyID
+	Player       topology.PlayerID
 	// Caller names the service or operator, for the ledger. Caller and LeaseEpoch
 	// are outside the fingerprint, so that another server can retry a request.
 	Caller []byte
@@ -137,6 +139,15 @@ type Command struct {
 	// Fingerprint is a hash of the operation and its parameters. Decode sets it.
 	Fingerprint uint64
 }
+
+// PlayerCaller is the Caller of a write that was made with a player token.
+const PlayerCaller = "player"
+
+// IsByPlayer reports whether the write was made with a player token.
+func (c *Command) IsByPlayer() bool { return string(c.Caller) == PlayerCaller }
+
+// HasCanonicalKey reports whether the command's key is not in its canonical spelling.
+func (c *Command) HasCanonicalKey() bool { return c.CanonicalKey != KeyID{} }
 
 // Reset clears the command for reuse.
 func (c *Command) Reset() { *c = Command{Debits: c.Debits[:0], Credits: c.Credits[:0]} }

@@ -31,6 +31,7 @@ const (
 	OperationSetSwitch       Operation = 21 // Feature, Reason, IsEnabled
 	OperationCompensate      Operation = 22 // Target (the corrected ledger entry), Debits, Credits, Reason
 	OperationUpdateCatalog   Operation = 23 // Text (from catalog.Catalog.Append)
+	OperationAbandonKey      Operation = 24 // no fields
 )
 
 // Descriptor has everything that code outside an operation's module knows about it.
@@ -240,6 +241,10 @@ var descriptors = []Descriptor{
 		Code: OperationUpdateCatalog, Name: "update_catalog", MinVersion: format.Version1, Roles: RoleOperator,
 		Player: PlayerIsZero, IsUnrestricted: true,
 		fields: fieldText,
+	},
+	{
+		Code: OperationAbandonKey, Name: "abandon_key", MinVersion: format.Version2, Roles: everyRole,
+		Player: PlayerIsCreated, IsUnrestricted: true,
 	},
 }
 

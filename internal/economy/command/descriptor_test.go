@@ -15,7 +15,7 @@ func TestDescriptorsAreComplete(t *testing.T) {
 			"has no name, or that of another operation":                 descriptor.Name == "" || names[descriptor.Name],
 			"has an unsupported MinVersion":                             descriptor.MinVersion.Check() != nil,
 			"is not permitted to an operator":                           descriptor.Roles&RoleOperator == 0,
-			"lets a player's token ignore a freeze":                     descriptor.Roles&RolePlayer != 0 && descriptor.IsUnrestricted,
+			"lets a player's token ignore a freeze":                     descriptor.Roles&RolePlayer != 0 && descriptor.IsUnrestricted && descriptor.Code != OperationAbandonKey,
 			"lets a player's token mint":                                descriptor.Roles&RolePlayer != 0 && descriptor.fields.contains(fieldCredits),
 			"has an optional player, but is not an operator's":          descriptor.Player >= PlayerIsOptional && !descriptor.Code.IsOperator(),
 			"has a payment or a rate limit of a target, but no target":  (descriptor.HasPayment || isTargetLimited) && descriptor.Target == TargetNone,

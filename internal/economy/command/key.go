@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -43,7 +46,38 @@ func NewKeyID(player topology.PlayerID, key string) KeyID {
 	return id
 }
 
+// NewCanonicalKeyID returns the ID of the canonical spelling of a key that is no
+// UUIDv7, or zero if key has that spelling: lower case for a UUID, and Unicode's
+// NFC for any other text.
+func NewCanonicalKeyID(player topology.PlayerID, key string) KeyID {
+	canonical := norm.NFC.String(key)
+	if lower := strings.ToLower(key); lower != key {
+		if _, isUUID := parseUUID(key); isUUID {
+			canonical = lower
+		}
+	}
+	if canonical == key {
+		return KeyID{}
+	}
+	if id := NewKeyID(player, canonical); !id.IsTimed() {
+		return id
+	}
+	return KeyID{}
+}
+
+// GetServiceID returns the ID under which a service's write is recorded if a
+// player token has used k for another write. It has the time of k.
+func (k KeyID) GetServiceID() KeyID { return KeyID{High: k.High, Low: ^k.Low} }
+
+// GetPermanentID returns the ID under which the result of a UUIDv7 key outlasts its expiry.
+func (k KeyID) GetPermanentID() KeyID { return KeyID{High: k.High | opaqueKeyFlag, Low: k.Low} }
+
 func parseUUIDv7(key string) (uuid [16]byte, isValid bool) {
+	uuid, isValid = parseUUID(key)
+	return uuid, isValid && uuid[6]>>4 == 7 && uuid[8]>>6 == 2
+}
+
+func parseUUID(key string) (uuid [16]byte, isValid bool) {
 	if len(key) != 36 || key[8] != '-' || key[13] != '-' || key[18] != '-' || key[23] != '-' {
 		return uuid, false
 	}
@@ -54,7 +88,7 @@ func parseUUIDv7(key string) (uuid [16]byte, isValid bool) {
 	copy(digits[16:], key[19:23])
 	copy(digits[20:], key[24:])
 	_, err := hex.Decode(uuid[:], digits[:])
-	return uuid, err == nil && uuid[6]>>4 == 7 && uuid[8]>>6 == 2
+	return uuid, err == nil
 }
 
 // IsTimed reports whether the key is a UUIDv7.

@@ -108,3 +108,11 @@ func (r *Result) GetMissingSerial() uint64 {
 
 // GetLookupTarget reverses NewTargetLookupResult.
 func (r *Result) GetLookupTarget() uint64 { return selectIf(r.Code == CodeNeedsLookup, r.Reference) }
+
+// NewRedirectResult tells the engine to repeat a command under key.
+func NewRedirectResult(key KeyID) Result {
+	return Result{Code: CodeKeyRedirect, Reference: key.High, Value: int64(key.Low)}
+}
+
+// GetRedirectKey returns the key of NewRedirectResult.
+func (r *Result) GetRedirectKey() KeyID { return KeyID{High: r.Reference, Low: uint64(r.Value)} }

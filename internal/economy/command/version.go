@@ -8,6 +8,9 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
+	if c.HasCanonicalKey() {
+		return format.Version2
+	}
 	return c.Operation.GetDescriptor().MinVersion
 }
 

@@ -101,7 +101,7 @@ func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Re
 	if pendingCount, _ := t.pendingCounts.Get(target); int(pendingCount) >= max(regionPendingLimit/shardCount, minShardPendingLimit) {
 		return command.NewResult(command.CodeOverloaded)
 	}
-	return t.messages.CheckCapacity()
+	return t.messages.CheckCapacity(decider.Region())
 }
 
 // SendRequest moves request.Debits, which CheckDebits has passed, to decider,

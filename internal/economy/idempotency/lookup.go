@@ -19,13 +19,17 @@ func (t *Table) PrepareLookup(key command.KeyID) func(kv.Reader) (evidence []byt
 	if _, status := t.Check(key, nil); status != StatusNeedsLookup {
 		return nil
 	}
+	var prefix []byte
+	if t.isExpired(key) {
+		key, prefix = key.GetPermanentID(), []byte{permanentEvidenceTag}
+	}
 	epoch, readValue := t.epoch, t.prepareRead(key)
 	return func(reader kv.Reader) ([]byte, error) {
 		value, err := readValue(reader)
 		if err != nil {
 			return nil, err
 		}
-		return append(binary.AppendUvarint(nil, epoch), value...), nil
+		return append(binary.AppendUvarint(prefix, epoch), value...), nil
 	}
 }
 
@@ -35,6 +39,10 @@ func (t *Table) Find(key command.KeyID) (Record, Status, func(kv.Reader) (Record
 	if record, status := t.Check(key, nil); status != StatusNeedsLookup {
 		return record, status, nil
 	}
+	isExpired := t.isExpired(key)
+	if isExpired {
+		key = key.GetPermanentID()
+	}
 	readValue := t.prepareRead(key)
 	return Record{}, StatusNeedsLookup, func(reader kv.Reader) (Record, Status, error) {
 		value, err := readValue(reader)
@@ -42,6 +50,9 @@ func (t *Table) Find(key command.KeyID) (Record, Status, func(kv.Reader) (Record
 			return Record{}, StatusNeedsLookup, err
 		}
 		record, status := interpretValue(value, key)
+		if isExpired {
+			record, status = expireIfNew(record, status)
+		}
 		return record, status, nil
 	}
 }

@@ -21,11 +21,13 @@
 package idempotency
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -37,6 +39,10 @@ const (
 	MaxClockLead = 5 * time.Minute
 	// DefaultRetention applies until SetRetention is called.
 	DefaultRetention = 24 * time.Hour
+
+	// maxDecisionDelay is how long after its own time a UUIDv7 key may be decided
+	// and still expire by that time. See SetVersion.
+	maxDecisionDelay = 5 * time.Minute
 
 	// A generation spans 256 ms, so that the index of the current one fits in
 	// the processor's cache. generationShift is its position in KeyID.High.
@@ -70,6 +76,8 @@ type Origin struct {
 	// Account is the key's player. A record of format.Version1 does not have it.
 	Account    uint64
 	HasAccount bool
+	// IsByPlayer says that a player token made the request. It implies HasAccount.
+	IsByPlayer bool
 }
 
 // Record is what is remembered about a key.
@@ -77,6 +85,12 @@ type Record struct {
 	Origin
 	Result command.Result
 }
+
+// IsAlias reports whether the key's result is recorded under its canonical spelling.
+func (r *Record) IsAlias() bool { return r.Result.Code == command.CodeKeyRedirect }
+
+// tagByPlayer ends the record of an Origin with IsByPlayer.
+const tagByPlayer = 1
 
 // getBaseTimestamp returns the time that the result of key is stored relative
 // to. A UUIDv7 is usually decided within milliseconds of its own time.
@@ -92,6 +106,9 @@ func appendRecord(buffer []byte, key command.KeyID, origin Origin, result *comma
 	if origin.HasAccount {
 		buffer = binary.AppendUvarint(buffer, origin.Account)
 	}
+	if origin.IsByPlayer {
+		buffer = append(buffer, tagByPlayer)
+	}
 	return buffer
 }
 
@@ -101,7 +118,7 @@ func decodeRecord(value []byte, key command.KeyID) (Record, error) {
 	record.Result.Decode(&decoder)
 	record.Result.Timestamp += getBaseTimestamp(key)
 	if record.HasAccount = decoder.Len() > 0; record.HasAccount {
-		record.Account = decoder.ReadUvarint()
+		record.Account, record.IsByPlayer = decoder.ReadUvarint(), decoder.SkipTag(tagByPlayer)
 	}
 	return record, decoder.Err()
 }
@@ -141,8 +158,10 @@ type watermarks struct {
 // Table holds one shard's keys. It is not safe for concurrent use.
 type Table struct {
 	watermarks
-	limits  limits
-	pending pendingSet
+	limits limits
+	// retainsFromDecision is set from format.Version2.
+	retainsFromDecision bool
+	pending             pendingSet
 	// generations has the non-empty generations from firstInMemory on, in order.
 	generations                 []*keySet
 	generationKeyCount          int
@@ -174,11 +193,22 @@ func getGenerationAt(timestamp hlc.Timestamp) uint64 {
 // that have expired stay expired.
 func (t *Table) SetRetention(retention time.Duration) { t.retention = retention }
 
+// SetVersion selects the rules. From format.Version2 the retention counts from a
+// key's decision: keys expire maxDecisionDelay later, and one that is decided
+// later than that also gets a record under its permanent ID.
+func (t *Table) SetVersion(version format.Version) {
+	t.retainsFromDecision = version >= format.Version2
+}
+
 // Advance moves the watermarks to retentionTime, and the limit for keys from the
 // future to now. Call it once for each log entry, before its commands.
 func (t *Table) Advance(now, retentionTime hlc.Timestamp) {
 	t.now = now
-	t.firstRetained = max(t.firstRetained, getGenerationAt(retentionTime.Add(-t.retention))/expiryStep*expiryStep)
+	retention := t.retention
+	if t.retainsFromDecision {
+		retention += maxDecisionDelay
+	}
+	t.firstRetained = max(t.firstRetained, getGenerationAt(retentionTime.Add(-retention))/expiryStep*expiryStep)
 	t.firstInMemory = max(t.firstInMemory, t.firstRetained, getGenerationAt(retentionTime.Add(-t.limits.generationAge)))
 	for len(t.generations) > 0 {
 		oldest := t.generations[0]
@@ -254,14 +284,40 @@ func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
 			return interpretValue(value, key)
 		}
 	}
-	if key.IsTimed() && getGeneration(key) < t.firstRetained {
-		return Record{}, StatusExpired
+	if t.isExpired(key) {
+		return t.checkExpired(key, evidence)
 	}
 	epoch, length := binary.Uvarint(evidence)
 	if length <= 0 || epoch != t.epoch && epoch != t.epoch-1 {
 		return Record{}, StatusNeedsLookup
 	}
 	return interpretValue(evidence[length:], key)
+}
+
+func (t *Table) isExpired(key command.KeyID) bool {
+	return key.IsTimed() && getGeneration(key) < t.firstRetained
+}
+
+// permanentEvidenceTag precedes the evidence of an expired key's permanent ID.
+// It is no epoch, so evidence from before the expiry is not mistaken for it.
+const permanentEvidenceTag = 0
+
+func (t *Table) checkExpired(key command.KeyID, evidence []byte) (Record, Status) {
+	if !t.retainsFromDecision {
+		return Record{}, StatusExpired
+	}
+	evidence, hasTag := bytes.CutPrefix(evidence, []byte{permanentEvidenceTag})
+	if !hasTag {
+		evidence = nil
+	}
+	return expireIfNew(t.Check(key.GetPermanentID(), evidence))
+}
+
+func expireIfNew(record Record, status Status) (Record, Status) {
+	if status == StatusNew {
+		status = StatusExpired
+	}
+	return record, status
 }
 
 // Prefetch queues the memory that a Check of key starts at.
@@ -302,6 +358,9 @@ func (t *Table) InsertFinal(key command.KeyID, origin Origin, result *command.Re
 		t.keyCounts.addKey(key)
 	}
 	t.updateHash(key, origin, result)
+	if t.retainsFromDecision && key.IsTimed() && t.now > key.GetTimestamp().Add(maxDecisionDelay) {
+		t.InsertFinal(key.GetPermanentID(), origin, result)
+	}
 }
 
 // InsertPending records a key for which Check returned StatusNew as pending.

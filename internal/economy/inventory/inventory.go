@@ -30,7 +30,13 @@ func (r *Rules) ListHandlers() module.Handlers {
 		command.OperationClaimDeliveries: {Execute: r.executeClaimDeliveries},
 		command.OperationAcquireLease:    {Execute: r.executeAcquireLease},
 		command.OperationFreezePlayer:    {Execute: r.executeFreezePlayer},
+		command.OperationAbandonKey:      {Execute: executeAbandonKey},
 	}}
+}
+
+// executeAbandonKey runs only for a key without a record, which its rejection then is.
+func executeAbandonKey(*command.Command, *holdings.Player) command.Result {
+	return command.NewResult(command.CodeKeyAbandoned)
 }
 
 func (r *Rules) executeCreatePlayer(request *command.Command, owner *holdings.Player) command.Result {

@@ -15,7 +15,7 @@ func (r *Rules) executeTransfer(request *command.Command, sender *holdings.Playe
 	if result := r.Holdings.CheckDebits(sender, request.Debits, true); result.Code != 0 {
 		return result
 	}
-	if result := r.Messages.CheckCapacity(); result.Code != 0 {
+	if result := r.Messages.CheckCapacity(request.Counterparty.Region); result.Code != 0 {
 		return result
 	}
 	cause := holdings.Cause{Kind: ledger.KindSent, HasCounterparty: true, Counterparty: request.Counterparty}

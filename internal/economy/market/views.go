@@ -18,6 +18,11 @@ func (l *Listings) VisitEscrow(visit func(holdings.Holding)) {
 	}
 }
 
+// OpenIDs iterates over the IDs of the listings in memory, in no order.
+func (l *Listings) OpenIDs(yield func(uint64) bool) {
+	l.rows.All(func(open *Row) bool { return yield(open.Key) })
+}
+
 // ReadListing returns a copy of an open listing.
 func (l *Listings) ReadListing(id uint64) Image { return l.readImage(l.rows.Find(id)) }
 

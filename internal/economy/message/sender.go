@@ -3,6 +3,7 @@ package message
 import (
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
@@ -12,8 +13,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
-// maxOutboxMessageCount is the size of the outbox at which new transfers and
-// requests are refused. Results, refunds and returns are never refused.
+// maxOutboxMessageCount is the number of messages to one region at which new transfers and
+// requests to it are refused. In format.Version1 all regions share it.
+// Results, refunds and returns are never refused.
 const maxOutboxMessageCount = 16_000_000
 
 // Sender queues the messages of one replica. A message to the own shard bypasses
@@ -36,9 +38,13 @@ func NewSender(context *apply.Context, shardHoldings *holdings.Holdings) *Sender
 	return &Sender{context: context, holdings: shardHoldings}
 }
 
-// CheckCapacity refuses a command that would add to a full outbox.
-func (s *Sender) CheckCapacity() command.Result {
-	if s.Outbox.Len() >= maxOutboxMessageCount {
+// CheckCapacity refuses a command that would add to the full outbox of region.
+func (s *Sender) CheckCapacity(region topology.RegionID) command.Result {
+	messageCount := s.Outbox.CountMessages(region)
+	if s.context.Version == format.Version1 {
+		messageCount = s.Outbox.Len()
+	}
+	if messageCount >= maxOutboxMessageCount {
 		return command.NewResult(command.CodeOutboxFull)
 	}
 	return command.Passed

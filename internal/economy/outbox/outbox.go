@@ -14,10 +14,11 @@ type Outbox struct {
 	source       topology.ShardID
 	channelsByID map[channelID]*channel
 	// channels is sorted by ID.
-	channels     []*channel
-	changed      []*channel
-	dirty        []*channel
-	messageCount int
+	channels []*channel
+	changed  []*channel
+	dirty    []*channel
+	// messageCounts is indexed by the destination's region.
+	messageCounts [topology.MaxRegionCount]int
 	// stagedRegions has the destinations of the staged messages.
 	stagedRegions topology.RegionSet
 
@@ -40,7 +41,15 @@ func New(source topology.ShardID) *Outbox {
 }
 
 // Len returns the number of unacknowledged messages in all channels.
-func (o *Outbox) Len() int { return o.messageCount }
+func (o *Outbox) Len() (messageCount int) {
+	for _, regionCount := range o.messageCounts {
+		messageCount += regionCount
+	}
+	return messageCount
+}
+
+// CountMessages returns the number of unacknowledged messages to region.
+func (o *Outbox) CountMessages(region topology.RegionID) int { return o.messageCounts[region] }
 
 func (o *Outbox) getOrCreateChannel(id channelID) *channel {
 	target := o.channelsByID[id]
@@ -66,7 +75,7 @@ func (o *Outbox) markDirty(target *channel) {
 func (o *Outbox) Append(destination topology.ShardID, lane Lane, message []byte) uint64 {
 	target := o.getOrCreateChannel(newChannelID(destination, lane))
 	target.appendMessage(o.source, message)
-	o.messageCount++
+	o.messageCounts[destination.Region()]++
 	o.markDirty(target)
 	if lane.IsStaging() {
 		o.stagedRegions = o.stagedRegions.With(destination.Region())
@@ -84,7 +93,7 @@ func (o *Outbox) Acknowledge(destination topology.ShardID, lane Lane, sequence u
 	if target == nil || sequence <= target.acknowledged || sequence > target.last {
 		return
 	}
-	o.messageCount -= int(sequence - target.acknowledged)
+	o.messageCounts[destination.Region()] -= int(sequence - target.acknowledged)
 	target.discardThrough(sequence)
 	o.markDirty(target)
 }

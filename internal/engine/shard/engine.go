@@ -195,6 +195,11 @@ func isTransient(code command.Code) bool {
 }
 
 func (e *Engine) completeCall(call *Call) {
+	if call.Result.Code == command.CodeKeyRedirect {
+		call.Command, call.Result = command.ReplaceKey(call.Command, call.Result.GetRedirectKey()), command.Result{}
+		e.repeatCall(call)
+		return
+	}
 	e.callCount--
 	if call.mayHaveEffect && isTransient(call.Result.Code) {
 		call.Result = command.Result{Code: command.CodeUnknown, Region: call.Shard.Region()}

@@ -51,6 +51,7 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "bid", setup: otherAuction, text: own + `bid {listing_id: $id currency: "gold" amount: 100}`},
 		{name: "buy_drop", setup: createDrop, isSetupShared: true, text: own + `buy_drop {drop_id: $id}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
+		{name: "abandon_key", text: own + `idempotency_key: "` + fundingKey + `" abandon_key {}`},
 		{name: "acquire_lease", text: own + `acquire_lease {}`},
 		{name: "open_trade", text: own + openTrade},
 		{name: "offer_trade", setup: own + openTrade, text: `player: "$other" offer_trade {trade_id: $id amounts ` + oneGold + `}`},

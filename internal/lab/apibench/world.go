@@ -129,7 +129,7 @@ func (w *world) buildRequests(ctx context.Context, operation benchmarkCase, keyK
 		if err := w.parseRequest(requests[index], operation.text, index, count, operation.isLarge, setups[index%len(setups)]); err != nil {
 			return nil, err
 		}
-		if write, isWrite := requests[index].(*sunreachv1.WriteRequest); isWrite {
+		if write, isWrite := requests[index].(*sunreachv1.WriteRequest); isWrite && write.IdempotencyKey == "" {
 			if write.IdempotencyKey = client.NewKey(); keyKind == KeyOpaque {
 				write.IdempotencyKey = "receipt-" + strconv.Itoa(w.requestCount)
 			}

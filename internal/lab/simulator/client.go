@@ -73,7 +73,7 @@ type write struct {
 }
 
 func (s *simulation) startWrite(pending write) {
-	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog}
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion()}
 	translated, failure := translator.TranslateWrite(pending.request)
 	if failure != nil {
 		s.failRun("the workload made an invalid request {%v}: %v", pending.request, failure)
@@ -113,7 +113,7 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 
 // startRead makes one attempt, and calls done, if it is set, with the answer or nil.
 func (s *simulation) startRead(entry *machine, request *sunreachv1.ReadRequest, done func(*sunreachv1.ReadResponse)) {
-	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog}
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion()}
 	owner, _, failure := translator.ValidateRead(request)
 	if failure != nil {
 		s.failRun("the workload made an invalid read {%v}: %v", request, failure)

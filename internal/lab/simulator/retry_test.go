@@ -93,3 +93,20 @@ func TestRestartedGameServerGrantsEachEventOnce(t *testing.T) {
 		s.requireGold(s.sender, 1000+eventCount)
 	})
 }
+
+// The engine must wait for the decision under the ID that the shard redirects to.
+func TestPurchaseUnderAnotherSpellingOfItsKeyGetsItsDecision(t *testing.T) {
+	runCase(t, func(s *script) {
+		const listingFormat = `create_listing{item{asset:"ore" quantity:5} currency:"gold" unit_price:10 duration_ms:60000}`
+		request := s.newRequest(s.receiver, `buy{listing_id:%d quantity:1 currency:"gold" max_unit_price:10}`, s.requireWrite(s.sender, listingFormat).Id)
+		request.IdempotencyKey = "9B2E6F0A-1C3D-4E5F-8A7B-0C1D2E3F4A5B"
+		for attempt := range 2 {
+			var response *sunreachv1.WriteResponse
+			s.startWrite(write{request: request, isRepeat: attempt > 0, done: func(final *sunreachv1.WriteResponse) { response = final }})
+			if s.runUntil(s.now+recoveryTimeout, func() bool { return response != nil }); response.GetOutcome() != outcomeOK {
+				s.failRun("the response is {%v}, expected ok", response)
+			}
+		}
+		s.requireGold(s.receiver, 990)
+	})
+}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 const (
@@ -64,7 +66,7 @@ func (c Claims) validate() error {
 		return fmt.Errorf("subject=%q must be a player ID such as \"europe:42\"", c.Subject)
 	case c.Role != RolePlayer && !serviceNamePattern.MatchString(c.Subject):
 		return fmt.Errorf("subject=%q must be 1 to 64 letters, digits and the characters ._@-", c.Subject)
-	case strings.EqualFold(c.Subject, playerCaller):
+	case strings.EqualFold(c.Subject, command.PlayerCaller):
 		return fmt.Errorf("subject=%q is reserved for writes made with player tokens", c.Subject)
 	}
 	return nil

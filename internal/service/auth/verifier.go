@@ -13,6 +13,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 const (
@@ -121,13 +123,10 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 	}
 	principal.Claims, principal.ExpiresAt = Claims{Role: claims.Role, Subject: claims.Subject}, claims.ExpiresAt.Time
 	if principal.caller = []byte(claims.Subject); claims.Role == RolePlayer {
-		principal.caller = []byte(playerCaller)
+		principal.caller = []byte(command.PlayerCaller)
 	}
 	return principal, principal.validate()
 }
-
-// playerCaller is the calling service of a write made with a player token.
-const playerCaller = "player"
 
 // Principal is the holder of a verified token. It is immutable.
 type Principal struct {

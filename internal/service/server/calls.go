@@ -30,7 +30,8 @@ type callBuilder struct {
 // loadConfiguration picks up the current layout and catalog.
 func (b *callBuilder) loadConfiguration() {
 	backend := b.server.config.Backend
-	b.translator.Layout, b.translator.Catalog = backend.GetWorld().Regions, backend.GetCatalog()
+	world := backend.GetWorld()
+	b.translator.Layout, b.translator.Version, b.translator.Catalog = world.Regions, world.GetClusterVersion(), backend.GetCatalog()
 }
 
 // beginRequests does the checks that the requests of one message share.

@@ -49,6 +49,7 @@ func (e *economyService) GetDrop(ctx context.Context, request *sunreachv1.GetDro
 }
 
 func (e *economyService) GetRequestStatus(ctx context.Context, request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {
+	request.IncludePlayerWrites = request.IncludePlayerWrites || auth.FromContext(ctx).Role == auth.RolePlayer
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: request}})
 	return response.GetRequestStatus(), err
 }

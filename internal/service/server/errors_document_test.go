@@ -23,8 +23,8 @@ func TestErrorsDocumentListsEveryCode(t *testing.T) {
 	}
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	for code := command.CodeOK; code < command.CodeCount; code++ {
-		if code == command.CodeNeedsLookup {
-			continue // It never leaves the node.
+		if code == command.CodeNeedsLookup || code == command.CodeKeyRedirect {
+			continue // These never leave the node.
 		}
 		world.SetScript(servertest.AnswerCode(code))
 		result := sendHTTP(t, world, "/v1/write", transferJSON, "Idempotency-Key", "k")

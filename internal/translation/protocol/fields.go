@@ -9,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -21,6 +22,8 @@ const maxPlayerSizeBytes = 128
 type Translator struct {
 	Layout  topology.Layout
 	Catalog *catalog.Catalog
+	// Version is the cluster version that the node knows of.
+	Version format.Version
 
 	command command.Command
 	// text backs the command's byte slices.

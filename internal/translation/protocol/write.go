@@ -9,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -51,6 +52,9 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 		return nil, t.failure
 	}
 	c.Key = command.NewKeyID(c.Player, request.GetIdempotencyKey())
+	if t.Version >= format.Version2 {
+		c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
+	}
 	c.LeaseEpoch = request.GetLeaseEpoch()
 	c.HasExpectedVersion, c.ExpectedVersion = request.ExpectedVersion != nil, request.GetExpectedVersion()
 	return c, nil
@@ -85,6 +89,11 @@ func (t *Translator) translateInventoryOperation(request *sunreachv1.WriteReques
 		t.beginOperation(command.OperationClaimDeliveries)
 	case *sunreachv1.WriteRequest_AcquireLease:
 		t.beginOperation(command.OperationAcquireLease)
+	case *sunreachv1.WriteRequest_AbandonKey:
+		if request.ExpectedVersion != nil {
+			t.failField("expected_version", "=%d is set, but abandon_key does not use it", request.GetExpectedVersion())
+		}
+		t.beginOperation(command.OperationAbandonKey)
 	default:
 		return false
 	}
@@ -216,7 +225,7 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 	next, err := catalog.Parse(file)
 	if err == nil {
 		c.Text = next.Append(nil)
-		changes, err = t.Catalog.ListChanges(next, file)
+		changes, err = t.Catalog.ListChanges(next, file, t.Version)
 	}
 	if err := errors.Join(err, catalog.CheckChanges(changes, update.GetConfirmPruning(), "confirm_pruning")); err != nil {
 		t.failField("catalog_toml", ": %v", err)

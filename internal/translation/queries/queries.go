@@ -12,7 +12,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
-	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/records"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -139,35 +138,6 @@ func buildPageTokenError(text string) *sunreachv1.ReadResponse {
 }
 
 func formatPageToken(firstKey uint64) string { return strconv.FormatUint(firstKey, 10) }
-
-func (r *Reader) queryRequestStatus(request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.ReadResponse, DiskQuery) {
-	id, failure := r.parseOwnPlayer(request.GetPlayer())
-	if failure != nil {
-		return failure, nil
-	}
-	formatter, key := r.getFormatter(), request.GetIdempotencyKey()
-	record, status, findOnDisk := r.Keys.Find(command.NewKeyID(id, key))
-	if status != idempotency.StatusNeedsLookup {
-		return formatter.buildStatusResponse(key, record, status), nil
-	}
-	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
-		record, status, err := findOnDisk(reader)
-		return formatter.buildStatusResponse(key, record, status), err
-	}
-}
-
-func (f Formatter) buildStatusResponse(key string, record idempotency.Record, status idempotency.Status) *sunreachv1.ReadResponse {
-	switch status {
-	case idempotency.StatusPending, idempotency.StatusFinal:
-		response := protocol.BuildWriteResponse(&record.Result, f.Layout, f.Catalog)
-		return &sunreachv1.ReadResponse{
-			ConsistencyToken: response.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_RequestStatus{RequestStatus: response},
-		}
-	case idempotency.StatusExpired:
-		return protocol.BuildReadError(command.CodeKeyExpired, "idempotency_key=%q is older than the retention", key)
-	}
-	return protocol.BuildReadError(command.CodeKeyNotFound, "no request is recorded under idempotency_key=%q", key)
-}
 
 // queryArchive answers a read of a closed listing or trade. build gets nil if
 // the record is pruned.

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi6AkKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2NyZWF0ZV9kcm9wGCggASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcEgAEjAKDGNvbnRyb2xfZHJvcBgpIAEoCzIYLnN1bnJlYWNoLnYxLkNvbnRyb2xEcm9wSAASMgoNZnJlZXplX3BsYXllchgqIAEoCzIZLnN1bnJlYWNoLnYxLkZyZWV6ZVBsYXllckgAEjQKDnJlbW92ZV9saXN0aW5nGCsgASgLMhouc3VucmVhY2gudjEuUmVtb3ZlTGlzdGluZ0gAEiwKCnNldF9zd2l0Y2gYLCABKAsyFi5zdW5yZWFjaC52MS5TZXRTd2l0Y2hIABItCgpjb21wZW5zYXRlGC0gASgLMhcuc3VucmVhY2gudjEuQ29tcGVuc2F0ZUgAEjQKDnVwZGF0ZV9jYXRhbG9nGC4gASgLMhouc3VucmVhY2gudjEuVXBkYXRlQ2F0YWxvZ0gAQgsKCW9wZXJhdGlvbkITChFfZXhwZWN0ZWRfdmVyc2lvbkIKCghfd2FpdF9tcyKaAgoNV3JpdGVSZXNwb25zZRIlCgdvdXRjb21lGAEgASgOMhQuc3VucmVhY2gudjEuT3V0Y29tZRIhCgVlcnJvchgCIAEoCzISLnN1bnJlYWNoLnYxLkVycm9yEg8KB3ZlcnNpb24YAyABKAQSEQoJdGltZXN0YW1wGAQgASgDEgoKAmlkGAUgASgEEg4KBnNlcmlhbBgGIAEoBBINCgVwcmljZRgHIAEoAxITCgtsZWFzZV9lcG9jaBgIIAEoBBIZChFjb25zaXN0ZW5jeV90b2tlbhgJIAEoCRIVCg1vZmZlcl92ZXJzaW9uGAogASgEEg8KB2RlcG9zaXQYCyABKAMSGAoQcmVqZWN0ZWRfYnlfZmFjdBgMIAEoCCIOCgxDcmVhdGVQbGF5ZXIiPAoETWludBIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSI8CgRTaW5rEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJImAKCEV4Y2hhbmdlEiEKBHNpbmsYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSIQoEbWludBgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAyABKAkiQwoIVHJhbnNmZXISEQoJcmVjaXBpZW50GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQimQEKDUNyZWF0ZUxpc3RpbmcSIQoEaXRlbRgBIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgCIAEoCRISCgp1bml0X3ByaWNlGAMgASgDEioKB2F1Y3Rpb24YBCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLZHVyYXRpb25fbXMYBSABKAQimAEKDEF1Y3Rpb25UZXJtcxIUCgxzdGFydGluZ19iaWQYASABKAMSFQoNbWluX2luY3JlbWVudBgCIAEoAxIUCgxidXlvdXRfcHJpY2UYAyABKAMSFQoNcmVzZXJ2ZV9wcmljZRgEIAEoAxIUCgxleHRlbnNpb25fbXMYBSABKAQSGAoQbWF4X2V4dGVuc2lvbl9tcxgGIAEoBCIjCg1DYW5jZWxMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiVQoDQnV5EhIKCmxpc3RpbmdfaWQYASABKAQSEAoIcXVhbnRpdHkYAiABKAMSEAoIY3VycmVuY3kYAyABKAkSFgoObWF4X3VuaXRfcHJpY2UYBCABKAMiOwoDQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSEAoIY3VycmVuY3kYAiABKAkSDgoGYW1vdW50GAMgASgDIhoKB0J1eURyb3ASDwoHZHJvcF9pZBgBIAEoBCIRCg9DbGFpbURlbGl2ZXJpZXMiDgoMQWNxdWlyZUxlYXNlIlwKCU9wZW5UcmFkZRIUCgxjb3VudGVycGFydHkYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBITCgtkdXJhdGlvbl9tcxgDIAEoBCJECgpPZmZlclRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiNwoMQ29uZmlybVRyYWRlEhAKCHRyYWRlX2lkGAEgASgEEhUKDW9mZmVyX3ZlcnNpb24YAiABKAQiHwoLQ2FuY2VsVHJhZGUSEAoIdHJhZGVfaWQYASABKAQipwIKCkNyZWF0ZURyb3ASDAoEaXRlbRgBIAEoCRIQCghjdXJyZW5jeRgCIAEoCRINCgVwcmljZRgDIAEoAxITCgtzdG9ja19jb3VudBgEIAEoDRIUCgxwbGF5ZXJfbGltaXQYBSABKA0SEAoIb3BlbnNfYXQYBiABKAMSMQoOcmVnaW9uX3dlaWdodHMYByADKAsyGS5zdW5yZWFjaC52MS5SZWdpb25XZWlnaHQSGgoSYnVja2V0c19wZXJfcmVnaW9uGAggASgNEhUKDWF1Y3Rpb25fY291bnQYCSABKA0SKgoHYXVjdGlvbhgKIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxIbChNhdWN0aW9uX2R1cmF0aW9uX21zGAsgASgEIi4KDFJlZ2lvbldlaWdodBIOCgZyZWdpb24YASABKAkSDgoGd2VpZ2h0GAIgASgNIlkKC0NvbnRyb2xEcm9wEg8KB2Ryb3BfaWQYASABKAQSJwoGYWN0aW9uGAIgASgOMhcuc3VucmVhY2gudjEuRHJvcEFjdGlvbhIQCghvcGVuc19hdBgDIAEoAyIeCgxGcmVlemVQbGF5ZXISDgoGZnJvemVuGAEgASgIIiMKDVJlbW92ZUxpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJTCglTZXRTd2l0Y2gSJQoHZmVhdHVyZRgBIAEoDjIULnN1bnJlYWNoLnYxLkZlYXR1cmUSDgoGcmVhc29uGAIgASgJEg8KB2VuYWJsZWQYAyABKAgifgoKQ29tcGVuc2F0ZRIaChJjb3JyZWN0ZWRfZW50cnlfaWQYASABKAQSIQoEc2luaxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgEIAEoCSI+Cg1VcGRhdGVDYXRhbG9nEhQKDGNhdGFsb2dfdG9tbBgBIAEoCRIXCg9jb25maXJtX3BydW5pbmcYAiABKAgqowEKCkRyb3BBY3Rpb24SGwoXRFJPUF9BQ1RJT05fVU5TUEVDSUZJRUQQABIVChFEUk9QX0FDVElPTl9QQVVTRRABEhYKEkRST1BfQUNUSU9OX1JFU1VNRRACEhoKFkRST1BfQUNUSU9OX1JFU0NIRURVTEUQAxIVChFEUk9QX0FDVElPTl9DTE9TRRAEEhYKEkRST1BfQUNUSU9OX0NBTkNFTBAFKmcKB0ZlYXR1cmUSFwoTRkVBVFVSRV9VTlNQRUNJRklFRBAAEhMKD0ZFQVRVUkVfVFJBRElORxABEhUKEUZFQVRVUkVfVFJBTlNGRVJTEAISFwoTRkVBVFVSRV9NSU5UX1JFQVNPThADQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEimAoKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEi4KC2NyZWF0ZV9kcm9wGCggASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcEgAEjAKDGNvbnRyb2xfZHJvcBgpIAEoCzIYLnN1bnJlYWNoLnYxLkNvbnRyb2xEcm9wSAASMgoNZnJlZXplX3BsYXllchgqIAEoCzIZLnN1bnJlYWNoLnYxLkZyZWV6ZVBsYXllckgAEjQKDnJlbW92ZV9saXN0aW5nGCsgASgLMhouc3VucmVhY2gudjEuUmVtb3ZlTGlzdGluZ0gAEiwKCnNldF9zd2l0Y2gYLCABKAsyFi5zdW5yZWFjaC52MS5TZXRTd2l0Y2hIABItCgpjb21wZW5zYXRlGC0gASgLMhcuc3VucmVhY2gudjEuQ29tcGVuc2F0ZUgAEjQKDnVwZGF0ZV9jYXRhbG9nGC4gASgLMhouc3VucmVhY2gudjEuVXBkYXRlQ2F0YWxvZ0gAQgsKCW9wZXJhdGlvbkITChFfZXhwZWN0ZWRfdmVyc2lvbkIKCghfd2FpdF9tcyKaAgoNV3JpdGVSZXNwb25zZRIlCgdvdXRjb21lGAEgASgOMhQuc3VucmVhY2gudjEuT3V0Y29tZRIhCgVlcnJvchgCIAEoCzISLnN1bnJlYWNoLnYxLkVycm9yEg8KB3ZlcnNpb24YAyABKAQSEQoJdGltZXN0YW1wGAQgASgDEgoKAmlkGAUgASgEEg4KBnNlcmlhbBgGIAEoBBINCgVwcmljZRgHIAEoAxITCgtsZWFzZV9lcG9jaBgIIAEoBBIZChFjb25zaXN0ZW5jeV90b2tlbhgJIAEoCRIVCg1vZmZlcl92ZXJzaW9uGAogASgEEg8KB2RlcG9zaXQYCyABKAMSGAoQcmVqZWN0ZWRfYnlfZmFjdBgMIAEoCCIMCgpBYmFuZG9uS2V5Ig4KDENyZWF0ZVBsYXllciI8CgRNaW50EiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIjwKBFNpbmsSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiYAoIRXhjaGFuZ2USIQoEc2luaxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgDIAEoCSJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhEKD0NsYWltRGVsaXZlcmllcyIOCgxBY3F1aXJlTGVhc2UiXAoJT3BlblRyYWRlEhQKDGNvdW50ZXJwYXJ0eRgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhMKC2R1cmF0aW9uX21zGAMgASgEIkQKCk9mZmVyVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI3CgxDb25maXJtVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBCIfCgtDYW5jZWxUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBCKnAgoKQ3JlYXRlRHJvcBIMCgRpdGVtGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEg0KBXByaWNlGAMgASgDEhMKC3N0b2NrX2NvdW50GAQgASgNEhQKDHBsYXllcl9saW1pdBgFIAEoDRIQCghvcGVuc19hdBgGIAEoAxIxCg5yZWdpb25fd2VpZ2h0cxgHIAMoCzIZLnN1bnJlYWNoLnYxLlJlZ2lvbldlaWdodBIaChJidWNrZXRzX3Blcl9yZWdpb24YCCABKA0SFQoNYXVjdGlvbl9jb3VudBgJIAEoDRIqCgdhdWN0aW9uGAogASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhsKE2F1Y3Rpb25fZHVyYXRpb25fbXMYCyABKAQiLgoMUmVnaW9uV2VpZ2h0Eg4KBnJlZ2lvbhgBIAEoCRIOCgZ3ZWlnaHQYAiABKA0iWQoLQ29udHJvbERyb3ASDwoHZHJvcF9pZBgBIAEoBBInCgZhY3Rpb24YAiABKA4yFy5zdW5yZWFjaC52MS5Ecm9wQWN0aW9uEhAKCG9wZW5zX2F0GAMgASgDIh4KDEZyZWV6ZVBsYXllchIOCgZmcm96ZW4YASABKAgiIwoNUmVtb3ZlTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlMKCVNldFN3aXRjaBIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDwoHZW5hYmxlZBgDIAEoCCJ+CgpDb21wZW5zYXRlEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgBIAEoBBIhCgRzaW5rGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAQgASgJIj4KDVVwZGF0ZUNhdGFsb2cSFAoMY2F0YWxvZ190b21sGAEgASgJEhcKD2NvbmZpcm1fcHJ1bmluZxgCIAEoCCqjAQoKRHJvcEFjdGlvbhIbChdEUk9QX0FDVElPTl9VTlNQRUNJRklFRBAAEhUKEURST1BfQUNUSU9OX1BBVVNFEAESFgoSRFJPUF9BQ1RJT05fUkVTVU1FEAISGgoWRFJPUF9BQ1RJT05fUkVTQ0hFRFVMRRADEhUKEURST1BfQUNUSU9OX0NMT1NFEAQSFgoSRFJPUF9BQ1RJT05fQ0FOQ0VMEAUqZwoHRmVhdHVyZRIXChNGRUFUVVJFX1VOU1BFQ0lGSUVEEAASEwoPRkVBVFVSRV9UUkFESU5HEAESFQoRRkVBVFVSRV9UUkFOU0ZFUlMQAhIXChNGRUFUVVJFX01JTlRfUkVBU09OEANCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -159,6 +159,12 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
      */
     value: CancelTrade;
     case: "cancelTrade";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.AbandonKey abandon_key = 22;
+     */
+    value: AbandonKey;
+    case: "abandonKey";
   } | {
     /**
      * @generated from field: sunreach.v1.CreateDrop create_drop = 40;
@@ -309,6 +315,23 @@ export const WriteResponseSchema: GenMessage<WriteResponse> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 1);
 
 /**
+ * AbandonKey settles a write whose outcome is unknown, under that write's player
+ * and key. The response is the write's own, if it was recorded. Otherwise it is
+ * the rejection key_abandoned, and the write can never execute.
+ *
+ * @generated from message sunreach.v1.AbandonKey
+ */
+export type AbandonKey = Message<"sunreach.v1.AbandonKey"> & {
+};
+
+/**
+ * Describes the message sunreach.v1.AbandonKey.
+ * Use `create(AbandonKeySchema)` to create a new message.
+ */
+export const AbandonKeySchema: GenMessage<AbandonKey> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 2);
+
+/**
  * CreatePlayer creates a player with nothing. A first grant does so too.
  *
  * @generated from message sunreach.v1.CreatePlayer
@@ -321,7 +344,7 @@ export type CreatePlayer = Message<"sunreach.v1.CreatePlayer"> & {
  * Use `create(CreatePlayerSchema)` to create a new message.
  */
 export const CreatePlayerSchema: GenMessage<CreatePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 2);
+  messageDesc(file_sunreach_v1_write, 3);
 
 /**
  * Mint creates assets for the player.
@@ -345,7 +368,7 @@ export type Mint = Message<"sunreach.v1.Mint"> & {
  * Use `create(MintSchema)` to create a new message.
  */
 export const MintSchema: GenMessage<Mint> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 3);
+  messageDesc(file_sunreach_v1_write, 4);
 
 /**
  * Sink destroys assets of the player.
@@ -369,7 +392,7 @@ export type Sink = Message<"sunreach.v1.Sink"> & {
  * Use `create(SinkSchema)` to create a new message.
  */
 export const SinkSchema: GenMessage<Sink> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 4);
+  messageDesc(file_sunreach_v1_write, 5);
 
 /**
  * Exchange sinks and mints atomically: loot, a vendor sale, crafting.
@@ -398,7 +421,7 @@ export type Exchange = Message<"sunreach.v1.Exchange"> & {
  * Use `create(ExchangeSchema)` to create a new message.
  */
 export const ExchangeSchema: GenMessage<Exchange> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 5);
+  messageDesc(file_sunreach_v1_write, 6);
 
 /**
  * Transfer sends assets to a player in any region. A transfer to an unreachable
@@ -423,7 +446,7 @@ export type Transfer = Message<"sunreach.v1.Transfer"> & {
  * Use `create(TransferSchema)` to create a new message.
  */
 export const TransferSchema: GenMessage<Transfer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 6);
+  messageDesc(file_sunreach_v1_write, 7);
 
 /**
  * CreateListing moves an item or stack into escrow and offers it for sale.
@@ -466,7 +489,7 @@ export type CreateListing = Message<"sunreach.v1.CreateListing"> & {
  * Use `create(CreateListingSchema)` to create a new message.
  */
 export const CreateListingSchema: GenMessage<CreateListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 7);
+  messageDesc(file_sunreach_v1_write, 8);
 
 /**
  * AuctionTerms prices a whole lot.
@@ -520,7 +543,7 @@ export type AuctionTerms = Message<"sunreach.v1.AuctionTerms"> & {
  * Use `create(AuctionTermsSchema)` to create a new message.
  */
 export const AuctionTermsSchema: GenMessage<AuctionTerms> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 8);
+  messageDesc(file_sunreach_v1_write, 9);
 
 /**
  * CancelListing returns the unsold items of the player's own listing.
@@ -539,7 +562,7 @@ export type CancelListing = Message<"sunreach.v1.CancelListing"> & {
  * Use `create(CancelListingSchema)` to create a new message.
  */
 export const CancelListingSchema: GenMessage<CancelListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 9);
+  messageDesc(file_sunreach_v1_write, 10);
 
 /**
  * Buy purchases units of a fixed-price listing. It holds quantity times
@@ -574,7 +597,7 @@ export type Buy = Message<"sunreach.v1.Buy"> & {
  * Use `create(BuySchema)` to create a new message.
  */
 export const BuySchema: GenMessage<Buy> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 10);
+  messageDesc(file_sunreach_v1_write, 11);
 
 /**
  * Bid holds amount and offers it for an auction. OUTCOME_OK means that the bid
@@ -604,7 +627,7 @@ export type Bid = Message<"sunreach.v1.Bid"> & {
  * Use `create(BidSchema)` to create a new message.
  */
 export const BidSchema: GenMessage<Bid> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 11);
+  messageDesc(file_sunreach_v1_write, 12);
 
 /**
  * BuyDrop purchases one fixed-price copy of a drop.
@@ -623,7 +646,7 @@ export type BuyDrop = Message<"sunreach.v1.BuyDrop"> & {
  * Use `create(BuyDropSchema)` to create a new message.
  */
 export const BuyDropSchema: GenMessage<BuyDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 12);
+  messageDesc(file_sunreach_v1_write, 13);
 
 /**
  * ClaimDeliveries moves parked deliveries into the inventory, as far as they fit.
@@ -638,7 +661,7 @@ export type ClaimDeliveries = Message<"sunreach.v1.ClaimDeliveries"> & {
  * Use `create(ClaimDeliveriesSchema)` to create a new message.
  */
 export const ClaimDeliveriesSchema: GenMessage<ClaimDeliveries> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 13);
+  messageDesc(file_sunreach_v1_write, 14);
 
 /**
  * AcquireLease increments the player's lease epoch, which fences the previous holder.
@@ -653,7 +676,7 @@ export type AcquireLease = Message<"sunreach.v1.AcquireLease"> & {
  * Use `create(AcquireLeaseSchema)` to create a new message.
  */
 export const AcquireLeaseSchema: GenMessage<AcquireLease> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 14);
+  messageDesc(file_sunreach_v1_write, 15);
 
 /**
  * OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -684,7 +707,7 @@ export type OpenTrade = Message<"sunreach.v1.OpenTrade"> & {
  * Use `create(OpenTradeSchema)` to create a new message.
  */
 export const OpenTradeSchema: GenMessage<OpenTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 15);
+  messageDesc(file_sunreach_v1_write, 16);
 
 /**
  * OfferTrade replaces the acting player's offer, increments the offer version
@@ -709,7 +732,7 @@ export type OfferTrade = Message<"sunreach.v1.OfferTrade"> & {
  * Use `create(OfferTradeSchema)` to create a new message.
  */
 export const OfferTradeSchema: GenMessage<OfferTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 16);
+  messageDesc(file_sunreach_v1_write, 17);
 
 /**
  * ConfirmTrade accepts one version of both offers. The second confirmation commits.
@@ -733,7 +756,7 @@ export type ConfirmTrade = Message<"sunreach.v1.ConfirmTrade"> & {
  * Use `create(ConfirmTradeSchema)` to create a new message.
  */
 export const ConfirmTradeSchema: GenMessage<ConfirmTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 17);
+  messageDesc(file_sunreach_v1_write, 18);
 
 /**
  * CancelTrade returns both offers.
@@ -752,7 +775,7 @@ export type CancelTrade = Message<"sunreach.v1.CancelTrade"> & {
  * Use `create(CancelTradeSchema)` to create a new message.
  */
 export const CancelTradeSchema: GenMessage<CancelTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 18);
+  messageDesc(file_sunreach_v1_write, 19);
 
 /**
  * CreateDrop offers a limited number of copies of a unique item type in every
@@ -836,7 +859,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 19);
+  messageDesc(file_sunreach_v1_write, 20);
 
 /**
  * RegionWeight is a region's relative share.
@@ -860,7 +883,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 20);
+  messageDesc(file_sunreach_v1_write, 21);
 
 /**
  * ControlDrop changes a drop.
@@ -891,7 +914,7 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 21);
+  messageDesc(file_sunreach_v1_write, 22);
 
 /**
  * FreezePlayer stops or allows the writes of the request's player.
@@ -910,7 +933,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 22);
+  messageDesc(file_sunreach_v1_write, 23);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -929,7 +952,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 23);
+  messageDesc(file_sunreach_v1_write, 24);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -960,7 +983,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 24);
+  messageDesc(file_sunreach_v1_write, 25);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -996,7 +1019,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 26);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1024,7 +1047,7 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 27);
 
 /**
  * DropAction is an operator's change to a drop.
