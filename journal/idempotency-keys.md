@@ -63,3 +63,20 @@ caller that crafted it. The four extra bytes are recovered by storing a result's
 It caught four planted defects: accepting evidence two epochs old, ignoring sets that are being stored, no copy-on-write of a
 pending key, and not storing the previous epoch. A fifth, skipping a run after an empty partition, survived, and now has a case in
 `TestEvictedKeysAreFoundInPagesUntilTheyExpire`.
+
+## One key, several IDs
+
+Three faults asked for a second ID per key: a player token could use a service's key first, a UUID in another case was another key,
+and a result that was decided late expired seconds afterwards. The options were compared by reasoning; the chosen ones have tests.
+
+| Option | Verdict |
+| --- | --- |
+| Hash the caller's role, and the canonical spelling, into the ID | A write recorded by the first release and retried after the upgrade gets a new ID and executes twice. So does one that a node encodes before it has learned of the finalization |
+| Two lookups for every such write | Closes the first hole but not the second, and doubles a player's disk reads |
+| Restrict player tokens to marked keys | Breaks every existing web client |
+| The shard redirects, and the engine repeats the command under another ID | Chosen. A service is redirected only when a player has used its key. Another spelling leaves an alias, which refuses a node that is behind. Ordinary writes pay nothing |
+| Hold the expiry watermark back for late decisions | One late key a day would keep every key of the shard for twice the retention |
+| A second, permanent record for a key decided over 5 minutes late | Chosen. It costs what an opaque key costs, which any caller can already create |
+
+A service first shared any player record with an equal payload. A player could then fail the store's transfer in advance, by sending
+it without funds. Now only a success or a pending result is shared.

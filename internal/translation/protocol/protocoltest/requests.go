@@ -28,7 +28,7 @@ var operationTexts = map[string]string{
 	"buy_drop":         `drop_id: 1`,
 	"create_player":    ``,
 	"claim_deliveries": ``,
-	"abandon_key": ``,
+	"abandon_key":      ``,
 	"acquire_lease":    ``,
 	"open_trade":       `counterparty: "oceania:2" duration_ms: 1000 amounts ` + gold,
 	"offer_trade":      `trade_id: 1 amounts ` + gold,
