@@ -25,8 +25,8 @@ func TestEveryOperationSucceedsOnEveryInterface(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkCount := func(name string) {
-		// Only nodes send read_shard_ledger.
-		if interfaceCounts[name] != 4 && name != "read_shard_ledger" {
+		// Only nodes send read_shard_ledger and read_catalog.
+		if interfaceCounts[name] != 4 && name != "read_shard_ledger" && name != "read_catalog" {
 			t.Errorf("%s was timed through %d interfaces, expected 4", name, interfaceCounts[name])
 		}
 	}
