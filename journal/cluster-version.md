@@ -26,6 +26,13 @@ A drop's definition is in the middle of several records and messages, so its lay
 A message of version 2 has 2 more bytes, and a transfer or request 26 more, for its key and fingerprint. A key record has its account.
 Nothing reads the keys, a bid's source shard or a key's account yet: they are there because older data can never get them.
 
+`BenchmarkApply` in ns per write, three alternating runs on an overloaded machine, so only the direction is reliable:
+
+| Change | `transfer_zipf` before | After | `mixed` before | After |
+| --- | --- | --- | --- | --- |
+| The scan of each entry, and the new fields | 749, 1,023, 843 | 1,148, 1,186, 1,034 | 2,208, 2,499, 2,112 | 2,319, 2,491, 2,484 |
+| The [channel checksums](lost-entries.md) | 974, 1,111, 886 | 1,269, 1,169, 994 | 2,652, 2,654, 2,695 | 2,898, 2,645, 2,395 |
+
 ## What the tests found
 
 - The upgrade under load (upgrade, rollback, second upgrade, finalization, with an audit of all replicas after each) takes 9 s on six nodes, and passed at its first run.
