@@ -20,6 +20,9 @@ reaches, and runs the tests with `-short`, so tests on real processes kill nothi
 | | With new tests, on the first half of that sample | 166 | 14 | 60 | 45 | 13 | 2 |
 | `operator/backup` | First | 52 | 18 | 34 | 23 | 10 | 1 |
 | | With new tests | 52 | 17 | 35 | 29 | 5 | 1 |
+| `economy/outbox`, `position.go` | First | 29 | 1 | 28 | 23 | 5 | 0 |
+| | With new tests | 29 | 0 | 29 | 27 | 2 | 0 |
+| `economy/ledger`, `gap.go` | First | 26 | 0 | 26 | 24 | 2 | 0 |
 
 ## Gaps that mattered
 

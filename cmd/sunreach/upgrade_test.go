@@ -47,6 +47,14 @@ func TestFinalizeUpgrade(t *testing.T) {
 	restartLast(released.executable)
 	sunreach.runCommand("status --wait 2m")
 	sunreach.expectFailure("upgrade finalize", "node europe-1-c has a binary for cluster versions 1-1")
+	game := connectFixtureClient(sunreach, defaultWorldDirectory)
+	abandonment := "player: 'europe:77' idempotency_key: 'never-sent' abandon_key {}"
+	connection, err := running.GetAdmin().GetConnection(first.GRPCAddress)
+	requireNoError(t, err)
+	response, err := sunreachv1.NewEconomyServiceClient(connection).Write(t.Context(), parseRequest(t, abandonment, &sunreachv1.WriteRequest{}))
+	if response.GetError().GetCode() != "upgrade_not_finalized" {
+		t.Errorf("an operation of version 2 returned {%v} and error %v, expected upgrade_not_finalized", response, err)
+	}
 	released.runCommand("audit")
 
 	// A run that is interrupted after one promise leaves a world that both binaries serve.
@@ -66,6 +74,8 @@ func TestFinalizeUpgrade(t *testing.T) {
 	for range 2 {
 		sunreach.runCommand("upgrade finalize")
 	}
+	_, err = game.sendCall("write", abandonment)
+	requireNoError(t, err)
 	sunreach.runCommand("player grant europe:77 gold=2")
 
 	// An old copy of a node's directory has forgotten the promise, so its peers must refuse the old binary.
