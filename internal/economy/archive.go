@@ -18,12 +18,13 @@ type archiveMark struct {
 	listingSequence, tradeSequence uint64
 }
 
-// pruneArchive deletes the objects that have been closed for the ledger's retention.
+// pruneArchive deletes the objects that have been closed for as long as a ledger
+// entry or a result can name them.
 func (s *State) pruneArchive() {
 	rules, marks := s.context.Catalog.GetRules(), s.archiveMarks
-	retention := rules.LedgerRetention
+	retention := max(rules.LedgerRetention, rules.KeyRetention)
 	if s.context.Version == format.Version1 {
-		retention += rules.MaxListingDuration
+		retention = rules.LedgerRetention + rules.MaxListingDuration
 	}
 	if len(marks) > 0 && s.context.Clock.Now < marks[len(marks)-1].timestamp.Add(retention/archiveMarkCount) {
 		return

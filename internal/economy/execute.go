@@ -45,7 +45,7 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		result.Version = owner.Value.Version
 	}
 	if result.Timestamp == 0 {
-		result.Timestamp, result.Region = s.context.Clock.Timestamp, s.context.Shard.Region()
+		result.SetDecision(&s.context.Clock, s.context.Shard.Region())
 	}
 	s.recordResult(request, result)
 }

@@ -630,6 +630,9 @@ type WriteResponse struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The deciding entry's hybrid timestamp, in microseconds since the Unix epoch.
 	Timestamp int64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Zero, unless another region's clocks are fast. Subtract it from timestamp
+	// before comparing that with a deadline, such as closes_at.
+	TimestampLead int64 `protobuf:"varint,70,opt,name=timestamp_lead,json=timestampLead,proto3" json:"timestamp_lead,omitempty"`
 	// The listing, drop or trade that the write created.
 	Id uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The unique item that was bought, or the first of the consecutive serials
@@ -706,6 +709,13 @@ func (x *WriteResponse) GetVersion() uint64 {
 func (x *WriteResponse) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetTimestampLead() int64 {
+	if x != nil {
+		return x.TimestampLead
 	}
 	return 0
 }
@@ -2314,12 +2324,13 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\x96\x03\n" +
+	"\b_wait_ms\"\xbd\x03\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\x12\x0e\n" +
+	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\x12%\n" +
+	"\x0etimestamp_lead\x18F \x01(\x03R\rtimestampLead\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06serial\x18\x06 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05price\x18\a \x01(\x03R\x05price\x12\x1f\n" +

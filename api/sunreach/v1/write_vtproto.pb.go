@@ -729,6 +729,13 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimestampLead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLead))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.RejectedByFact {
 		i--
 		if m.RejectedByFact {
@@ -2660,6 +2667,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 	}
 	if m.RejectedByFact {
 		n += 2
+	}
+	if m.TimestampLead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampLead))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4610,6 +4620,25 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RejectedByFact = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLead", wireType)
+			}
+			m.TimestampLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampLead |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9053,6 +9082,25 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RejectedByFact = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLead", wireType)
+			}
+			m.TimestampLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampLead |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

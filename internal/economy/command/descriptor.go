@@ -6,7 +6,7 @@ import "github.com/sulvane/sunreach/internal/base/format"
 type Operation uint8
 
 // The operations, each with the fields of Command that it uses. The codes are
-// part of the stored format, and their order has no meaning.
+// part of the stored format, and their order has no meaning. They are below flagTimestampLead.
 const (
 	OperationTransfer        Operation = 1  // Counterparty, Debits
 	OperationExchange        Operation = 2  // Debits (sunk), Credits (minted), Reason

@@ -19,6 +19,8 @@ type Result struct {
 	Version uint64
 	// Timestamp is that of the deciding shard's entry.
 	Timestamp hlc.Timestamp
+	// TimestampLead is Timestamp minus that shard's cell time. It is zero unless clocks disagree.
+	TimestampLead hlc.Timestamp
 	// Reference and Value store the details; use the constructors and getters of
 	// result_views.go. With CodeRegionUnreachable, Value is a retry delay in
 	// milliseconds, or zero for the default.
@@ -43,6 +45,14 @@ const (
 	flagFromFact
 )
 
+// flagTimestampLead shares a byte with the operation.
+const flagTimestampLead = 1 << 7
+
+// SetDecision records when and where the result was decided.
+func (r *Result) SetDecision(clock *hlc.LogClock, region topology.RegionID) {
+	r.Timestamp, r.TimestampLead, r.Region = clock.Timestamp, clock.Timestamp-clock.Now, region
+}
+
 // Append appends the result's encoding to buffer.
 func (r *Result) Append(buffer []byte) []byte { return r.AppendRelative(buffer, 0) }
 
@@ -62,6 +72,10 @@ func (r *Result) AppendRelative(buffer []byte, base hlc.Timestamp) []byte {
 	if r.Asset != 0 {
 		buffer[flagsIndex] |= flagAsset
 		buffer = binary.AppendUvarint(buffer, uint64(r.Asset))
+	}
+	if r.TimestampLead != 0 {
+		buffer[flagsIndex-1] |= flagTimestampLead
+		buffer = binary.AppendVarint(buffer, int64(r.TimestampLead))
 	}
 	if r.IsFromFact {
 		buffer[flagsIndex] |= flagFromFact
@@ -83,5 +97,8 @@ func (r *Result) Decode(decoder *wire.Decoder) {
 	}
 	if flags&flagAsset != 0 {
 		r.Asset = catalog.AssetID(decoder.ReadUvarint())
+	}
+	if r.Operation&flagTimestampLead != 0 {
+		r.Operation, r.TimestampLead = r.Operation&^flagTimestampLead, hlc.Timestamp(decoder.ReadVarint())
 	}
 }

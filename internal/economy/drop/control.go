@@ -45,7 +45,7 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 // settleCreate adds the drop's ID to each acknowledgement, of which the last is the result.
 func (s *Set) settleCreate(hold *holds.Hold, settlement *message.Settlement) {
 	result := command.NewObjectResult(hold.Value.Target)
-	result.Timestamp, result.Region = settlement.Result.Timestamp, settlement.Result.Region
+	result.Timestamp, result.TimestampLead, result.Region = settlement.Result.Timestamp, settlement.Result.TimestampLead, settlement.Result.Region
 	settlement.Result = result
 	s.Holds.SettleBroadcast(hold, settlement)
 }

@@ -70,7 +70,7 @@ func (s *Sender) SendSettlement(settlement *Settlement) {
 	if settlement.RefundKind == 0 {
 		settlement.RefundKind = ledger.KindRefunded
 	}
-	settlement.Result.Timestamp, settlement.Result.Region = s.context.Clock.Timestamp, s.context.Shard.Region()
+	settlement.Result.SetDecision(&s.context.Clock, s.context.Shard.Region())
 	s.buffer = settlement.append(s.buffer[:0])
 	s.queueBuffer(s.context.Shards.GetPlayerShard(settlement.Player), outbox.LaneMarket, settlement.Refund, settlement.Goods)
 }

@@ -155,7 +155,7 @@ func (c *checker) settlePurchases(id uint64, target *drop) {
 		if response.Serial-target.final.FirstSerial >= uint64(terms.StockCount) || serials[response.Serial] {
 			c.addViolation(ExactStock, "drop=%d sold a serial twice or one outside its stock: %s", id, describeWrite(purchase.Write))
 		}
-		if response.Price != terms.Price || !target.isRescheduled && response.Timestamp < terms.OpensAt {
+		if response.Price != terms.Price || !target.isRescheduled && int64(getCellTime(response)) < terms.OpensAt {
 			c.addViolation(Rules, "drop=%d with price=%d and opens_at=%d broke its terms: %s", id, terms.Price, terms.OpensAt, describeWrite(purchase.Write))
 		}
 		serials[response.Serial], buyers = true, append(buyers, purchase.player)

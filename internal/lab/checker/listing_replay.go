@@ -109,7 +109,7 @@ func (r *listingReplay) getMinimumBid(state listingState) uint64 {
 func (r *listingReplay) applyRequest(request listingRequest) {
 	state, guarantee := r.getState(), r.getGuarantee()
 	switch isSeller := r.drop == nil && request.player == r.seller; {
-	case state.phase != phaseOpen || r.deadline != 0 && request.timestamp >= r.deadline && request.kind <= requestBid:
+	case state.phase != phaseOpen || r.deadline != 0 && request.cellTime >= r.deadline && request.kind <= requestBid:
 		r.addListingViolation(guarantee, "a request was accepted after the listing had ended", request)
 	case request.kind == requestBuy:
 		if r.auction != nil || isSeller || request.quantity > state.quantity || request.price < r.unitPrice || request.charged != request.quantity*r.unitPrice {
@@ -139,7 +139,7 @@ func (r *listingReplay) applyBid(state listingState, request listingRequest) lis
 		return r.sellUnits(state, request, state.quantity, buyout)
 	}
 	if r.deadline != 0 {
-		extended := request.timestamp + hlc.Timestamp(r.auction.GetExtensionMs()*1000)
+		extended := request.cellTime + hlc.Timestamp(r.auction.GetExtensionMs()*1000)
 		r.deadline = max(r.deadline, min(extended, r.closesAt+hlc.Timestamp(r.auction.GetMaxExtensionMs()*1000)))
 	}
 	return state

@@ -57,8 +57,8 @@ const (
 
 type listingRequest struct {
 	history.Call
-	player    topology.PlayerID
-	timestamp hlc.Timestamp
+	player              topology.PlayerID
+	timestamp, cellTime hlc.Timestamp
 	// price is the bid or max_unit_price, and charged the response's price.
 	quantity, price, charged int64
 	kind                     requestKind
@@ -94,7 +94,7 @@ func (c *checker) addListingCreation(decided operation, request *sunreachv1.Crea
 	terms := &listingTerms{
 		creation: decided.Call, seller: decided.player, item: c.parseAmount(request.GetItem()), currency: c.findAssetID(request.GetCurrency()),
 		unitPrice: request.GetUnitPrice(), auction: request.GetAuction(), deposit: decided.Response.Deposit,
-		createdAt: hlc.Timestamp(decided.Response.Timestamp), closesAt: hlc.Timestamp(decided.Response.Timestamp + int64(request.GetDurationMs())*1000),
+		createdAt: hlc.Timestamp(decided.Response.Timestamp), closesAt: getCellTime(decided.Response) + hlc.Timestamp(request.GetDurationMs()*1000),
 	}
 	terms.askingPrice = cmp.Or(terms.auction.GetStartingBid(), terms.unitPrice*terms.item.quantity)
 	terms.initial = listingState{phase: sunreachv1.ListingState_LISTING_STATE_OPEN, quantity: terms.item.quantity}
@@ -133,7 +133,7 @@ var explainedRejections = []command.Code{
 
 func (c *checker) addListingRequest(decided operation, id uint64, request listingRequest) {
 	request.Call, request.player = decided.Call, decided.player
-	request.timestamp, request.charged = hlc.Timestamp(decided.Response.Timestamp), decided.Response.Price
+	request.timestamp, request.cellTime, request.charged = hlc.Timestamp(decided.Response.Timestamp), getCellTime(decided.Response), decided.Response.Price
 	if !decided.isOK {
 		if request.code = protocol.FindCode(decided.Response.Error.GetCode()); !slices.Contains(explainedRejections, request.code) {
 			return

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"math"
 	"slices"
 
@@ -59,4 +60,9 @@ func (c *checker) checkOrder(kind string, id any, observations []observation) bo
 			kind, id, earlier.Invoked, earlier.Completed, earlier.lower, stale.Invoked, stale.Completed, stale.upper)
 	}
 	return !isFound
+}
+
+// getCellTime returns the time of a decision on the scale of its shard's deadlines.
+func getCellTime(response *sunreachv1.WriteResponse) hlc.Timestamp {
+	return hlc.Timestamp(response.GetTimestamp() - response.GetTimestampLead())
 }

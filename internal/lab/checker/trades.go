@@ -36,7 +36,7 @@ func (c *checker) addTradeWrite(decided operation) {
 			return
 		}
 		target.initial = &sunreachv1.Trade{
-			TradeId: id, OfferVersion: 1, State: "open", ExpiresAt: response.Timestamp + int64(opening.DurationMs)*1000,
+			TradeId: id, OfferVersion: 1, State: "open", ExpiresAt: int64(getCellTime(response)) + int64(opening.DurationMs)*1000,
 			Sides: []*sunreachv1.TradeSide{{Player: request.Player, Amounts: opening.Amounts}, {Player: opening.Counterparty}},
 		}
 	})
@@ -126,7 +126,7 @@ func (c *checker) moveOffer(player string, offer []*sunreachv1.Amount, sign int6
 // applyTradeRequest reports whether the rules allow request in state.
 func (c *checker) applyTradeRequest(state *sunreachv1.Trade, request operation) bool {
 	index := slices.IndexFunc(state.Sides, func(side *sunreachv1.TradeSide) bool { return c.parsePlayer(side.Player) == request.player })
-	if index < 0 || state.State != "open" || request.Response.Timestamp >= state.ExpiresAt {
+	if index < 0 || state.State != "open" || int64(getCellTime(request.Response)) >= state.ExpiresAt {
 		return false
 	}
 	side, otherSide := state.Sides[index], state.Sides[1-index]

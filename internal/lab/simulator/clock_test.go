@@ -143,7 +143,7 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 		if lead := s.getClock(s.sender).Timestamp.Sub(s.getWallTime()); lead < 2*time.Second {
 			s.failRun("timestamps lead by %v, so the fast region had no effect", lead)
 		}
-		s.requireWrite(s.sender, "cancel_listing{listing_id:%d}", listingID)
+		s.requireBid(s.receiver, listingID, 20)
 		s.runFor(duration) // The last periodic transfer must precede the final audit.
 	}))
 }

@@ -46,6 +46,7 @@ func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Resul
 	outcome := result.Code.Outcome()
 	*response = sunreachv1.WriteResponse{
 		Outcome: sunreachv1.Outcome(outcome), Version: result.Version, Timestamp: int64(result.Timestamp), RejectedByFact: result.IsFromFact,
+		TimestampLead: int64(result.TimestampLead),
 	}
 	switch outcome {
 	case command.OutcomeOK:
