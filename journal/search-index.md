@@ -120,7 +120,7 @@ benchmark. The last has two runs of `BenchmarkFullSizeIndex`, which uses the sam
 | 540 types, from a price | | | | 153, 101 | 6,783 |
 | 1,375 types that are all expensive | | | | 388, 353 | 15,639 |
 | One change | 2.8 | 7.7 | 14 | 7.9, and 6.1 with the route hints | |
-| Bytes per listing | 278 | 494 | 846 | 498 | |
+| Bytes per listing | 278 | 494 | 846 | 489 | |
 
 What makes the difference:
 
@@ -132,6 +132,8 @@ What makes the difference:
 - **Unsorted leaves.** An insertion writes one cache line instead of moving half a leaf. There are ten times more edits of a tree than searches.
 - **Route hints.** A group's edits are prefetched in lockstep outside the lock, and then searched their trees again. Reusing the prefetch's route gave 13.0 and 9.8 µs per change against
   15.7 and 12.8, in pairs that ran at the same time at a load average of 75. In a node the cost was about 14 µs before that, because each batch finds the caches cold.
+- **Block numbers instead of slices.** Marking the index took the collector 200 and 214 ms of CPU per cycle, which showed in a node's p99. Putting the small leaves into slabs hardly changed
+  that: the cost is per pointer, not per object. With pooled blocks it is 56 and 80 ms. A change costs the same, and a search 6% to 13% more, in one pair of runs.
 
 It is not one page in two cases. A set of types that avoids the world's best listings costs about ten rows per type; an index for arbitrary sets would need a tree per set. A deep page by closing time in a
 narrow price range costs the lesser of that range and the rows that the filter rejects.

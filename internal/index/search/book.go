@@ -91,7 +91,7 @@ func (x *Index) findOrCreateAssetBooks(asset catalog.AssetID) *assetBooks {
 }
 
 // editBook inserts an entry, or removes it if its location is zero.
-func (t *treeEditor) editBook(set *bookSet, key bookKey, changed *entry) {
+func (t *treeStore) editBook(set *bookSet, key bookKey, changed *entry) {
 	target := set.findOrCreateBook(key)
 	for by := range orderCount {
 		if changed.stored == 0 {
@@ -106,6 +106,6 @@ func (t *treeEditor) editBook(set *bookSet, key bookKey, changed *entry) {
 func (x *Index) editListing(listing *Listing, stored location) {
 	changed := newPlacement(listing, stored)
 	x.visitBookSets(x.findOrCreateAssetBooks(listing.Asset), &changed, func(set *bookSet, key bookKey) {
-		x.editor.editBook(set, key, &changed.entry)
+		x.trees.editBook(set, key, &changed.entry)
 	})
 }

@@ -62,15 +62,15 @@ func (x *Index) advanceMove(source *assetBooks, destination *bookSet) (entryCoun
 	// Every listing up to the least end of these leaves is in one of them.
 	leaves, end := make([]*node, len(source.books)), maxKey
 	for index := range source.books {
-		leaves[index] = findLeafAfter(&source.books[index].trees[orderPrice], source.move.movedThrough)
+		leaves[index] = x.trees.findLeafAfter(&source.books[index].trees[orderPrice], source.move.movedThrough)
 		if leaf := leaves[index]; leaf != nil && leaf.ranges[orderPrice].upper.IsLess(end) {
 			end = leaf.ranges[orderPrice].upper
 		}
 	}
 	for index, leaf := range leaves {
 		if leaf != nil {
-			x.moveEntries(source, source.books[index].bookKey, leaf.entries, end)
-			entryCount += len(leaf.entries)
+			x.moveEntries(source, source.books[index].bookKey, x.trees.getEntries(leaf), end)
+			entryCount += leaf.countElements()
 		}
 	}
 	if source.move.movedThrough = end; end == maxKey {
@@ -80,16 +80,17 @@ func (x *Index) advanceMove(source *assetBooks, destination *bookSet) (entryCoun
 }
 
 // findLeafAfter returns the first leaf of a price tree that has a key above key, or nil.
-func findLeafAfter(current *node, key Key) *node {
+func (t *treeStore) findLeafAfter(current *node, key Key) *node {
 	if current.countElements() == 0 || !key.IsLess(current.ranges[orderPrice].upper) {
 		return nil
 	}
-	for current.children != nil {
-		index := current.findChild(orderPrice, key)
-		if !key.IsLess(current.children[index].ranges[orderPrice].upper) {
+	for !current.isLeaf() {
+		children := t.getChildren(current)
+		index := findChild(children, orderPrice, key)
+		if !key.IsLess(children[index].ranges[orderPrice].upper) {
 			index++
 		}
-		current = &current.children[index]
+		current = &children[index]
 	}
 	return current
 }
@@ -101,9 +102,9 @@ func (x *Index) moveEntries(source *assetBooks, key bookKey, entries []entry, en
 			continue
 		}
 		key.region = topology.GetObjectRegion(moved.listingID)
-		if x.editor.editBook(source.move.destination, key, &moved); source.category != nil {
+		if x.trees.editBook(source.move.destination, key, &moved); source.category != nil {
 			moved.stored = 0
-			x.editor.editBook(source.category, key, &moved)
+			x.trees.editBook(source.category, key, &moved)
 		}
 	}
 }

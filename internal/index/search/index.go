@@ -41,7 +41,7 @@ type Index struct {
 	categoryCatalog *catalog.Catalog
 	world           bookSet
 	prices          priceTable
-	editor          treeEditor
+	trees           treeStore
 	prefetcher      pathPrefetcher
 }
 
@@ -49,7 +49,8 @@ type Index struct {
 func NewIndex(layout topology.Layout) *Index {
 	index := &Index{layout: layout, categories: map[string]*bookSet{}, prices: priceTable{}}
 	index.lock.initialize()
-	index.editor.numbering = newShardNumbering(layout)
+	index.trees = newTreeStore(layout)
+	index.prefetcher.trees = &index.trees
 	for _, region := range layout {
 		shards := make([]shardContents, region.ShardCount)
 		for shardIndex := range shards {

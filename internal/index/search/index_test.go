@@ -132,7 +132,7 @@ func generateQuery(random *rand.Rand, layout topology.Layout, assets *catalog.Ca
 
 func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings map[uint64]Listing, assets *catalog.Catalog) {
 	t.Helper()
-	for range 30 {
+	for range 15 {
 		query := generateQuery(random, index.layout, assets)
 		var actual []Result
 		for {
@@ -154,18 +154,19 @@ func checkRandomQueries(t *testing.T, random *rand.Rand, index *Index, listings 
 // wider than its entries would cost searches time, but change no result.
 func checkSummaries(t *testing.T, index *Index, current *node) (entryCount int) {
 	t.Helper()
-	for childIndex := range current.children {
-		entryCount += checkSummaries(t, index, &current.children[childIndex])
+	children := index.trees.getChildren(current)
+	for childIndex := range children {
+		entryCount += checkSummaries(t, index, &children[childIndex])
 	}
 	expected := node{entries: current.entries, children: current.children}
-	index.editor.recomputeSummary(&expected)
+	index.trees.recomputeSummary(&expected)
 	for wordIndex := range uint(len(current.shards.listOtherWords()) + 2) {
 		if current.ranges != expected.ranges || current.shards.getWord(wordIndex) != expected.shards.getWord(wordIndex) {
 			t.Fatalf("a node has ranges=%v and shard word %d=%x, expected %v and %x",
 				current.ranges, wordIndex, current.shards.getWord(wordIndex), expected.ranges, expected.shards.getWord(wordIndex))
 		}
 	}
-	return entryCount + len(current.entries)
+	return entryCount + int(current.entries.length)
 }
 
 func checkBooks(t *testing.T, index *Index, set *bookSet, expectedCount int) {

@@ -16,14 +16,15 @@ type path struct {
 	by        order
 	isRemoval bool
 	route     route
-	// The descent continues in one of candidateCount children of parent, from route[depth] on.
+	// The descent continues in one of candidateCount of siblings, from route[depth] on.
 	depth, candidateCount uint8
-	parent                *node
+	siblings              []node
 }
 
 // pathPrefetcher warms the cache for a group of edits. A lone edit waits for
 // about ten cache misses, one after the other. Those of different edits can overlap.
 type pathPrefetcher struct {
+	trees *treeStore
 	paths []path
 	// activeIndexes are those of the paths that have not reached their leaves.
 	activeIndexes []int
@@ -56,21 +57,21 @@ func (p *pathPrefetcher) prefetchPaths() {
 func (p *pathPrefetcher) advancePath(current *path) bool {
 	if half := current.candidateCount / 2; half > 0 {
 		first := &current.route[current.depth]
-		*first += half & uint8(current.key.countIfLess(current.parent.children[*first+half].ranges[current.by].lower)-1)
+		*first += half & uint8(current.key.countIfLess(current.siblings[*first+half].ranges[current.by].lower)-1)
 		current.candidateCount -= half
 	} else {
 		found := current.root
-		if current.parent != nil {
-			found = &current.parent.children[current.route[current.depth]]
+		if current.siblings != nil {
+			found = &current.siblings[current.route[current.depth]]
 			current.depth++
 		}
-		if found.children == nil || int(current.depth) == len(current.route) {
-			p.prefetchLeaf(found.entries, current.isRemoval)
+		if found.isLeaf() || int(current.depth) == len(current.route) {
+			p.prefetchLeaf(p.trees.getEntries(found), current.isRemoval)
 			return false
 		}
-		current.parent, current.candidateCount = found, uint8(len(found.children))
+		current.siblings, current.candidateCount = p.trees.getChildren(found), found.children.length
 	}
-	if probed := &current.parent.children[current.route[current.depth]+current.candidateCount/2]; current.candidateCount > 1 {
+	if probed := &current.siblings[current.route[current.depth]+current.candidateCount/2]; current.candidateCount > 1 {
 		prefetch.AddLine(&p.queue, &probed.ranges[current.by])
 	} else {
 		prefetch.AddValue(&p.queue, probed)

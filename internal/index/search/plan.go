@@ -151,15 +151,15 @@ func (s *searcher) queueFirstMatch(current *plan, siblings []node) {
 }
 
 func (s *searcher) visitNode(current *plan, visited queuedNode) {
-	if children := visited.node.children; children == nil {
-		s.scanLeaf(visited.node.entries, current.filter)
+	if children := s.index.trees.getChildren(visited.node); children == nil {
+		s.scanLeaf(s.index.trees.getEntries(visited.node), current.filter)
 	} else {
 		first, last, bounds := 0, len(children)-1, &s.ranges[current.by]
 		if visited.node.ranges[current.by].lower.IsLess(bounds.lower) {
-			first = visited.node.findChild(current.by, bounds.lower)
+			first = findChild(children, current.by, bounds.lower)
 		}
 		if bounds.upper.IsLess(visited.node.ranges[current.by].upper) {
-			last = visited.node.findChild(current.by, bounds.upper)
+			last = findChild(children, current.by, bounds.upper)
 		}
 		if children = children[first:max(first, last+1)]; current.by == s.by {
 			s.queueFirstMatch(current, children)

@@ -61,7 +61,7 @@ func (s *searcher) beginSearch(index *Index, query *Query) {
 func (s *searcher) selectShards() {
 	s.shards.removeAll()
 	s.hasExcludedShard = len(s.ExcludedShards) > 0
-	numbering := &s.index.editor.numbering
+	numbering := &s.index.trees.numbering
 	for region := range topology.RegionID(len(s.index.layout)) {
 		if s.ExcludedRegions.Contains(region) {
 			s.hasExcludedShard = true
@@ -113,7 +113,7 @@ func (s *searcher) scanLeaf(entries []entry, assets *catalog.Selection) {
 		current := &entries[index]
 		if price := current.values[orderPrice]; price < s.MinPrice || price > s.MaxPrice ||
 			assets != nil && !assets.Contains(current.asset) ||
-			s.hasExcludedShard && !s.shards.contains(s.index.editor.numbering.getOwnerNumber(current.listingID)) {
+			s.hasExcludedShard && !s.shards.contains(s.index.trees.numbering.getOwnerNumber(current.listingID)) {
 			continue
 		}
 		if key := current.getKey(s.by); s.ranges[s.by].contains(key) {

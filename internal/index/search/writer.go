@@ -160,7 +160,7 @@ func (w *writer) applyItems() {
 		w.prefetchEdits()
 	}
 	for _, item := range w.items {
-		w.editor.paths = w.prefetcher.paths[item.firstPathIndex:item.endPathIndex]
+		w.trees.paths = w.prefetcher.paths[item.firstPathIndex:item.endPathIndex]
 		if err := w.applyItem(item); err != nil {
 			w.recordFailure(item.shard, err)
 		}
