@@ -11,6 +11,7 @@ on 8 shared cores, 26,500 writes/s, 55,000 item types, one run each, with all of
 | Charge by bytes built | 1,000 reads of two stacks take 21 cycles | 1 | `TestSmallInventoriesAreNotChargedForThePageSize` |
 | | One cycle builds 12.9 MB | At most 1.2 MB | `TestLargeReadsTakeBoundedCyclesAndYieldToOtherKeys` |
 | A byte limit per page | 500 items are one page of 524 KB | Pages of about 130 KB | `TestPagesHaveAByteLimitAndOmitNothing` |
+| Inventory rows as bytes | 2.4 to 3.4 µs and 2,255 bytes with pointers | 1.5 to 2.3 µs and 697 bytes | `BenchmarkQuery/inventory`, three runs on a busy machine |
 | Disk reads take turns | One player's 2,000 ledger reads are 1,950 queued tasks | At most 2 | `TestLedgerReadsOfOnePlayerOccupyFewWorkers` |
 | Skip other players' entries | 479 to 511 µs and 327 KB for 20 entries | 159 to 167 µs and 269 bytes | `BenchmarkWalkChain`, pages in memory, three runs |
 | Shared `get_drop` | 5,000 polls are 30,000 shard reads | At most 126 | `TestPollsOfAHotKeyShareARefreshThatStartsAfterThem` |

@@ -18,6 +18,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/process/heap"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
@@ -278,13 +279,17 @@ func BenchmarkQuery(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			const groupLength = 64
 			b.ReportAllocs()
+			var encoded []byte
 			for index := 0; b.Loop(); index = (index + 1) % len(requests) {
 				if index%groupLength == 0 {
 					reader.PrefetchQueries(groupLength, func(offset int) *sunreachv1.ReadRequest { return &requests[index+offset] })
 				}
-				if response, _ := reader.Query(&requests[index]); response.GetResult() == nil {
+				response, _ := reader.Query(&requests[index])
+				if response.GetResult() == nil || response.SizeVT() == 0 {
 					b.Fatalf("response = %v, expected a result", response)
 				}
+				// As a node does, it measures the response for its cost, and encodes it.
+				encoded = grpccodec.AppendMessage(encoded[:0], response)
 			}
 		})
 	}

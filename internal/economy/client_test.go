@@ -156,6 +156,7 @@ func (w *world) sendQuery(format string, arguments ...any) *sunreachv1.ReadRespo
 		response, err = readDisk(leader.store)
 		requireNoError(w.t, err)
 	}
+	requireNoError(w.t, protocol.DecodeRows(response.GetPlayer()))
 	return response
 }
 

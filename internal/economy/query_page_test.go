@@ -107,7 +107,7 @@ func TestScanTotalsVisitsEachAssetOnceInBoundedSteps(t *testing.T) {
 func TestPlayerReadAllocatesOnlyItsResponse(t *testing.T) {
 	w := newCheckedWorld(t)
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: w.addPlayer(0, 10)}}}
-	const expectedCount = 4 // The response, the player's name, the page and its amounts.
+	const expectedCount = 3 // The response, the player's name and the encoded rows.
 	if count := testing.AllocsPerRun(10, func() { w.shards[0].leader.reader.Query(request) }); count > expectedCount {
 		t.Errorf("get_player made %.0f allocations, expected at most %d", count, expectedCount)
 	}

@@ -118,9 +118,6 @@ func (h *Holdings) changeClaimable(owner *Player, asset catalog.AssetID, change 
 	h.changeHeld(asset, change)
 }
 
-// CountStacks returns the number of currencies and stackable items that owner has available.
-func (h *Holdings) CountStacks(owner *Player) int { return owner.Value.stacks.Len() }
-
 // VisitStacks visits the available stacks from firstAsset on, until visit returns false.
 func (h *Holdings) VisitStacks(owner *Player, firstAsset catalog.AssetID, visit func(catalog.AssetID, int64) bool) {
 	for asset, quantity := range h.stacks.AllFrom(owner.Value.stacks, firstAsset) {

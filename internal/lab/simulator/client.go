@@ -123,6 +123,7 @@ func (s *simulation) startRead(entry *machine, request *sunreachv1.ReadRequest, 
 		var response *sunreachv1.ReadResponse
 		if call != nil && call.Response != nil {
 			response = call.Response
+			s.requireNoError(protocol.DecodeRows(response.GetPlayer()))
 			s.result.EventCounts["read_answered"]++
 			s.logger.Debug("read", "invoked", invoked-startTime, "leader", call.Leader, "request", request, "response", response)
 			s.writer.RecordRead(request, response, invoked, s.getWallTime())

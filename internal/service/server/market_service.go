@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // Market answers the queries on derived data. Failures are in ReadResponse.Error.
@@ -49,14 +51,7 @@ type marketService struct {
 
 func (m *marketService) SearchListings(ctx context.Context, request *sunreachv1.SearchListingsRequest) (*sunreachv1.ListingPage, error) {
 	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: request}})
-	if err != nil {
-		return nil, err
-	}
-	// The listings are encoded, and JSON needs them as fields.
-	page := response.GetListingPage()
-	encoded := page.ProtoReflect().GetUnknown()
-	page.ProtoReflect().SetUnknown(nil)
-	return page, page.UnmarshalVT(encoded)
+	return response.GetListingPage(), cmp.Or(err, protocol.DecodeRows(response.GetListingPage()))
 }
 
 func (m *marketService) GetPriceHistory(ctx context.Context, request *sunreachv1.GetPriceHistoryRequest) (*sunreachv1.PriceHistory, error) {

@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -25,8 +26,6 @@ const (
 	// as its texts and rowOverheadBytes.
 	maxPageSizeBytes = 128 << 10
 	rowOverheadBytes = 16
-	// amountSlabLength is the most amounts that one allocation backs.
-	amountSlabLength = 256
 )
 
 // pageBudget is the room that a page has left.
@@ -80,7 +79,8 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 	for currency, sum := range r.Holdings.HeldFunds(owner) {
 		response.Held = r.appendSum(response.Held, currency, sum, &pageBudget{math.MaxInt, math.MaxInt})
 	}
-	response.Available, response.NextPageToken = r.buildInventoryPage(owner, filter, firstKey, pageSize)
+	response.NextPageToken = r.encodeInventoryPage(owner, filter, firstKey, pageSize)
+	response.ProtoReflect().SetUnknown(bytes.Clone(r.encodedRows))
 	response.Claimable = r.buildClaimable(owner, newPageBudget(pageSize))
 	if len(filter) == 0 {
 		response.PendingRequests = r.buildPendingRequests(owner, min(pageSize, defaultPageSize))
@@ -120,28 +120,16 @@ func (r *Reader) buildPendingRequests(owner *holdings.Player, maxCount int) []*s
 	return requests
 }
 
-// buildInventoryPage lists stacks by asset ID, and then unique items by serial.
+// encodeInventoryPage puts stacks by asset ID, and then unique items by serial, into encodedRows.
 // Both are one key space, because every serial exceeds every asset ID.
-func (r *Reader) buildInventoryPage(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) ([]*sunreachv1.Amount, string) {
-	serialCount := r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials)
-	capacity := r.Holdings.CountStacks(owner) + serialCount
-	hasUniqueTypes := len(filter) == 0 ||
-		slices.ContainsFunc(filter, func(id catalog.AssetID) bool { return r.Catalog.GetAsset(id).Kind == catalog.KindUnique })
-	if !hasUniqueTypes {
-		capacity = len(filter)
+func (r *Reader) encodeInventoryPage(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) (nextPageToken string) {
+	r.encodedRows = r.encodedRows[:0]
+	budget := newPageBudget(pageSize)
+	appendAmount := func(amount command.Amount) {
+		name := r.Catalog.GetAssetName(amount.Asset)
+		r.encodedRows = protocol.AppendAvailable(r.encodedRows, name, &amount)
+		budget.addRow(len(name) + len(amount.Attributes))
 	}
-	capacity, budget := min(capacity, pageSize), newPageBudget(pageSize)
-	var slab []sunreachv1.Amount
-	page := make([]*sunreachv1.Amount, 0, min(capacity, amountSlabLength))
-	appendAmount := func(source command.Amount) {
-		if len(slab) == 0 {
-			slab = make([]sunreachv1.Amount, min(capacity-len(page), amountSlabLength))
-		}
-		r.getFormatter().fillAmount(&slab[0], source)
-		budget.addRow(getTextSize(&slab[0]))
-		page, slab = append(page, &slab[0]), slab[1:]
-	}
-	var nextPageToken string
 	r.visitStacks(owner, filter, catalog.AssetID(min(firstKey, math.MaxUint32)), func(asset catalog.AssetID, quantity int64) bool {
 		switch {
 		case uint64(asset) < firstKey:
@@ -152,14 +140,15 @@ func (r *Reader) buildInventoryPage(owner *holdings.Player, filter []catalog.Ass
 		}
 		return nextPageToken == ""
 	})
-	if nextPageToken != "" || !hasUniqueTypes || serialCount == 0 {
-		return page, nextPageToken
+	isUnique := func(id catalog.AssetID) bool { return r.Catalog.GetAsset(id).Kind == catalog.KindUnique }
+	if nextPageToken != "" || r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials) == 0 || len(filter) > 0 && !slices.ContainsFunc(filter, isUnique) {
+		return nextPageToken
 	}
 	var attributes []byte
 	scanCount := 0
 	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexSerials, firstKey) {
 		if scanCount++; budget.isFull() || scanCount > maxScanCount {
-			return page, formatPageToken(serial)
+			return formatPageToken(serial)
 		}
 		if _, isSelected := slices.BinarySearch(filter, r.Holdings.GetItemAsset(serial)); isSelected || len(filter) == 0 {
 			item := r.Holdings.ReadItem(serial, attributes[:0])
@@ -169,7 +158,7 @@ func (r *Reader) buildInventoryPage(owner *holdings.Player, filter []catalog.Ass
 			r.skippedRowCount++
 		}
 	}
-	return page, ""
+	return ""
 }
 
 // visitStacks visits the stacks in filter or, if it is empty, those from firstAsset on, until visit returns false.

@@ -21,6 +21,8 @@ type Reader struct {
 	economy.View
 	state           *economy.State
 	skippedRowCount int
+	// encodedRows is the buffer of encodeInventoryPage.
+	encodedRows []byte
 }
 
 // NewReader returns a reader that follows state.
@@ -43,7 +45,8 @@ func (r *Reader) PrefetchQueries(count int, getRequest func(index int) *sunreach
 // DiskQuery finishes a read from the store. It may run on any goroutine.
 type DiskQuery = func(kv.Reader) (*sunreachv1.ReadResponse, error)
 
-// Query answers a read. It returns either the response or, if the store is
+// Query answers a read; a Player needs protocol.DecodeRows unless it is marshalled.
+// It returns either the response or, if the store is
 // needed, a DiskQuery. A read that fails has a response with an error.
 func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, DiskQuery) {
 	switch query := request.GetQuery().(type) {
