@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -62,8 +63,9 @@ type faultInjector struct {
 	// heals has the function that ends each fault, or nil once it has run.
 	heals                   []func()
 	isStopped, isOverriding bool
-	// damaged, wrongClocks and replacements are indexed by region.
+	// The arrays are indexed by region.
 	damaged, wrongClocks [topology.MaxRegionCount]*machine
+	nextFollowedStepAt   [topology.MaxRegionCount]time.Duration
 	// replacements are the machines that replaced others since the last damage.
 	replacements [topology.MaxRegionCount][]*machine
 	// oldDisks has copies that were taken earlier in the run.
@@ -330,13 +332,20 @@ func (f *faultInjector) stepClock(target *machine) func() {
 
 // stepClockBy returns an idempotent function that corrects the clock, or nil.
 func (f *faultInjector) stepClockBy(target *machine, step time.Duration) func() {
-	if f.wrongClocks[target.region] != nil {
+	// Peers use a clock's samples for up to 1.5 s after its correction. Two small steps
+	// within that time move the cell's time, and the history checker computes
+	// deadlines from timestamps, which then differ from it.
+	const sampleTimeout = 2 * time.Second
+	isFollowed := step.Abs() <= hlc.MaxFollowedStep
+	if f.wrongClocks[target.region] != nil || isFollowed && f.now < f.nextFollowedStepAt[target.region] {
 		return nil
 	}
 	f.wrongClocks[target.region] = target
 	target.clockOffset += step
 	return sync.OnceFunc(func() {
-		f.wrongClocks[target.region] = nil
+		if f.wrongClocks[target.region] = nil; isFollowed {
+			f.nextFollowedStepAt[target.region] = f.now + sampleTimeout
+		}
 		target.clockOffset -= step
 	})
 }
