@@ -185,6 +185,21 @@ func TestCaptureStopsAtCutOnEveryReplica(t *testing.T) {
 	}
 }
 
+// The snapshot skips entries, which may include the cut.
+func TestSnapshotFailsWaitingCapture(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	lagging := c.getNode(3)
+	c.isolate(lagging)
+	c.runFor(5 * time.Second)
+	var captureError error
+	lagging.process.host.CaptureBefore(c.shards[0], func([]byte) bool { return true }, func(_ kv.Snapshot, _ uint64, err error) { captureError = err })
+	clear(c.cutLinks)
+	if c.waitUntilHealthy(); !errors.Is(captureError, replication.ErrNoReplica) {
+		c.failf("the capture ended with %v; expected ErrNoReplica", captureError)
+	}
+}
+
 func TestCaptureExpires(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 3)

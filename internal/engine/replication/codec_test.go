@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 
@@ -77,5 +78,13 @@ func TestNewerFrameVersionIsRefused(t *testing.T) {
 	frame[0]++
 	if _, _, err := decodeFrame(frame); err == nil || !strings.Contains(err.Error(), "version=2") {
 		t.Errorf("decodeFrame returned %v; expected it to name version=2", err)
+	}
+}
+
+// Zero means no data, and the largest value bounds the deletion of unused generations.
+func TestGenerationSkipsReservedAndCurrentValues(t *testing.T) {
+	host := &Host{lastGeneration: math.MaxUint16 - 1}
+	if generation := host.allocateGeneration(1); generation != 2 {
+		t.Errorf("generation=%d; expected 2", generation)
 	}
 }

@@ -1,7 +1,9 @@
 package replication_test
 
 import (
+	"encoding/hex"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,4 +86,80 @@ func TestPowerLossDuringSnapshotSwitchKeepsAcknowledgedEntries(t *testing.T) {
 		}
 		return recovered.CheckpointIndex >= snapshotIndex
 	})
+}
+
+// listGenerations returns the distinct prefixes in the node's store, after that of its identity.
+func (n *node) listGenerations() (prefixes []string) {
+	n.cluster.requireNoError(n.disk.store.Scan(nil, nil, func(key, _ []byte) bool {
+		prefixes = append(prefixes, hex.EncodeToString(key[:kv.ReplicaPrefixSizeBytes]))
+		return true
+	}))
+	return slices.Compact(prefixes)[1:]
+}
+
+// A later snapshot may be received into such a generation, and would inherit its records.
+func TestStartDeletesUnusedGenerations(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2, 3)
+	restarted := c.getNode(3)
+	restarted.kill()
+	expected, batch := restarted.listGenerations(), &kv.Batch{}
+	for shard := range byte(2) {
+		batch.Set([]byte{0, shard, 0, 2, kv.SpaceState}, []byte("part of a snapshot"))
+	}
+	c.requireNoError(restarted.disk.store.Write(nil, batch))
+	if restarted.start(); !slices.Equal(restarted.listGenerations(), expected) {
+		c.failf("the store has generations %v; expected %v", restarted.listGenerations(), expected)
+	}
+}
+
+func TestInterruptedAndReplacedGenerationsAreDeleted(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	lagging := c.getNode(3)
+	c.isolate(lagging)
+	c.runFor(5 * time.Second)
+	clear(c.cutLinks)
+	c.stepUntil("a transfer has begun", func() bool { return len(lagging.listGenerations()) == 2 })
+	c.isolate(lagging)
+	if c.runFor(6 * time.Second); len(lagging.listGenerations()) != 1 {
+		c.failf("after an interrupted transfer, the store has generations %v; expected one", lagging.listGenerations())
+	}
+	clear(c.cutLinks)
+	if c.waitUntilHealthy(); len(lagging.listGenerations()) != 1 {
+		c.failf("after a snapshot, the store has generations %v; expected one", lagging.listGenerations())
+	}
+}
+
+// The log still names the lost replica and its generation. A snapshot in that
+// generation would revive it, after the node has reported it as lost.
+func TestSnapshotDoesNotReviveReplicaOfLostStore(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	damaged := c.getNode(3)
+	lostID := damaged.getReplicaStatus().Replica
+	damaged.kill()
+	damaged.disk.store = newDisk().store
+	damaged.queueLatencies[executor.QueueLog] = 5 * time.Second
+	damaged.start()
+	c.waitUntil("a snapshot is installed", func() bool { return damaged.process.host.GetStatus().SnapshotCount > 0 })
+	if damaged.recoverAfterPowerLoss().Replica == lostID {
+		c.failf("a power loss revives replica=%d", lostID)
+	}
+}
+
+func TestReplicaWhoseLogIsOlderThanItsStoreStartsFromCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	damaged := c.getNode(3)
+	oldLog := damaged.disk.copySynced().fileSystem
+	c.runFor(2 * time.Second)
+	expected := damaged.recoverAfterPowerLoss()
+	damaged.kill()
+	damaged.disk.fileSystem = oldLog
+	if status := damaged.recoverAfterPowerLoss(); status.Replica != expected.Replica || status.LastIndex != expected.CheckpointIndex {
+		c.failf("replica=%d starts at last_index=%d; expected replica=%d at %d", status.Replica, status.LastIndex, expected.Replica, expected.CheckpointIndex)
+	}
+	damaged.start()
+	c.waitUntilHealthy()
 }

@@ -266,3 +266,13 @@ func TestReadsBuildNoBacklogForPausedNode(t *testing.T) {
 	}
 	c.waitUntilHealthy()
 }
+
+func TestIdleShardConfirmsRead(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	c.isIdle = true
+	c.runFor(time.Second)
+	leader, ticket := c.getNode(1).process, uint64(0)
+	leader.runCycle(func() { ticket = leader.host.RequestRead(c.shards[0]) })
+	c.waitUntil("the read is confirmed", func() bool { return leader.host.GetGroupStatus(c.shards[0]).ConfirmedReadTicket >= ticket })
+}

@@ -43,6 +43,9 @@ func (m *registerMachine) Apply(index, term uint64, data []byte) {
 	if index != m.appliedIndex+1 {
 		m.cluster.failf("shard=%s applied index=%d after index=%d", m.shard, index, m.appliedIndex)
 	}
+	if data != nil && len(data) != len(encodeProposal(0)) {
+		m.cluster.failf("shard=%s got data=%x at index=%d, which is no proposal", m.shard, data, index)
+	}
 	m.appliedIndex = index
 	hash := fnv.New64a()
 	hash.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.registers[index%registerCount]), term))

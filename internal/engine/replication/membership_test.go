@@ -153,3 +153,47 @@ func TestLeaderWithOldTopologyDoesNotUndoMove(t *testing.T) {
 		c.failf("node=%d acted on topology version=%d", leader.id, oldWorld.Version)
 	}
 }
+
+func TestLeaderWithOldTopologyKeepsLearnersOfUnfinishedMove(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	oldWorld := c.world
+	c.getNode(6).kill()
+	c.moveShard(c.shards[0], 1)
+	c.runFor(3 * time.Second)
+	for _, n := range c.nodes[:3] {
+		n.kill()
+		n.world = oldWorld
+		n.start()
+	}
+	c.runFor(2 * time.Second)
+	c.waitUntilWritable()
+	if learners := c.findLeader(c.shards[0]).getReplicaStatus().Learners; !slices.Equal(learners, []topology.NodeID{4, 5}) {
+		c.failf("learners=%v; expected nodes 4 and 5", learners)
+	}
+}
+
+// replace-node relies on this between a change's proposal and a quorum's record of its commit.
+func TestLeaderReportsEveryChangeOfItsMembershipInAdvance(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3, 3)
+	c.moveShard(c.shards[0], 1)
+	previous, changeCount := map[*node]replication.ReplicaStatus{}, 0
+	c.stepUntil("the shard has moved", func() bool {
+		leader := c.findLeader(c.shards[0])
+		if leader == nil {
+			return false
+		}
+		before, after := previous[leader], leader.getReplicaStatus()
+		if previous[leader] = after; before.Term == after.Term && !slices.Equal(before.Voters, after.Voters) {
+			if changeCount++; !before.IsChangingMembership || !after.IsChangingMembership {
+				c.failf("voters went from %v to %v with is_changing_membership=%v and %v",
+					before.Voters, after.Voters, before.IsChangingMembership, after.IsChangingMembership)
+			}
+		}
+		return leader.id > 3 && after.IsPlaced && !after.IsChangingMembership
+	})
+	if changeCount != 2 {
+		c.failf("the leaders changed their voters %d times; expected 2", changeCount)
+	}
+}

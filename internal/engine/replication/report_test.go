@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -103,5 +105,120 @@ func TestReadinessNeedsCommittedEntryOfLeadersTerm(t *testing.T) {
 		if n.advanceTime(tickInterval); n.getStatus().IsReady != step.isReady {
 			t.Errorf("after %s the status is %+v; expected is_ready=%v", step.name, n.getStatus(), step.isReady)
 		}
+	}
+}
+
+// answerAsGroup answers for long enough that each node reports twice.
+func (n *scriptedNode) answerAsGroup(answers map[topology.NodeID]report) {
+	for range 3 {
+		for _, node := range slices.Sorted(maps.Keys(answers)) {
+			n.answerProbesFor(probeInterval, answers[node], node)
+		}
+	}
+}
+
+func TestOnlyLearnerIsReleasedByQuorumWithSettledLeader(t *testing.T) {
+	asVoter := configuration{position: position{1, 2}, voters: []replicaID{1, 2, 3, 4, 5}}
+	asLearner := configuration{position: position{1, 2}, voters: []replicaID{2, 3, 4}, learners: []replicaID{1}}
+	for _, test := range []struct {
+		name          string
+		configuration configuration
+		followers     map[topology.NodeID]replicaID
+		isReleased    bool
+	}{
+		{"voter", asVoter, map[topology.NodeID]replicaID{3: 3, 4: 4}, false},
+		{"learner", asLearner, map[topology.NodeID]replicaID{3: 3}, true},
+		{"learner without a quorum", asLearner, nil, false},
+		{"learner whose quorum includes a lost replica", asLearner, map[topology.NodeID]replicaID{3: newReplicaID(3, 1)}, false},
+	} {
+		n := newQuarantinedNode(t, 3)
+		answers := map[topology.NodeID]report{2: {term: 2, configuration: test.configuration, isLeader: true, isSettled: true}}
+		for node, replica := range test.followers {
+			answers[node] = report{replica: replica, term: 2, configuration: test.configuration}
+		}
+		if n.answerAsGroup(answers); (n.getStatus().State != StateQuarantined) != test.isReleased {
+			t.Errorf("%s: state=%s; expected is_released=%v", test.name, n.getStatus().State, test.isReleased)
+		}
+	}
+}
+
+// A peer with a later topology may have deleted its replica because the shard has moved.
+func TestLostReplicaCountsOnlyUnderKnownTopology(t *testing.T) {
+	for worldVersion, isReleased := range map[uint64]bool{0: true, 1: false} {
+		n := newQuarantinedNode(t, 3)
+		n.answerAsGroup(map[topology.NodeID]report{2: {term: 1}, 3: {replica: newReplicaID(3, 1), worldVersion: worldVersion}})
+		if state := n.getStatus().State; (state != StateQuarantined) != isReleased {
+			t.Errorf("after a lost replica's report with world_version=%d, state=%s", worldVersion, state)
+		}
+	}
+}
+
+// The log has index 2 of term 2, and the leader of term 3 reports what it counts on.
+func TestElectionIsForcedOnlyForForgottenEntries(t *testing.T) {
+	for match, expectedTerm := range map[position]uint64{{1, 1}: 3, {2, 2}: 3, {3, 2}: 4, {3, 3}: 4} {
+		n := newScriptedNode(t, 1)
+		n.receiveAppend(2)
+		n.finishTasks()
+		n.deliver(4, 4, 0, &report{recipient: 1, replica: 4, term: 3, isLeader: true, match: match})
+		if term := max(n.getStatus().Term, 3); term != expectedTerm {
+			t.Errorf("after a leader's report with match=%v, term=%d; expected %d", match, term, expectedTerm)
+		}
+	}
+}
+
+// receiveChange delivers node 2's entry at index 2, which adds a learner.
+func (n *scriptedNode) receiveChange(commitIndex uint64) {
+	change, err := proto.Marshal(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{newChange(raftpb.ConfChangeAddLearnerNode, 4)}})
+	mustSucceed(err)
+	appended := newMessageFromNode2(raftpb.MsgApp, 2)
+	appended.Entries, appended.Commit = []*raftpb.Entry{{Term: new(uint64(2)), Type: raftpb.EntryConfChangeV2.Enum(), Data: change}}, &commitIndex
+	n.deliver(2, 2, 0, appended)
+}
+
+func TestNoReportWhileCommittedChangeIsUnapplied(t *testing.T) {
+	n := newScriptedNode(t, 1)
+	n.receiveChange(2)
+	n.deliver(3, 3, 0, &probe{sender: 3})
+	n.finishTasks()
+	n.deliver(3, 3, 0, &probe{sender: 3})
+	if len(n.reports) != 1 || !n.reports[0].configuration.isMember(4) {
+		t.Errorf("two probes got %d reports; expected one, after the change was applied", len(n.reports))
+	}
+}
+
+func TestSnapshotIsStoredOnlyFromAdmittedLeader(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		node     *scriptedNode
+		chunk    snapshotChunk
+		isStored bool
+	}{
+		{"current leader", newScriptedNode(t, 2), snapshotChunk{from: 2, to: 1, term: 2}, true},
+		{"earlier term", newScriptedNode(t, 2), snapshotChunk{from: 2, to: 1, term: 1}, false},
+		{"other replica", newScriptedNode(t, 2), snapshotChunk{from: 2, to: newReplicaID(1, 1), term: 2}, false},
+		{"leader that has not reported", newScriptedNode(t, 2), snapshotChunk{from: 4, to: 1, term: 2}, false},
+		{"quarantine", newQuarantinedNode(t, 3), snapshotChunk{from: 2, to: 1, term: 2}, false},
+	} {
+		test.node.deliver(test.chunk.from.getNode(), uint64(test.chunk.from), 0, &test.chunk)
+		if isStored := len(test.node.tasks) > 0; isStored != test.isStored {
+			t.Errorf("%s: is_stored=%v; expected %v", test.name, isStored, test.isStored)
+		}
+	}
+}
+
+// A commit index alone is not synced, so a restart would return to the previous configuration.
+func TestReadinessNeedsStoredCommitOfConfiguration(t *testing.T) {
+	n := newScriptedNode(t, 1)
+	n.receiveChange(1)
+	n.finishTasks()
+	heartbeat := newMessageFromNode2(raftpb.MsgHeartbeat, 2)
+	heartbeat.Commit = new(uint64(2))
+	n.deliver(2, 2, 0, heartbeat)
+	for _, isReady := range []bool{false, true} {
+		if n.advanceTime(tickInterval); n.getStatus().IsReady != isReady || len(n.getStatus().Learners) != 1 {
+			t.Errorf("the status is %+v; expected a learner, and is_ready=%v", n.getStatus(), isReady)
+		}
+		n.receiveAppend(3)
+		n.finishTasks()
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -23,6 +24,8 @@ type scriptedNode struct {
 	host  *Host
 	tasks []func()
 	sent  []raftpb.MessageType
+	// reports are the node's own answers to probes.
+	reports []*report
 	// probes has the latest unanswered probe to each peer.
 	probes map[topology.NodeID]*probe
 }
@@ -47,6 +50,8 @@ func (n *scriptedNode) recordFrame(to topology.NodeID, _ bool, frame []byte) {
 			n.sent = append(n.sent, sent.GetType())
 		case *probe:
 			n.probes[to] = sent
+		case *report:
+			n.reports = append(n.reports, sent)
 		}
 	}
 }
@@ -92,7 +97,7 @@ func (n *scriptedNode) answerProbe(node topology.NodeID, answer report) bool {
 	received := n.probes[node]
 	if received != nil {
 		delete(n.probes, node)
-		answer.recipient, answer.probedAt, answer.replica = received.sender, received.sentAt, replicaID(node)
+		answer.recipient, answer.probedAt, answer.replica = received.sender, received.sentAt, cmp.Or(answer.replica, replicaID(node))
 		n.deliver(node, uint64(node), 0, &answer)
 	}
 	return received != nil
