@@ -2,9 +2,10 @@ package checker
 
 import (
 	"cmp"
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"math"
 	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
