@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
@@ -22,7 +23,7 @@ type dispatcher struct {
 func (s *State) registerModules(modules ...module.Module) {
 	s.modules = modules
 	s.handlers.notices = map[message.Kind]func(*message.Notice) error{message.KindSetting: s.applySettingNotice}
-	s.handlers.settings, s.handlers.timers = map[message.SettingKind]func([]byte) error{}, map[uint8]func(uint64){}
+	s.handlers.settings, s.handlers.timers = map[message.SettingKind]func([]byte) error{}, map[uint8]func(uint64){apply.TimerBroadcast: s.holds.ExpireBroadcast}
 	operations := map[command.Operation]module.Operation{}
 	for _, registered := range modules {
 		handlers := registered.ListHandlers()
@@ -113,6 +114,9 @@ func (s *State) applyRequest(request *message.Request) error {
 func (s *State) applySettlement(settlement *message.Settlement) error {
 	hold := s.holds.Find(settlement.HoldID)
 	if hold == nil {
+		if s.holds.AcceptLateAcknowledgement(settlement) {
+			return nil
+		}
 		return fmt.Errorf("hold_id=%d does not exist; the shard has lost committed entries", settlement.HoldID)
 	}
 	s.handlers.operations[hold.Value.Operation].Settle(hold, settlement)

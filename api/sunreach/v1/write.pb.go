@@ -651,8 +651,11 @@ type WriteResponse struct {
 	// The player's own shard rejected the request, on a fact that the listing's or
 	// drop's sequencer had committed earlier.
 	RejectedByFact bool `protobuf:"varint,12,opt,name=rejected_by_fact,json=rejectedByFact,proto3" json:"rejected_by_fact,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For an operator's action on the whole world: the regions that had not confirmed
+	// it when it was answered. Each applies it as soon as it is reachable.
+	UnconfirmedRegions []string `protobuf:"bytes,200,rep,name=unconfirmed_regions,json=unconfirmedRegions,proto3" json:"unconfirmed_regions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -774,6 +777,13 @@ func (x *WriteResponse) GetRejectedByFact() bool {
 		return x.RejectedByFact
 	}
 	return false
+}
+
+func (x *WriteResponse) GetUnconfirmedRegions() []string {
+	if x != nil {
+		return x.UnconfirmedRegions
+	}
+	return nil
 }
 
 // AbandonKey settles a write whose outcome is unknown, under that write's player
@@ -2324,7 +2334,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xbd\x03\n" +
+	"\b_wait_ms\"\xef\x03\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2340,7 +2350,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\roffer_version\x18\n" +
 	" \x01(\x04R\fofferVersion\x12\x18\n" +
 	"\adeposit\x18\v \x01(\x03R\adeposit\x12(\n" +
-	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\"\f\n" +
+	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\x120\n" +
+	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\"\f\n" +
 	"\n" +
 	"AbandonKey\"\x0e\n" +
 	"\fCreatePlayer\"M\n" +

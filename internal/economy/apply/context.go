@@ -20,6 +20,7 @@ const (
 	TimerListing = iota
 	TimerTrade
 	TimerDrop
+	TimerBroadcast
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

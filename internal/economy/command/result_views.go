@@ -1,5 +1,10 @@
 package command
 
+import (
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
 // A Result stores its details in two integers, Reference and Value. This file
 // gives each of their meanings a name. A getter returns zero for a result that
 // has another meaning.
@@ -116,3 +121,14 @@ func NewRedirectResult(key KeyID) Result {
 
 // GetRedirectKey returns the key of NewRedirectResult.
 func (r *Result) GetRedirectKey() KeyID { return KeyID{High: r.Reference, Low: uint64(r.Value)} }
+
+// SetUnconfirmedRegions names, in a result with CodeOK, the regions that may not
+// have applied a broadcast yet. It uses Asset, which no such result needs.
+func (r *Result) SetUnconfirmedRegions(regions topology.RegionSet) {
+	r.Asset = catalog.AssetID(regions)
+}
+
+// GetUnconfirmedRegions reverses SetUnconfirmedRegions.
+func (r *Result) GetUnconfirmedRegions() topology.RegionSet {
+	return topology.RegionSet(selectIf(r.Code == CodeOK, uint64(r.Asset)))
+}

@@ -1,14 +1,48 @@
 package holds
 
 import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
-// Broadcast logs an operator's action on reference with its parameters, and
-// sends setting to every shard. The command stays pending until those of the
-// reachable regions have applied it.
+const recordBroadcast = 'b'
+
+// broadcastTimeout bounds the wait for a region that seemed reachable. It exceeds a failover and a round trip.
+const broadcastTimeout = 5 * time.Second
+
+// broadcast has the acknowledgements of one setting, from format.Version2. It is
+// keyed by the ID of its hold, and outlives the hold until the last one has arrived.
+type broadcast struct {
+	outstandingCounts [topology.MaxRegionCount]uint32
+	// unreachable has the regions from which no acknowledgement was requested.
+	unreachable topology.RegionSet
+	// deadline is zero after the timeout.
+	deadline hlc.Timestamp
+	timer    flat.Handle
+}
+
+func (b *broadcast) getOutstandingRegions() (regions topology.RegionSet) {
+	for region, count := range b.outstandingCounts {
+		if count > 0 {
+			regions = regions.With(topology.RegionID(region))
+		}
+	}
+	return regions
+}
+
+// Broadcast logs an operator's action on reference with its parameters, and sends
+// setting to every shard. The command stays pending until those of the reachable
+// regions have applied it, or for broadcastTimeout. Its result names the other regions.
 func (t *Table) Broadcast(request *command.Command, operator *holdings.Player, reference uint64, parameters string, setting []byte) command.Result {
 	operator = t.holdings.LogOperatorAction(request, operator, reference, parameters)
 	t.sendSetting(t.createHold(request, operator, reference, t.context.Shard), setting)
@@ -16,14 +50,27 @@ func (t *Table) Broadcast(request *command.Command, operator *holdings.Player, r
 }
 
 func (t *Table) sendSetting(hold *Hold, setting []byte) {
+	sent := broadcast{deadline: t.context.Clock.Now.Add(broadcastTimeout)}
 	for _, shard := range t.context.Layout.ListShards() {
 		notice := message.Notice{Kind: message.KindSetting, Player: t.context.GetPlayerID(hold.Value.Account), Payload: setting}
 		if t.context.IsReachable(shard.Region()) {
 			notice.HoldID = hold.Key
 			hold.Value.acknowledgementCount++
+			sent.outstandingCounts[shard.Region()]++
+		} else {
+			sent.unreachable = sent.unreachable.With(shard.Region())
 		}
 		t.messages.SendNotice(shard, &notice)
 	}
+	if t.context.Version >= format.Version2 {
+		created := t.broadcasts.Insert(hold.Key)
+		created.Value = sent
+		t.startBroadcastTimer(created)
+	}
+}
+
+func (t *Table) startBroadcastTimer(target *records.Row[broadcast]) {
+	target.Value.timer = t.context.Timers.Add(flat.Timer{Deadline: target.Value.deadline, ID: target.Key, Kind: apply.TimerBroadcast})
 }
 
 // AcknowledgeSetting answers a message.KindSetting that this shard has applied.
@@ -33,16 +80,69 @@ func (t *Table) AcknowledgeSetting(notice *message.Notice) {
 	}
 }
 
-// SettleBroadcast broadcasts the settlement's Setting if it has one, and
-// otherwise counts an acknowledgement. It settles hold once none is outstanding.
+// SettleBroadcast broadcasts the settlement's Setting if it has one, and otherwise counts
+// an acknowledgement. It settles hold once none is outstanding, or after the timeout.
 func (t *Table) SettleBroadcast(hold *Hold, settlement *message.Settlement) {
 	value := t.rows.Edit(hold)
 	if len(settlement.Setting) > 0 {
 		t.sendSetting(hold, settlement.Setting)
-	} else if value.acknowledgementCount > 0 {
+		return
+	}
+	if value.acknowledgementCount > 0 {
 		value.acknowledgementCount--
 	}
-	if value.acknowledgementCount == 0 {
+	remaining, isTracked := t.countAcknowledgement(settlement)
+	if isTracked {
+		settlement.Result.SetUnconfirmedRegions(remaining.unreachable | remaining.getOutstandingRegions())
+	}
+	if value.acknowledgementCount == 0 || isTracked && remaining.deadline == 0 {
 		t.Settle(hold, settlement)
+	}
+}
+
+// AcceptLateAcknowledgement reports whether settlement, whose hold has ended, acknowledges a broadcast after its timeout.
+func (t *Table) AcceptLateAcknowledgement(settlement *message.Settlement) bool {
+	_, isAwaited := t.countAcknowledgement(settlement)
+	return isAwaited
+}
+
+func (t *Table) countAcknowledgement(settlement *message.Settlement) (remaining broadcast, isAwaited bool) {
+	target := t.broadcasts.Find(settlement.HoldID)
+	if target == nil {
+		return remaining, false
+	}
+	t.broadcasts.Edit(target).outstandingCounts[settlement.Result.Region]--
+	if remaining = target.Value; remaining.getOutstandingRegions() == 0 {
+		t.context.Timers.Remove(remaining.timer)
+		t.broadcasts.Remove(target)
+	}
+	return remaining, true
+}
+
+// ExpireBroadcast handles apply.TimerBroadcast. One more acknowledgement, from
+// this shard, makes the operation's own Settle complete the hold.
+func (t *Table) ExpireBroadcast(holdID uint64) {
+	value, hold := t.broadcasts.Edit(t.broadcasts.Find(holdID)), t.rows.Edit(t.rows.Find(holdID))
+	t.context.Timers.Remove(value.timer)
+	value.deadline, value.timer = 0, 0
+	value.outstandingCounts[t.context.Shard.Region()]++
+	t.AcknowledgeSetting(&message.Notice{Player: t.context.GetPlayerID(hold.Account), HoldID: holdID})
+}
+
+func appendBroadcast(buffer []byte, source *records.Row[broadcast]) []byte {
+	for _, count := range source.Value.outstandingCounts {
+		buffer = records.AppendIntegers(buffer, uint64(count))
+	}
+	return records.AppendIntegers(buffer, uint64(source.Value.unreachable), uint64(source.Value.deadline))
+}
+
+func (t *Table) loadBroadcast(decoder *wire.Decoder, target *records.Row[broadcast]) {
+	value := &target.Value
+	for region := range value.outstandingCounts {
+		records.ReadInteger(decoder, &value.outstandingCounts[region])
+	}
+	records.ReadInteger(decoder, &value.unreachable)
+	if records.ReadInteger(decoder, &value.deadline); value.deadline != 0 {
+		t.startBroadcastTimer(target)
 	}
 }

@@ -63,8 +63,9 @@ type Table struct {
 	EncodeTargetSetting func(target uint64, decider topology.ShardID) []byte
 
 	// LastID is the last hold ID that was assigned.
-	LastID uint64
-	rows   records.Table[Record]
+	LastID     uint64
+	rows       records.Table[Record]
+	broadcasts records.Table[broadcast]
 	// pendingCounts has the number of pending holds of each target.
 	pendingCounts flat.Map[uint64, int32]
 
@@ -80,6 +81,7 @@ type Table struct {
 func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
 	t := &Table{context: context, holdings: shardHoldings, messages: messages}
 	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: appendHold, Load: t.loadHold})
+	t.broadcasts.Register(&context.Records, recordBroadcast, records.Codec[broadcast]{Append: appendBroadcast, Load: t.loadBroadcast})
 	return t
 }
 

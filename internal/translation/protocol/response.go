@@ -51,6 +51,11 @@ func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Resul
 	switch outcome {
 	case command.OutcomeOK:
 		fillOperationResult(response, result)
+		for region, regions := 0, result.GetUnconfirmedRegions(); regions != 0 && region < len(layout); region++ {
+			if regions.Contains(topology.RegionID(region)) {
+				response.UnconfirmedRegions = append(response.UnconfirmedRegions, layout[region].Name)
+			}
+		}
 	case command.OutcomePending:
 	default:
 		response.Error = BuildResultError(result, layout, assets)
