@@ -55,7 +55,9 @@ func TestReplicaThatAwaitsSnapshotIsNotReady(t *testing.T) {
 	c.runFor(5 * time.Second)
 	clear(c.cutLinks)
 	lagging.stalledUntil = c.now + 8*time.Second
-	if c.runFor(time.Second); lagging.getReplicaStatus().State != replication.StateCatchingUp {
+	end := c.now + time.Second
+	c.stepUntil("a second has passed", func() bool { return c.now >= end || lagging.getReplicaStatus().IsReady })
+	if lagging.getReplicaStatus().State != replication.StateCatchingUp {
 		c.failf("expected node=%d to be catching up", lagging.id)
 	}
 	c.waitUntilHealthy()
@@ -193,7 +195,7 @@ func TestSnapshotFailsWaitingCapture(t *testing.T) {
 	c.isolate(lagging)
 	c.runFor(5 * time.Second)
 	var captureError error
-	lagging.process.host.CaptureBefore(c.shards[0], func([]byte) bool { return true }, func(_ kv.Snapshot, _ uint64, err error) { captureError = err })
+	lagging.process.host.CaptureBefore(c.shards[0], func([]byte) bool { return false }, func(_ kv.Snapshot, _ uint64, err error) { captureError = err })
 	clear(c.cutLinks)
 	if c.waitUntilHealthy(); !errors.Is(captureError, replication.ErrNoReplica) {
 		c.failf("the capture ended with %v; expected ErrNoReplica", captureError)

@@ -132,6 +132,7 @@ func (g *group) updateRole(state *raft.SoftState) {
 	if state != nil {
 		hadLeader := g.leader != 0
 		if g.leader = replicaID(state.Lead); hadLeader && g.leader == 0 {
+			g.isLagUnknown = true
 			g.postponeCampaign()
 		}
 		if isLeader := state.RaftState == raft.StateLeader; isLeader && g.leadership == nil {

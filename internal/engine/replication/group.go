@@ -49,6 +49,8 @@ type group struct {
 	// two multiples of lagInterval, and leaderCommit as of the last heartbeat.
 	recentCommit, laggedCommit, leaderCommit uint64
 	nextLagSampleAt                          time.Duration
+	// isLagUnknown is set from the loss of a leader until the next heartbeat.
+	isLagUnknown bool
 
 	log raftLog
 	// replicatedIndex is an index that every replica has, according to a leader.
@@ -194,6 +196,9 @@ func (g *group) receiveFromLeader(message *raftpb.Message) {
 		g.leaderContactAt = g.host.now
 		if isHeartbeat {
 			g.replicatedIndex, g.leaderCommit = message.GetIndex(), message.GetRejectHint()
+			if g.isLagUnknown {
+				g.isLagUnknown, g.laggedCommit, g.recentCommit = false, g.leaderCommit, g.leaderCommit
+			}
 		}
 	}
 	// Responses would accumulate behind a stalled write. The leader sends again.

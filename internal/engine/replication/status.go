@@ -169,7 +169,7 @@ func (g *group) getState() ReplicaState {
 		return StateCatchingUp
 	case g.leader == 0:
 		return StateLeaderless
-	case !g.quarantine.hasRecovered:
+	case !g.quarantine.hasRecovered || g.isLagUnknown:
 		return StateCatchingUp
 	default:
 		return StateFollower
