@@ -43,6 +43,9 @@ func TestShardMovesToAnotherCellAndBack(t *testing.T) {
 			if count := c.getNode(member.ID).countStoredRecords(); count != 1 {
 				c.failf("node=%d stores %d records after the shard left; expected only its identity", member.ID, count)
 			}
+			if c.getNode(member.ID).process.machines[c.shards[0]] != nil {
+				c.failf("node=%d has not withdrawn its machine after the shard left", member.ID)
+			}
 		}
 	}
 }
@@ -125,6 +128,9 @@ func TestVotersLeaveAsLearnersFromVersion2(t *testing.T) {
 		c.waitUntil("the shard has moved", func() bool {
 			if leader := c.findLeader(c.shards[0]); leader != nil {
 				status := leader.getReplicaStatus()
+				if status.IsPlaced && len(status.Voters)+len(status.Learners) != 3 {
+					c.failf("the shard counts as placed with voters=%v and learners=%v", status.Voters, status.Learners)
+				}
 				hasDemoted = hasDemoted || slices.Equal(status.Learners, []topology.NodeID{1, 2, 3}) && len(status.Voters) == 3
 				return leader.id > 3 && status.IsPlaced
 			}

@@ -222,3 +222,16 @@ func TestReadinessNeedsStoredCommitOfConfiguration(t *testing.T) {
 		n.finishTasks()
 	}
 }
+
+// Another transfer may be of another checkpoint, so their records must not mix.
+func TestChunkOfEarlierTransferIsIgnored(t *testing.T) {
+	n := newScriptedNode(t, 2)
+	n.deliver(2, 2, 0, &snapshotChunk{from: 2, to: 1, term: 3, transferID: 2})
+	n.finishTasks()
+	for _, earlier := range []snapshotChunk{{term: 3, transferID: 1}, {term: 2, transferID: 2}} {
+		earlier.from, earlier.to, earlier.sequence = 2, 1, 1
+		if n.deliver(2, 2, 0, &earlier); len(n.tasks) > 0 {
+			t.Fatalf("a chunk of term=%d transfer_id=%d is being stored", earlier.term, earlier.transferID)
+		}
+	}
+}
