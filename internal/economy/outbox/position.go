@@ -2,9 +2,8 @@ package outbox
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"math"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -18,19 +17,32 @@ const checksumTag = 1
 // lost entries assigns sequence numbers again, so those alone do not.
 type Position struct {
 	Sequence uint64
-	// Checksum covers the messages of format.Version2 and later. It is zero before the first.
+	// Checksum covers the channel's bytes from its first message of format.Version2, and is zero before that.
+	// It is two CRCs: they do not depend on how the bytes are split into batches, and processors compute both.
 	Checksum uint64
 }
 
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
 // Extend returns the position after batch, which must start right after p.
 func (p Position) Extend(batch Batch) Position {
-	for message := range batch.Messages() {
-		if version, _ := SplitMessageVersion(message); version >= format.Version2 {
-			p.Checksum = (p.Checksum>>32|p.Checksum<<32)*0x9e3779b97f4a7c15 ^ xxhash.Sum64(message)
+	data := batch.Data
+	if p.Checksum == 0 {
+		data = skipVersion1Messages(data)
+	}
+	high, low := crc32.Update(uint32(p.Checksum>>32), castagnoliTable, data), crc32.Update(uint32(p.Checksum), crc32.IEEETable, data)
+	return Position{Sequence: p.Sequence + uint64(batch.Count), Checksum: uint64(high)<<32 | uint64(low)}
+}
+
+// skipVersion1Messages returns data from its first message of a later version.
+func skipVersion1Messages(data []byte) []byte {
+	for decoder := wire.NewDecoder(data); decoder.Len() > 0; {
+		rest := data[len(data)-decoder.Len():]
+		if version, _ := SplitMessageVersion(decoder.ReadBytes()); version >= format.Version2 {
+			return rest
 		}
 	}
-	p.Sequence += uint64(batch.Count)
-	return p
+	return nil
 }
 
 // Seek returns the position of a channel that is nearest to sequence, among those

@@ -25,6 +25,26 @@ func TestChecksumCoversEveryMessageAndTheirOrder(t *testing.T) {
 	}
 }
 
+func TestChecksumDoesNotDependOnBatchBoundaries(t *testing.T) {
+	// A staged message of version 1 can join its lane after messages of version 2.
+	source := New(0)
+	for index, version := range []format.Version{format.Version1, format.Version1, format.Version2, format.Version1, format.Version2, format.Version1} {
+		source.Append(1, LaneMarket, append(AppendMessageVersion(nil, version), make([]byte, 50*index)...))
+	}
+	batch := source.Read(1, LaneMarket, 1, 1<<20)
+	expected := Position{}.Extend(batch)
+	for headCount := range batch.Count + 1 {
+		head, tail := batch.Split(headCount)
+		middle := Position{}.Extend(head)
+		if hasVersion2 := headCount > 2; (middle.Checksum != 0) != hasVersion2 {
+			t.Errorf("checksum=%#x after %d messages, expected zero only before the first of version 2", middle.Checksum, headCount)
+		}
+		if end := middle.Extend(tail); end != expected {
+			t.Errorf("end=%+v with a boundary after %d messages, expected %+v", end, headCount, expected)
+		}
+	}
+}
+
 func TestReceiptOfStagingLaneIsMalformed(t *testing.T) {
 	for lane := range LaneCount {
 		written := Receipt{Peer: 300, Lane: lane, Applied: Position{4, 5}, Acknowledged: 6}
