@@ -10,8 +10,8 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
-func appendHead(buffer []byte, kind Kind, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
-	buffer = command.AppendPlayer(append(buffer, byte(kind), byte(ledgerKind)), player)
+func appendHead(buffer []byte, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
+	buffer = command.AppendPlayer(append(buffer, byte(ledgerKind)), player)
 	return binary.AppendUvarint(command.AppendPlayer(buffer, counterparty), objectID)
 }
 
@@ -24,32 +24,34 @@ func readTail(decoder *wire.Decoder) (operation command.Operation, holdID uint64
 }
 
 func (c *Credit) append(buffer []byte) []byte {
-	buffer = appendHead(c.Envelope.append(buffer), KindCredit, c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID)
+	buffer = appendHead(c.Envelope.append(buffer, KindCredit), c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID)
 	return command.AppendAmounts(buffer, c.Amounts)
 }
 
 func (r *Request) append(buffer []byte) []byte {
-	buffer = appendHead(r.Envelope.append(buffer), KindRequest, 0, r.Player, topology.PlayerID{}, r.Target)
+	buffer = appendHead(r.Envelope.append(buffer, KindRequest), 0, r.Player, topology.PlayerID{}, r.Target)
 	buffer = appendTail(command.AppendAmounts(buffer, r.Amounts), r.Operation, r.HoldID, r.Arguments)
 	return wire.AppendBytes(buffer, r.Setting)
 }
 
 func (s *Settlement) append(buffer []byte) []byte {
-	buffer = appendHead(s.Envelope.append(buffer), KindSettlement, s.RefundKind, s.Player, s.Seller, 0)
+	buffer = appendHead(s.Envelope.append(buffer, KindSettlement), s.RefundKind, s.Player, s.Seller, 0)
 	buffer = appendTail(command.AppendAmounts(buffer, s.Refund), 0, s.HoldID, Arguments{Unsigned: s.BidFloor})
 	return wire.AppendBytes(command.AppendAmounts(s.Result.Append(buffer), s.Goods), s.Setting)
 }
 
 func (n *Notice) append(buffer []byte) []byte {
-	buffer = appendHead(n.Envelope.append(buffer), n.Kind, 0, n.Player, topology.PlayerID{}, n.Target)
+	buffer = appendHead(n.Envelope.append(buffer, n.Kind), 0, n.Player, topology.PlayerID{}, n.Target)
 	return wire.AppendBytes(appendTail(command.AppendAmounts(buffer, nil), 0, n.HoldID, n.Arguments), n.Payload)
 }
 
 // Decode overwrites the field of the encoded kind. Byte slices alias encoded.
 func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
+	version, kind, rest := readKind(encoded)
+	decoder := wire.NewDecoder(rest)
 	var envelope Envelope
-	decoder := envelope.decode(encoded)
-	m.Source, m.Kind = source, Kind(decoder.ReadUint8())
+	envelope.decode(version, &decoder)
+	m.Source, m.Kind = source, kind
 	ledgerKind, player := ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(&decoder)
 	counterparty, objectID := command.ReadPlayer(&decoder), decoder.ReadUvarint()
 	switch m.Kind {

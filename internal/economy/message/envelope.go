@@ -10,7 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
-// Envelope precedes the fields of a message. A message of format.Version1 has only its version.
+// Envelope precedes the fields of a message, and encloses its kind. A message of format.Version1 has only the kind.
 type Envelope struct {
 	// Version and Epoch are those of the source shard when it created the message.
 	Version format.Version
@@ -26,11 +26,10 @@ func NewCommandEnvelope(request *command.Command) Envelope {
 	return Envelope{Key: request.Key, Fingerprint: request.Fingerprint}
 }
 
-func (e *Envelope) append(buffer []byte) []byte {
-	if e.Version < format.Version2 {
+func (e *Envelope) append(buffer []byte, kind Kind) []byte {
+	if buffer = append(outbox.AppendMessageVersion(buffer, e.Version), byte(kind)); e.Version < format.Version2 {
 		return buffer
 	}
-	buffer = outbox.AppendMessageVersion(buffer, e.Version)
 	if e.Key == (command.KeyID{}) {
 		return binary.AppendUvarint(buffer, e.Epoch<<1)
 	}
@@ -38,29 +37,32 @@ func (e *Envelope) append(buffer []byte) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, e.Fingerprint)
 }
 
-// decode overwrites the envelope, and returns a decoder of the rest of encoded.
-func (e *Envelope) decode(encoded []byte) wire.Decoder {
-	version, rest := outbox.SplitMessageVersion(encoded)
-	*e = Envelope{Version: version}
-	decoder := wire.NewDecoder(rest)
-	if version >= format.Version2 {
+// readKind returns the version and kind of encoded, which are at the same position in every version, and its remaining bytes.
+func readKind(encoded []byte) (version format.Version, kind Kind, rest []byte) {
+	if version, rest = outbox.SplitMessageVersion(encoded); len(rest) > 0 {
+		kind, rest = Kind(rest[0]), rest[1:]
+	}
+	return version, kind, rest
+}
+
+// decode overwrites the envelope with the fields that follow the kind of a message of version.
+func (e *Envelope) decode(version format.Version, decoder *wire.Decoder) {
+	if *e = (Envelope{Version: version}); version >= format.Version2 {
 		epochField := decoder.ReadUvarint()
 		if e.Epoch = epochField >> 1; epochField&1 != 0 {
-			e.Key, e.Fingerprint = command.ReadKeyID(&decoder), decoder.ReadUint64()
+			e.Key, e.Fingerprint = command.ReadKeyID(decoder), decoder.ReadUint64()
 		}
 	}
-	return decoder
 }
 
 // CheckVersion returns the version of encoded, or an error if this binary does not know it or its kind.
 func CheckVersion(encoded []byte) (format.Version, error) {
-	var header Envelope
-	decoder := header.decode(encoded)
-	if err := header.Version.Check(); err != nil {
+	version, kind, _ := readKind(encoded)
+	if err := version.Check(); err != nil {
 		return 0, err
 	}
-	if kind := Kind(decoder.ReadUint8()); !kind.isKnown() {
+	if !kind.isKnown() {
 		return 0, fmt.Errorf("kind=%d is unknown to this binary", kind)
 	}
-	return header.Version, nil
+	return version, nil
 }
