@@ -1,7 +1,6 @@
 package idempotency
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -32,11 +31,16 @@ type keyCounts []bucketCount
 
 func (c *keyCounts) addKey(key command.KeyID) {
 	bucket := getBucket(key)
-	index, exists := slices.BinarySearchFunc(*c, bucket, func(count bucketCount, bucket uint64) int { return cmp.Compare(count.bucket, bucket) })
-	if !exists {
-		*c = slices.Insert(*c, index, bucketCount{bucket: bucket})
+	// Nearly every key is in one of the last two buckets.
+	end := len(*c)
+	for end > 0 && (*c)[end-1].bucket > bucket {
+		end--
 	}
-	(*c)[index].keyCount++
+	if end > 0 && (*c)[end-1].bucket == bucket {
+		(*c)[end-1].keyCount++
+	} else {
+		*c = slices.Insert(*c, end, bucketCount{bucket, 1})
+	}
 }
 
 // dropExpired drops each bucket of which some generation is below firstRetained.
