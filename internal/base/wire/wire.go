@@ -75,10 +75,13 @@ func (d *Decoder) ReadBool() bool { return d.ReadUint8() != 0 }
 
 // ReadUint64 reads a little-endian 64-bit integer.
 func (d *Decoder) ReadUint64() uint64 {
-	if value := d.ReadFixed(8); value != nil {
-		return binary.LittleEndian.Uint64(value)
+	rest := d.data[d.offset:]
+	if len(rest) < 8 {
+		d.Fail()
+		return 0
 	}
-	return 0
+	d.offset += 8
+	return binary.LittleEndian.Uint64(rest)
 }
 
 // ReadUvarint reads an unsigned variable-length integer.
