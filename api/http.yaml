@@ -11,6 +11,7 @@ http:
     - {selector: sunreach.v1.EconomyService.ListPlayerBids, get: "/v1/players/{player}/bids"}
     - {selector: sunreach.v1.EconomyService.GetListing, get: "/v1/listings/{listing_id}"}
     - {selector: sunreach.v1.EconomyService.GetDrop, get: "/v1/drops/{drop_id}"}
+    - {selector: sunreach.v1.EconomyService.ListDrops, get: /v1/drops}
     - {selector: sunreach.v1.EconomyService.GetTrade, get: "/v1/trades/{trade_id}"}
     - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
     - {selector: sunreach.v1.EconomyService.IssuePlayerToken, post: "/v1/players/{player}/tokens", body: "*"}

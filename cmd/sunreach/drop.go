@@ -2,18 +2,24 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 type dropCommand struct {
 	Create     dropCreateCommand     `cmd:"" help:"Offer a limited number of copies of a unique item in every region."`
+	List       dropListCommand       `cmd:"" help:"Print every drop, one a line."`
 	Show       dropShowCommand       `cmd:"" help:"Print a drop's definition and progress."`
 	Pause      dropControlCommand    `cmd:"" help:"Stop admission until resume."`
 	Resume     dropControlCommand    `cmd:"" help:"Continue a paused drop."`
@@ -30,7 +36,8 @@ type dropCreateCommand struct {
 	Currency         string            `default:"gold" help:"Currency of the price and the bids."`
 	PlayerLimit      uint32            `default:"1" help:"Copies per player."`
 	OpensAt          time.Time         `placeholder:"TIME" help:"Opening time, such as 2030-01-02T18:00:00Z (default: now)."`
-	Weights          map[string]uint32 `name:"weight" mapsep:"," placeholder:"REGION=N" help:"Regions' shares of the stock (default: equal)."`
+	AnnouncesAt      string            `placeholder:"TIME" help:"When players may first see the drop: a time, now, or opening. Required with --opens-at."`
+	Weights          map[string]uint32 `name:"weight" mapsep:"," placeholder:"REGION=N" help:"Every region's share of the stock (default: equal)."`
 	BucketsPerRegion uint32            `default:"1" help:"Escrow buckets in each region."`
 	Auctions         uint32            `placeholder:"N" help:"Further copies that are auctioned."`
 	StartingBid      int64             `placeholder:"AMOUNT" help:"Starting bid of each auction."`
@@ -45,6 +52,10 @@ func (c *dropCreateCommand) Run(ctx context.Context) error {
 	if !c.OpensAt.IsZero() {
 		drop.OpensAt = c.OpensAt.UnixMicro()
 	}
+	var err error
+	if drop.AnnouncesAt, err = c.parseAnnouncement(drop.GetOpensAt()); err != nil {
+		return err
+	}
 	// The order is fixed, so that a repetition with the same key has the same payload.
 	for _, region := range slices.Sorted(maps.Keys(c.Weights)) {
 		drop.RegionWeights = append(drop.RegionWeights, &sunreachv1.RegionWeight{Region: region, Weight: c.Weights[region]})
@@ -54,6 +65,56 @@ func (c *dropCreateCommand) Run(ctx context.Context) error {
 		drop.AuctionDurationMs = uint64(max(c.AuctionDuration.Milliseconds(), 0))
 	}
 	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: drop}})
+}
+
+func (c *dropCreateCommand) parseAnnouncement(opensAt int64) (int64, error) {
+	switch {
+	case c.AnnouncesAt == "" && opensAt != 0:
+		return 0, errors.New("--opens-at needs --announces-at, the time from which players can see the item, price and opening: a time, now, or opening")
+	case c.AnnouncesAt == "", c.AnnouncesAt == "now":
+		return 0, nil
+	case c.AnnouncesAt == "opening":
+		return opensAt, nil
+	}
+	parsed, err := time.Parse(time.RFC3339, c.AnnouncesAt)
+	if err != nil {
+		return 0, fmt.Errorf("--announces-at=%q must be now, opening, or a time such as 2030-01-02T18:00:00Z", c.AnnouncesAt)
+	}
+	return parsed.UnixMicro(), nil
+}
+
+type dropListCommand struct {
+	connectionFlags
+}
+
+func (c *dropListCommand) Run(ctx context.Context) error {
+	economy, err := c.connectOwner(ctx, func(topology.Layout) (topology.ShardID, bool) { return 0, false })
+	if err != nil {
+		return err
+	}
+	defer economy.Close()
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ID\tSTATE\tITEM\tPRICE\tSOLD\tOPEN AUCTIONS\tOPENS")
+	for query := new(sunreachv1.ListDropsRequest); ; {
+		response, err := economy.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
+		if err != nil {
+			return err
+		}
+		for _, drop := range response.GetDropPage().GetDrops() {
+			state, terms := drop.GetState(), drop.GetTerms()
+			if drop.GetUnannounced() {
+				state += ",unannounced"
+			}
+			if drop.GetStale() {
+				state += ",stale"
+			}
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d %s\t%d/%d\t%d/%d\t%s\n", drop.GetDropId(), state, terms.GetItem(), terms.GetPrice(), terms.GetCurrency(),
+				drop.GetSoldCount(), terms.GetStockCount(), drop.GetOpenAuctionCount(), terms.GetAuctionCount(), time.UnixMicro(terms.GetOpensAt()).UTC().Format(time.RFC3339))
+		}
+		if query.PageToken = response.GetDropPage().GetNextPageToken(); query.GetPageToken() == "" {
+			return table.Flush()
+		}
+	}
 }
 
 type dropArgument struct {

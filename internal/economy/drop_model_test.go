@@ -32,7 +32,7 @@ func TestRandomDropsSellExactlyTheirStock(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 9))
 			var layout topology.Layout
-			for _, name := range []string{"east", "west", "south", "north"}[:2+random.IntN(3)] {
+			for _, name := range []string{"east", "west", "south", "north", "asia", "oceania"}[:2+seed%5] {
 				layout = append(layout, topology.Region{Name: name, ShardCount: 1 + random.IntN(3)})
 			}
 			w := newWorld(t, layout, seed)

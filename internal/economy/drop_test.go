@@ -19,7 +19,14 @@ const (
 
 func (w *world) createDrop(terms string) uint64 {
 	w.t.Helper()
-	return w.requireWrite("ok", operator, "create_drop {item: 'sword' currency: 'gold' price: 100 %s}", terms).Reference
+	return w.requireWrite("ok", operator, createDropFormat, terms).Reference
+}
+
+func (w *world) formatWeights(weights ...int) (text string) {
+	for index, weight := range weights {
+		text += fmt.Sprintf(" region_weights {region: %q weight: %d}", w.layout[index].Name, weight)
+	}
+	return text
 }
 
 func (w *world) getDrop(id uint64) *sunreachv1.Drop {
@@ -61,7 +68,7 @@ func TestDropMovesUnsoldCopiesToWaiters(t *testing.T) {
 
 func TestDropRefundsWaitersWhenLastCopySells(t *testing.T) {
 	w := newCheckedWorld(t)
-	id := w.createDrop("stock_count: 4 region_weights {region: 'east' weight: 1} region_weights {region: 'west' weight: 3}")
+	id := w.createDrop("stock_count: 4" + w.formatWeights(1, 3, 0))
 	eastKeys := w.buyDrop(id, 0, 6)
 	requireEqual(t, "east codes", w.countCodes(eastKeys), "ok:1 pending:3 sold_out:2")
 	requireEqual(t, "west codes", w.countCodes(w.buyDrop(id, 1, 4)), "ok:3 sold_out:1")
@@ -89,7 +96,7 @@ func TestDropDuringPartition(t *testing.T) {
 // No request and no report follows the heal, so only the bucket's timer can move the copies.
 func TestDropDonatesToWaitersAfterHeal(t *testing.T) {
 	w := newCheckedWorld(t)
-	id := w.createDrop("stock_count: 2 region_weights {region: 'south' weight: 1}")
+	id := w.createDrop("stock_count: 2" + w.formatWeights(0, 0, 1))
 	keys := w.buyDrop(id, 0, 2)
 	w.isolateRegion(2, true)
 	w.advanceTime(time.Minute)
@@ -102,7 +109,7 @@ func TestDropDonatesToWaitersAfterHeal(t *testing.T) {
 // The south donates its two copies into an undetected cut, and then has buyers of its own.
 func TestDropSellsExactlyItsStockWhenCutHoldsDonatedCopies(t *testing.T) {
 	w := newCheckedWorld(t)
-	id := w.createDrop("stock_count: 4 region_weights {region: 'east' weight: 1} region_weights {region: 'south' weight: 1}")
+	id := w.createDrop("stock_count: 4" + w.formatWeights(1, 0, 1))
 	keys := w.buyDrop(id, 0, 4)
 	w.isolateRegion(2, false)
 	w.advanceTime(time.Second)
@@ -120,7 +127,7 @@ func TestDropSellsExactlyItsStockWhenCutHoldsDonatedCopies(t *testing.T) {
 // The invalid requests precede the funded ones in the log of a shard that has no bucket.
 func TestUnfundedPlayersAndRepeatedClicksNeverReachTheBucket(t *testing.T) {
 	w := newCheckedWorld(t)
-	id := w.createDrop("stock_count: 3 region_weights {region: 'west' weight: 1}")
+	id := w.createDrop("stock_count: 3" + w.formatWeights(0, 1, 0))
 	bucket := topology.ShardID(w.getDrop(id).GetBuckets()[1].GetShard())
 	shard := topology.NewShardID(1, 1-bucket.Index())
 	unfunded, clicker := w.addPlayer(shard, 99), w.addPlayer(shard, 10_000)
@@ -199,7 +206,6 @@ func TestDropControls(t *testing.T) {
 		auction := w.getDrop(id).GetAuctionListingIds()[1]
 		w.requireWrite("drop_not_open", buyer, buyDropFormat, id)
 		w.requireWrite("drop_not_open", buyer, bidFormat, auction, 10)
-		const rescheduleFormat = "control_drop {drop_id: %d action: DROP_ACTION_RESCHEDULE opens_at: %d}"
 		w.requireWrite("ok", "west:9", rescheduleFormat, id, w.now.Add(time.Minute))
 		w.advanceTime(time.Minute)
 		w.requireWrite("drop_already_open", operator, rescheduleFormat, id, w.now.Add(time.Hour))

@@ -3,6 +3,7 @@ package economy_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +28,9 @@ type workload struct {
 	authors map[uint64]string
 }
 
+// fiveRegionLayout has shard IDs of more than 14 bits.
+var fiveRegionLayout = slices.Concat(testLayout, topology.Layout{{Name: "asia", ShardCount: 1}, {Name: "oceania", ShardCount: 2}})
+
 type attempt struct {
 	player, key, text string
 	id                command.KeyID
@@ -34,7 +38,7 @@ type attempt struct {
 
 func newWorkload(t *testing.T, seed uint64) *workload {
 	l := &workload{
-		world: newWorld(t, testLayout, seed), choices: rand.New(rand.NewPCG(seed, 1)),
+		world: newWorld(t, fiveRegionLayout, seed), choices: rand.New(rand.NewPCG(seed, 1)),
 		finalResults: map[command.KeyID]command.Result{}, objects: map[command.Operation][]uint64{}, authors: map[uint64]string{},
 	}
 	for index := range 9 {

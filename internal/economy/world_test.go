@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
@@ -94,6 +95,8 @@ type world struct {
 	sent         map[channelID]uint64
 	// remoteMessageCount counts the messages between regions.
 	remoteMessageCount int
+	// publishedListingCount counts the open listings that entries have given to the feeds.
+	publishedListingCount int
 
 	keyCount int
 	// results has the latest result of each key, and decidedAt its time.
@@ -218,6 +221,11 @@ func (w *world) commitEntry(shard *testShard) {
 	requireEqual(w.t, "result count", len(output.Results), len(shard.queuedKeys))
 	for index, key := range shard.queuedKeys {
 		w.results[key], w.decidedAt[key] = output.Results[index], w.now
+	}
+	for _, change := range output.ListingChanges {
+		if change.State == market.StateOpen {
+			w.publishedListingCount++
+		}
 	}
 	for _, completion := range output.Completions {
 		w.results[completion.KeyID], w.decidedAt[completion.KeyID] = completion.Result, w.now

@@ -632,7 +632,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\vPlayerToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xe7\x06\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xaa\a\n" +
 	"\x0eEconomyService\x12B\n" +
 	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12D\n" +
 	"\tSendBatch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse0\x01\x12>\n" +
@@ -640,7 +640,8 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\tGetPlayer\x12\x1d.sunreach.v1.GetPlayerRequest\x1a\x13.sunreach.v1.Player\x12B\n" +
 	"\n" +
 	"GetListing\x12\x1e.sunreach.v1.GetListingRequest\x1a\x14.sunreach.v1.Listing\x129\n" +
-	"\aGetDrop\x12\x1b.sunreach.v1.GetDropRequest\x1a\x11.sunreach.v1.Drop\x12T\n" +
+	"\aGetDrop\x12\x1b.sunreach.v1.GetDropRequest\x1a\x11.sunreach.v1.Drop\x12A\n" +
+	"\tListDrops\x12\x1d.sunreach.v1.ListDropsRequest\x1a\x15.sunreach.v1.DropPage\x12T\n" +
 	"\x10GetRequestStatus\x12$.sunreach.v1.GetRequestStatusRequest\x1a\x1a.sunreach.v1.WriteResponse\x12<\n" +
 	"\bGetTrade\x12\x1c.sunreach.v1.GetTradeRequest\x1a\x12.sunreach.v1.Trade\x12V\n" +
 	"\x12ListPlayerListings\x12&.sunreach.v1.ListPlayerListingsRequest\x1a\x18.sunreach.v1.ListingPage\x12J\n" +
@@ -678,16 +679,18 @@ var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*GetPlayerRequest)(nil),          // 13: sunreach.v1.GetPlayerRequest
 	(*GetListingRequest)(nil),         // 14: sunreach.v1.GetListingRequest
 	(*GetDropRequest)(nil),            // 15: sunreach.v1.GetDropRequest
-	(*GetRequestStatusRequest)(nil),   // 16: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 17: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil), // 18: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),     // 19: sunreach.v1.ListPlayerBidsRequest
-	(*Player)(nil),                    // 20: sunreach.v1.Player
-	(*Listing)(nil),                   // 21: sunreach.v1.Listing
-	(*Drop)(nil),                      // 22: sunreach.v1.Drop
-	(*Trade)(nil),                     // 23: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 24: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 25: sunreach.v1.BidPage
+	(*ListDropsRequest)(nil),          // 16: sunreach.v1.ListDropsRequest
+	(*GetRequestStatusRequest)(nil),   // 17: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),           // 18: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil), // 19: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),     // 20: sunreach.v1.ListPlayerBidsRequest
+	(*Player)(nil),                    // 21: sunreach.v1.Player
+	(*Listing)(nil),                   // 22: sunreach.v1.Listing
+	(*Drop)(nil),                      // 23: sunreach.v1.Drop
+	(*DropPage)(nil),                  // 24: sunreach.v1.DropPage
+	(*Trade)(nil),                     // 25: sunreach.v1.Trade
+	(*ListingPage)(nil),               // 26: sunreach.v1.ListingPage
+	(*BidPage)(nil),                   // 27: sunreach.v1.BidPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	9,  // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
@@ -704,26 +707,28 @@ var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	13, // 11: sunreach.v1.EconomyService.GetPlayer:input_type -> sunreach.v1.GetPlayerRequest
 	14, // 12: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
 	15, // 13: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
-	16, // 14: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
-	17, // 15: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
-	18, // 16: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
-	19, // 17: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
-	2,  // 18: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	7,  // 19: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 20: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	1,  // 21: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
-	11, // 22: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	20, // 23: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	21, // 24: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	22, // 25: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	11, // 26: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	23, // 27: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	24, // 28: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	25, // 29: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	3,  // 30: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	8,  // 31: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	20, // [20:32] is the sub-list for method output_type
-	8,  // [8:20] is the sub-list for method input_type
+	16, // 14: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
+	17, // 15: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
+	18, // 16: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
+	19, // 17: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
+	20, // 18: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
+	2,  // 19: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	7,  // 20: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 21: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 22: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	11, // 23: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	21, // 24: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	22, // 25: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	23, // 26: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	24, // 27: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
+	11, // 28: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	25, // 29: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	26, // 30: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	27, // 31: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	3,  // 32: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	8,  // 33: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	21, // [21:34] is the sub-list for method output_type
+	8,  // [8:21] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -25,6 +25,7 @@ const (
 	EconomyService_GetPlayer_FullMethodName          = "/sunreach.v1.EconomyService/GetPlayer"
 	EconomyService_GetListing_FullMethodName         = "/sunreach.v1.EconomyService/GetListing"
 	EconomyService_GetDrop_FullMethodName            = "/sunreach.v1.EconomyService/GetDrop"
+	EconomyService_ListDrops_FullMethodName          = "/sunreach.v1.EconomyService/ListDrops"
 	EconomyService_GetRequestStatus_FullMethodName   = "/sunreach.v1.EconomyService/GetRequestStatus"
 	EconomyService_GetTrade_FullMethodName           = "/sunreach.v1.EconomyService/GetTrade"
 	EconomyService_ListPlayerListings_FullMethodName = "/sunreach.v1.EconomyService/ListPlayerListings"
@@ -53,6 +54,8 @@ type EconomyServiceClient interface {
 	GetListing(ctx context.Context, in *GetListingRequest, opts ...grpc.CallOption) (*Listing, error)
 	// GetDrop returns a drop's definition and progress.
 	GetDrop(ctx context.Context, in *GetDropRequest, opts ...grpc.CallOption) (*Drop, error)
+	// ListDrops returns the drops of the world.
+	ListDrops(ctx context.Context, in *ListDropsRequest, opts ...grpc.CallOption) (*DropPage, error)
 	// GetRequestStatus returns the recorded result of an idempotency key.
 	GetRequestStatus(ctx context.Context, in *GetRequestStatusRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// GetTrade returns a two-party trade.
@@ -147,6 +150,16 @@ func (c *economyServiceClient) GetDrop(ctx context.Context, in *GetDropRequest, 
 	return out, nil
 }
 
+func (c *economyServiceClient) ListDrops(ctx context.Context, in *ListDropsRequest, opts ...grpc.CallOption) (*DropPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListDrops_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) GetRequestStatus(ctx context.Context, in *GetRequestStatusRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -227,6 +240,8 @@ type EconomyServiceServer interface {
 	GetListing(context.Context, *GetListingRequest) (*Listing, error)
 	// GetDrop returns a drop's definition and progress.
 	GetDrop(context.Context, *GetDropRequest) (*Drop, error)
+	// ListDrops returns the drops of the world.
+	ListDrops(context.Context, *ListDropsRequest) (*DropPage, error)
 	// GetRequestStatus returns the recorded result of an idempotency key.
 	GetRequestStatus(context.Context, *GetRequestStatusRequest) (*WriteResponse, error)
 	// GetTrade returns a two-party trade.
@@ -266,6 +281,9 @@ func (UnimplementedEconomyServiceServer) GetListing(context.Context, *GetListing
 }
 func (UnimplementedEconomyServiceServer) GetDrop(context.Context, *GetDropRequest) (*Drop, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDrop not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListDrops(context.Context, *ListDropsRequest) (*DropPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDrops not implemented")
 }
 func (UnimplementedEconomyServiceServer) GetRequestStatus(context.Context, *GetRequestStatusRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRequestStatus not implemented")
@@ -392,6 +410,24 @@ func _EconomyService_GetDrop_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(EconomyServiceServer).GetDrop(ctx, req.(*GetDropRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EconomyService_ListDrops_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDropsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListDrops(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListDrops_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListDrops(ctx, req.(*ListDropsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -526,6 +562,10 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetDrop",
 			Handler:    _EconomyService_GetDrop_Handler,
+		},
+		{
+			MethodName: "ListDrops",
+			Handler:    _EconomyService_ListDrops_Handler,
 		},
 		{
 			MethodName: "GetRequestStatus",

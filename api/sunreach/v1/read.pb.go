@@ -42,6 +42,7 @@ type ReadRequest struct {
 	//	*ReadRequest_GetLeaderboard
 	//	*ReadRequest_WatchListing
 	//	*ReadRequest_WatchDrop
+	//	*ReadRequest_ListDrops
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +229,15 @@ func (x *ReadRequest) GetWatchDrop() *WatchRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetListDrops() *ListDropsRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListDrops); ok {
+			return x.ListDrops
+		}
+	}
+	return nil
+}
+
 type isReadRequest_Query interface {
 	isReadRequest_Query()
 }
@@ -296,6 +306,10 @@ type ReadRequest_WatchDrop struct {
 	WatchDrop *WatchRequest `protobuf:"bytes,20,opt,name=watch_drop,json=watchDrop,proto3,oneof"`
 }
 
+type ReadRequest_ListDrops struct {
+	ListDrops *ListDropsRequest `protobuf:"bytes,300,opt,name=list_drops,json=listDrops,proto3,oneof"`
+}
+
 func (*ReadRequest_GetPlayer) isReadRequest_Query() {}
 
 func (*ReadRequest_GetListing) isReadRequest_Query() {}
@@ -328,6 +342,8 @@ func (*ReadRequest_WatchListing) isReadRequest_Query() {}
 
 func (*ReadRequest_WatchDrop) isReadRequest_Query() {}
 
+func (*ReadRequest_ListDrops) isReadRequest_Query() {}
+
 // ReadResponse has either an error or the result that matches the query.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -349,6 +365,7 @@ type ReadResponse struct {
 	//	*ReadResponse_CatalogPart
 	//	*ReadResponse_PriceHistory
 	//	*ReadResponse_Leaderboard
+	//	*ReadResponse_DropPage
 	Result isReadResponse_Result `protobuf_oneof:"result"`
 	// The node has no complete search index, and another node answered for it.
 	// Later queries on derived data are faster on another node.
@@ -525,6 +542,15 @@ func (x *ReadResponse) GetLeaderboard() *Leaderboard {
 	return nil
 }
 
+func (x *ReadResponse) GetDropPage() *DropPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_DropPage); ok {
+			return x.DropPage
+		}
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
@@ -588,6 +614,10 @@ type ReadResponse_Leaderboard struct {
 	Leaderboard *Leaderboard `protobuf:"bytes,21,opt,name=leaderboard,proto3,oneof"`
 }
 
+type ReadResponse_DropPage struct {
+	DropPage *DropPage `protobuf:"bytes,300,opt,name=drop_page,json=dropPage,proto3,oneof"`
+}
+
 func (*ReadResponse_Player) isReadResponse_Result() {}
 
 func (*ReadResponse_Listing) isReadResponse_Result() {}
@@ -613,6 +643,8 @@ func (*ReadResponse_CatalogPart) isReadResponse_Result() {}
 func (*ReadResponse_PriceHistory) isReadResponse_Result() {}
 
 func (*ReadResponse_Leaderboard) isReadResponse_Result() {}
+
+func (*ReadResponse_DropPage) isReadResponse_Result() {}
 
 // ReadCatalogRequest is the query with which a node that has no shard gets the
 // catalog. Clients cannot send it.
@@ -735,7 +767,8 @@ var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xc3\t\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\x84\n" +
+	"\n" +
 	"\vReadRequest\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
@@ -756,8 +789,10 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	" \x01(\v2\".sunreach.v1.GetLeaderboardRequestH\x00R\x0egetLeaderboard\x12@\n" +
 	"\rwatch_listing\x18\v \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\fwatchListing\x12:\n" +
 	"\n" +
-	"watch_drop\x18\x14 \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\twatchDropB\a\n" +
-	"\x05query\"\xff\x06\n" +
+	"watch_drop\x18\x14 \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\twatchDrop\x12?\n" +
+	"\n" +
+	"list_drops\x18\xac\x02 \x01(\v2\x1d.sunreach.v1.ListDropsRequestH\x00R\tlistDropsB\a\n" +
+	"\x05query\"\xb6\a\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -773,7 +808,8 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedger\x12=\n" +
 	"\fcatalog_part\x18\x0f \x01(\v2\x18.sunreach.v1.CatalogPartH\x00R\vcatalogPart\x12@\n" +
 	"\rprice_history\x18\x14 \x01(\v2\x19.sunreach.v1.PriceHistoryH\x00R\fpriceHistory\x12<\n" +
-	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboard\x12\x18\n" +
+	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboard\x125\n" +
+	"\tdrop_page\x18\xac\x02 \x01(\v2\x15.sunreach.v1.DropPageH\x00R\bdropPage\x12\x18\n" +
 	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
 	"\x06result\"S\n" +
 	"\x12ReadCatalogRequest\x12%\n" +
@@ -817,19 +853,21 @@ var file_sunreach_v1_read_proto_goTypes = []any{
 	(*GetPriceHistoryRequest)(nil),    // 15: sunreach.v1.GetPriceHistoryRequest
 	(*GetLeaderboardRequest)(nil),     // 16: sunreach.v1.GetLeaderboardRequest
 	(*WatchRequest)(nil),              // 17: sunreach.v1.WatchRequest
-	(*Error)(nil),                     // 18: sunreach.v1.Error
-	(*Player)(nil),                    // 19: sunreach.v1.Player
-	(*Listing)(nil),                   // 20: sunreach.v1.Listing
-	(*Drop)(nil),                      // 21: sunreach.v1.Drop
-	(*WriteResponse)(nil),             // 22: sunreach.v1.WriteResponse
-	(*Trade)(nil),                     // 23: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 24: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 25: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),           // 26: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),               // 27: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),               // 28: sunreach.v1.ShardLedger
-	(*PriceHistory)(nil),              // 29: sunreach.v1.PriceHistory
-	(*Leaderboard)(nil),               // 30: sunreach.v1.Leaderboard
+	(*ListDropsRequest)(nil),          // 18: sunreach.v1.ListDropsRequest
+	(*Error)(nil),                     // 19: sunreach.v1.Error
+	(*Player)(nil),                    // 20: sunreach.v1.Player
+	(*Listing)(nil),                   // 21: sunreach.v1.Listing
+	(*Drop)(nil),                      // 22: sunreach.v1.Drop
+	(*WriteResponse)(nil),             // 23: sunreach.v1.WriteResponse
+	(*Trade)(nil),                     // 24: sunreach.v1.Trade
+	(*ListingPage)(nil),               // 25: sunreach.v1.ListingPage
+	(*BidPage)(nil),                   // 26: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),           // 27: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),               // 28: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),               // 29: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),              // 30: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),               // 31: sunreach.v1.Leaderboard
+	(*DropPage)(nil),                  // 32: sunreach.v1.DropPage
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -848,25 +886,27 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	16, // 13: sunreach.v1.ReadRequest.get_leaderboard:type_name -> sunreach.v1.GetLeaderboardRequest
 	17, // 14: sunreach.v1.ReadRequest.watch_listing:type_name -> sunreach.v1.WatchRequest
 	17, // 15: sunreach.v1.ReadRequest.watch_drop:type_name -> sunreach.v1.WatchRequest
-	18, // 16: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	19, // 17: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	20, // 18: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	21, // 19: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	22, // 20: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	23, // 21: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	24, // 22: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	25, // 23: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	26, // 24: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	27, // 25: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	28, // 26: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	3,  // 27: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
-	29, // 28: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
-	30, // 29: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 16: sunreach.v1.ReadRequest.list_drops:type_name -> sunreach.v1.ListDropsRequest
+	19, // 17: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	20, // 18: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	21, // 19: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	22, // 20: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	23, // 21: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	24, // 22: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	25, // 23: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	26, // 24: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	27, // 25: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	28, // 26: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	29, // 27: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	3,  // 28: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
+	30, // 29: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	31, // 30: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	32, // 31: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -896,6 +936,7 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_GetLeaderboard)(nil),
 		(*ReadRequest_WatchListing)(nil),
 		(*ReadRequest_WatchDrop)(nil),
+		(*ReadRequest_ListDrops)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReadResponse_Player)(nil),
@@ -911,6 +952,7 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_CatalogPart)(nil),
 		(*ReadResponse_PriceHistory)(nil),
 		(*ReadResponse_Leaderboard)(nil),
+		(*ReadResponse_DropPage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -687,7 +687,8 @@ type Drop struct {
 	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
 	// Increases when the drop is changed or opens, and when a buyer is admitted or served.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// "scheduled", "open", "paused", "closed", "sold_out" or "cancelled".
+	// "scheduled", "open", "paused", "closed", "sold_out" or "cancelled". It is
+	// "sold_out" once every copy is sold, the auctioned ones too.
 	State string      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Terms *CreateDrop `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
 	// Copies have consecutive serials from this one.
@@ -696,8 +697,14 @@ type Drop struct {
 	SoldCount         uint32        `protobuf:"varint,6,opt,name=sold_count,json=soldCount,proto3" json:"sold_count,omitempty"`
 	Buckets           []*DropBucket `protobuf:"bytes,7,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	AuctionListingIds []uint64      `protobuf:"varint,8,rep,packed,name=auction_listing_ids,json=auctionListingIds,proto3" json:"auction_listing_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Players cannot see the drop yet. A game server must not show it to them.
+	Unannounced bool `protobuf:"varint,300,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
+	// Auctions that have not been reported as ended.
+	OpenAuctionCount uint32 `protobuf:"varint,301,opt,name=open_auction_count,json=openAuctionCount,proto3" json:"open_auction_count,omitempty"`
+	// In list_drops: the drop's creator did not answer, so this may be out of date.
+	Stale         bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
@@ -786,6 +793,134 @@ func (x *Drop) GetAuctionListingIds() []uint64 {
 	return nil
 }
 
+func (x *Drop) GetUnannounced() bool {
+	if x != nil {
+		return x.Unannounced
+	}
+	return false
+}
+
+func (x *Drop) GetOpenAuctionCount() uint32 {
+	if x != nil {
+		return x.OpenAuctionCount
+	}
+	return 0
+}
+
+func (x *Drop) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+// ListDropsRequest reads the drops of the world, unannounced ones too, by descending ID.
+type ListDropsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The default is 20 and the limit is 100.
+	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDropsRequest) Reset() {
+	*x = ListDropsRequest{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDropsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDropsRequest) ProtoMessage() {}
+
+func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDropsRequest.ProtoReflect.Descriptor instead.
+func (*ListDropsRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListDropsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListDropsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+// DropPage is one page of drops.
+type DropPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Drops         []*Drop                `protobuf:"bytes,1,rep,name=drops,proto3" json:"drops,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropPage) Reset() {
+	*x = DropPage{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropPage) ProtoMessage() {}
+
+func (x *DropPage) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropPage.ProtoReflect.Descriptor instead.
+func (*DropPage) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DropPage) GetDrops() []*Drop {
+	if x != nil {
+		return x.Drops
+	}
+	return nil
+}
+
+func (x *DropPage) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 // DropBucket is the latest report of one escrow bucket.
 type DropBucket struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -803,7 +938,7 @@ type DropBucket struct {
 
 func (x *DropBucket) Reset() {
 	*x = DropBucket{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[8]
+	mi := &file_sunreach_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +950,7 @@ func (x *DropBucket) String() string {
 func (*DropBucket) ProtoMessage() {}
 
 func (x *DropBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[8]
+	mi := &file_sunreach_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +963,7 @@ func (x *DropBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropBucket.ProtoReflect.Descriptor instead.
 func (*DropBucket) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DropBucket) GetRegion() string {
@@ -893,7 +1028,7 @@ type GetRequestStatusRequest struct {
 
 func (x *GetRequestStatusRequest) Reset() {
 	*x = GetRequestStatusRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	mi := &file_sunreach_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1040,7 @@ func (x *GetRequestStatusRequest) String() string {
 func (*GetRequestStatusRequest) ProtoMessage() {}
 
 func (x *GetRequestStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	mi := &file_sunreach_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1053,7 @@ func (x *GetRequestStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequestStatusRequest) GetPlayer() string {
@@ -952,7 +1087,7 @@ type GetTradeRequest struct {
 
 func (x *GetTradeRequest) Reset() {
 	*x = GetTradeRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	mi := &file_sunreach_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1099,7 @@ func (x *GetTradeRequest) String() string {
 func (*GetTradeRequest) ProtoMessage() {}
 
 func (x *GetTradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	mi := &file_sunreach_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1112,7 @@ func (x *GetTradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTradeRequest.ProtoReflect.Descriptor instead.
 func (*GetTradeRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTradeRequest) GetTradeId() uint64 {
@@ -1002,7 +1137,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	mi := &file_sunreach_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1149,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	mi := &file_sunreach_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1162,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Trade) GetTradeId() uint64 {
@@ -1077,7 +1212,7 @@ type TradeSide struct {
 
 func (x *TradeSide) Reset() {
 	*x = TradeSide{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	mi := &file_sunreach_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1224,7 @@ func (x *TradeSide) String() string {
 func (*TradeSide) ProtoMessage() {}
 
 func (x *TradeSide) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	mi := &file_sunreach_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1237,7 @@ func (x *TradeSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeSide.ProtoReflect.Descriptor instead.
 func (*TradeSide) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TradeSide) GetPlayer() string {
@@ -1138,7 +1273,7 @@ type ListPlayerListingsRequest struct {
 
 func (x *ListPlayerListingsRequest) Reset() {
 	*x = ListPlayerListingsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	mi := &file_sunreach_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1285,7 @@ func (x *ListPlayerListingsRequest) String() string {
 func (*ListPlayerListingsRequest) ProtoMessage() {}
 
 func (x *ListPlayerListingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	mi := &file_sunreach_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1298,7 @@ func (x *ListPlayerListingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlayerListingsRequest.ProtoReflect.Descriptor instead.
 func (*ListPlayerListingsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListPlayerListingsRequest) GetPlayer() string {
@@ -1204,7 +1339,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	mi := &file_sunreach_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1351,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	mi := &file_sunreach_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1364,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListingPage) GetListings() []*Listing {
@@ -1279,7 +1414,7 @@ type ListPlayerBidsRequest struct {
 
 func (x *ListPlayerBidsRequest) Reset() {
 	*x = ListPlayerBidsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	mi := &file_sunreach_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1426,7 @@ func (x *ListPlayerBidsRequest) String() string {
 func (*ListPlayerBidsRequest) ProtoMessage() {}
 
 func (x *ListPlayerBidsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	mi := &file_sunreach_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1439,7 @@ func (x *ListPlayerBidsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlayerBidsRequest.ProtoReflect.Descriptor instead.
 func (*ListPlayerBidsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPlayerBidsRequest) GetPlayer() string {
@@ -1339,7 +1474,7 @@ type BidPage struct {
 
 func (x *BidPage) Reset() {
 	*x = BidPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	mi := &file_sunreach_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1486,7 @@ func (x *BidPage) String() string {
 func (*BidPage) ProtoMessage() {}
 
 func (x *BidPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	mi := &file_sunreach_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1499,7 @@ func (x *BidPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidPage.ProtoReflect.Descriptor instead.
 func (*BidPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BidPage) GetBids() []*LeadingBid {
@@ -1392,7 +1527,7 @@ type LeadingBid struct {
 
 func (x *LeadingBid) Reset() {
 	*x = LeadingBid{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[17]
+	mi := &file_sunreach_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1539,7 @@ func (x *LeadingBid) String() string {
 func (*LeadingBid) ProtoMessage() {}
 
 func (x *LeadingBid) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[17]
+	mi := &file_sunreach_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1552,7 @@ func (x *LeadingBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadingBid.ProtoReflect.Descriptor instead.
 func (*LeadingBid) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeadingBid) GetListingId() uint64 {
@@ -1494,7 +1629,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xa3\x02\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\x8c\x03\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -1504,7 +1639,17 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"sold_count\x18\x06 \x01(\rR\tsoldCount\x121\n" +
 	"\abuckets\x18\a \x03(\v2\x17.sunreach.v1.DropBucketR\abuckets\x12.\n" +
-	"\x13auction_listing_ids\x18\b \x03(\x04R\x11auctionListingIds\"\xe6\x01\n" +
+	"\x13auction_listing_ids\x18\b \x03(\x04R\x11auctionListingIds\x12!\n" +
+	"\vunannounced\x18\xac\x02 \x01(\bR\vunannounced\x12-\n" +
+	"\x12open_auction_count\x18\xad\x02 \x01(\rR\x10openAuctionCount\x12\x15\n" +
+	"\x05stale\x18\xae\x02 \x01(\bR\x05stale\"N\n" +
+	"\x10ListDropsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"[\n" +
+	"\bDropPage\x12'\n" +
+	"\x05drops\x18\x01 \x03(\v2\x11.sunreach.v1.DropR\x05drops\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe6\x01\n" +
 	"\n" +
 	"DropBucket\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
@@ -1578,7 +1723,7 @@ func file_sunreach_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sunreach_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_sunreach_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_sunreach_v1_state_proto_goTypes = []any{
 	(ListingState)(0),                 // 0: sunreach.v1.ListingState
 	(*GetPlayerRequest)(nil),          // 1: sunreach.v1.GetPlayerRequest
@@ -1589,42 +1734,45 @@ var file_sunreach_v1_state_proto_goTypes = []any{
 	(*ListingEvent)(nil),              // 6: sunreach.v1.ListingEvent
 	(*GetDropRequest)(nil),            // 7: sunreach.v1.GetDropRequest
 	(*Drop)(nil),                      // 8: sunreach.v1.Drop
-	(*DropBucket)(nil),                // 9: sunreach.v1.DropBucket
-	(*GetRequestStatusRequest)(nil),   // 10: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 11: sunreach.v1.GetTradeRequest
-	(*Trade)(nil),                     // 12: sunreach.v1.Trade
-	(*TradeSide)(nil),                 // 13: sunreach.v1.TradeSide
-	(*ListPlayerListingsRequest)(nil), // 14: sunreach.v1.ListPlayerListingsRequest
-	(*ListingPage)(nil),               // 15: sunreach.v1.ListingPage
-	(*ListPlayerBidsRequest)(nil),     // 16: sunreach.v1.ListPlayerBidsRequest
-	(*BidPage)(nil),                   // 17: sunreach.v1.BidPage
-	(*LeadingBid)(nil),                // 18: sunreach.v1.LeadingBid
-	(*Amount)(nil),                    // 19: sunreach.v1.Amount
-	(*AuctionTerms)(nil),              // 20: sunreach.v1.AuctionTerms
-	(*CreateDrop)(nil),                // 21: sunreach.v1.CreateDrop
+	(*ListDropsRequest)(nil),          // 9: sunreach.v1.ListDropsRequest
+	(*DropPage)(nil),                  // 10: sunreach.v1.DropPage
+	(*DropBucket)(nil),                // 11: sunreach.v1.DropBucket
+	(*GetRequestStatusRequest)(nil),   // 12: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),           // 13: sunreach.v1.GetTradeRequest
+	(*Trade)(nil),                     // 14: sunreach.v1.Trade
+	(*TradeSide)(nil),                 // 15: sunreach.v1.TradeSide
+	(*ListPlayerListingsRequest)(nil), // 16: sunreach.v1.ListPlayerListingsRequest
+	(*ListingPage)(nil),               // 17: sunreach.v1.ListingPage
+	(*ListPlayerBidsRequest)(nil),     // 18: sunreach.v1.ListPlayerBidsRequest
+	(*BidPage)(nil),                   // 19: sunreach.v1.BidPage
+	(*LeadingBid)(nil),                // 20: sunreach.v1.LeadingBid
+	(*Amount)(nil),                    // 21: sunreach.v1.Amount
+	(*AuctionTerms)(nil),              // 22: sunreach.v1.AuctionTerms
+	(*CreateDrop)(nil),                // 23: sunreach.v1.CreateDrop
 }
 var file_sunreach_v1_state_proto_depIdxs = []int32{
-	19, // 0: sunreach.v1.Player.available:type_name -> sunreach.v1.Amount
-	19, // 1: sunreach.v1.Player.held:type_name -> sunreach.v1.Amount
+	21, // 0: sunreach.v1.Player.available:type_name -> sunreach.v1.Amount
+	21, // 1: sunreach.v1.Player.held:type_name -> sunreach.v1.Amount
 	3,  // 2: sunreach.v1.Player.pending_requests:type_name -> sunreach.v1.PendingRequest
-	19, // 3: sunreach.v1.Player.claimable:type_name -> sunreach.v1.Amount
-	19, // 4: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
+	21, // 3: sunreach.v1.Player.claimable:type_name -> sunreach.v1.Amount
+	21, // 4: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
 	0,  // 5: sunreach.v1.Listing.state:type_name -> sunreach.v1.ListingState
-	19, // 6: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
-	20, // 7: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
+	21, // 6: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
+	22, // 7: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
 	6,  // 8: sunreach.v1.Listing.history:type_name -> sunreach.v1.ListingEvent
-	21, // 9: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
-	9,  // 10: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
-	13, // 11: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
-	19, // 12: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
-	5,  // 13: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
-	18, // 14: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
-	19, // 15: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 9: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
+	11, // 10: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
+	8,  // 11: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
+	15, // 12: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
+	21, // 13: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
+	5,  // 14: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
+	20, // 15: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
+	21, // 16: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_state_proto_init() }
@@ -1640,7 +1788,7 @@ func file_sunreach_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_state_proto_rawDesc), len(file_sunreach_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1773,9 +1773,9 @@ type CreateDrop struct {
 	StockCount uint32 `protobuf:"varint,4,opt,name=stock_count,json=stockCount,proto3" json:"stock_count,omitempty"`
 	// Copies per player, counting pending requests and leading bids. The default is 1.
 	PlayerLimit uint32 `protobuf:"varint,5,opt,name=player_limit,json=playerLimit,proto3" json:"player_limit,omitempty"`
-	// Microseconds since the Unix epoch. The default is now.
+	// Microseconds since the Unix epoch, from a minute ago to a year ahead. The default is now.
 	OpensAt int64 `protobuf:"varint,6,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`
-	// Each region's share of stock_count. The default is equal shares.
+	// Each region's share of stock_count. If set, it names every region. The default is equal shares.
 	RegionWeights []*RegionWeight `protobuf:"bytes,7,rep,name=region_weights,json=regionWeights,proto3" json:"region_weights,omitempty"`
 	// The number of escrow buckets in each region. The default is 1.
 	BucketsPerRegion uint32 `protobuf:"varint,8,opt,name=buckets_per_region,json=bucketsPerRegion,proto3" json:"buckets_per_region,omitempty"`
@@ -1784,8 +1784,11 @@ type CreateDrop struct {
 	Auction      *AuctionTerms `protobuf:"bytes,10,opt,name=auction,proto3" json:"auction,omitempty"`
 	// The time from opens_at until those auctions close.
 	AuctionDurationMs uint64 `protobuf:"varint,11,opt,name=auction_duration_ms,json=auctionDurationMs,proto3" json:"auction_duration_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Until this time, at most opens_at, players cannot tell the drop or its
+	// auctions from ones that do not exist. The default is now.
+	AnnouncesAt   int64 `protobuf:"varint,300,opt,name=announces_at,json=announcesAt,proto3" json:"announces_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateDrop) Reset() {
@@ -1895,6 +1898,13 @@ func (x *CreateDrop) GetAuctionDurationMs() uint64 {
 	return 0
 }
 
+func (x *CreateDrop) GetAnnouncesAt() int64 {
+	if x != nil {
+		return x.AnnouncesAt
+	}
+	return 0
+}
+
 // RegionWeight is a region's relative share.
 type RegionWeight struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1953,7 +1963,7 @@ type ControlDrop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
 	Action DropAction             `protobuf:"varint,2,opt,name=action,proto3,enum=sunreach.v1.DropAction" json:"action,omitempty"`
-	// For DROP_ACTION_RESCHEDULE.
+	// For DROP_ACTION_RESCHEDULE. An announcement that is still to come moves as far.
 	OpensAt       int64 `protobuf:"varint,3,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2414,7 +2424,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\btrade_id\x18\x01 \x01(\x04R\atradeId\x12#\n" +
 	"\roffer_version\x18\x02 \x01(\x04R\fofferVersion\"(\n" +
 	"\vCancelTrade\x12\x19\n" +
-	"\btrade_id\x18\x01 \x01(\x04R\atradeId\"\xab\x03\n" +
+	"\btrade_id\x18\x01 \x01(\x04R\atradeId\"\xcf\x03\n" +
 	"\n" +
 	"CreateDrop\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
@@ -2429,7 +2439,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\rauction_count\x18\t \x01(\rR\fauctionCount\x123\n" +
 	"\aauction\x18\n" +
 	" \x01(\v2\x19.sunreach.v1.AuctionTermsR\aauction\x12.\n" +
-	"\x13auction_duration_ms\x18\v \x01(\x04R\x11auctionDurationMs\">\n" +
+	"\x13auction_duration_ms\x18\v \x01(\x04R\x11auctionDurationMs\x12\"\n" +
+	"\fannounces_at\x18\xac\x02 \x01(\x03R\vannouncesAt\">\n" +
 	"\fRegionWeight\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\"r\n" +

@@ -1706,6 +1706,13 @@ func (m *CreateDrop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnnouncesAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncesAt))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AuctionDurationMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuctionDurationMs))
 		i--
@@ -3058,6 +3065,9 @@ func (m *CreateDrop) SizeVT() (n int) {
 	}
 	if m.AuctionDurationMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuctionDurationMs))
+	}
+	if m.AnnouncesAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncesAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6901,6 +6911,25 @@ func (m *CreateDrop) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AuctionDurationMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncesAt", wireType)
+			}
+			m.AnnouncesAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncesAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11439,6 +11468,25 @@ func (m *CreateDrop) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AuctionDurationMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncesAt", wireType)
+			}
+			m.AnnouncesAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncesAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,6 +21,7 @@ const (
 	TimerTrade
 	TimerDrop
 	TimerBroadcast
+	TimerDropAnnouncement
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and
@@ -91,6 +92,14 @@ func (c *Context) CheckDuration(milliseconds uint64) command.Result {
 		return command.Result{Code: command.CodeInvalidDuration, Value: limit}
 	}
 	return command.Passed
+}
+
+// CheckListingDuration is CheckDuration for a listing, whose extensions count from format.Version2.
+func (c *Context) CheckListingDuration(milliseconds uint64, auction *command.AuctionTerms) command.Result {
+	if c.Version >= format.Version2 && auction.ExtensionMilliseconds > 0 {
+		milliseconds += auction.MaxExtensionMilliseconds
+	}
+	return c.CheckDuration(milliseconds)
 }
 
 // AddMilliseconds returns the time that is milliseconds after timestamp.

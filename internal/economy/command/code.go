@@ -148,7 +148,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeNotTradeParty:        {"not_trade_party", OutcomeRejected, "the player is not a party to the trade"},
 	CodeOfferChanged:         {"offer_changed", OutcomeRejected, "offer_version is not the trade's current version"},
 	CodeInvalidCatalog:       {"invalid_catalog", OutcomeRejected, "the catalog removes or redefines an existing asset"},
-	CodeInvalidDuration:      {"invalid_duration", OutcomeRejected, "duration_ms is outside the catalog's limits"},
+	CodeInvalidDuration:      {"invalid_duration", OutcomeRejected, "the duration, with an auction's max_extension_ms, exceeds the catalog's max_listing_duration"},
 	CodeItemNotFound:         {"item_not_found", OutcomeError, "no unique item has the serial"},
 	CodeCursorExpired:        {"cursor_expired", OutcomeError, "the ledger entries that follow the cursor are no longer retained"},
 	CodeEntryNotFound:        {"entry_not_found", OutcomeRejected, "corrected_entry_id is not in the player's ledger"},

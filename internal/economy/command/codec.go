@@ -140,6 +140,9 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldText) {
 		buffer = wire.AppendBytes(buffer, c.Text)
 	}
+	if fields.contains(fieldDropOptions) {
+		buffer = c.DropOptions.Append(buffer)
+	}
 	return buffer
 }
 
@@ -199,6 +202,9 @@ func (c *Command) Decode(encoded []byte) error {
 	}
 	if fields.contains(fieldText) {
 		c.Text = decoder.ReadBytes()
+	}
+	if fields.contains(fieldDropOptions) {
+		c.DropOptions.Decode(&decoder)
 	}
 	if decoder.Len() != 0 {
 		decoder.Fail()

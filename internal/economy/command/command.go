@@ -131,6 +131,7 @@ type Command struct {
 	Auction              AuctionTerms
 	OfferVersion         uint64
 	Drop                 DropTerms
+	DropOptions          DropOptions
 	DropAction           DropAction
 	Feature              Feature
 	IsEnabled            bool

@@ -24,7 +24,7 @@ const (
 	OperationOfferTrade      Operation = 14 // Target, Debits
 	OperationConfirmTrade    Operation = 15 // Target, OfferVersion
 	OperationCancelTrade     Operation = 16 // Target
-	OperationCreateDrop      Operation = 17 // Drop, Currency, Price, Auction, DurationMilliseconds (of the auctions)
+	OperationCreateDrop      Operation = 17 // Drop, DropOptions, Currency, Price, Auction, DurationMilliseconds (of the auctions)
 	OperationControlDrop     Operation = 18 // Target, DropAction, Drop.OpensAt
 	OperationFreezePlayer    Operation = 19 // IsEnabled (true freezes)
 	OperationRemoveListing   Operation = 20 // Target
@@ -131,6 +131,7 @@ const (
 	fieldDrop
 	fieldControl // DropAction, Feature and IsEnabled
 	fieldText
+	fieldDropOptions
 )
 
 func (f field) contains(part field) bool { return f&part != 0 }
@@ -211,7 +212,7 @@ var descriptors = []Descriptor{
 	{
 		Code: OperationCreateDrop, Name: "create_drop", MinVersion: format.Version1, Roles: RoleOperator,
 		Player: PlayerIsOptional, IsUnrestricted: true, Result: ResultObject,
-		fields: fieldDrop | fieldPrice | fieldAuction | fieldDuration, isValid: isValidDrop,
+		fields: fieldDrop | fieldDropOptions | fieldPrice | fieldAuction | fieldDuration, isValid: isValidDrop,
 	},
 	{
 		Code: OperationControlDrop, Name: "control_drop", MinVersion: format.Version1, Roles: RoleOperator,

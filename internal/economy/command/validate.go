@@ -26,7 +26,7 @@ func isValidListing(c *Command) bool {
 }
 
 func isValidDrop(c *Command) bool {
-	return c.Drop.IsValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
+	return c.Drop.IsValid() && c.DropOptions.isValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
 		(c.Drop.AuctionCount == 0 || c.Auction.StartingBid > 0 && c.DurationMilliseconds > 0)
 }
 

@@ -11,6 +11,9 @@ func (c *Command) GetMinVersion() format.Version {
 	if c.HasCanonicalKey() {
 		return format.Version2
 	}
+	if c.Operation == OperationCreateDrop && c.DropOptions != (DropOptions{}) {
+		return format.Version2
+	}
 	return c.Operation.GetDescriptor().MinVersion
 }
 

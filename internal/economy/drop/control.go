@@ -21,6 +21,12 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 	if result := s.CheckAssetKind(request.Currency, catalog.KindCurrency); result.Code != 0 {
 		return result
 	}
+	if result := s.checkTimes(terms.OpensAt, request.DropOptions.AnnouncesAt); result.Code != 0 {
+		return result
+	}
+	if result := s.CheckListingDuration(request.DurationMilliseconds, &request.Auction); result.Code != 0 && s.Version >= format.Version2 {
+		return result
+	}
 	for kind, count := range [...]uint32{objectid.Serial: terms.StockCount + terms.AuctionCount, objectid.Drop: 1, objectid.DropAuction: terms.AuctionCount} {
 		if result := s.CheckIDs(objectid.Kind(kind), uint64(count)); result.Code != 0 {
 			return result
@@ -37,7 +43,7 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 		Auction:              request.Auction, AuctionDurationMilliseconds: request.DurationMilliseconds,
 	}
 	if s.Version >= format.Version2 {
-		definition.layout = s.Layout
+		definition.layout, definition.Options, definition.createdAt = s.Layout, request.DropOptions, s.Clock.Now
 	}
 	return s.Holds.Broadcast(request, operator, definition.ID, "", definition.appendSetting(nil))
 }
@@ -69,8 +75,20 @@ func (s *Set) reserveControl(request *command.Command, operator *holdings.Player
 	if !exists {
 		return command.NewResult(command.CodeDropNotFound)
 	}
-	arguments := controlArguments{request.DropAction, request.Drop.OpensAt}
-	return s.Holds.SendOperatorRequest(request, operator, decider, "action="+request.DropAction.String(), arguments.encode())
+	if result := s.checkTimes(request.Drop.OpensAt, 0); result.Code != 0 {
+		return result
+	}
+	arguments, parameters := controlArguments{request.DropAction, request.Drop.OpensAt}, "action="+request.DropAction.String()
+	target := s.byID[request.Target]
+	if s.Version < format.Version2 || target == nil || arguments.action == command.DropActionReschedule {
+		return s.Holds.SendOperatorRequest(request, operator, decider, parameters, arguments.encode())
+	}
+	// Any shard can change the phase, so a drop can be stopped while its creator is unreachable.
+	definition, result := s.buildControlled(target, arguments)
+	if result.Code != 0 {
+		return result
+	}
+	return s.Holds.Broadcast(request, operator, request.Target, parameters, definition.appendSetting(nil))
 }
 
 // decideControl changes the definition and returns it to the operator's shard,
@@ -80,24 +98,9 @@ func (s *Set) decideControl(request *message.Request) command.Result {
 	if target == nil {
 		return command.NewResult(command.CodeDropNotFound)
 	}
-	definition, arguments := target.Definition, decodeControlArguments(request.Arguments)
-	switch {
-	case definition.Phase == PhaseCancelled, definition.Phase == PhaseClosed && arguments.action != command.DropActionCancel:
-		return command.NewResult(command.CodeDropClosed)
-	case arguments.action == command.DropActionReschedule && s.Clock.Now >= definition.Terms.OpensAt:
-		return command.NewResult(command.CodeDropAlreadyOpen)
-	}
-	switch arguments.action {
-	case command.DropActionPause:
-		definition.Phase = PhasePaused
-	case command.DropActionResume:
-		definition.Phase = PhaseActive
-	case command.DropActionReschedule:
-		definition.Terms.OpensAt = max(arguments.opensAt, s.Clock.Now)
-	case command.DropActionClose:
-		definition.Phase = PhaseClosed
-	case command.DropActionCancel:
-		definition.Phase = PhaseCancelled
+	definition, result := s.buildControlled(target, decodeControlArguments(request.Arguments))
+	if result.Code != 0 {
+		return result
 	}
 	definition.Version++
 	s.learnDrop(&definition)
@@ -105,4 +108,29 @@ func (s *Set) decideControl(request *message.Request) command.Result {
 		Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, Setting: definition.appendSetting(nil),
 	})
 	return command.Passed
+}
+
+var phasesByAction = map[command.DropAction]Phase{
+	command.DropActionPause: PhasePaused, command.DropActionResume: PhaseActive,
+	command.DropActionClose: PhaseClosed, command.DropActionCancel: PhaseCancelled,
+}
+
+// buildControlled returns the definition of target after an operator's action, or the rejection.
+func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definition, command.Result) {
+	definition := target.Definition
+	switch {
+	case definition.Phase == PhaseCancelled, definition.Phase == PhaseClosed && arguments.action != command.DropActionCancel:
+		return definition, command.NewResult(command.CodeDropClosed)
+	case arguments.action != command.DropActionReschedule:
+		if definition.Phase = phasesByAction[arguments.action]; s.Version >= format.Version2 {
+			definition.phaseChangedAt = max(s.Clock.Timestamp, definition.phaseChangedAt+1)
+		}
+	case s.Clock.Now >= definition.Terms.OpensAt:
+		return definition, command.NewResult(command.CodeDropAlreadyOpen)
+	default:
+		if definition.Terms.OpensAt = max(arguments.opensAt, s.Clock.Now); !s.IsAnnounced(target) {
+			definition.Options.AnnouncesAt += definition.Terms.OpensAt - target.Terms.OpensAt
+		}
+	}
+	return definition, command.Passed
 }

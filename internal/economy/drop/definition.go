@@ -1,13 +1,13 @@
 package drop
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
-	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -25,17 +25,22 @@ const (
 	PhaseCancelled
 )
 
-// layoutFlag is set in the encoded phase of a definition that ends with its layout.
-const layoutFlag = 0x40
+// These are set in the encoded phase of a definition that has phaseChangedAt, or its layout and options.
+const (
+	phaseTimeFlag = 0x20
+	layoutFlag    = 0x40
+)
 
-// Definition is what every shard knows about a drop. Only the shard that
-// created the drop changes it; the others keep the highest version.
+// Definition is what every shard knows about a drop. Any shard may change its
+// phase, and only the one that created the drop changes the rest; see merge.
 type Definition struct {
 	ID, Version uint64
 	Phase       Phase
-	Terms       command.DropTerms
-	Currency    catalog.AssetID
-	Price       int64
+	// phaseChangedAt is zero until the phase changes under format.Version2.
+	phaseChangedAt hlc.Timestamp
+	Terms          command.DropTerms
+	Currency       catalog.AssetID
+	Price          int64
 	// Fixed-price copies have the first serials, and auctioned ones follow.
 	FirstSerial                 uint64
 	firstAuctionSequence        uint64
@@ -44,7 +49,31 @@ type Definition struct {
 	// layout has the shard counts that locate the buckets and auctions, without
 	// names. It is nil in a drop of format.Version1, which uses the world's.
 	layout topology.Layout
+	// The remaining fields are zero in a drop of format.Version1.
+
+	Options   command.DropOptions
+	createdAt hlc.Timestamp
 }
+
+// merge returns the terms of the higher version, with the prevailing phase: a
+// cancellation, else a close, else the latest pause or resumption.
+func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool) {
+	if merged = *d; other.Version > d.Version {
+		merged = *other
+	}
+	prevailing, tieBreak := d, cmp.Compare(other.Phase, d.Phase)
+	if d.phaseChangedAt == 0 { // Under format.Version1, only the creator changes the phase.
+		tieBreak = cmp.Compare(other.Version, d.Version)
+	}
+	if cmp.Or(cmp.Compare(max(other.Phase, PhasePaused), max(d.Phase, PhasePaused)), cmp.Compare(other.phaseChangedAt, d.phaseChangedAt), tieBreak) > 0 {
+		prevailing = other
+	}
+	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
+	return merged, other.Version > d.Version || prevailing == other
+}
+
+// IsOfVersion1 reports whether the drop was created under the rules of format.Version1.
+func (d *Definition) IsOfVersion1() bool { return d.layout == nil }
 
 // getLayout returns the layout in which the drop was created.
 func (d *Definition) getLayout(worldLayout topology.Layout) topology.Layout {
@@ -77,8 +106,13 @@ func (d *Definition) GetAuctionListingID(worldLayout topology.Layout, copyIndex 
 	return objectid.NewDropAuction(shard, topology.GetObjectCreator(d.ID), d.firstAuctionSequence+uint64(copyIndex))
 }
 
-func (d *Definition) getAuctionCloseTime() hlc.Timestamp {
-	return apply.AddMilliseconds(d.Terms.OpensAt, d.AuctionDurationMilliseconds)
+// visitAuctions visits the index and listing ID of each auctioned copy that shard has.
+func (d *Definition) visitAuctions(shard topology.ShardID, worldLayout topology.Layout, visit func(copyIndex int, id uint64)) {
+	for copyIndex := range int(d.Terms.AuctionCount) {
+		if id := d.GetAuctionListingID(worldLayout, copyIndex); worldLayout.GetShardMap().GetObjectShard(id) == shard {
+			visit(copyIndex, id)
+		}
+	}
 }
 
 func (d *Definition) appendSetting(buffer []byte) []byte {
@@ -90,16 +124,22 @@ func (d *Definition) append(buffer []byte) []byte {
 	if d.layout != nil {
 		phaseField |= layoutFlag
 	}
+	if d.phaseChangedAt != 0 {
+		phaseField |= phaseTimeFlag
+	}
 	buffer = records.AppendIntegers(buffer, d.ID, d.Version, uint64(phaseField), uint64(d.Currency), uint64(d.Price),
 		d.FirstSerial, d.firstAuctionSequence, d.AuctionDurationMilliseconds)
-	if buffer = d.Auction.Append(d.Terms.Append(buffer)); d.layout == nil {
+	if buffer = d.Auction.Append(d.Terms.Append(buffer)); d.phaseChangedAt != 0 {
+		buffer = records.AppendIntegers(buffer, uint64(d.phaseChangedAt))
+	}
+	if d.layout == nil {
 		return buffer
 	}
 	buffer = records.AppendIntegers(buffer, uint64(len(d.layout)))
 	for _, region := range d.layout {
 		buffer = records.AppendIntegers(buffer, uint64(region.ShardCount))
 	}
-	return buffer
+	return wire.AppendBytes(records.AppendIntegers(buffer, uint64(d.createdAt)), d.Options.Append(nil))
 }
 
 // readDefinition fails decoder unless insertDrop can use the result.
@@ -112,8 +152,16 @@ func readDefinition(decoder *wire.Decoder, worldLayout topology.Layout) *Definit
 	definition.AuctionDurationMilliseconds = decoder.ReadUvarint()
 	definition.Terms.Decode(decoder)
 	definition.Auction.Decode(decoder)
+	if definition.Phase&phaseTimeFlag != 0 {
+		definition.Phase, definition.phaseChangedAt = definition.Phase&^phaseTimeFlag, hlc.Timestamp(decoder.ReadUvarint())
+	}
 	if definition.Phase&layoutFlag != 0 {
 		definition.Phase, definition.layout = definition.Phase&^layoutFlag, readLayout(decoder, worldLayout)
+		records.ReadInteger(decoder, &definition.createdAt)
+		options := wire.NewDecoder(decoder.ReadBytes())
+		if definition.Options.Decode(&options); options.Err() != nil || options.Len() != 0 {
+			decoder.Fail()
+		}
 	}
 	if !definition.Terms.IsValid() || slices.Max(definition.Terms.RegionWeights[:len(definition.getLayout(worldLayout))]) == 0 {
 		decoder.Fail()

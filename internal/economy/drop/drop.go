@@ -8,6 +8,7 @@ package drop
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -26,6 +27,13 @@ import (
 )
 
 const recordDrop = 'd'
+
+// The tags of a drop record's optional fields.
+const (
+	tagHidden = 1
+	// tagFirstCount and the following tags are those of listOptionalCounts.
+	tagFirstCount = 16
+)
 
 // Bucket locates one escrow bucket.
 type Bucket struct {
@@ -48,6 +56,13 @@ type Drop struct {
 	sentHint    stockHint
 	rebalanceAt hlc.Timestamp
 	timer       flat.Handle
+	// isHidden is set until this shard announces the drop, which is final.
+	isHidden          bool
+	announcementTimer flat.Handle
+	// PhaseChangeCount counts the changes that Version does not.
+	PhaseChangeCount uint32
+	// Only the creator counts the auctions that have ended, and those of them that sold.
+	EndedAuctionCount, SoldAuctionCount uint32
 	// isDirty is for the next checkpoint. isChanged is for PublishChanges,
 	// which sends reports only if hasUnsentReport.
 	isDirty, isChanged, hasUnsentReport bool
@@ -84,14 +99,20 @@ func (s *Set) ListHandlers() module.Handlers {
 		},
 		Notices: map[message.Kind]func(*message.Notice) error{
 			message.KindBucketReport: s.applyBucketReport, message.KindDropHint: s.applyHint,
+			message.KindDropAuctionEnd: s.applyAuctionEnd,
 		},
 		Settings: map[message.SettingKind]func([]byte) error{message.SettingDrop: s.applyDefinition},
-		Timers:   map[uint8]func(uint64){apply.TimerDrop: s.fireTimer},
+		Timers: map[uint8]func(uint64){
+			apply.TimerDrop: s.fireTimer, apply.TimerDropAnnouncement: func(id uint64) { s.announceIfDue(s.byID[id]) },
+		},
 	}
 }
 
 // Find returns the drop with id, or nil.
 func (s *Set) Find(id uint64) *Drop { return s.byID[id] }
+
+// ListIDs returns the ID of every drop that the shard has heard of, in ascending order.
+func (s *Set) ListIDs() []uint64 { return slices.Sorted(maps.Keys(s.byID)) }
 
 // ListCreated returns the drops that this shard created, by ID.
 func (s *Set) ListCreated() (created []*Drop) {
@@ -152,39 +173,27 @@ func (s *Set) applyDefinition(setting []byte) error {
 	return decoder.Err()
 }
 
-// learnDrop installs definition unless a later version is known.
+// learnDrop merges definition into what the shard knows.
 func (s *Set) learnDrop(definition *Definition) *Drop {
 	target := s.byID[definition.ID]
-	if target != nil && target.Version >= definition.Version {
-		return target
-	}
 	isNew := target == nil
 	if isNew {
 		target = s.insertDrop(definition)
+		target.isHidden = definition.Options.AnnouncesAt != 0
 	}
-	// A late timer must not let the new definition pause or cancel an auction past its close.
-	for copyIndex := range int(target.Terms.AuctionCount) {
-		s.listings.ExpireIfDue(target.GetAuctionListingID(s.Layout, copyIndex))
+	merged, isChanged := target.merge(definition)
+	if !isNew && !isChanged {
+		return target
 	}
-	isRescheduled := target.Terms.OpensAt != definition.Terms.OpensAt
-	target.Definition = *definition
-	for copyIndex := range int(definition.Terms.AuctionCount) {
-		id := definition.GetAuctionListingID(s.Layout, copyIndex)
-		if s.Shards.GetObjectShard(id) != s.Shard {
-			continue
-		}
-		if isNew {
-			s.listings.OpenDropAuction(&market.Listing{
-				ID: id, DropID: definition.ID, Asset: definition.Terms.Item, Quantity: 1, Currency: definition.Currency, Auction: definition.Auction,
-				Serial: definition.FirstSerial + uint64(definition.Terms.StockCount) + uint64(copyIndex),
-			}, definition.getAuctionCloseTime())
-		}
-		if definition.Phase == PhaseCancelled {
-			s.listings.CancelDropAuction(id)
-		} else if isRescheduled {
-			s.listings.RescheduleDropAuction(id, definition.getAuctionCloseTime())
-		}
+	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
+	s.announceIfDue(target)
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
+	previous := target.Definition
+	if target.Definition = merged; merged.phaseChangedAt != previous.phaseChangedAt {
+		target.PhaseChangeCount++
 	}
+	s.updateAuctions(target, &previous, isNew)
+	s.scheduleAnnouncement(target)
 	s.markDirty(target)
 	s.serveWaitlist(target)
 	return target
@@ -192,7 +201,17 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 
 func (d *Drop) appendState(buffer []byte) []byte {
 	buffer = d.sentHint.append(d.hint.append(d.Stock.Append(d.append(buffer))))
-	return records.AppendIntegers(buffer, uint64(d.rebalanceAt))
+	if buffer = records.AppendIntegers(buffer, uint64(d.rebalanceAt)); d.isHidden {
+		buffer = append(buffer, tagHidden)
+	}
+	for index, count := range d.listOptionalCounts() {
+		buffer = wire.AppendOptional(buffer, tagFirstCount+uint8(index), uint64(*count))
+	}
+	return buffer
+}
+
+func (d *Drop) listOptionalCounts() []*uint32 {
+	return []*uint32{&d.EndedAuctionCount, &d.SoldAuctionCount, &d.PhaseChangeCount}
 }
 
 // LoadRecord implements records.Set.
@@ -206,6 +225,11 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	loaded.visitWaitlist(s.Holdings.LoadEscrow)
 	loaded.hint, loaded.sentHint = readStockHint(decoder), readStockHint(decoder)
 	s.setTimer(loaded, hlc.Timestamp(decoder.ReadUvarint()))
+	loaded.isHidden = decoder.SkipTag(tagHidden)
+	for index, count := range loaded.listOptionalCounts() {
+		*count = uint32(decoder.ReadOptional(tagFirstCount + uint8(index)))
+	}
+	s.scheduleAnnouncement(loaded)
 }
 
 // BeginCheckpoint implements records.Set.

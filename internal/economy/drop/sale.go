@@ -62,6 +62,9 @@ func (s *Set) CheckBid(listingID uint64, bidder *holdings.Player) command.Result
 	if target == nil {
 		return s.RejectUnknown(listingID, command.CodeListingNotFound)
 	}
+	if !s.IsAnnounced(target) {
+		return command.NewResult(command.CodeListingNotFound)
+	}
 	if result := s.checkDropOpen(target); result.Code != 0 || s.Holdings.GetCount(bidder, listingID) > 0 {
 		return result
 	}
@@ -73,6 +76,9 @@ func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) comma
 	target := s.byID[request.Target]
 	if target == nil {
 		return s.RejectUnknown(request.Target, command.CodeDropNotFound)
+	}
+	if !s.IsAnnounced(target) {
+		return command.NewResult(command.CodeDropNotFound)
 	}
 	if result := s.checkDropOpen(target); result.Code != 0 {
 		return result

@@ -135,9 +135,17 @@ func (l *Listings) OpenDropAuction(terms *Listing, closesAt hlc.Timestamp) {
 	l.openListing(&created.Value, closesAt)
 }
 
-// RescheduleDropAuction moves the close of an auction, if it is open.
-func (l *Listings) RescheduleDropAuction(id uint64, closesAt hlc.Timestamp) {
+// AnnounceDropAuction publishes an auction that has been hidden, if it is open.
+func (l *Listings) AnnounceDropAuction(id uint64) {
 	if target := l.rows.Find(id); target != nil {
+		l.publishListing(l.rows.Edit(target), nil)
+	}
+}
+
+// RescheduleDropAuction moves the close of an auction, if it is open. A bidder has
+// relied on the close, so an auction with a bid never closes earlier.
+func (l *Listings) RescheduleDropAuction(id uint64, closesAt hlc.Timestamp) {
+	if target := l.rows.Find(id); target != nil && (l.Version < format.Version2 || target.Value.HighestBid == 0 || closesAt > target.Value.ClosesAt) {
 		l.scheduleListing(l.rows.Edit(target), closesAt)
 		l.publishListing(&target.Value, nil)
 	}

@@ -180,6 +180,9 @@ func (l *Listings) publishListing(value *record, attributes []byte) {
 	if value.Serial != 0 && value.DropID == 0 && value.State == StateOpen {
 		attributes = l.Holdings.CopyAttributes(value.Serial)
 	}
+	if value.DropID != 0 && value.State == StateOpen && l.Drops.IsHidden(value.ID) {
+		return
+	}
 	changes := l.Changes
 	if last := len(changes) - 1; last >= 0 && changes[last].ID == value.ID {
 		changes = changes[:last]
@@ -196,6 +199,8 @@ func (l *Listings) closeListing(target *Row, state State, attributes []byte) {
 	l.Timers.Remove(value.timer)
 	if value.DropID == 0 {
 		l.Holdings.RemoveFromIndex(l.Holdings.FindPlayer(value.Seller.Account), holdings.IndexListings, value.ID)
+	} else {
+		l.Drops.ReportAuctionEnd(value.ID, state == StateSold)
 	}
 	l.Records.ArchiveObject(value.ID, l.encodeReport(target, attributes))
 	l.events.Clear(&value.events)

@@ -45,6 +45,10 @@ type Drops interface {
 	CheckBid(listingID uint64, bidder *holdings.Player) command.Result
 	CheckOpen(listingID uint64) command.Result
 	IsPaused(listingID uint64) bool
+	// IsHidden reports whether listingID is an auction of a drop that is not announced yet.
+	IsHidden(listingID uint64) bool
+	// ReportAuctionEnd runs on the listing's shard when the auction ends.
+	ReportAuctionEnd(listingID uint64, isSold bool)
 	// ChangeClaimCount counts a bid, or its loss, for the drop's per-player limit.
 	ChangeClaimCount(bidder *holdings.Player, listingID uint64, change int32)
 	// DeliverCopy takes the price out of the settlement's refund, and mints the copy.
@@ -104,7 +108,7 @@ func (l *Listings) executeCreate(request *command.Command, seller *holdings.Play
 	if l.Catalog.GetAsset(request.Currency).IsSoulbound {
 		return command.Result{Code: command.CodeNotTradable, Asset: request.Currency}
 	}
-	if result := l.CheckDuration(request.DurationMilliseconds); result.Code != 0 {
+	if result := l.CheckListingDuration(request.DurationMilliseconds, &request.Auction); result.Code != 0 {
 		return result
 	}
 	askingPrice, isRepresentable := multiplyPrice(request.Price, request.Debits[0].Quantity)

@@ -35,8 +35,13 @@ func (l *Listings) readImage(source *Row) Image {
 }
 
 // Scan visits copies of at most maxCount open listings, with the cursors of records.Table.Scan.
+// It leaves out the auctions of an unannounced drop.
 func (l *Listings) Scan(cursor, maxCount int, visit func(Image)) (nextCursor int) {
-	return l.rows.Scan(cursor, maxCount, func(source *Row) { visit(l.readImage(source)) })
+	return l.rows.Scan(cursor, maxCount, func(source *Row) {
+		if source.Value.DropID == 0 || !l.Drops.IsHidden(source.Key) {
+			visit(l.readImage(source))
+		}
+	})
 }
 
 // Report is what a read of a listing shows. A closed listing's is in the archive.

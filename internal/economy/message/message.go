@@ -26,6 +26,8 @@ const (
 	KindBucketReport
 	// KindDropHint carries a drop's definition and what a bucket knows of its stock.
 	KindDropHint
+	// KindDropAuctionEnd tells a drop's creator that one of its auctions has ended.
+	KindDropAuctionEnd
 	// KindCount exceeds every kind.
 	KindCount
 )

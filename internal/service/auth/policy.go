@@ -24,6 +24,7 @@ var methodRoles = map[string][]Role{
 	"EconomyService/GetPlayer":          everyRole,
 	"EconomyService/GetListing":         everyRole,
 	"EconomyService/GetDrop":            everyRole,
+	"EconomyService/ListDrops":          serviceRoles,
 	"EconomyService/GetRequestStatus":   everyRole,
 	"EconomyService/GetTrade":           everyRole,
 	"EconomyService/ListPlayerListings": everyRole,

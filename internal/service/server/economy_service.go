@@ -44,8 +44,12 @@ func (e *economyService) GetListing(ctx context.Context, request *sunreachv1.Get
 }
 
 func (e *economyService) GetDrop(ctx context.Context, request *sunreachv1.GetDropRequest) (*sunreachv1.Drop, error) {
-	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: request}})
-	return response.GetDrop(), err
+	return e.server.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: request}})
+}
+
+func (e *economyService) ListDrops(ctx context.Context, request *sunreachv1.ListDropsRequest) (*sunreachv1.DropPage, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: request}})
+	return response.GetDropPage(), err
 }
 
 func (e *economyService) GetRequestStatus(ctx context.Context, request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {

@@ -70,6 +70,5 @@ func (m *marketService) WatchListing(ctx context.Context, request *sunreachv1.Wa
 }
 
 func (m *marketService) WatchDrop(ctx context.Context, request *sunreachv1.WatchRequest) (*sunreachv1.Drop, error) {
-	response, err := m.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
-	return response.GetDrop(), err
+	return m.server.watchVisibleDrop(ctx, request)
 }

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"sync"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -94,12 +95,14 @@ type Config struct {
 
 // Server serves one node's API.
 type Server struct {
-	config       Config
-	grpcServer   *grpc.Server
-	httpServer   *http.Server
-	healthServer *health.Server
-	gateway      *runtime.ServeMux
-	httpRoutes   *http.ServeMux
+	// announcedDrops has the IDs of the drops that players have watched.
+	announcedDrops sync.Map
+	config         Config
+	grpcServer     *grpc.Server
+	httpServer     *http.Server
+	healthServer   *health.Server
+	gateway        *runtime.ServeMux
+	httpRoutes     *http.ServeMux
 	// localConnection carries the gateway's calls to the gRPC handlers.
 	localConnection *localConnection
 	readHandlers    map[reflect.Type]*ReadHandler

@@ -31,6 +31,8 @@ func (s *Server) registerSharedReads() {
 	drops := &dropReader{readShard: s.readShard}
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead})
 
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{Read: s.readDropPage})
+
 	counter := new(readCounter)
 	listings := s.newSharedReader(listingRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		return s.readShard(ctx, s.config.Backend.GetWorld().GetShardMap().GetObjectShard(request.GetGetListing().GetListingId()), request)

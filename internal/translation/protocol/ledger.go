@@ -17,10 +17,20 @@ func (t *Translator) validateLedgerQuery(query *sunreachv1.ListLedgerEntriesRequ
 	if query.GetAsset() != "" {
 		t.findAsset("asset", query.GetAsset())
 	}
-	start := checkRange(t, "start_timestamp", query.GetStartTimestamp(), 0, math.MaxInt64)
+	t.checkTimeBound("start_timestamp", query.GetStartTimestamp(), 0)
 	if query.GetEndTimestamp() != 0 {
-		checkRange(t, "end_timestamp", query.GetEndTimestamp(), start, math.MaxInt64)
+		t.checkTimeBound("end_timestamp", query.GetEndTimestamp(), query.GetStartTimestamp())
 	}
+}
+
+// checkTimeBound fails for a date of this century in seconds, milliseconds or nanoseconds.
+func (t *Translator) checkTimeBound(field string, value, minimum int64) {
+	for _, unitsPerSecond := range [...]int64{1, 1e3, 1e9} {
+		if seconds := value / unitsPerSecond; seconds >= 1e9 && seconds < 4e9 {
+			t.failField(field, "=%d is not in microseconds since the Unix epoch", value)
+		}
+	}
+	checkRange(t, field, value, minimum, math.MaxInt64)
 }
 
 // BuildLedgerEntry returns the API form of an entry of shard.

@@ -50,6 +50,9 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 		t.failField("read_shard_ledger", " is a query between nodes; use ExportLedger")
 	case *sunreachv1.ReadRequest_ReadCatalog:
 		t.failField("read_catalog", " is a query between nodes; use GetCatalog")
+	case *sunreachv1.ReadRequest_ListDrops:
+		t.requireVersion2("list_drops")
+		checkRange(t, "page_size", query.ListDrops.GetPageSize(), 0, maxDropPageSize)
 	case *sunreachv1.ReadRequest_ListPlayerBids:
 		checkRange(t, "page_size", query.ListPlayerBids.GetPageSize(), 0, MaxPageSize)
 	}

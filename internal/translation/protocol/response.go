@@ -79,6 +79,9 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	if code >= command.CodeCount {
 		return plainErrors[0]
 	}
+	if message := result.DescribeArgument(); message != "" {
+		return BuildError(code, message)
+	}
 	var parameters []byte
 	var region, asset string
 	var value int64

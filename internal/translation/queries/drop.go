@@ -1,9 +1,11 @@
 package queries
 
 import (
+	"cmp"
+	"slices"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/drop"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -42,7 +44,7 @@ func (r *Reader) ListDrops() (drops []*sunreachv1.Drop) {
 func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	source := r.Drops.Find(id)
 	if source == nil {
-		return protocol.BuildReadError(command.CodeDropNotFound, "drop_id=%d does not exist", id)
+		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(id).BuildDetail()}
 	}
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: r.buildDrop(source)}}
 }
@@ -53,13 +55,14 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 		Item: r.Catalog.GetAssetName(terms.Item), Currency: r.Catalog.GetAssetName(source.Currency), Price: source.Price,
 		StockCount: terms.StockCount, PlayerLimit: terms.PlayerLimit, OpensAt: int64(terms.OpensAt), BucketsPerRegion: terms.BucketsPerRegion,
 		AuctionCount: terms.AuctionCount, Auction: buildAuctionTerms(&source.Auction), AuctionDurationMs: source.AuctionDurationMilliseconds,
+		AnnouncesAt: int64(source.Options.AnnouncesAt),
 	}}
 	for index, region := range r.Layout {
 		response.Terms.RegionWeights = append(response.Terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: terms.RegionWeights[index]})
 	}
 	admittedCount, soldCount := source.Stock.SumReports()
 	// Every term only grows, so a watch sees opening, waiting, rejections and sales as new versions.
-	response.SoldCount, response.Version = soldCount, source.Version+uint64(admittedCount)+uint64(soldCount)
+	response.SoldCount, response.Version = soldCount, source.Version+uint64(source.PhaseChangeCount)+uint64(admittedCount)+uint64(soldCount)
 	if r.Clock.Now >= terms.OpensAt {
 		response.Version++
 	}
@@ -78,19 +81,52 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	for copyIndex := range int(terms.AuctionCount) {
 		response.AuctionListingIds = append(response.AuctionListingIds, source.GetAuctionListingID(r.Layout, copyIndex))
 	}
+	if response.Unannounced = !r.Drops.IsAnnounced(source); !response.Unannounced && source.Options.AnnouncesAt != 0 {
+		response.Version++
+	}
+	// The auctions of a drop of format.Version1 do not report their end.
+	if !source.IsOfVersion1() {
+		response.OpenAuctionCount = terms.AuctionCount - source.EndedAuctionCount
+		response.Version += uint64(source.EndedAuctionCount)
+	}
+	response.State = r.getDropState(source, response)
+	return response
+}
+
+func (r *Reader) getDropState(source *drop.Drop, progress *sunreachv1.Drop) string {
+	terms := &source.Terms
+	isExhausted := progress.GetSoldCount() == terms.StockCount && progress.GetOpenAuctionCount() == 0 && (terms.StockCount > 0 || !source.IsOfVersion1())
 	switch {
 	case source.Phase == drop.PhaseCancelled:
-		response.State = "cancelled"
-	case isSoldOut:
-		response.State = "sold_out"
-	case source.Phase == drop.PhaseClosed:
-		response.State = "closed"
+		return "cancelled"
+	case isExhausted && source.SoldAuctionCount == source.EndedAuctionCount:
+		return "sold_out"
+	case isExhausted, source.Phase == drop.PhaseClosed:
+		return "closed"
 	case source.Phase == drop.PhasePaused:
-		response.State = "paused"
+		return "paused"
 	case r.Clock.Now < terms.OpensAt:
-		response.State = "scheduled"
-	default:
-		response.State = "open"
+		return "scheduled"
 	}
-	return response
+	return "open"
+}
+
+// queryDrops returns this shard's view of each drop. The server asks the creators.
+func (r *Reader) queryDrops(query *sunreachv1.ListDropsRequest) *sunreachv1.ReadResponse {
+	firstID, failure := parsePageToken(query.GetPageToken())
+	if failure != nil {
+		return failure
+	}
+	page := &sunreachv1.DropPage{}
+	for _, id := range slices.Backward(r.Drops.ListIDs()) {
+		if r.skippedRowCount++; id > firstID && firstID != 0 || page.GetNextPageToken() != "" {
+			continue
+		}
+		if len(page.GetDrops()) < int(cmp.Or(query.GetPageSize(), protocol.DefaultDropPageSize)) {
+			page.Drops = append(page.Drops, r.buildDrop(r.Drops.Find(id)))
+		} else {
+			page.NextPageToken = formatPageToken(id)
+		}
+	}
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}
 }

@@ -3,7 +3,6 @@ package queries
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -59,6 +58,9 @@ func buildAuctionTerms(terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
 
 func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	formatter, consistencyToken := r.getFormatter(), r.formatToken()
+	if objectid.IsDropAuction(id) && r.Drops.IsHidden(id) {
+		return formatter.buildListingResponse(id, nil, consistencyToken), nil
+	}
 	if report := r.Listings.EncodeReport(id); report != nil {
 		return formatter.buildListingResponse(id, report, consistencyToken), nil
 	}
@@ -179,9 +181,9 @@ func (r *Reader) VisitListingsAndTrades(store kv.Reader, visitListing func(*sunr
 		return err
 	}
 	var err error
-	r.Listings.Scan(0, math.MaxInt, func(image market.Image) {
-		err = errors.Join(err, visitReport(image.ID, r.Listings.EncodeReport(image.ID)))
-	})
+	for id := range r.Listings.OpenIDs {
+		err = errors.Join(err, visitReport(id, r.Listings.EncodeReport(id)))
+	}
 	for id := range r.Trades.OpenIDs {
 		err = errors.Join(err, visitReport(id, r.Trades.EncodeReport(id)))
 	}

@@ -56,6 +56,8 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 		return r.queryListing(query.GetListing.GetListingId())
 	case *sunreachv1.ReadRequest_GetDrop:
 		return r.queryDrop(query.GetDrop.GetDropId()), nil
+	case *sunreachv1.ReadRequest_ListDrops:
+		return r.queryDrops(query.ListDrops), nil
 	case *sunreachv1.ReadRequest_GetRequestStatus:
 		return r.queryRequestStatus(query.GetRequestStatus)
 	case *sunreachv1.ReadRequest_GetTrade:

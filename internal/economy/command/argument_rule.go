@@ -1,0 +1,36 @@
+package command
+
+import "fmt"
+
+// ArgumentRule is a limit of a field that depends on the shard's time or state.
+// The shard checks it after the key, so that a retry gets its recorded result.
+type ArgumentRule uint8
+
+// The rules.
+const (
+	RuleOpeningIsPast ArgumentRule = iota + 1
+	RuleOpeningIsTooFar
+	RuleAnnouncementIsPast
+	RuleAnnouncementIsLate
+)
+
+// ruleFormats have one verb, for the field's value.
+var ruleFormats = map[ArgumentRule]string{
+	RuleOpeningIsPast:      "opens_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
+	RuleOpeningIsTooFar:    "opens_at=%d is over 365 days in the future; its unit is microseconds since the Unix epoch",
+	RuleAnnouncementIsPast: "announces_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
+	RuleAnnouncementIsLate: "announces_at=%d is after opens_at",
+}
+
+// NewArgumentResult returns CodeInvalidArgument for a value that breaks rule.
+func NewArgumentResult(rule ArgumentRule, value int64) Result {
+	return Result{Code: CodeInvalidArgument, Reference: uint64(rule), Value: value}
+}
+
+// DescribeArgument returns the message of a NewArgumentResult, and "" for another result.
+func (r *Result) DescribeArgument() string {
+	if format, exists := ruleFormats[ArgumentRule(r.Reference)]; exists && r.Code == CodeInvalidArgument {
+		return fmt.Sprintf(format, r.Value)
+	}
+	return ""
+}

@@ -1,0 +1,50 @@
+package drop
+
+import (
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/market"
+	"github.com/sulvane/sunreach/internal/economy/message"
+)
+
+// updateAuctions applies the change from previous to the drop's auctions on this shard.
+func (s *Set) updateAuctions(target *Drop, previous *Definition, isNew bool) {
+	opensAt := target.Terms.OpensAt
+	if s.Version >= format.Version2 && !isNew {
+		// An earlier opening that arrives late has not opened these auctions, which keep their whole duration.
+		opensAt = max(opensAt, min(s.Clock.Now, previous.Terms.OpensAt))
+	}
+	closesAt := apply.AddMilliseconds(opensAt, target.AuctionDurationMilliseconds)
+	target.visitAuctions(s.Shard, s.Layout, func(copyIndex int, id uint64) {
+		if isNew {
+			s.listings.OpenDropAuction(&market.Listing{
+				ID: id, DropID: target.ID, Asset: target.Terms.Item, Quantity: 1, Currency: target.Currency, Auction: target.Auction,
+				Serial: target.FirstSerial + uint64(target.Terms.StockCount) + uint64(copyIndex),
+			}, closesAt)
+		}
+		if target.Phase == PhaseCancelled {
+			s.listings.CancelDropAuction(id)
+		} else if target.Terms.OpensAt != previous.Terms.OpensAt {
+			s.listings.RescheduleDropAuction(id, closesAt)
+		}
+	})
+}
+
+// ReportAuctionEnd implements market.Drops.
+func (s *Set) ReportAuctionEnd(listingID uint64, isSold bool) {
+	if parent := s.byListingID[listingID]; !parent.IsOfVersion1() {
+		notice := message.Notice{Kind: message.KindDropAuctionEnd, Target: parent.ID}
+		if isSold {
+			notice.Arguments.Unsigned = 1
+		}
+		s.Messages.SendNotice(s.Shards.GetObjectShard(parent.ID), &notice)
+	}
+}
+
+func (s *Set) applyAuctionEnd(notice *message.Notice) error {
+	target := s.byID[notice.Target]
+	target.EndedAuctionCount++
+	target.SoldAuctionCount += uint32(notice.Arguments.Unsigned)
+	s.markDirty(target)
+	return nil
+}

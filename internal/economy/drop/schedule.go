@@ -1,0 +1,59 @@
+package drop
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+)
+
+// maxTimeAge is how far in the past a time may be and still mean "now".
+const maxTimeAge = time.Minute
+
+// checkTimes checks the times of a new or rescheduled drop, each of which is zero for "now".
+func (s *Set) checkTimes(opensAt, announcesAt hlc.Timestamp) command.Result {
+	switch earliest := s.Clock.Now.Add(-maxTimeAge); {
+	case s.Version < format.Version2:
+	case opensAt != 0 && opensAt < earliest:
+		return command.NewArgumentResult(command.RuleOpeningIsPast, int64(opensAt))
+	case opensAt > apply.AddMilliseconds(s.Clock.Now, command.MaxDurationMilliseconds):
+		return command.NewArgumentResult(command.RuleOpeningIsTooFar, int64(opensAt))
+	case announcesAt != 0 && announcesAt < earliest:
+		return command.NewArgumentResult(command.RuleAnnouncementIsPast, int64(announcesAt))
+	case announcesAt > max(opensAt, s.Clock.Now):
+		return command.NewArgumentResult(command.RuleAnnouncementIsLate, int64(announcesAt))
+	}
+	return command.Passed
+}
+
+// IsAnnounced reports whether players may know of target. A drop that ends first is never announced.
+func (s *Set) IsAnnounced(target *Drop) bool {
+	return !target.isHidden || target.Phase < PhaseClosed && s.Clock.Now >= target.Options.AnnouncesAt
+}
+
+// IsHidden implements market.Drops.
+func (s *Set) IsHidden(listingID uint64) bool {
+	parent := s.byListingID[listingID]
+	return parent != nil && !s.IsAnnounced(parent)
+}
+
+// scheduleAnnouncement replaces the announcement's timer.
+func (s *Set) scheduleAnnouncement(target *Drop) {
+	s.Timers.Remove(target.announcementTimer)
+	if target.announcementTimer = 0; target.isHidden && target.Phase < PhaseClosed {
+		target.announcementTimer = s.Timers.Add(flat.Timer{Deadline: target.Options.AnnouncesAt, ID: target.ID, Kind: apply.TimerDropAnnouncement})
+	}
+}
+
+// announceIfDue gives the drop's auctions to the search indexes.
+func (s *Set) announceIfDue(target *Drop) {
+	if target.isHidden && s.IsAnnounced(target) {
+		target.isHidden = false
+		s.scheduleAnnouncement(target)
+		s.markDirty(target)
+		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.AnnounceDropAuction(id) })
+	}
+}

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// readVisibleDrop executes a get_drop or watch_drop. For a player, an unannounced drop does not exist.
+func (s *Server) readVisibleDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.Drop, error) {
+	response, err := s.Read(ctx, request)
+	if drop := response.GetDrop(); drop.GetUnannounced() && auth.FromContext(ctx).Role == auth.RolePlayer {
+		return nil, newStatusError(protocol.NewDropNotFoundError(drop.GetDropId()).BuildDetail())
+	}
+	return response.GetDrop(), err
+}
+
+// watchVisibleDrop does not let a player's watch wait on an unannounced drop, which would show that it exists.
+func (s *Server) watchVisibleDrop(ctx context.Context, request *sunreachv1.WatchRequest) (*sunreachv1.Drop, error) {
+	if request.GetAfterVersion() != 0 && auth.FromContext(ctx).Role == auth.RolePlayer {
+		if _, isAnnounced := s.announcedDrops.Load(request.GetId()); !isAnnounced {
+			if _, err := s.watchVisibleDrop(ctx, &sunreachv1.WatchRequest{Id: request.GetId()}); err != nil {
+				return nil, err
+			}
+			s.announcedDrops.Store(request.GetId(), nil)
+		}
+	}
+	return s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
+}
+
+// readDropPage answers list_drops. The node's own region knows which drops exist, and their creators know their progress.
+func (s *Server) readDropPage(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	_, cell := s.config.Backend.GetWorld().FindNode(s.config.Node)
+	response, err := s.readShard(ctx, topology.NewShardID(cell.Region, 0), request)
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	drops := response.GetDropPage().GetDrops()
+	for index, drop := range drops {
+		group.Go(func() {
+			query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: drop.GetDropId()}}
+			if current, _ := s.readShard(ctx, topology.GetObjectCreator(drop.GetDropId()), &sunreachv1.ReadRequest{Query: query}); current.GetDrop() != nil {
+				drops[index] = current.GetDrop()
+			} else {
+				drop.Stale = true
+			}
+		})
+	}
+	group.Wait()
+	return response, err
+}
