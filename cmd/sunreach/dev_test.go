@@ -183,7 +183,7 @@ func TestEconomyCommands(t *testing.T) {
 	sunreach.runCommand("switch mint-reason off --reason exploit")
 	sunreach.waitForOutput("player grant europe:8 gold=1 --reason exploit", "OUTCOME_REJECTED")
 
-	drop := sunreach.readField("drop create sunblade --stock 3 --price 10 --opens-at 2099-01-01T00:00:00Z", "id")
+	drop := sunreach.readField("drop create sunblade --stock 3 --price 10 --announces-at now --opens-at 2099-01-01T00:00:00Z", "id")
 	sunreach.waitForOutput("drop show "+drop, `"scheduled"`)
 	sunreach.runCommand("drop reschedule " + drop + " 2001-01-01T00:00:00Z")
 	for _, step := range [][2]string{{"pause", "paused"}, {"resume", "open"}, {"cancel", "cancelled"}} {

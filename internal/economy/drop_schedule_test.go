@@ -31,12 +31,14 @@ func TestDropTimesOutsideTheirLimitsAreErrors(t *testing.T) {
 		message := protocol.BuildResultError(&result, w.layout, nil).GetMessage()
 		requireEqual(t, message+" names the field and value", strings.HasPrefix(message, fmt.Sprintf("%s=%d ", field, value)), true)
 	}
-	for _, value := range []hlc.Timestamp{tomorrow / 1e6, tomorrow / 1e3, w.now.Add(-3 * time.Hour), w.now.Add(-61 * time.Second), w.now.Add(366 * 24 * time.Hour)} {
+	for _, value := range []hlc.Timestamp{tomorrow / 1e6, tomorrow / 1e3, w.now.Add(-3 * time.Hour), w.now.Add(-61 * time.Second)} {
 		requireError("opens_at", value, createDropFormat, fmt.Sprintf("stock_count: 1 opens_at: %d", value))
 		requireError("opens_at", value, rescheduleFormat, id, value)
 		requireError("announces_at", value, createDropFormat, fmt.Sprintf("stock_count: 1 opens_at: %d announces_at: %d", tomorrow, value))
 	}
 	requireError("announces_at", tomorrow, createDropFormat, fmt.Sprintf("stock_count: 1 announces_at: %d", tomorrow))
+	_, failure := w.translateWrite(operator, w.newKey(), fmt.Sprintf(rescheduleFormat, id, tomorrow*1e3))
+	requireEqual(t, "a time in nanoseconds is an error", failure != nil, true)
 	requireEqual(t, "state", w.getDrop(id).GetState(), "scheduled")
 	requireEqual(t, "ID of the next drop", w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d", w.now.Add(-time.Minute))), id+1)
 }
@@ -101,7 +103,10 @@ func TestLateRescheduleLeavesAnAuctionItsWholeDuration(t *testing.T) {
 
 func TestRegionWeightsNameEveryRegion(t *testing.T) {
 	w := newWorld(t, testLayout, 1)
-	_, failure := w.translateWrite(operator, w.newKey(), fmt.Sprintf(createDropFormat, "stock_count: 9 region_weights {region: 'east' weight: 2}"))
+	request := &sunreachv1.WriteRequest{}
+	requireNoError(t, prototext.Unmarshal(fmt.Appendf(nil, "idempotency_key: 'key' "+createDropFormat, "stock_count: 9"+w.formatWeights(2)), request))
+	translator := protocol.Translator{Layout: w.layout, Catalog: w.shards[0].leader.state.GetCatalog(), Version: format.Latest}
+	_, failure := translator.TranslateWrite(request)
 	requireEqual(t, "the error names the region", failure != nil && strings.Contains(failure.Message, `region="west"`), true)
 }
 

@@ -9,7 +9,6 @@ type ArgumentRule uint8
 // The rules.
 const (
 	RuleOpeningIsPast ArgumentRule = iota + 1
-	RuleOpeningIsTooFar
 	RuleAnnouncementIsPast
 	RuleAnnouncementIsLate
 )
@@ -17,7 +16,6 @@ const (
 // ruleFormats have one verb, for the field's value.
 var ruleFormats = map[ArgumentRule]string{
 	RuleOpeningIsPast:      "opens_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
-	RuleOpeningIsTooFar:    "opens_at=%d is over 365 days in the future; its unit is microseconds since the Unix epoch",
 	RuleAnnouncementIsPast: "announces_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
 	RuleAnnouncementIsLate: "announces_at=%d is after opens_at",
 }

@@ -19,8 +19,6 @@ func (s *Set) checkTimes(opensAt, announcesAt hlc.Timestamp) command.Result {
 	case s.Version < format.Version2:
 	case opensAt != 0 && opensAt < earliest:
 		return command.NewArgumentResult(command.RuleOpeningIsPast, int64(opensAt))
-	case opensAt > apply.AddMilliseconds(s.Clock.Now, command.MaxDurationMilliseconds):
-		return command.NewArgumentResult(command.RuleOpeningIsTooFar, int64(opensAt))
 	case announcesAt != 0 && announcesAt < earliest:
 		return command.NewArgumentResult(command.RuleAnnouncementIsPast, int64(announcesAt))
 	case announcesAt > max(opensAt, s.Clock.Now):

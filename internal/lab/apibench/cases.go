@@ -83,6 +83,7 @@ func listReads() []benchmarkCase {
 		{name: "get_request_status", text: `get_request_status {player: "$player" idempotency_key: "` + fundingKey + `"}`},
 		{name: "get_listing", setup: own + createListing, isSetupShared: true, text: `get_listing {listing_id: $id}`},
 		{name: "get_drop", setup: createDrop, isSetupShared: true, text: `get_drop {drop_id: $id}`},
+		{name: "list_drops", maxCount: 200, text: `list_drops {}`},
 		{name: "get_trade", setup: own + openTrade, isSetupShared: true, text: `get_trade {trade_id: $id}`},
 		{name: "list_player_listings", text: `list_player_listings {player: "$player" page_size: 20}`},
 		{name: "list_player_bids", text: `list_player_bids {player: "$player" page_size: 20}`},

@@ -29,9 +29,16 @@ type drop struct {
 	// firstSoldOut is the sold_out rejection that completed first.
 	firstSoldOut *history.Write
 	// soldCounts and versions have the reads. In versions, -1 is a drop_not_found.
-	soldCounts, versions       []observation
-	isCancelled, isRescheduled bool
-	final                      *sunreachv1.Drop
+	soldCounts, versions                 []observation
+	isCancelled, isClosed, isRescheduled bool
+	final                                *sunreachv1.Drop
+}
+
+// mayBeHidden reports whether a call may have preceded the drop's announcement on some shard. A
+// cut can hold back the action that moved the announcement, and a shard's clock can be behind.
+func (d *drop) mayBeHidden(call history.Call) bool {
+	announcesAt := hlc.Timestamp(d.terms.GetAnnouncesAt())
+	return announcesAt != 0 && (d.isRescheduled || d.isCancelled || d.isClosed || call.Invoked < announcesAt.Add(maxCloseDelay))
 }
 
 func (c *checker) addInitialDrop(source *sunreachv1.Drop) {
@@ -68,6 +75,7 @@ func (c *checker) addDropWrite(decided operation) {
 			target.terms, target.creation = request.GetCreateDrop(), decided.Call
 		default:
 			target.isCancelled = target.isCancelled || action == sunreachv1.DropAction_DROP_ACTION_CANCEL
+			target.isClosed = target.isClosed || action == sunreachv1.DropAction_DROP_ACTION_CLOSE
 			target.isRescheduled = target.isRescheduled || action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE
 		}
 	})
@@ -145,6 +153,7 @@ func (c *checker) settleDrop(id uint64, target *drop) {
 		}
 	}
 	c.checkOrder("sold_count of drop", id, target.soldCounts)
+	target.versions = slices.DeleteFunc(target.versions, func(read observation) bool { return read.upper < 0 && target.mayBeHidden(read.Call) })
 	c.checkOrder("version of drop", id, append(target.versions, observation{target.creation, 0, -1}))
 }
 

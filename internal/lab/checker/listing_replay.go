@@ -289,7 +289,9 @@ func (r *listingReplay) findViewedState(view listingState) int {
 
 func (r *listingReplay) observeView(view listingView) {
 	if view.phase == 0 {
-		r.observations = append(r.observations, observation{view.Call, -1, -1})
+		if r.drop == nil || !r.drop.mayBeHidden(view.Call) {
+			r.observations = append(r.observations, observation{view.Call, -1, -1})
+		}
 		return
 	}
 	if index := int64(r.findViewedState(view.listingState)); index >= 0 {

@@ -92,7 +92,7 @@ func buildDropControl(w *worker, r *request) {
 	r.operation, r.class, r.write = "create_drop", classLoad, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{
 		CreateDrop: &sunreachv1.CreateDrop{
 			Item: w.uniqueItems[w.random.IntN(len(w.uniqueItems))].Name, Currency: currency, Price: defaultDropPrice,
-			StockCount: stockCount, OpensAt: int64(w.clock.GetTimestamp(r.scheduled)),
+			StockCount: stockCount,
 		},
 	}}
 	r.continueIfOK(func(created *sunreachv1.WriteResponse) {

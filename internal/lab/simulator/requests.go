@@ -4,6 +4,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -145,6 +146,9 @@ func (w *workload) issueDrop(actor *player) {
 	}
 	for _, region := range w.world.Regions {
 		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: drawElement(w.random, []uint32{1, 1, 10})})
+	}
+	if w.world.GetClusterVersion() >= format.Version2 && w.random.drawBool(0.3) {
+		terms.AnnouncesAt = terms.OpensAt - w.random.Int64N(200_000)
 	}
 	if w.random.drawBool(0.5) {
 		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, w.drawAuctionTerms(terms.Price), w.drawMilliseconds(time.Second, 4*time.Second)

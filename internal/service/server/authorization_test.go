@@ -33,7 +33,7 @@ import (
 var methodPermissions = map[string]string{
 	"Batch": "OGR", "SendBatch": "OGR", "Write": "OGP", "GetRoutes": "OGR", "IssuePlayerToken": "OG",
 	"GetPlayer": "OGRP", "GetRequestStatus": "OGRP", "ListPlayerListings": "OGRP", "ListPlayerBids": "OGRP", "GetTrade": "OGRP",
-	"GetListing": "OGRPA", "GetDrop": "OGRPA",
+	"GetListing": "OGRPA", "GetDrop": "OGRPA", "ListDrops": "OGR",
 	"SearchListings": "OGRPA", "GetPriceHistory": "OGRPA", "GetLeaderboard": "OGRPA", "WatchListing": "OGRPA", "WatchDrop": "OGRPA",
 	"ListLedgerEntries": "OGRP", "StreamEvents": "OGRP", "GetItemHistory": "OGR", "ExportLedger": "OR",
 	"GetCatalog": "OGR", "GetNodeStatus": "OR", "GetWorld": "OR", "ExportShard": "OR", "UpdateWorld": "O", "OverrideQuarantine": "O",

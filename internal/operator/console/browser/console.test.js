@@ -111,7 +111,9 @@ test("incident controls take effect", async () => {
   await openView("Overview");
   await waitForText("Latest drop", "of 4 sold");
   await openView("Controls");
+  await clickButton(findPanel(page, "Drops").getByRole("row", { name: "of 4" }), "Select");
   await submitForm("Control a drop", { action: "Cancel" }, "Apply");
+  await page.getByText("Done: Cancel").waitFor();
   await openView("Overview");
   await waitForText("Latest drop", "cancelled");
 });
@@ -171,6 +173,25 @@ test("a write in flight is shown after a reload, and a retry has its first resul
   await clickButton(findPanel(page, "Writes in flight"), "Retry");
   assert.equal((await (await retried).json()).id, first.id);
   await findPanel(page, "Writes in flight").waitFor({ state: "detached" });
+});
+
+test("a scheduled drop is listed after a reload, and cancelling it leaves the live one open", async () => {
+  const opening = new Date(Date.now() + 86_400_000).toISOString().slice(0, 16);
+  const terms = new RegExp(`7 copies of \\w+ for 4,321 \\w+, opening at .*${opening.slice(11)}:00 UTC`);
+  const readConfirmation = async (...submission) =>
+    (await Promise.all([page.waitForEvent("dialog"), submitAndWait(...submission)]))[0].message();
+  assert.match(
+    await readConfirmation("Done: Offer", "Create a drop", { stock_count: "7", price: "4321", opens_at: opening }, "Create"),
+    terms,
+  );
+  await page.reload();
+  const findRow = (text) => findPanel(page, "Drops").getByRole("row", { name: text });
+  await findRow("4,321").getByText("unannounced").waitFor();
+  assert.equal(await findPanel(page, "Control a drop").getByLabel("Drop ID").inputValue(), "");
+  await clickButton(findRow("4,321"), "Select");
+  assert.match(await readConfirmation("Done: Cancel", "Control a drop", { action: "Cancel" }, "Apply"), terms);
+  await findRow("4,321").getByText("cancelled").waitFor();
+  await findRow("0 of 6").getByText("open", { exact: true }).waitFor();
 });
 
 test("a setting that is done is in force, whatever became of an earlier write", async () => {

@@ -1,29 +1,9 @@
-import { executeWrite } from "../api.js";
-import { createField, createForm, createNote, createPanel } from "../components.js";
+import { createField } from "../components.js";
+import { confirmWrite, createControlPanel, DIGITS } from "./control_forms.js";
+import { createDropPanels } from "./drop_controls.js";
 import { removeListing } from "./market.js";
 
-const DIGITS = { inputmode: "numeric", pattern: "[0-9]+" };
-const DROP_ACTIONS = ["Pause", "Resume", "Reschedule", "Close", "Cancel"];
-
 const createPlayerField = () => createField("Player", "player", { required: true, placeholder: "europe:42" });
-const createOpeningField = () => createField("Opening time (UTC)", "opens_at", { type: "datetime-local" });
-
-function parseOpeningTime(text) {
-  return text && `${Date.parse(`${text}Z`)}000`;
-}
-
-/** Executes request after a confirmation of description. */
-async function confirmWrite(description, request) {
-  if (!confirm(`${description}?`)) {
-    return undefined;
-  }
-  await executeWrite(request, description);
-  return `Done: ${description}.`;
-}
-
-function createControlPanel(title, note, fields, submitText, action) {
-  return createPanel({ title, span: 6 }, createNote(note), createForm(fields, submitText, action));
-}
 
 function createFreezePanel() {
   const fields = [createPlayerField(), createField("Action", "action", { options: ["Freeze", "Unfreeze"] })];
@@ -60,20 +40,6 @@ function createListingPanel() {
   );
 }
 
-function createDropControlPanel(latestDropId) {
-  const fields = [
-    createField("Drop ID", "dropId", { required: true, value: latestDropId, ...DIGITS }),
-    createField("Action", "action", { options: DROP_ACTIONS }),
-    createOpeningField(),
-  ];
-  const note = "Closing still serves waiting buyers. Cancelling refunds them.";
-  return createControlPanel("Control a drop", note, fields, "Apply", ({ dropId, action, opens_at: opensAt }) =>
-    confirmWrite(`${action} drop ${dropId}`, {
-      control_drop: { drop_id: dropId, action: `DROP_ACTION_${action.toUpperCase()}`, opens_at: parseOpeningTime(opensAt) },
-    }),
-  );
-}
-
 function createCompensationPanel() {
   const fields = [
     createPlayerField(),
@@ -93,32 +59,8 @@ function createCompensationPanel() {
   );
 }
 
-function createNewDropPanel(assets) {
-  const listNames = (kind) => [...assets.values()].filter((asset) => asset.kind === kind).map((asset) => asset.name);
-  const fields = [
-    createField("Item", "item", { options: listNames("unique") }),
-    createField("Copies", "stock_count", { required: true, ...DIGITS }),
-    createField("Price", "price", { required: true, ...DIGITS }),
-    createField("Currency", "currency", { options: listNames("currency") }),
-    createOpeningField(),
-  ];
-  const note = "The copies are split evenly over the regions. Without a time it opens now.";
-  return createControlPanel("Create a drop", note, fields, "Create", (terms) =>
-    confirmWrite(`Offer ${terms.stock_count} copies of ${terms.item}`, {
-      create_drop: { ...terms, opens_at: parseOpeningTime(terms.opens_at) },
-    }),
-  );
-}
-
-export function createControlsView({ history, assets }) {
+export function createControlsView({ assets }) {
   return {
-    content: [
-      createFreezePanel(),
-      createSwitchPanel(),
-      createListingPanel(),
-      createDropControlPanel(history.overview.latest_drop_id),
-      createCompensationPanel(),
-      createNewDropPanel(assets),
-    ],
+    content: [createFreezePanel(), createSwitchPanel(), createListingPanel(), createCompensationPanel(), createDropPanels(assets)],
   };
 }

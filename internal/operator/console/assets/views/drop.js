@@ -3,7 +3,7 @@ import { createBadge, createBar, createIdentifier, createNote, createPanel, crea
 import { createElement } from "../dom.js";
 import { formatInteger, formatTimeUntil } from "../format.js";
 
-const STATE_TONES = { scheduled: "info", open: "ok", paused: "warning", sold_out: "warning", cancelled: "error" };
+export const STATE_TONES = { scheduled: "info", open: "ok", paused: "warning", sold_out: "warning", cancelled: "error" };
 
 function describeDrop(drop, assets) {
   const { item, price, currency, stock_count: stockCount = 0, opens_at: opensAt } = drop.terms;

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/clients/profile"
+)
+
+func TestPlayerCannotReadAnUnannouncedDrop(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe --region oceania")
+	game := connectFixtureClient(sunreach, defaultWorldDirectory)
+	create := "drop create sunblade --stock 5 --price 4321 --auctions 2 --starting-bid 9 --opens-at " + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	sunreach.expectFailure(create, "needs --announces-at")
+	sunreach.expectFailure(create+" --announces-at now --weight europe=2", `no weight for region="oceania"`)
+	sunreach.expectFailure("drop create sunblade --stock 5 --price 1 --announces-at now --opens-at 2020-01-01T00:00:00Z", "opens_at=1577836800000000")
+	hidden, announced := sunreach.readDrop(game, create+" --announces-at opening"), sunreach.readDrop(game, create+" --announces-at now")
+	lines := strings.Split(strings.Join(strings.FieldsFunc(sunreach.runCommand("drop list"), func(r rune) bool { return r == ' ' }), " "), "\n")
+	if expected := fmt.Sprint(hidden.GetDropId(), " scheduled,unannounced sunblade 4321 gold 0/5 2/2"); !strings.HasPrefix(lines[2], expected) {
+		t.Errorf("drop list printed %q, expected a second drop like %q", lines, expected)
+	}
+
+	loaded, err := profile.Load(filepath.Join(sunreach.directory, defaultWorldDirectory, "client.toml"))
+	requireNoError(t, err)
+	loaded.Token = strings.TrimSpace(sunreach.runCommand("token issue player europe:7"))
+	connection, err := loaded.Dial(loaded.Addresses[0])
+	requireNoError(t, err)
+	defer connection.Close()
+	ctx := t.Context()
+	economy, market := sunreachv1.NewEconomyServiceClient(connection), sunreachv1.NewMarketServiceClient(connection)
+	// describeReads returns the error of each read of a drop and an auction, without their IDs.
+	describeReads := func(dropID, listingID uint64) string {
+		getError := func(_ any, err error) error { return err }
+		return strings.NewReplacer(fmt.Sprint(dropID), "ID", fmt.Sprint(listingID), "ID").Replace(fmt.Sprint(
+			getError(economy.GetDrop(ctx, &sunreachv1.GetDropRequest{DropId: dropID})),
+			getError(market.WatchDrop(ctx, &sunreachv1.WatchRequest{Id: dropID, AfterVersion: 1000, WaitMs: 1})),
+			getError(economy.GetListing(ctx, &sunreachv1.GetListingRequest{ListingId: listingID})),
+			getError(market.WatchListing(ctx, &sunreachv1.WatchRequest{Id: listingID}))))
+	}
+	auction := hidden.GetAuctionListingIds()[0]
+	if actual, expected := describeReads(hidden.GetDropId(), auction), describeReads(hidden.GetDropId()+9, auction+9); actual != expected {
+		t.Errorf("reads of the unannounced drop: %s; expected those of a drop that does not exist: %s", actual, expected)
+	}
+	if actual := describeReads(announced.GetDropId(), announced.GetAuctionListingIds()[0]); actual != "<nil> <nil> <nil> <nil>" {
+		t.Errorf("reads of the announced drop: %s", actual)
+	}
+	// Both drops have auctions on the same shards' feeds, and the unannounced ones came first.
+	waitForText(t, fmt.Sprint([]uint64{announced.GetDropId(), announced.GetDropId()}), func() string {
+		page, _ := market.SearchListings(ctx, &sunreachv1.SearchListingsRequest{Assets: []string{"sunblade"}})
+		var dropIDs []uint64
+		for _, listing := range page.GetListings() {
+			if listing.GetDropId() != 0 {
+				dropIDs = append(dropIDs, listing.GetDropId())
+			}
+		}
+		return fmt.Sprint(dropIDs)
+	})
+}
+
+// readDrop runs a command that creates a drop, and returns the drop.
+func (s *shell) readDrop(game *fixtureClient, commandLine string) *sunreachv1.Drop {
+	response, err := game.sendCall("read", fmt.Sprintf("get_drop {drop_id: %s}", s.readField(commandLine, "id")))
+	requireNoError(s.t, err)
+	return response.(*sunreachv1.ReadResponse).GetDrop()
+}
