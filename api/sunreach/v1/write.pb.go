@@ -1773,7 +1773,7 @@ type CreateDrop struct {
 	StockCount uint32 `protobuf:"varint,4,opt,name=stock_count,json=stockCount,proto3" json:"stock_count,omitempty"`
 	// Copies per player, counting pending requests and leading bids. The default is 1.
 	PlayerLimit uint32 `protobuf:"varint,5,opt,name=player_limit,json=playerLimit,proto3" json:"player_limit,omitempty"`
-	// Microseconds since the Unix epoch, from a minute ago to a year ahead. The default is now.
+	// Microseconds since the Unix epoch, at most a minute ago. The default is now.
 	OpensAt int64 `protobuf:"varint,6,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`
 	// Each region's share of stock_count. If set, it names every region. The default is equal shares.
 	RegionWeights []*RegionWeight `protobuf:"bytes,7,rep,name=region_weights,json=regionWeights,proto3" json:"region_weights,omitempty"`

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/state.proto.
  */
 export const file_sunreach_v1_state: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS9zdGF0ZS5wcm90bxILc3VucmVhY2gudjEiWQoQR2V0UGxheWVyUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSDgoGYXNzZXRzGAIgAygJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJIpECCgZQbGF5ZXISDgoGcGxheWVyGAEgASgJEg8KB3ZlcnNpb24YAiABKAQSJgoJYXZhaWxhYmxlGAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBGhlbGQYBCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSNQoQcGVuZGluZ19yZXF1ZXN0cxgFIAMoCzIbLnN1bnJlYWNoLnYxLlBlbmRpbmdSZXF1ZXN0EiYKCWNsYWltYWJsZRgGIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZmcm96ZW4YByABKAgSEwoLbGVhc2VfZXBvY2gYCCABKAQSFwoPbmV4dF9wYWdlX3Rva2VuGAkgASgJIpcBCg5QZW5kaW5nUmVxdWVzdBIRCglvcGVyYXRpb24YASABKAkSEQoJdGFyZ2V0X2lkGAIgASgEEiEKBGhlbGQYAyABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEQoJdGltZXN0YW1wGAQgASgDEhQKDG93bmVyX3JlZ2lvbhgFIAEoCRITCgtvd25lcl9zaGFyZBgGIAEoDSInChFHZXRMaXN0aW5nUmVxdWVzdBISCgpsaXN0aW5nX2lkGAEgASgEIooDCgdMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQSDwoHdmVyc2lvbhgCIAEoBBIoCgVzdGF0ZRgDIAEoDjIZLnN1bnJlYWNoLnYxLkxpc3RpbmdTdGF0ZRIOCgZzZWxsZXIYBCABKAkSIQoEaXRlbRgFIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgGIAEoCRISCgp1bml0X3ByaWNlGAcgASgDEioKB2F1Y3Rpb24YCCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLaGlnaGVzdF9iaWQYCSABKAMSFgoOaGlnaGVzdF9iaWRkZXIYCiABKAkSEQoJY2xvc2VzX2F0GAsgASgDEg8KB2Ryb3BfaWQYDCABKAQSKgoHaGlzdG9yeRgNIAMoCzIZLnN1bnJlYWNoLnYxLkxpc3RpbmdFdmVudBITCgt1bnJlYWNoYWJsZRgOIAEoCBIZChFjb25zaXN0ZW5jeV90b2tlbhgUIAEoCSJgCgxMaXN0aW5nRXZlbnQSDAoEa2luZBgBIAEoCRIRCgl0aW1lc3RhbXAYAiABKAMSDgoGcGxheWVyGAMgASgJEhAKCHF1YW50aXR5GAQgASgDEg0KBXByaWNlGAUgASgDIiEKDkdldERyb3BSZXF1ZXN0Eg8KB2Ryb3BfaWQYASABKAQi0AEKBERyb3ASDwoHZHJvcF9pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiYKBXRlcm1zGAQgASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcBIUCgxmaXJzdF9zZXJpYWwYBSABKAQSEgoKc29sZF9jb3VudBgGIAEoDRIoCgdidWNrZXRzGAcgAygLMhcuc3VucmVhY2gudjEuRHJvcEJ1Y2tldBIbChNhdWN0aW9uX2xpc3RpbmdfaWRzGAggAygEIpcBCgpEcm9wQnVja2V0Eg4KBnJlZ2lvbhgBIAEoCRINCgVzaGFyZBgCIAEoDRIXCg9hbGxvY2F0ZWRfY291bnQYAyABKA0SFwoPYXZhaWxhYmxlX2NvdW50GAQgASgNEhUKDXdhaXRpbmdfY291bnQYBSABKA0SEgoKc29sZF9jb3VudBgGIAEoDRINCgVzdGFsZRgHIAEoCCJhChdHZXRSZXF1ZXN0U3RhdHVzUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgDIAEoCCIjCg9HZXRUcmFkZVJlcXVlc3QSEAoIdHJhZGVfaWQYASABKAQiegoFVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBBINCgVzdGF0ZRgDIAEoCRIlCgVzaWRlcxgEIAMoCzIWLnN1bnJlYWNoLnYxLlRyYWRlU2lkZRISCgpleHBpcmVzX2F0GAUgASgDIlQKCVRyYWRlU2lkZRIOCgZwbGF5ZXIYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIRCgljb25maXJtZWQYAyABKAgiUgoZTGlzdFBsYXllckxpc3RpbmdzUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSEQoJcGFnZV9zaXplGAIgASgNEhIKCnBhZ2VfdG9rZW4YAyABKAkilgEKC0xpc3RpbmdQYWdlEiYKCGxpc3RpbmdzGAEgAygLMhQuc3VucmVhY2gudjEuTGlzdGluZxIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFwoPbWlzc2luZ19yZWdpb25zGAMgAygJEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAQgASgJEhIKCndhdGVybWFya3MYBSADKAMiTgoVTGlzdFBsYXllckJpZHNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSJJCgdCaWRQYWdlEiUKBGJpZHMYASADKAsyFy5zdW5yZWFjaC52MS5MZWFkaW5nQmlkEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCSJDCgpMZWFkaW5nQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSIQoEaGVsZBgCIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudCqVAQoMTGlzdGluZ1N0YXRlEh0KGUxJU1RJTkdfU1RBVEVfVU5TUEVDSUZJRUQQABIWChJMSVNUSU5HX1NUQVRFX09QRU4QARIWChJMSVNUSU5HX1NUQVRFX1NPTEQQAhIbChdMSVNUSU5HX1NUQVRFX0NBTkNFTExFRBADEhkKFUxJU1RJTkdfU1RBVEVfRVhQSVJFRBAEQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common, file_sunreach_v1_write]);
+  fileDesc("ChdzdW5yZWFjaC92MS9zdGF0ZS5wcm90bxILc3VucmVhY2gudjEiWQoQR2V0UGxheWVyUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSDgoGYXNzZXRzGAIgAygJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJIpECCgZQbGF5ZXISDgoGcGxheWVyGAEgASgJEg8KB3ZlcnNpb24YAiABKAQSJgoJYXZhaWxhYmxlGAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBGhlbGQYBCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSNQoQcGVuZGluZ19yZXF1ZXN0cxgFIAMoCzIbLnN1bnJlYWNoLnYxLlBlbmRpbmdSZXF1ZXN0EiYKCWNsYWltYWJsZRgGIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZmcm96ZW4YByABKAgSEwoLbGVhc2VfZXBvY2gYCCABKAQSFwoPbmV4dF9wYWdlX3Rva2VuGAkgASgJIpcBCg5QZW5kaW5nUmVxdWVzdBIRCglvcGVyYXRpb24YASABKAkSEQoJdGFyZ2V0X2lkGAIgASgEEiEKBGhlbGQYAyABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEQoJdGltZXN0YW1wGAQgASgDEhQKDG93bmVyX3JlZ2lvbhgFIAEoCRITCgtvd25lcl9zaGFyZBgGIAEoDSInChFHZXRMaXN0aW5nUmVxdWVzdBISCgpsaXN0aW5nX2lkGAEgASgEIooDCgdMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQSDwoHdmVyc2lvbhgCIAEoBBIoCgVzdGF0ZRgDIAEoDjIZLnN1bnJlYWNoLnYxLkxpc3RpbmdTdGF0ZRIOCgZzZWxsZXIYBCABKAkSIQoEaXRlbRgFIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgGIAEoCRISCgp1bml0X3ByaWNlGAcgASgDEioKB2F1Y3Rpb24YCCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLaGlnaGVzdF9iaWQYCSABKAMSFgoOaGlnaGVzdF9iaWRkZXIYCiABKAkSEQoJY2xvc2VzX2F0GAsgASgDEg8KB2Ryb3BfaWQYDCABKAQSKgoHaGlzdG9yeRgNIAMoCzIZLnN1bnJlYWNoLnYxLkxpc3RpbmdFdmVudBITCgt1bnJlYWNoYWJsZRgOIAEoCBIZChFjb25zaXN0ZW5jeV90b2tlbhgUIAEoCSJgCgxMaXN0aW5nRXZlbnQSDAoEa2luZBgBIAEoCRIRCgl0aW1lc3RhbXAYAiABKAMSDgoGcGxheWVyGAMgASgJEhAKCHF1YW50aXR5GAQgASgDEg0KBXByaWNlGAUgASgDIiEKDkdldERyb3BSZXF1ZXN0Eg8KB2Ryb3BfaWQYASABKAQikwIKBERyb3ASDwoHZHJvcF9pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiYKBXRlcm1zGAQgASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcBIUCgxmaXJzdF9zZXJpYWwYBSABKAQSEgoKc29sZF9jb3VudBgGIAEoDRIoCgdidWNrZXRzGAcgAygLMhcuc3VucmVhY2gudjEuRHJvcEJ1Y2tldBIbChNhdWN0aW9uX2xpc3RpbmdfaWRzGAggAygEEhQKC3VuYW5ub3VuY2VkGKwCIAEoCBIbChJvcGVuX2F1Y3Rpb25fY291bnQYrQIgASgNEg4KBXN0YWxlGK4CIAEoCCI5ChBMaXN0RHJvcHNSZXF1ZXN0EhEKCXBhZ2Vfc2l6ZRgBIAEoDRISCgpwYWdlX3Rva2VuGAIgASgJIkUKCERyb3BQYWdlEiAKBWRyb3BzGAEgAygLMhEuc3VucmVhY2gudjEuRHJvcBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkilwEKCkRyb3BCdWNrZXQSDgoGcmVnaW9uGAEgASgJEg0KBXNoYXJkGAIgASgNEhcKD2FsbG9jYXRlZF9jb3VudBgDIAEoDRIXCg9hdmFpbGFibGVfY291bnQYBCABKA0SFQoNd2FpdGluZ19jb3VudBgFIAEoDRISCgpzb2xkX2NvdW50GAYgASgNEg0KBXN0YWxlGAcgASgIImEKF0dldFJlcXVlc3RTdGF0dXNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIXCg9pZGVtcG90ZW5jeV9rZXkYAiABKAkSHQoVaW5jbHVkZV9wbGF5ZXJfd3JpdGVzGAMgASgIIiMKD0dldFRyYWRlUmVxdWVzdBIQCgh0cmFkZV9pZBgBIAEoBCJ6CgVUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIVCg1vZmZlcl92ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiUKBXNpZGVzGAQgAygLMhYuc3VucmVhY2gudjEuVHJhZGVTaWRlEhIKCmV4cGlyZXNfYXQYBSABKAMiVAoJVHJhZGVTaWRlEg4KBnBsYXllchgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhEKCWNvbmZpcm1lZBgDIAEoCCJSChlMaXN0UGxheWVyTGlzdGluZ3NSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSKWAQoLTGlzdGluZ1BhZ2USJgoIbGlzdGluZ3MYASADKAsyFC5zdW5yZWFjaC52MS5MaXN0aW5nEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYAyADKAkSGQoRY29uc2lzdGVuY3lfdG9rZW4YBCABKAkSEgoKd2F0ZXJtYXJrcxgFIAMoAyJOChVMaXN0UGxheWVyQmlkc1JlcXVlc3QSDgoGcGxheWVyGAEgASgJEhEKCXBhZ2Vfc2l6ZRgCIAEoDRISCgpwYWdlX3Rva2VuGAMgASgJIkkKB0JpZFBhZ2USJQoEYmlkcxgBIAMoCzIXLnN1bnJlYWNoLnYxLkxlYWRpbmdCaWQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJIkMKCkxlYWRpbmdCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIhCgRoZWxkGAIgASgLMhMuc3VucmVhY2gudjEuQW1vdW50KpUBCgxMaXN0aW5nU3RhdGUSHQoZTElTVElOR19TVEFURV9VTlNQRUNJRklFRBAAEhYKEkxJU1RJTkdfU1RBVEVfT1BFThABEhYKEkxJU1RJTkdfU1RBVEVfU09MRBACEhsKF0xJU1RJTkdfU1RBVEVfQ0FOQ0VMTEVEEAMSGQoVTElTVElOR19TVEFURV9FWFBJUkVEEARCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common, file_sunreach_v1_write]);
 
 /**
  * GetPlayerRequest reads a player's assets.
@@ -372,7 +372,8 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
   version: bigint;
 
   /**
-   * "scheduled", "open", "paused", "closed", "sold_out" or "cancelled".
+   * "scheduled", "open", "paused", "closed", "sold_out" or "cancelled". It is
+   * "sold_out" once every copy is sold, the auctioned ones too.
    *
    * @generated from field: string state = 3;
    */
@@ -406,6 +407,27 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
    * @generated from field: repeated uint64 auction_listing_ids = 8;
    */
   auctionListingIds: bigint[];
+
+  /**
+   * Players cannot see the drop yet. A game server must not show it to them.
+   *
+   * @generated from field: bool unannounced = 300;
+   */
+  unannounced: boolean;
+
+  /**
+   * Auctions that have not been reported as ended.
+   *
+   * @generated from field: uint32 open_auction_count = 301;
+   */
+  openAuctionCount: number;
+
+  /**
+   * In list_drops: the drop's creator did not answer, so this may be out of date.
+   *
+   * @generated from field: bool stale = 302;
+   */
+  stale: boolean;
 };
 
 /**
@@ -414,6 +436,56 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_state, 7);
+
+/**
+ * ListDropsRequest reads the drops of the world, unannounced ones too, by descending ID.
+ *
+ * @generated from message sunreach.v1.ListDropsRequest
+ */
+export type ListDropsRequest = Message<"sunreach.v1.ListDropsRequest"> & {
+  /**
+   * The default is 20 and the limit is 100.
+   *
+   * @generated from field: uint32 page_size = 1;
+   */
+  pageSize: number;
+
+  /**
+   * @generated from field: string page_token = 2;
+   */
+  pageToken: string;
+};
+
+/**
+ * Describes the message sunreach.v1.ListDropsRequest.
+ * Use `create(ListDropsRequestSchema)` to create a new message.
+ */
+export const ListDropsRequestSchema: GenMessage<ListDropsRequest> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 8);
+
+/**
+ * DropPage is one page of drops.
+ *
+ * @generated from message sunreach.v1.DropPage
+ */
+export type DropPage = Message<"sunreach.v1.DropPage"> & {
+  /**
+   * @generated from field: repeated sunreach.v1.Drop drops = 1;
+   */
+  drops: Drop[];
+
+  /**
+   * @generated from field: string next_page_token = 2;
+   */
+  nextPageToken: string;
+};
+
+/**
+ * Describes the message sunreach.v1.DropPage.
+ * Use `create(DropPageSchema)` to create a new message.
+ */
+export const DropPageSchema: GenMessage<DropPage> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 9);
 
 /**
  * DropBucket is the latest report of one escrow bucket.
@@ -464,7 +536,7 @@ export type DropBucket = Message<"sunreach.v1.DropBucket"> & {
  * Use `create(DropBucketSchema)` to create a new message.
  */
 export const DropBucketSchema: GenMessage<DropBucket> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 8);
+  messageDesc(file_sunreach_v1_state, 10);
 
 /**
  * GetRequestStatusRequest reads the recorded result of an idempotency key.
@@ -495,7 +567,7 @@ export type GetRequestStatusRequest = Message<"sunreach.v1.GetRequestStatusReque
  * Use `create(GetRequestStatusRequestSchema)` to create a new message.
  */
 export const GetRequestStatusRequestSchema: GenMessage<GetRequestStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 9);
+  messageDesc(file_sunreach_v1_state, 11);
 
 /**
  * GetTradeRequest reads a trade from the shard that decides it.
@@ -514,7 +586,7 @@ export type GetTradeRequest = Message<"sunreach.v1.GetTradeRequest"> & {
  * Use `create(GetTradeRequestSchema)` to create a new message.
  */
 export const GetTradeRequestSchema: GenMessage<GetTradeRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 10);
+  messageDesc(file_sunreach_v1_state, 12);
 
 /**
  * Trade is a two-party trade.
@@ -555,7 +627,7 @@ export type Trade = Message<"sunreach.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 11);
+  messageDesc(file_sunreach_v1_state, 13);
 
 /**
  * TradeSide is one player's offer.
@@ -584,7 +656,7 @@ export type TradeSide = Message<"sunreach.v1.TradeSide"> & {
  * Use `create(TradeSideSchema)` to create a new message.
  */
 export const TradeSideSchema: GenMessage<TradeSide> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 12);
+  messageDesc(file_sunreach_v1_state, 14);
 
 /**
  * ListPlayerListingsRequest reads a player's open listings.
@@ -613,7 +685,7 @@ export type ListPlayerListingsRequest = Message<"sunreach.v1.ListPlayerListingsR
  * Use `create(ListPlayerListingsRequestSchema)` to create a new message.
  */
 export const ListPlayerListingsRequestSchema: GenMessage<ListPlayerListingsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 13);
+  messageDesc(file_sunreach_v1_state, 15);
 
 /**
  * ListingPage is one page of listings.
@@ -657,7 +729,7 @@ export type ListingPage = Message<"sunreach.v1.ListingPage"> & {
  * Use `create(ListingPageSchema)` to create a new message.
  */
 export const ListingPageSchema: GenMessage<ListingPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 14);
+  messageDesc(file_sunreach_v1_state, 16);
 
 /**
  * ListPlayerBidsRequest reads the auctions that a player leads.
@@ -686,7 +758,7 @@ export type ListPlayerBidsRequest = Message<"sunreach.v1.ListPlayerBidsRequest">
  * Use `create(ListPlayerBidsRequestSchema)` to create a new message.
  */
 export const ListPlayerBidsRequestSchema: GenMessage<ListPlayerBidsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 15);
+  messageDesc(file_sunreach_v1_state, 17);
 
 /**
  * BidPage is one page of a player's leading bids.
@@ -710,7 +782,7 @@ export type BidPage = Message<"sunreach.v1.BidPage"> & {
  * Use `create(BidPageSchema)` to create a new message.
  */
 export const BidPageSchema: GenMessage<BidPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 16);
+  messageDesc(file_sunreach_v1_state, 18);
 
 /**
  * LeadingBid is an accepted bid that has been neither refunded nor settled.
@@ -734,7 +806,7 @@ export type LeadingBid = Message<"sunreach.v1.LeadingBid"> & {
  * Use `create(LeadingBidSchema)` to create a new message.
  */
 export const LeadingBidSchema: GenMessage<LeadingBid> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 17);
+  messageDesc(file_sunreach_v1_state, 19);
 
 /**
  * ListingState is a listing's position in its life cycle.
