@@ -75,26 +75,26 @@ func (d *Decoder) ReadBool() bool { return d.ReadUint8() != 0 }
 
 // ReadUint64 reads a little-endian 64-bit integer.
 func (d *Decoder) ReadUint64() uint64 {
-	rest := d.data[d.offset:]
-	if len(rest) < 8 {
+	if d.offset+8 > len(d.data) {
 		d.Fail()
 		return 0
 	}
 	d.offset += 8
-	return binary.LittleEndian.Uint64(rest)
+	return binary.LittleEndian.Uint64(d.data[d.offset-8 : d.offset])
 }
 
 // ReadUvarint reads an unsigned variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {
-	rest := d.data[d.offset:]
-	if len(rest) > 0 && rest[0] < 0x80 {
-		d.offset++
-		return uint64(rest[0])
+	// Indexing takes half the instructions of slicing.
+	data, offset := d.data, d.offset
+	if uint(offset) < uint(len(data)) && data[offset] < 0x80 {
+		d.offset = offset + 1
+		return uint64(data[offset])
 	}
-	if len(rest) >= 8 {
+	if offset+8 <= len(data) {
 		// The lengths of account numbers and balances are unpredictable, so up
 		// to 8 bytes are decoded without a branch on them.
-		word := binary.LittleEndian.Uint64(rest)
+		word := binary.LittleEndian.Uint64(data[offset : offset+8])
 		if stopBits := ^word & 0x8080808080808080; stopBits != 0 {
 			d.offset += bits.TrailingZeros64(stopBits)/8 + 1
 			word &= stopBits ^ (stopBits - 1)
@@ -103,7 +103,7 @@ func (d *Decoder) ReadUvarint() uint64 {
 			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
 		}
 	}
-	value, length := binary.Uvarint(rest)
+	value, length := binary.Uvarint(data[offset:])
 	if length <= 0 {
 		d.Fail()
 		return 0
@@ -150,10 +150,11 @@ func (d *Decoder) ReadCount() int {
 
 // ReadBytes reads a value written by AppendBytes. The result aliases the input.
 func (d *Decoder) ReadBytes() []byte {
-	if rest := d.data[d.offset:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
-		end := 1 + int(rest[0])
-		d.offset += end
-		return rest[1:end:end]
+	if data, offset := d.data, d.offset; uint(offset) < uint(len(data)) && data[offset] < 0x80 {
+		if end := offset + 1 + int(data[offset]); end <= len(data) {
+			d.offset = end
+			return data[offset+1 : end : end]
+		}
 	}
 	return d.ReadFixed(d.ReadCount())
 }
