@@ -85,10 +85,11 @@ func (c *playerGrantCommand) Run(ctx context.Context) error {
 type playerCompensateCommand struct {
 	writeFlags
 	playerArgument
-	Entry  uint64   `required:"" placeholder:"ID" help:"ID of the ledger entry to correct."`
-	Mint   []string `placeholder:"AMOUNT" help:"Amounts to give, such as gold=100."`
-	Sink   []string `placeholder:"AMOUNT" help:"Amounts to take, such as gold=100 or sunblade#SERIAL."`
-	Reason string   `required:"" help:"Reason in the ledger."`
+	Entry      uint64   `required:"" placeholder:"ID" help:"ID of the ledger entry to correct."`
+	Mint       []string `placeholder:"AMOUNT" help:"Amounts to give, such as gold=100."`
+	Sink       []string `placeholder:"AMOUNT" help:"Amounts to take, such as gold=100 or sunblade#SERIAL."`
+	Reason     string   `required:"" help:"Reason in the ledger."`
+	Additional bool     `help:"Add to an earlier compensation of the entry."`
 }
 
 func (c *playerCompensateCommand) Run(ctx context.Context) error {
@@ -98,7 +99,7 @@ func (c *playerCompensateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_Compensate{
-		Compensate: &sunreachv1.Compensate{CorrectedEntryId: c.Entry, Mint: mint, Sink: sink, Reason: c.Reason},
+		Compensate: &sunreachv1.Compensate{CorrectedEntryId: c.Entry, Mint: mint, Sink: sink, Reason: c.Reason, Additional: c.Additional},
 	}})
 }
 

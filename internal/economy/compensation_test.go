@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
-const compensateFormat = "compensate {corrected_entry_id: %d reason: 'exploit' sink {asset: 'gold' quantity: 1}}"
+const compensateFormat = "compensate {corrected_entry_id: %d additional: true reason: 'exploit' sink {asset: 'gold' quantity: 1}}"
 
 func TestCompensationCorrectsOnlyThePlayersOwnEntry(t *testing.T) {
 	w := newWorld(t, topology.Layout{{Name: "europe", ShardCount: 1}}, 1)
@@ -45,4 +46,31 @@ func TestCompensationWithoutEvidenceDoesNotConsumeKey(t *testing.T) {
 	requireEqual(t, "code without evidence", w.results[request.Key].Code, command.CodeNeedsLookup)
 	w.commitEntry(w.queueCommand(request))
 	requireEqual(t, "code with evidence", w.results[request.Key].Code, command.CodeOK)
+}
+
+func TestSecondCompensationMustBeAdditional(t *testing.T) {
+	const firstFormat = "compensate {corrected_entry_id: %d reason: 'support' mint {asset: 'gold' quantity: 10}}"
+	for _, firstVersion := range []format.Version{format.Version1, format.Version2} {
+		w := newWorld(t, topology.Layout{{Name: "europe", ShardCount: 1}}, 1)
+		const ana = "europe:1"
+		w.setVersion(firstVersion)
+		for range 3 {
+			w.mintAsset(ana, "gold", 100)
+		}
+		w.requireWrite("insufficient_funds", ana, "compensate {corrected_entry_id: 1 reason: 'support' sink {asset: 'gold' quantity: 999}}")
+		key := w.newKey()
+		w.requireKeyedWrite("ok", ana, key, firstFormat, 1)
+		w.setVersion(format.Version2)
+		w.mintAsset(ana, "gold", 100)
+		w.restartLeaders()
+		w.requireKeyedWrite("ok", ana, key, firstFormat, 1)
+		w.requireWrite("already_compensated", ana, firstFormat, 1)
+		w.requireWrite("ok", ana, compensateFormat, 1)
+
+		// Both lookups precede the entry that has both commands.
+		keys := []command.KeyID{w.queueWrite(ana, w.newKey(), firstFormat, 2), w.queueWrite(ana, w.newKey(), firstFormat, 2)}
+		w.runUntilIdle()
+		requireEqual(t, "codes", w.countCodes(keys), "already_compensated:1 ok:1")
+		w.requireAssets(ana, "gold=419")
+	}
 }

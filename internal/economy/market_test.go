@@ -39,9 +39,9 @@ func TestPartialPurchasesPayFeeAndReturnDeposit(t *testing.T) {
 
 		requireEqual(t, "price", w.requireWrite("ok", buyer, buyFormat, id, 3, 50).Value, 90)
 		w.requireAssets(buyer, "gold=910 gems=30 ore=3")
-		w.requireAssets(seller, "gold=1083")
+		w.requireAssets(seller, "gold=1082")
 		w.requireWrite("ok", buyer, buyFormat, id, 7, 30)
-		w.requireAssets(seller, "gold=1286") // 1000 + 300 - 4 - 10
+		w.requireAssets(seller, "gold=1285") // 1000 + 300 - 5 - 10
 		w.requireWrite("listing_closed", seller, cancelFormat, id)
 		w.requireHistory(id, "sold:7@210 sold:3@90 created:10@30")
 		w.restartLeaders()

@@ -72,8 +72,9 @@ func newState(shard topology.ShardID) *State {
 	s := &State{context: apply.NewContext(shard)}
 	services := module.NewServices(&s.context)
 	s.holdings, s.holds, s.messages = services.Holdings, services.Holds, services.Messages
-	s.inventory, s.listings = &inventory.Rules{Services: services}, market.NewListings(services)
+	s.inventory, s.listings = inventory.NewRules(services), market.NewListings(services)
 	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
+	s.settings.OnTradingSwitch = s.listings.SetTradingEnabled
 	s.registerModules(s.inventory, s.listings, s.drops, s.trades, s.settings)
 	return s
 }

@@ -67,12 +67,15 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 
 // raiseVersion makes the shard apply the rules of version, which is not lower than its own.
 func (s *State) raiseVersion(version format.Version) {
-	if s.context.Version == format.Version1 && version > format.Version1 {
-		// These marks include open objects. The next mark covers their closed ones.
-		s.archiveMarks = nil
-	}
+	isUpgrade := s.context.Version == format.Version1 && version > format.Version1
 	s.context.Version = version
 	s.context.Keys.SetVersion(version)
+	if isUpgrade {
+		// These marks include open objects. The next mark covers their closed ones.
+		s.archiveMarks = nil
+		s.inventory.BeginVersion2()
+		s.settings.ReportTradingSwitch()
+	}
 }
 
 // checkRecordTypes fails if reader has a state record that loading would skip.

@@ -299,6 +299,7 @@ func (x *PriceHistory) GetConsistencyToken() string {
 }
 
 // PricePoint summarizes the sales of one interval. Unit prices are rounded down.
+// quantity and turnover stop at 2^63 - 1; the average uses the exact sums.
 type PricePoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Microseconds since the Unix epoch.

@@ -419,8 +419,10 @@ type Listing struct {
 	Unreachable bool `protobuf:"varint,14,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Set by the unary GetListing and by watches. Pass it to later searches.
 	ConsistencyToken string `protobuf:"bytes,20,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the auction has a reserve: whether the highest bid meets it.
+	ReserveMet    *bool `protobuf:"varint,200,opt,name=reserve_met,json=reserveMet,proto3,oneof" json:"reserve_met,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Listing) Reset() {
@@ -556,6 +558,13 @@ func (x *Listing) GetConsistencyToken() string {
 		return x.ConsistencyToken
 	}
 	return ""
+}
+
+func (x *Listing) GetReserveMet() bool {
+	if x != nil && x.ReserveMet != nil {
+		return *x.ReserveMet
+	}
+	return false
 }
 
 // ListingEvent is one change to a listing.
@@ -1601,7 +1610,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"ownerShard\"2\n" +
 	"\x11GetListingRequest\x12\x1d\n" +
 	"\n" +
-	"listing_id\x18\x01 \x01(\x04R\tlistingId\"\xa6\x04\n" +
+	"listing_id\x18\x01 \x01(\x04R\tlistingId\"\xdd\x04\n" +
 	"\aListing\x12\x1d\n" +
 	"\n" +
 	"listing_id\x18\x01 \x01(\x04R\tlistingId\x12\x18\n" +
@@ -1621,7 +1630,10 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\adrop_id\x18\f \x01(\x04R\x06dropId\x123\n" +
 	"\ahistory\x18\r \x03(\v2\x19.sunreach.v1.ListingEventR\ahistory\x12 \n" +
 	"\vunreachable\x18\x0e \x01(\bR\vunreachable\x12+\n" +
-	"\x11consistency_token\x18\x14 \x01(\tR\x10consistencyToken\"\x8a\x01\n" +
+	"\x11consistency_token\x18\x14 \x01(\tR\x10consistencyToken\x12%\n" +
+	"\vreserve_met\x18\xc8\x01 \x01(\bH\x00R\n" +
+	"reserveMet\x88\x01\x01B\x0e\n" +
+	"\f_reserve_met\"\x8a\x01\n" +
 	"\fListingEvent\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
@@ -1782,6 +1794,7 @@ func file_sunreach_v1_state_proto_init() {
 	}
 	file_sunreach_v1_common_proto_init()
 	file_sunreach_v1_write_proto_init()
+	file_sunreach_v1_state_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1170,7 +1170,8 @@ type AuctionTerms struct {
 	MinIncrement int64 `protobuf:"varint,2,opt,name=min_increment,json=minIncrement,proto3" json:"min_increment,omitempty"`
 	// If positive, a bid of at least this amount wins at once, at this price.
 	BuyoutPrice int64 `protobuf:"varint,3,opt,name=buyout_price,json=buyoutPrice,proto3" json:"buyout_price,omitempty"`
-	// If the highest bid is below this amount at close, the lot is not sold.
+	// If the highest bid is below this amount at close, the lot is not sold. A player
+	// token reads it only in its own listings; see Listing.reserve_met.
 	ReservePrice int64 `protobuf:"varint,4,opt,name=reserve_price,json=reservePrice,proto3" json:"reserve_price,omitempty"`
 	// If positive, the auction closes no sooner than this long after a bid.
 	ExtensionMs uint64 `protobuf:"varint,5,opt,name=extension_ms,json=extensionMs,proto3" json:"extension_ms,omitempty"`
@@ -2180,8 +2181,10 @@ type Compensate struct {
 	Sink             []*Amount `protobuf:"bytes,2,rep,name=sink,proto3" json:"sink,omitempty"`
 	Mint             []*Amount `protobuf:"bytes,3,rep,name=mint,proto3" json:"mint,omitempty"`
 	Reason           string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Add to any earlier compensation of the entry, instead of being rejected because of it.
+	Additional    bool `protobuf:"varint,200,opt,name=additional,proto3" json:"additional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Compensate) Reset() {
@@ -2240,6 +2243,13 @@ func (x *Compensate) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Compensate) GetAdditional() bool {
+	if x != nil {
+		return x.Additional
+	}
+	return false
 }
 
 // UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -2456,13 +2466,16 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\tSetSwitch\x12.\n" +
 	"\afeature\x18\x01 \x01(\x0e2\x14.sunreach.v1.FeatureR\afeature\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\aenabled\x18\x03 \x01(\bR\aenabled\"\xa4\x01\n" +
+	"\aenabled\x18\x03 \x01(\bR\aenabled\"\xc5\x01\n" +
 	"\n" +
 	"Compensate\x12,\n" +
 	"\x12corrected_entry_id\x18\x01 \x01(\x04R\x10correctedEntryId\x12'\n" +
 	"\x04sink\x18\x02 \x03(\v2\x13.sunreach.v1.AmountR\x04sink\x12'\n" +
 	"\x04mint\x18\x03 \x03(\v2\x13.sunreach.v1.AmountR\x04mint\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"[\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1f\n" +
+	"\n" +
+	"additional\x18\xc8\x01 \x01(\bR\n" +
+	"additional\"[\n" +
 	"\rUpdateCatalog\x12!\n" +
 	"\fcatalog_toml\x18\x01 \x01(\tR\vcatalogToml\x12'\n" +
 	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning*\xa3\x01\n" +

@@ -69,6 +69,11 @@ func (b BasisPoints) ApplyTo(amount int64) int64 {
 	return int64(quotient)
 }
 
+// ApplyRoundedUp is ApplyTo, rounded up.
+func (b BasisPoints) ApplyRoundedUp(amount int64) int64 {
+	return amount - (MaxBasisPoints - b).ApplyTo(amount)
+}
+
 // Rules are the settings that do not belong to one asset.
 type Rules struct {
 	// ListingDeposit is the fraction of the asking price that a seller deposits.

@@ -22,6 +22,7 @@ const (
 	TimerDrop
 	TimerBroadcast
 	TimerDropAnnouncement
+	TimerAuctionSweep
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

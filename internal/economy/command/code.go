@@ -82,6 +82,7 @@ const (
 	CodeIDRateLimited
 	CodeKeyAbandoned
 	CodeKeyRedirect // internal: the engine repeats the command under the key in Reference and Value
+	CodeAlreadyCompensated
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -151,6 +152,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeInvalidDuration:      {"invalid_duration", OutcomeRejected, "the duration, with an auction's max_extension_ms, exceeds the catalog's max_listing_duration"},
 	CodeItemNotFound:         {"item_not_found", OutcomeError, "no unique item has the serial"},
 	CodeCursorExpired:        {"cursor_expired", OutcomeError, "the ledger entries that follow the cursor are no longer retained"},
+	CodeAlreadyCompensated:   {"already_compensated", OutcomeRejected, "corrected_entry_id has a compensation; set additional to add to it"},
 	CodeEntryNotFound:        {"entry_not_found", OutcomeRejected, "corrected_entry_id is not in the player's ledger"},
 	CodeIDRateLimited:        {"id_rate_limited", OutcomeRefused, "the shard was restored too recently to issue that many IDs"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},

@@ -18,6 +18,9 @@ import (
 // canonicalKeyMarker is no region's ID, so it differs from the first byte of a player.
 const canonicalKeyMarker = 0xff
 
+// tagAdditional ends a compensation that has IsAdditional.
+const tagAdditional = 1
+
 func readKeys(decoder *wire.Decoder) (key, canonicalKey KeyID) {
 	if key = ReadKeyID(decoder); decoder.SkipTag(canonicalKeyMarker) {
 		canonicalKey = ReadKeyID(decoder)
@@ -137,6 +140,9 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldControl) {
 		buffer = wire.AppendBool(append(buffer, byte(c.DropAction), byte(c.Feature)), c.IsEnabled)
 	}
+	if fields.contains(fieldAdditional) && c.IsAdditional {
+		buffer = append(buffer, tagAdditional)
+	}
 	if fields.contains(fieldText) {
 		buffer = wire.AppendBytes(buffer, c.Text)
 	}
@@ -200,6 +206,7 @@ func (c *Command) Decode(encoded []byte) error {
 	if fields.contains(fieldControl) {
 		c.DropAction, c.Feature, c.IsEnabled = DropAction(decoder.ReadUint8()), Feature(decoder.ReadUint8()), decoder.ReadBool()
 	}
+	c.IsAdditional = fields.contains(fieldAdditional) && decoder.SkipTag(tagAdditional)
 	if fields.contains(fieldText) {
 		c.Text = decoder.ReadBytes()
 	}

@@ -136,6 +136,7 @@ type Command struct {
 	Feature              Feature
 	IsEnabled            bool
 	Text                 []byte
+	IsAdditional         bool
 
 	// Fingerprint is a hash of the operation and its parameters. Decode sets it.
 	Fingerprint uint64

@@ -29,7 +29,7 @@ const (
 	OperationFreezePlayer    Operation = 19 // IsEnabled (true freezes)
 	OperationRemoveListing   Operation = 20 // Target
 	OperationSetSwitch       Operation = 21 // Feature, Reason, IsEnabled
-	OperationCompensate      Operation = 22 // Target (the corrected ledger entry), Debits, Credits, Reason
+	OperationCompensate      Operation = 22 // Target (the corrected ledger entry), Debits, Credits, Reason, IsAdditional
 	OperationUpdateCatalog   Operation = 23 // Text (from catalog.Catalog.Append)
 	OperationAbandonKey      Operation = 24 // no fields
 )
@@ -132,6 +132,7 @@ const (
 	fieldControl // DropAction, Feature and IsEnabled
 	fieldText
 	fieldDropOptions
+	fieldAdditional
 )
 
 func (f field) contains(part field) bool { return f&part != 0 }
@@ -236,7 +237,7 @@ var descriptors = []Descriptor{
 	{
 		Code: OperationCompensate, Name: "compensate", MinVersion: format.Version1, Roles: RoleOperator,
 		IsUnrestricted: true, Target: TargetLedgerEntry,
-		fields: fieldDebits | fieldCredits | fieldReason,
+		fields: fieldDebits | fieldCredits | fieldReason | fieldAdditional,
 	},
 	{
 		Code: OperationUpdateCatalog, Name: "update_catalog", MinVersion: format.Version1, Roles: RoleOperator,

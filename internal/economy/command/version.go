@@ -8,7 +8,7 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.HasCanonicalKey() {
+	if c.HasCanonicalKey() || c.IsAdditional {
 		return format.Version2
 	}
 	if c.Operation == OperationCreateDrop && c.DropOptions != (DropOptions{}) {

@@ -193,6 +193,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		target.PhaseChangeCount++
 	}
 	s.updateAuctions(target, &previous, isNew)
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
 	s.scheduleAnnouncement(target)
 	s.markDirty(target)
 	s.serveWaitlist(target)

@@ -3,6 +3,7 @@ package drop
 import (
 	"math/bits"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/escrow"
@@ -55,6 +56,11 @@ func (s *Set) CheckOpen(listingID uint64) command.Result {
 
 // IsPaused implements market.Drops.
 func (s *Set) IsPaused(listingID uint64) bool { return s.byListingID[listingID].Phase == PhasePaused }
+
+// GetOpensAt implements market.Drops.
+func (s *Set) GetOpensAt(listingID uint64) hlc.Timestamp {
+	return s.byListingID[listingID].Terms.OpensAt
+}
 
 // CheckBid implements market.Drops.
 func (s *Set) CheckBid(listingID uint64, bidder *holdings.Player) command.Result {

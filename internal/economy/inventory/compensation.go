@@ -3,9 +3,9 @@ package inventory
 import (
 	"errors"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -15,22 +15,44 @@ import (
 // corrects. The answer is one byte in front of the key's evidence. It cannot
 // become wrong before it is applied, because entries are immutable.
 
+// The answers.
+const (
+	entryIsAbsent = iota
+	entryIsOwn
+	// entryIsCorrected is entryIsOwn for an entry that a compensation of format.Version1 has corrected.
+	entryIsCorrected
+)
+
 // PrepareEntryLookup returns the lookup of a command whose target is a ledger entry. lookUpKey may be nil.
 func (r *Rules) PrepareEntryLookup(header command.Header, lookUpKey func(kv.Reader) ([]byte, error)) func(kv.Reader) ([]byte, error) {
 	view, sequence := r.Holdings.Ledger.GetView(), topology.GetObjectSequence(header.Target)
 	exists := r.Shards.GetObjectShard(header.Target) == r.Shard && view.HasAssigned(sequence)
+	var ledgerHead uint64 // It is zero unless the player's later entries must be searched for a correction.
+	if owner := r.Holdings.FindPlayer(header.Player.Account); owner != nil && r.mayHaveUnrecordedCorrection(sequence) {
+		ledgerHead = owner.Value.LedgerHead
+	}
 	return func(reader kv.Reader) (evidence []byte, err error) {
-		var isOwnEntry bool
+		answer := byte(entryIsAbsent)
 		if exists {
 			err = view.WalkChain(reader, header.Player.Account, sequence, func(entry *ledger.Entry) bool {
-				isOwnEntry = entry.Account == header.Player.Account
+				if entry.Account == header.Player.Account {
+					answer = entryIsOwn
+				}
 				return false
+			})
+		}
+		if answer == entryIsOwn {
+			err = view.WalkChain(reader, header.Player.Account, ledgerHead, func(entry *ledger.Entry) bool {
+				if entry.Corrects == sequence {
+					answer = entryIsCorrected
+				}
+				return answer == entryIsOwn && entry.Previous > sequence
 			})
 		}
 		if err != nil && !errors.Is(err, ledger.ErrPruned) {
 			return nil, err
 		}
-		evidence = wire.AppendBool(nil, isOwnEntry)
+		evidence = []byte{answer}
 		if lookUpKey == nil {
 			return evidence, nil
 		}
@@ -41,8 +63,17 @@ func (r *Rules) PrepareEntryLookup(header command.Header, lookUpKey func(kv.Read
 
 // executeCompensate gets the evidence of PrepareEntryLookup, without which a command does not execute.
 func (r *Rules) executeCompensate(request *command.Command, owner *holdings.Player) command.Result {
-	if r.Evidence[0] == 0 {
+	sequence, hasVersion2 := topology.GetObjectSequence(request.Target), r.Version >= format.Version2
+	isRecorded := r.corrections.Find(sequence) != nil
+	switch {
+	case r.Evidence[0] == entryIsAbsent, hasVersion2 && sequence < r.Holdings.Ledger.GetView().FirstSequence:
 		return command.NewResult(command.CodeEntryNotFound)
+	case (isRecorded || r.Evidence[0] == entryIsCorrected) && !request.IsAdditional:
+		return command.NewResult(command.CodeAlreadyCompensated)
 	}
-	return r.exchangeAmounts(request, owner, topology.GetObjectSequence(request.Target))
+	result := r.exchangeAmounts(request, owner, sequence)
+	if result.Code == command.CodeOK && hasVersion2 && !isRecorded {
+		r.recordCorrection(sequence)
+	}
+	return result
 }

@@ -16,7 +16,17 @@ import (
 const maxClaimCount = 1000
 
 // Rules is the module.
-type Rules struct{ module.Services }
+type Rules struct {
+	module.Services
+	corrections correctionTable
+}
+
+// NewRules returns the module, and registers its records.
+func NewRules(services module.Services) *Rules {
+	r := &Rules{Services: services}
+	r.corrections.register(&r.Records)
+	return r
+}
 
 // ListHandlers implements module.Module.
 func (r *Rules) ListHandlers() module.Handlers {

@@ -16,7 +16,7 @@ import (
 )
 
 // pausedAuctionExtension is how far the close of a paused drop's auction moves
-// each time that it is reached.
+// each time that it is reached, in format.Version1.
 const pausedAuctionExtension = time.Minute
 
 func (l *Listings) reserveBid(request *command.Command, bidder *holdings.Player) command.Result {

@@ -16,7 +16,12 @@ import (
 const maxEventCount = 16
 
 // The tags of a listing record's optional fields.
-const listingTagBidSource = 1
+const (
+	listingTagBidSource = iota + 1
+	listingTagOutageDuration
+	listingTagPausedAt
+	listingTagSuspended
+)
 
 // State is a listing's position in its life cycle. The values equal the API'l.
 type State uint8
@@ -102,6 +107,7 @@ type record struct {
 	events     flat.Vector
 	eventCount uint64
 	timer      flat.Handle
+	block      blockState
 	// saleFee is fixed at creation, so a catalog update never changes a seller's terms.
 	saleFee catalog.BasisPoints
 }
@@ -157,6 +163,9 @@ func (l *Listings) recordEvent(value *record, event Event) {
 // openListing indexes and publishes a listing whose fields are set.
 func (l *Listings) openListing(value *record, closesAt hlc.Timestamp) {
 	value.State, value.CreatedAt, value.initialQuantity = StateOpen, l.Clock.Now, value.Quantity
+	if value.IsAuction() {
+		value.block.outageDuration = l.outages.getDuration(l.Clock.Now)
+	}
 	l.scheduleListing(value, closesAt)
 	l.publishListing(value, nil)
 }
@@ -169,8 +178,9 @@ func (l *Listings) scheduleListing(value *record, closesAt hlc.Timestamp) {
 
 func (l *Listings) setDeadline(value *record, closesAt hlc.Timestamp) {
 	l.Timers.Remove(value.timer)
-	value.ClosesAt = closesAt
-	value.timer = l.Timers.Add(flat.Timer{Deadline: closesAt, ID: value.ID, Kind: apply.TimerListing})
+	if value.ClosesAt, value.timer = closesAt, 0; !value.block.isSuspended {
+		value.timer = l.Timers.Add(flat.Timer{Deadline: closesAt, ID: value.ID, Kind: apply.TimerListing})
+	}
 }
 
 // publishListing ends a change to a listing. attributes is needed only if its
@@ -215,7 +225,12 @@ func (l *Listings) appendListing(buffer []byte, source *Row) []byte {
 		buffer = records.AppendIntegers(buffer, uint64(event.Timestamp-value.CreatedAt), uint64(event.Quantity), uint64(event.Price))
 		buffer = wire.AppendBool(command.AppendPlayer(buffer, event.Player), event.IsSale)
 	}
-	return wire.AppendOptional(buffer, listingTagBidSource, value.bidSource)
+	buffer = wire.AppendOptional(buffer, listingTagBidSource, value.bidSource)
+	buffer = wire.AppendOptional(buffer, listingTagOutageDuration, uint64(value.block.outageDuration))
+	if buffer = wire.AppendOptional(buffer, listingTagPausedAt, uint64(value.block.pausedAt)); value.block.isSuspended {
+		buffer = append(buffer, listingTagSuspended)
+	}
+	return buffer
 }
 
 // decode reads what appendListing wrote, and passes each event to visit.
@@ -235,6 +250,8 @@ func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event
 		})
 	}
 	r.bidSource = decoder.ReadOptional(listingTagBidSource)
+	r.block.outageDuration = hlc.Timestamp(decoder.ReadOptional(listingTagOutageDuration))
+	r.block.pausedAt, r.block.isSuspended = hlc.Timestamp(decoder.ReadOptional(listingTagPausedAt)), decoder.SkipTag(listingTagSuspended)
 }
 
 func (l *Listings) loadListing(decoder *wire.Decoder, target *Row) {

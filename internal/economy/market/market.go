@@ -10,6 +10,7 @@ import (
 	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
@@ -49,6 +50,7 @@ type Drops interface {
 	IsHidden(listingID uint64) bool
 	// ReportAuctionEnd runs on the listing's shard when the auction ends.
 	ReportAuctionEnd(listingID uint64, isSold bool)
+	GetOpensAt(listingID uint64) hlc.Timestamp
 	// ChangeClaimCount counts a bid, or its loss, for the drop's per-player limit.
 	ChangeClaimCount(bidder *holdings.Player, listingID uint64, change int32)
 	// DeliverCopy takes the price out of the settlement's refund, and mints the copy.
@@ -61,10 +63,11 @@ type Listings struct {
 	// Drops is set before the first entry.
 	Drops Drops
 
-	rows   records.Table[record]
-	events flat.Pool[uint64, Event]
-	prices priceHistory
-	facts  factCache
+	rows    records.Table[record]
+	events  flat.Pool[uint64, Event]
+	prices  priceHistory
+	facts   factCache
+	outages tradingOutages
 
 	// Changes and PriceChanges have those of the current entry, in order.
 	Changes      []Image
@@ -78,6 +81,8 @@ func NewListings(services module.Services) *Listings {
 	l.rows.Register(&l.Records, recordListing, records.Codec[record]{Append: l.appendListing, Load: l.loadListing})
 	l.prices.rows.Register(&l.Records, recordPrice, records.Codec[prices.Row]{Append: appendPriceRow, Load: l.prices.loadRow})
 	l.Records.Register(recordFacts, &l.facts)
+	l.outages.timers = &l.Timers
+	l.Records.Register(recordOutages, &l.outages)
 	return l
 }
 
@@ -91,7 +96,9 @@ func (l *Listings) ListHandlers() module.Handlers {
 			command.OperationBuy:           {Reserve: l.reserveBuy, Decide: l.decideBuy, Settle: l.settleBuy},
 			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
 		},
-		Timers: map[uint8]func(uint64){apply.TimerListing: func(id uint64) { l.expireListing(l.rows.Find(id)) }},
+		Timers: map[uint8]func(uint64){
+			apply.TimerListing: func(id uint64) { l.ExpireIfDue(id) }, apply.TimerAuctionSweep: l.sweepAuctions,
+		},
 	}
 }
 
@@ -158,7 +165,10 @@ func (l *Listings) findOpenListing(id uint64) (*Row, command.Result) {
 // returns the listing if it is still open.
 func (l *Listings) ExpireIfDue(id uint64) *Row {
 	target := l.rows.Find(id)
-	if target != nil && l.Clock.Now >= target.Value.ClosesAt {
+	if target == nil {
+		return nil
+	}
+	if l.addBlockedTime(target); l.Clock.Now >= target.Value.ClosesAt && !target.Value.block.isSuspended {
 		l.expireListing(target)
 		return l.rows.Find(id)
 	}

@@ -3,6 +3,7 @@ package market
 import (
 	"iter"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/prices"
@@ -65,7 +66,9 @@ func (l *Listings) getPriceKey(value *record) priceKey {
 func (l *Listings) recordSalePrice(value *record, sold *sale) {
 	key := l.getPriceKey(value)
 	changed := l.prices.rows.Edit(l.prices.findOrInsertRow(key))
-	changed.Add(prices.NewSale(sold.quantity, sold.price))
+	if changed.Add(prices.NewSale(sold.quantity, sold.price)); l.Version < format.Version2 {
+		changed.Saturate()
+	}
 	changes := l.PriceChanges
 	if last := len(changes) - 1; last >= 0 && changes[last].Market == key.Market {
 		changes = changes[:last]

@@ -1,6 +1,7 @@
 package market
 
 import (
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -123,9 +124,19 @@ func (l *Listings) completeSale(target *Row, sold *sale) {
 	}
 }
 
+// getSaleFee returns the fee of a sale that value.Quantity already reflects. The fees of a listing
+// sum to its rate of all its sales, rounded up, so neither smaller purchases nor smaller listings pay less.
+func (l *Listings) getSaleFee(value *record, sold *sale) int64 {
+	if l.Version < format.Version2 {
+		return value.saleFee.ApplyTo(sold.price)
+	}
+	earlierSales := (value.initialQuantity - value.Quantity - sold.quantity) * value.UnitPrice
+	return value.saleFee.ApplyRoundedUp(earlierSales+sold.price) - value.saleFee.ApplyRoundedUp(earlierSales)
+}
+
 func (l *Listings) paySeller(value *record, sold *sale) {
 	seller := l.Holdings.ChangePlayer(l.Holdings.FindPlayer(value.Seller.Account))
-	fee := value.getFunds(value.saleFee.ApplyTo(sold.price))
+	fee := value.getFunds(l.getSaleFee(value, sold))
 	proceeds := value.getFunds(sold.price - fee.Quantity)
 	l.Holdings.Move(sold.payment, holdings.InInventory(seller), &proceeds,
 		&holdings.Cause{Kind: ledger.KindSold, Reference: value.ID, HasCounterparty: true, Counterparty: sold.buyer})

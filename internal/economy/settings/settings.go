@@ -11,7 +11,9 @@ import (
 // Registers is the module.
 type Registers struct {
 	module.Services
-	switches switchSet
+	// OnTradingSwitch is told the state of the trading switch. It is set before the first entry.
+	OnTradingSwitch func(isEnabled bool)
+	switches        switchSet
 }
 
 // NewRegisters returns registers without a catalog, and registers their records.

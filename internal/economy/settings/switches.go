@@ -65,8 +65,15 @@ func (r *Registers) applySwitch(setting []byte) error {
 	if current := r.switches[key]; cmp.Or(cmp.Compare(value.timestamp, current.timestamp), cmp.Compare(value.writer, current.writer)) > 0 {
 		r.switches[key] = value
 		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))
+		r.ReportTradingSwitch()
 	}
 	return decoder.Err()
+}
+
+// ReportTradingSwitch calls OnTradingSwitch.
+func (r *Registers) ReportTradingSwitch() {
+	value, isSet := r.switches[string(appendSwitchKey(nil, command.FeatureTrading, nil))]
+	r.OnTradingSwitch(!isSet || value.isEnabled)
 }
 
 func (v switchValue) append(buffer []byte) []byte {

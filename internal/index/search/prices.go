@@ -48,9 +48,7 @@ func (w *writer) putPriceRow(contents *shardContents, body []byte) error {
 	}
 	contents.prices.put(row)
 	gained := row.Statistics
-	gained.SaleCount -= previous.SaleCount
-	gained.Quantity -= previous.Quantity
-	gained.Turnover -= previous.Turnover
+	gained.Subtract(previous)
 	row.Statistics = w.prices[row.Hour][row.Market]
 	row.Add(gained)
 	w.prices.put(row)

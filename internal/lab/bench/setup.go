@@ -80,12 +80,12 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	}
 	background := r.scenario.Background
 	readCount := background.WritesPerSecond * background.ReadsPerWrite * (r.scenario.Warmup.Seconds() + r.scenario.Duration.Seconds())
-	population := r.generator.GetPopulation()
+	population, clusterVersion := r.generator.GetPopulation(), r.target.world.GetClusterVersion()
 	if r.AppendsHistory {
-		population = previous.Population
+		population, clusterVersion = previous.Population, previous.ClusterVersion
 	}
 	r.recorder.RecordSetup(history.Setup{
-		Layout: r.target.world.Regions, Catalog: r.Catalog, Population: population,
+		Layout: r.target.world.Regions, Catalog: r.Catalog, Population: population, ClusterVersion: clusterVersion,
 		ReadSamplingInterval:   1 << bits.Len(uint(readCount/maxRecordedReadCount)),
 		ClockErrorMicroseconds: clockError.Microseconds(),
 	})

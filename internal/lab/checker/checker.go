@@ -54,6 +54,7 @@ type checker struct {
 	trades       table[uint64, trade]
 
 	mutex sync.Mutex
+	controls
 	// rules has each set of rules that was in force during the run.
 	rules []catalog.Rules
 	// openTransfers wait until it is known whether their recipients existed.
@@ -116,7 +117,7 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 }
 
 func (c *checker) runPasses() error {
-	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
+	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.checkCorrections, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
 		if err := pass(); err != nil {
 			return err
 		}

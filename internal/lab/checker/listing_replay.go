@@ -109,7 +109,7 @@ func (r *listingReplay) getMinimumBid(state listingState) uint64 {
 func (r *listingReplay) applyRequest(request listingRequest) {
 	state, guarantee := r.getState(), r.getGuarantee()
 	switch isSeller := r.drop == nil && request.player == r.seller; {
-	case state.phase != phaseOpen || r.deadline != 0 && request.cellTime >= r.deadline && request.kind <= requestBid:
+	case state.phase != phaseOpen || r.deadline != 0 && request.cellTime >= r.deadline && request.kind <= requestBid && !r.mayBeBlocked():
 		r.addListingViolation(guarantee, "a request was accepted after the listing had ended", request)
 	case request.kind == requestBuy:
 		if r.auction != nil || isSeller || request.quantity > state.quantity || request.price < r.unitPrice || request.charged != request.quantity*r.unitPrice {
@@ -146,6 +146,7 @@ func (r *listingReplay) applyBid(state listingState, request listingRequest) lis
 }
 
 func (r *listingReplay) sellUnits(state listingState, request listingRequest, quantity, price int64) listingState {
+	fee, isFeeCertain := r.getSaleFee(state, price)
 	if state.quantity -= quantity; state.quantity <= 0 {
 		state.phase = phaseSold
 	}
@@ -163,13 +164,13 @@ func (r *listingReplay) sellUnits(state listingState, request listingRequest, qu
 		r.drop.auctionWinners = append(r.drop.auctionWinners, request.player)
 		return state
 	}
-	proceeds := price - applyRate(r.rules[0].SaleFee, price)
+	proceeds := price - fee
 	if state.phase == phaseSold {
 		proceeds += r.deposit
 	}
 	r.creditPlayer(r.seller, amount{asset: r.currency, quantity: proceeds})
 	// A client cannot tell when a new rate reached the seller's shard.
-	if slices.ContainsFunc(r.rules, func(rules catalog.Rules) bool {
+	if !isFeeCertain || slices.ContainsFunc(r.rules, func(rules catalog.Rules) bool {
 		return rules.SaleFee != r.rules[0].SaleFee || r.isInitial && rules.ListingDeposit != r.rules[0].ListingDeposit
 	}) {
 		r.markUndetermined(r.seller)
@@ -199,7 +200,7 @@ func (r *listingReplay) applyClose(final listingView) {
 			r.creditPlayer(state.highestBidder, bid.negate())
 			r.accounts.update(state.highestBidder, func(target *account) { target.leadingBids += bid.getFingerprint() })
 		}
-		if final.phase == phaseOpen && final.closesAt.Add(maxCloseDelay) < r.final.Cut {
+		if final.phase == phaseOpen && final.closesAt.Add(maxCloseDelay) < r.final.Cut && !r.mayBeBlocked() {
 			r.addListingViolation(OneWinner, "it is open long after its closing time", final)
 		}
 	case r.drop != nil && r.drop.isCancelled && final.phase == phaseCancelled:
@@ -214,7 +215,8 @@ func (r *listingReplay) applyClose(final listingView) {
 	switch {
 	case final.phase == 0:
 		r.addListingViolation(Durability, "it is not in the final state", r.creation)
-	case !matchesState(final.listingState, r.getState()) || r.deadline != 0 && final.phase == phaseOpen && final.closesAt != r.deadline:
+	case !matchesState(final.listingState, r.getState()) || r.deadline != 0 && final.closesAt < r.deadline,
+		r.deadline != 0 && final.phase == phaseOpen && final.closesAt > r.deadline && !r.mayBeBlocked():
 		r.addListingViolation(r.getGuarantee(), "its final state is wrong", final)
 	}
 }

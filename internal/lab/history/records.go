@@ -5,6 +5,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -12,6 +13,8 @@ import (
 // Setup describes the world that a history was recorded on.
 type Setup struct {
 	Layout topology.Layout `json:"layout"`
+	// ClusterVersion is the world's at the start of the run, or zero if it is unknown.
+	ClusterVersion format.Version `json:"cluster_version,omitempty"`
 	// Catalog is the contents of the catalog file at the start of the run.
 	Catalog    []byte     `json:"catalog"`
 	Population Population `json:"population"`

@@ -267,7 +267,7 @@ func (s *simulation) buildWorld(regions []topology.RegionSpecification, isUpgrad
 	s.logger.Info("world", "regions", s.world.Regions, "cell_count", len(s.world.Cells), "tuning", s.tuning)
 
 	s.recorder = history.NewRecorder(&s.historyBuffer)
-	s.recorder.RecordSetup(history.Setup{Layout: s.world.Regions, Catalog: s.catalogFile})
+	s.recorder.RecordSetup(history.Setup{Layout: s.world.Regions, Catalog: s.catalogFile, ClusterVersion: s.world.GetClusterVersion()})
 	s.writer, s.network = s.recorder.NewWriter(), newNetwork(s)
 	for _, node := range s.world.ListNodes() {
 		added := s.addMachine(node.ID)

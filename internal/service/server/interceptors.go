@@ -145,6 +145,7 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
 		err = s.serveAdmitted(ctx, fullMethod, func(ctx context.Context) (err error) {
 			response, err = handler(service, ctx, func(request any) error { return receiveRequest(auth.FromContext(ctx), receive, request) }, nil)
+			response = hideReserves(ctx, response)
 			return err
 		})
 		return response, err

@@ -206,6 +206,7 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 	case *sunreachv1.WriteRequest_Compensate:
 		c := t.beginOperation(command.OperationCompensate)
 		c.Target = t.checkObjectID("corrected_entry_id", operation.Compensate.GetCorrectedEntryId())
+		c.IsAdditional = operation.Compensate.GetAdditional()
 		t.translateExchange(operation.Compensate.GetSink(), operation.Compensate.GetMint(), operation.Compensate.GetReason())
 	case *sunreachv1.WriteRequest_UpdateCatalog:
 		t.translateUpdateCatalog(operation.UpdateCatalog)

@@ -22,8 +22,9 @@ var unsoldEventKinds = map[market.State]string{market.StateCancelled: "cancelled
 
 // listingStorage backs a listing's messages with one allocation.
 type listingStorage struct {
-	listing sunreachv1.Listing
-	item    sunreachv1.Amount
+	listing      sunreachv1.Listing
+	item         sunreachv1.Amount
+	isReserveMet bool
 }
 
 // BuildListing returns the API form of a listing, without its history.
@@ -39,6 +40,9 @@ func (f Formatter) fillListing(storage *listingStorage, image *market.Image) *su
 	response.Auction, response.HighestBid, response.ClosesAt = buildAuctionTerms(&image.Auction), image.HighestBid, int64(image.ClosesAt)
 	if image.DropID == 0 {
 		response.Seller = f.Layout.FormatPlayer(image.Seller)
+	}
+	if image.Auction.ReservePrice > 0 {
+		storage.isReserveMet, response.ReserveMet = image.HighestBid >= image.Auction.ReservePrice, &storage.isReserveMet
 	}
 	if image.HighestBid > 0 {
 		response.HighestBidder = f.Layout.FormatPlayer(image.HighestBidder)

@@ -179,6 +179,7 @@ export const PriceHistorySchema: GenMessage<PriceHistory> = /*@__PURE__*/
 
 /**
  * PricePoint summarizes the sales of one interval. Unit prices are rounded down.
+ * quantity and turnover stop at 2^63 - 1; the average uses the exact sums.
  *
  * @generated from message sunreach.v1.PricePoint
  */

@@ -1,0 +1,159 @@
+package market
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// From format.Version2 an auction is blocked while trading is switched off on its
+// shard or its drop is paused, and that time is added to its deadline.
+//
+// A switch concerns every auction of the shard, so it only advances tradingOutages.
+// An auction catches up before it is used, and a paced sweep visits the others.
+
+const (
+	recordOutages = 'k'
+	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
+	sweepStepAuctionCount = 8
+)
+
+// tradingOutages sums the periods for which trading was switched off on the shard.
+type tradingOutages struct {
+	timers *flat.TimerHeap
+	// endedDuration is that of the periods that have ended. startedAt is zero while trading is on.
+	endedDuration, startedAt hlc.Timestamp
+	// sweepAt is zero unless an auction may lack a part of endedDuration.
+	sweepAt hlc.Timestamp
+	timer   flat.Handle
+	// sweepIDs caches, in ascending order, a superset of those auctions. It is nil until it is needed.
+	sweepIDs []uint64
+}
+
+func (o *tradingOutages) getDuration(now hlc.Timestamp) hlc.Timestamp {
+	if o.startedAt == 0 {
+		return o.endedDuration
+	}
+	return o.endedDuration + now - o.startedAt
+}
+
+func (o *tradingOutages) scheduleSweep(sweepAt hlc.Timestamp) {
+	o.timers.Remove(o.timer)
+	if o.sweepAt, o.timer = sweepAt, 0; sweepAt != 0 {
+		o.timer = o.timers.Add(flat.Timer{Deadline: sweepAt, Kind: apply.TimerAuctionSweep})
+	}
+}
+
+func (o *tradingOutages) BeginCheckpoint(batch *kv.Batch) { o.VisitRecords(batch.Set) }
+
+func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
+	if o.endedDuration != 0 || o.startedAt != 0 {
+		visit([]byte{kv.SpaceState, recordOutages}, records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt)))
+	}
+}
+
+func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
+	records.ReadInteger(decoder, &o.endedDuration)
+	records.ReadInteger(decoder, &o.startedAt)
+	o.scheduleSweep(hlc.Timestamp(decoder.ReadUvarint()))
+}
+
+// blockState is what an auction knows of the time for which it was blocked.
+type blockState struct {
+	// outageDuration is the part of the shard's tradingOutages that the deadline accounts for.
+	outageDuration hlc.Timestamp
+	// pausedAt is zero unless the auction's drop is paused.
+	pausedAt hlc.Timestamp
+	// isSuspended says that the auction has no timer, because it is blocked.
+	isSuspended bool
+}
+
+// SetTradingEnabled tells the market the state of the shard's trading switch.
+func (l *Listings) SetTradingEnabled(isEnabled bool) {
+	switch outages := &l.outages; {
+	case l.Version < format.Version2, isEnabled == (outages.startedAt == 0):
+	case isEnabled:
+		// A period within one entry counts as a microsecond, so that the record never becomes empty again.
+		outages.endedDuration, outages.startedAt = max(outages.getDuration(l.Clock.Now), outages.endedDuration+1), 0
+		outages.sweepIDs = nil
+		outages.scheduleSweep(l.Clock.Now)
+	default:
+		outages.startedAt = l.Clock.Now
+		outages.scheduleSweep(0)
+	}
+}
+
+// isBehind reports whether the end of an outage has yet to reach a listing.
+func (l *Listings) isBehind(value *record) bool {
+	return value.IsAuction() && value.block.pausedAt == 0 && (value.block.isSuspended || value.block.outageDuration != l.outages.endedDuration)
+}
+
+func (l *Listings) sweepAuctions(uint64) {
+	outages := &l.outages
+	if outages.sweepIDs == nil {
+		for candidate := range l.rows.All {
+			if l.isBehind(&candidate.Value) {
+				outages.sweepIDs = append(outages.sweepIDs, candidate.Key)
+			}
+		}
+		slices.Sort(outages.sweepIDs)
+	}
+	for updatedCount := 0; updatedCount < sweepStepAuctionCount; outages.sweepIDs = outages.sweepIDs[1:] {
+		if len(outages.sweepIDs) == 0 {
+			outages.sweepIDs = nil
+			outages.scheduleSweep(0)
+			return
+		}
+		if target := l.rows.Find(outages.sweepIDs[0]); target != nil && l.isBehind(&target.Value) {
+			l.addBlockedTime(target)
+			updatedCount++
+		}
+	}
+	outages.scheduleSweep(l.Clock.Now)
+}
+
+// UpdateBlock follows the pause or the resumption of the drop of auction id.
+func (l *Listings) UpdateBlock(id uint64) {
+	if target := l.rows.Find(id); target != nil {
+		l.addBlockedTime(target)
+	}
+}
+
+// addBlockedTime moves an auction's deadline by the time for which it has been
+// blocked since the last call. An auction that is still blocked loses its timer.
+func (l *Listings) addBlockedTime(target *Row) {
+	if l.Version < format.Version2 || !target.Value.IsAuction() {
+		return
+	}
+	now, previous := l.Clock.Now, target.Value.block
+	next := blockState{outageDuration: l.outages.getDuration(now)}
+	added := next.outageDuration - previous.outageDuration
+	if target.Value.DropID != 0 {
+		isPaused := l.Drops.IsPaused(target.Key)
+		if previous.pausedAt != 0 {
+			if isPaused {
+				return
+			}
+			added = now - previous.pausedAt // This includes any outage during the pause.
+		} else if isPaused {
+			next.pausedAt = now
+		}
+		added = min(added, max(0, now-l.Drops.GetOpensAt(target.Key)))
+	}
+	// An auction whose time had run out before an outage began still closes.
+	next.isSuspended = next.pausedAt != 0 || l.outages.startedAt != 0 && now < target.Value.ClosesAt+added
+	if next == previous {
+		return
+	}
+	value := l.rows.Edit(target)
+	value.block, value.latestClosesAt = next, value.latestClosesAt+added
+	if l.setDeadline(value, value.ClosesAt+added); added > 0 {
+		l.publishListing(value, nil)
+	}
+}
