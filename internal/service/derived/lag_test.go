@@ -27,6 +27,8 @@ type catalogBackend struct {
 func (b catalogBackend) GetCatalog() *catalog.Catalog            { return b.assets }
 func (catalogBackend) GetUnreachableRegions() topology.RegionSet { return 0 }
 
+func (catalogBackend) GetCellTime() time.Time { return time.Now() }
+
 // unreachableLag stands for a node that accepts connections and answers nothing, as a paused one does.
 const unreachableLag = -1
 

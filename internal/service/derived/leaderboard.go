@@ -145,7 +145,7 @@ func (s *Service) readLeaderboard(ctx context.Context, request *sunreachv1.GetLe
 		if request.GetRegion() != "" {
 			entries = regional.rankings[query.Board]
 		}
-		if now.Sub(regional.asOf.Time()) > staleRankingAge || int64(regional.asOf) < query.Token[region] {
+		if s.backend.GetCellTime().Sub(regional.asOf.Time()) > staleRankingAge || int64(regional.asOf) < query.Token[region] {
 			staleRegions = staleRegions.With(region)
 		}
 		query.Token.Observe(uint8(region), int64(regional.newestAsOf))

@@ -37,6 +37,8 @@ const (
 type Backend interface {
 	GetCatalog() *catalog.Catalog
 	GetUnreachableRegions() topology.RegionSet
+	// GetCellTime is the clock to compare with timestamps, since the machine's may be wrong.
+	GetCellTime() time.Time
 	// InspectShard calls inspect on the event loop with the local replica's state.
 	InspectShard(ctx context.Context, shard topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error
 	Submit(calls []*shard.Call)

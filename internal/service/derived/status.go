@@ -1,8 +1,6 @@
 package derived
 
 import (
-	"time"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -17,7 +15,7 @@ func (s *Service) AddStatus(status *sunreachv1.NodeStatus) {
 	for region := range topology.RegionID(len(s.layout)) {
 		feedStatus := &sunreachv1.FeedStatus{Region: s.layout[region].Name}
 		if watermark := s.mirror.GetStatus(region).Watermark; watermark != 0 {
-			feedStatus.Loaded, feedStatus.LagMs = true, max(0, time.Since(watermark.Time()).Seconds()*1000)
+			feedStatus.Loaded, feedStatus.LagMs = true, max(0, s.backend.GetCellTime().Sub(watermark.Time()).Seconds()*1000)
 		}
 		status.Feeds = append(status.Feeds, feedStatus)
 	}
