@@ -13,6 +13,8 @@ const ReplicaPrefixSizeBytes = 4
 
 // The first byte of a key selects its key space.
 const (
+	// SpaceReplica holds the records of replication, which the state machine never sees.
+	SpaceReplica byte = 0
 	// SpaceHistory holds the ledger and the idempotency key index, which are
 	// read on demand and never loaded whole.
 	SpaceHistory byte = 'h'

@@ -33,6 +33,7 @@ type checkpointRound struct {
 type checkpointJob struct {
 	metadata  checkpointMetadata
 	captures  []*capture
+	archive   archiveUpdate
 	isWriting bool
 }
 
@@ -124,7 +125,7 @@ func (g *group) continueCheckpoint() {
 	if batch == nil {
 		return
 	}
-	job.isWriting = true
+	job.isWriting, job.archive = true, g.updateArchive(job.metadata.applied.index)
 	host.counters.checkpointBytes += uint64(batch.SizeBytes())
 	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.prefix, batch) }, func() {
 		data.checkpointJob, data.checkpoint = nil, job.metadata
@@ -140,7 +141,7 @@ func (g *group) continueCheckpoint() {
 
 // write runs off the event loop.
 func (j *checkpointJob) write(host *Host, prefix []byte, batch *kv.Batch) error {
-	if err := host.config.Store.Write(prefix, batch, j.metadata.toBatch()); err != nil {
+	if err := host.config.Store.Write(prefix, batch, j.metadata.toBatch(), j.archive.toBatch(host.config.Tuning.ArchivePageBytes)); err != nil {
 		return err
 	}
 	for _, capture := range j.captures {

@@ -87,7 +87,7 @@ func newCluster(t testing.TB, seed uint64, shardCount int, cellSizes ...int) *cl
 	c := &cluster{
 		t:              t,
 		random:         rand.New(rand.NewPCG(seed, 0)),
-		tuning:         replication.Tuning{CheckpointInterval: 700 * time.Millisecond, RetainedLogBytes: 8 << 10, SnapshotChunkBytes: 48},
+		tuning:         replication.Tuning{CheckpointInterval: 700 * time.Millisecond, RetainedLogBytes: 8 << 10, ArchivedLogBytes: 1, ArchivePageBytes: 2 << 10, SnapshotChunkBytes: 48},
 		world:          &topology.World{Epoch: 7, Version: 1, Regions: topology.Layout{{Name: "europe", ShardCount: shardCount}}},
 		cutLinks:       map[link]bool{},
 		networkLatency: time.Millisecond,

@@ -86,8 +86,13 @@ type Tuning struct {
 	// divided by the node's shard count. The default is 256 MiB.
 	CheckpointLogBytes int
 	// RetainedLogBytes is how much checkpointed log a shard keeps in memory for
-	// a lagging replica before that needs a snapshot. The default is 32 MiB.
+	// a lagging replica. The default is 32 MiB.
 	RetainedLogBytes int
+	// ArchivedLogBytes is how much log the node keeps in its store for lagging
+	// replicas before they need a snapshot. Its shards have equal shares. The default is 16 GiB.
+	ArchivedLogBytes int
+	// ArchivePageBytes is the unit in which that log is stored and sent. The default is 512 KiB.
+	ArchivePageBytes int
 	// SnapshotChunkBytes is the size of a snapshot frame. The default is 64 KiB.
 	SnapshotChunkBytes int
 	// BackgroundApplyBytes is the size of a cycle's entries for followers from
@@ -101,6 +106,8 @@ func (t Tuning) withDefaults() Tuning {
 		CheckpointInterval:   cmp.Or(t.CheckpointInterval, 10*time.Second),
 		CheckpointLogBytes:   cmp.Or(t.CheckpointLogBytes, 256<<20),
 		RetainedLogBytes:     cmp.Or(t.RetainedLogBytes, 32<<20),
+		ArchivedLogBytes:     cmp.Or(t.ArchivedLogBytes, 16<<30),
+		ArchivePageBytes:     cmp.Or(t.ArchivePageBytes, maxInflightBytes),
 		BackgroundApplyBytes: cmp.Or(t.BackgroundApplyBytes, 2<<10),
 		SnapshotChunkBytes:   cmp.Or(t.SnapshotChunkBytes, 64<<10),
 	}

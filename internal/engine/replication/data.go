@@ -24,7 +24,7 @@ const prefixSizeBytes = kv.ReplicaPrefixSizeBytes
 
 var (
 	// metadataKey sorts before the machine's keys, which start at firstMachineKey.
-	metadataKey     = []byte{0}
+	metadataKey     = []byte{kv.SpaceReplica}
 	firstMachineKey = []byte{1}
 )
 
@@ -135,6 +135,7 @@ type replicaData struct {
 	// durableIndex is the index of the last checkpoint that was flushed.
 	durableIndex  uint64
 	checkpointJob *checkpointJob
+	archive       logArchive
 }
 
 func (h *Host) newReplicaData(shard topology.ShardID, generation uint16) *replicaData {

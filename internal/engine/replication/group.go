@@ -271,11 +271,14 @@ func (g *group) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgApp:
 		g.sendAppend(message)
 	case raftpb.MsgSnap:
-		g.startSnapshotSender(replicaID(message.GetTo()))
+		g.startCatchUp(replicaID(message.GetTo()))
 	case raftpb.MsgHeartbeat:
 		g.sendHeartbeat(message)
 	case raftpb.MsgHeartbeatResp:
 		message.Reject = new(!g.isFitToLead())
+		if g.host.hasVersion2() {
+			message.Index = new(g.data.applied.index)
+		}
 		leader := g.getRecipient(message)
 		leader.sendLater(raftMessage{g.shard, message})
 		leader.hasReadAcknowledgement = leader.hasReadAcknowledgement || len(message.GetContext()) > 0

@@ -62,10 +62,10 @@ type Host struct {
 	logWriter       logWriter
 	checkpoints     checkpointRound
 	snapshotSenders []*snapshotSender
-	// snapshotBudgetBytes is what snapshot senders may still read in this tick.
-	snapshotBudgetBytes int
-	applyTasks          []applyTask
-	counters            counters
+	// bulkBudgetBytes is what the senders of snapshots and archived log may still read in this tick.
+	bulkBudgetBytes int
+	applyTasks      []applyTask
+	counters        counters
 
 	lastGeneration, lastSnapshotID, lastReadTicket uint64
 	nextRebalanceAt                                time.Duration
@@ -138,7 +138,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	for _, group := range h.groups {
 		group.tick()
 	}
-	h.tickSnapshotSenders()
+	h.tickSenders()
 	h.tickSlowness()
 	h.tickPeers()
 }

@@ -50,6 +50,11 @@ type follower struct {
 	isProbeRepeated bool
 	lastHeartbeatAt time.Duration
 
+	// appliedIndex is from the last heartbeat response.
+	appliedIndex uint64
+
+	// At most one sender is set.
+	logSender      *logSender
 	snapshotSender *snapshotSender
 	// snapshotIndex is at most that of the follower's snapshot. It is set from
 	// the start of the transfer until the follower has caught up or gone silent.
@@ -71,7 +76,7 @@ func (g *group) endLeadership() {
 		return
 	}
 	for _, follower := range ended.followers {
-		follower.closeSnapshotSender()
+		follower.closeSenders()
 		if g.leader == 0 && ended.handover.target == 0 {
 			g.send(&raftpb.Message{
 				Type: raftpb.MsgForgetLeader.Enum(), From: new(uint64(g.replica)), To: new(uint64(follower.replica)), Term: &ended.term,
@@ -94,7 +99,7 @@ func (g *group) updateFollowers() {
 	}
 	for _, previous := range g.leadership.followers {
 		if !slices.Contains(followers, previous) {
-			previous.closeSnapshotSender()
+			previous.closeSenders()
 		}
 	}
 	g.leadership.followers = followers
@@ -181,6 +186,9 @@ func (g *group) receiveResponse(message *raftpb.Message) {
 		return
 	}
 	follower.respondedAt = g.host.now
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		follower.appliedIndex = message.GetIndex()
+	}
 	switch {
 	case message.GetType() == raftpb.MsgAppResp:
 		follower.isProbeRepeated = false
@@ -200,14 +208,17 @@ func (g *group) receiveResponse(message *raftpb.Message) {
 	if g.step(message); !follower.isReplicating {
 		g.processReady() // sendAppend must see a repeated probe before the next response.
 	}
+	if follower.logSender != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
+		follower.logSender.acknowledge(message.GetIndex())
+	}
 }
 
 // resetFollowers forgets what was in flight to node.
 func (g *group) resetFollowers(node topology.NodeID) {
 	for _, follower := range g.leadership.followers {
 		if follower.replica.getNode() == node {
-			if follower.snapshotSender != nil {
-				follower.snapshotSender.finish(raft.SnapshotFailure)
+			if follower.snapshotSender != nil || follower.logSender != nil {
+				g.finishCatchUp(follower, raft.SnapshotFailure)
 			}
 			g.pauseReplication(follower)
 		}

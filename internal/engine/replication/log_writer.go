@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	// maxReadAcknowledgementDelay is the age of a log write at which heartbeat
 	// responses stop waiting for the frame that follows the next write.
 	maxReadAcknowledgementDelay = 5 * time.Millisecond
+	// minLogBytesPerRewrittenByte bounds the share of the log that repeats stalled entries.
+	minLogBytesPerRewrittenByte = 8
 )
 
 // logWriter commits the records of all groups together. Each cycle submits a
@@ -87,6 +90,8 @@ type logUsage struct {
 	// commit is that of the latest durableState.
 	commit uint64
 	pins   []logPin
+	// appendedAtBytes is counters.logBytes as of the latest record with entries.
+	appendedAtBytes uint64
 }
 
 func (u *logUsage) addRecord(record *logRecord, segment uint64) {
@@ -115,6 +120,9 @@ func (g *group) writeRecord(entries []*raftpb.Entry, replacedData *replicaData) 
 	}
 	record := logRecord{durableState: g.durableState, isReset: g.mustResetLog, entries: entries}
 	record.generation = g.data.generation
+	if len(entries) > 0 {
+		g.logUsage.appendedAtBytes = g.host.counters.logBytes
+	}
 	if g.mustResetLog {
 		g.mustResetLog = false
 		g.pendingResetCount++
@@ -269,13 +277,33 @@ func (h *Host) finishLogBatch(batch *logBatch, segment uint64) {
 	}
 }
 
-// rewriteOldStates keeps idle groups from pinning old segments.
+// rewriteOldStates keeps idle and stalled groups from pinning old segments.
 func (h *Host) rewriteOldStates() {
 	for _, group := range h.groups {
-		if !group.isEmpty() && group.pendingBatch == nil && group.logUsage.stateSegment < h.logWriter.segment {
-			group.writeRecord(nil, nil)
+		if group.isEmpty() || group.pendingBatch != nil {
+			continue
+		}
+		if entries := group.listStalledEntries(); len(entries) > 0 || group.logUsage.stateSegment < h.logWriter.segment {
+			group.writeRecord(entries, nil)
 		}
 	}
+}
+
+// listStalledEntries returns the entries after the checkpoint if no checkpoint will
+// cover them soon, because the replica does not know them to be committed.
+func (g *group) listStalledEntries() []*raftpb.Entry {
+	pins := g.logUsage.pins
+	lastIndex, err := g.log.LastIndex()
+	mustSucceed(err)
+	if len(pins) == 0 || pins[len(pins)-1].segment+1 >= g.host.logWriter.segment || g.commit > g.data.durableIndex || lastIndex <= g.data.durableIndex {
+		return nil
+	}
+	entries, err := g.log.Entries(g.data.durableIndex+1, lastIndex+1, math.MaxUint64)
+	mustSucceed(err)
+	if g.host.counters.logBytes-g.logUsage.appendedAtBytes < uint64(minLogBytesPerRewrittenByte*sumDataBytes(entries)) {
+		return nil
+	}
+	return slices.Clone(entries)
 }
 
 // getFirstNeededSegment returns the oldest segment that a restart would need

@@ -24,7 +24,7 @@ type registerMachine struct {
 }
 
 func loadRegisters(reader kv.Reader) (registers [registerCount]uint64, err error) {
-	err = reader.Scan(nil, nil, func(key, value []byte) bool {
+	err = reader.Scan([]byte{kv.SpaceState}, nil, func(key, value []byte) bool {
 		registers[key[1]] = binary.LittleEndian.Uint64(value)
 		return true
 	})
@@ -43,7 +43,7 @@ func (m *registerMachine) Apply(index, term uint64, data []byte) {
 	if index != m.appliedIndex+1 {
 		m.cluster.failf("shard=%s applied index=%d after index=%d", m.shard, index, m.appliedIndex)
 	}
-	if data != nil && len(data) != len(encodeProposal(0)) {
+	if data != nil && len(data)%len(encodeProposal(0)) != 0 {
 		m.cluster.failf("shard=%s got data=%x at index=%d, which is no proposal", m.shard, data, index)
 	}
 	m.appliedIndex = index

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -121,7 +120,7 @@ func (g *group) listVoterChanges() []*raftpb.ConfChangeSingle {
 	// A voter that has yet to apply its removal can still campaign and lead. As a
 	// learner, it remains among the members that a restarted replica asks.
 	removal := raftpb.ConfChangeAddLearnerNode
-	if g.host.world.GetClusterVersion() < format.Version2 {
+	if !g.host.hasVersion2() {
 		removal = raftpb.ConfChangeRemoveNode
 	}
 	for _, voter := range current.voters {

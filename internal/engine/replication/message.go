@@ -92,12 +92,13 @@ func appendMessageHeader(buffer []byte, kind uint8, shard topology.ShardID) []by
 	return appendUvarints(append(buffer, kind), uint64(shard))
 }
 
-// raftMessage is a message between two replicas. Four uses go beyond Raft's:
+// raftMessage is a message between two replicas. These uses go beyond Raft's:
 //
 //   - Index of MsgHeartbeat is the least index that every replica has.
 //   - RejectHint of MsgHeartbeat is the leader's commit index. Commit is capped
 //     at what the recipient has, so it does not reveal lag.
 //   - Reject of MsgHeartbeatResp means that the sender should not lead.
+//   - Index of MsgHeartbeatResp is the sender's applied index, from format.Version2.
 //   - MsgForgetLeader means that the sender has stopped leading.
 type raftMessage struct {
 	shard topology.ShardID

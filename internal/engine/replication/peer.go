@@ -102,6 +102,12 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
 
+// sendBulk sends a message with dataBytes of payload at once, in a frame that delays no other.
+func (h *Host) sendBulk(to topology.NodeID, dataBytes int, outgoing message) {
+	h.counters.bulkBytes += uint64(dataBytes)
+	h.config.Send(to, true, outgoing.appendTo(h.newFrame(h.getPeer(to), dataBytes+dataBytes/16+4*messageOverheadBytes)))
+}
+
 func (h *Host) sendFrames() {
 	for _, peer := range h.peers {
 		if peer.isFrameDue || peer.hasReadAcknowledgement {

@@ -49,6 +49,8 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	cellSizes := [][]int{{3}, {5}, {3, 3}, {3, 5}}[seed%4]
 	injector := &faultInjector{cluster: newCluster(t, seed, 2, cellSizes...), diskCopies: map[*node][]disk{}}
 	c := injector.cluster
+	c.tuning.ArchivedLogBytes, c.tuning.RetainedLogBytes = []int{1, 4 << 10, 1 << 20}[c.random.IntN(3)], []int{1, 8 << 10}[c.random.IntN(2)]
+	c.restartNodes()
 	c.disorderRate = []float64{0, 0.01, 0.1}[c.random.IntN(3)]
 	c.networkLatency, c.diskLatency = 1+c.drawDuration(20*time.Millisecond), 1+c.drawDuration(20*time.Millisecond)
 	meanGap := 50*time.Millisecond + c.drawDuration(time.Second)

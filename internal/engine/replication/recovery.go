@@ -103,6 +103,9 @@ func (h *Host) recoverGroup(log *recoveredLog) error {
 		return err
 	}
 	data.setStoredCheckpoint(metadata)
+	if data.archive, err = loadLogArchive(data.reader); err != nil {
+		return err
+	}
 
 	// The log continues from start, which is the checkpoint or an earlier entry.
 	start, mustResetLog := metadata.applied, false

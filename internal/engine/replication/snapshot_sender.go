@@ -20,10 +20,10 @@ const (
 	snapshotRetransmitDelay = 300 * time.Millisecond
 	// snapshotTimeout is the silence after which either side gives a transfer up.
 	snapshotTimeout = 5 * time.Second
-	// maxActiveSnapshotCount and snapshotBytesPerTick (80 MiB/s) limit what one
-	// node spends on sending snapshots.
+	// maxActiveSnapshotCount and bulkBytesPerTick (80 MiB/s) limit what one
+	// node spends on sending snapshots and archived log.
 	maxActiveSnapshotCount = 2
-	snapshotBytesPerTick   = 4 << 20
+	bulkBytesPerTick       = 4 << 20
 )
 
 // snapshotAcknowledgement reports that the chunks below nextSequence are
@@ -68,36 +68,32 @@ type snapshotSender struct {
 	acknowledgedAt, transmittedAt time.Duration
 }
 
-func (g *group) startSnapshotSender(to replicaID) {
-	follower := g.findFollower(to)
-	if follower == nil {
-		return
-	}
-	follower.closeSnapshotSender()
+func (g *group) startSnapshotSender(follower *follower) {
 	g.host.lastSnapshotID++
 	follower.snapshotSender = &snapshotSender{
 		group:    g,
 		follower: follower,
-		next:     snapshotChunk{shard: g.shard, from: g.replica, to: to, term: g.term, transferID: g.host.lastSnapshotID},
+		next:     snapshotChunk{shard: g.shard, from: g.replica, to: follower.replica, term: g.term, transferID: g.host.lastSnapshotID},
 	}
 	g.host.snapshotSenders = append(g.host.snapshotSenders, follower.snapshotSender)
 }
 
-// closeSnapshotSender stops the transfer. The next tick releases its snapshot.
-func (f *follower) closeSnapshotSender() {
+// closeSenders stops the transfer. The next tick releases its snapshot.
+func (f *follower) closeSenders() {
+	f.logSender = nil
 	if f.snapshotSender != nil {
 		f.snapshotSender.isClosed = true
 		f.snapshotSender = nil
 	}
 }
 
-func (s *snapshotSender) finish(status raft.SnapshotStatus) {
-	s.follower.closeSnapshotSender()
-	s.group.node.ReportSnapshot(uint64(s.follower.replica), status)
+func (g *group) finishCatchUp(follower *follower, status raft.SnapshotStatus) {
+	follower.closeSenders()
+	g.node.ReportSnapshot(uint64(follower.replica), status)
 }
 
-func (h *Host) tickSnapshotSenders() {
-	h.snapshotBudgetBytes = snapshotBytesPerTick
+func (h *Host) tickSenders() {
+	h.bulkBudgetBytes = bulkBytesPerTick
 	activeCount := 0
 	h.snapshotSenders = slices.DeleteFunc(h.snapshotSenders, func(sender *snapshotSender) bool {
 		if sender.isClosed && !sender.isReading {
@@ -115,6 +111,16 @@ func (h *Host) tickSnapshotSenders() {
 		}
 		if sender.isActive && !sender.isClosed {
 			sender.tick()
+		}
+	}
+	for _, group := range h.groups {
+		if group.leadership == nil {
+			continue
+		}
+		for _, follower := range group.leadership.followers {
+			if follower.logSender != nil {
+				follower.logSender.tick()
+			}
 		}
 	}
 }
@@ -136,7 +142,7 @@ func (s *snapshotSender) tick() {
 	if len(s.unacknowledged) == 0 {
 		s.acknowledgedAt = now
 	} else if now-s.acknowledgedAt >= snapshotTimeout {
-		s.finish(raft.SnapshotFailure)
+		s.group.finishCatchUp(s.follower, raft.SnapshotFailure)
 		return
 	} else if now-s.transmittedAt >= snapshotRetransmitDelay {
 		for _, chunk := range s.unacknowledged {
@@ -147,10 +153,8 @@ func (s *snapshotSender) tick() {
 }
 
 func (s *snapshotSender) transmit(chunk *snapshotChunk) {
-	host := s.group.host
-	to := host.getPeer(chunk.to.getNode())
-	host.config.Send(to.node, true, chunk.appendTo(host.newFrame(to, len(chunk.records)+4*messageOverheadBytes)))
-	s.transmittedAt = host.now
+	s.group.host.sendBulk(chunk.to.getNode(), len(chunk.records), chunk)
+	s.transmittedAt = s.group.host.now
 }
 
 func (s *snapshotSender) acknowledge(nextSequence uint64) {
@@ -163,7 +167,7 @@ func (s *snapshotSender) acknowledge(nextSequence uint64) {
 		s.unacknowledged, s.transmittedAt = s.unacknowledged[nextSequence-firstSequence:], s.group.host.now
 	}
 	if s.next.isLast && len(s.unacknowledged) == 0 {
-		s.finish(raft.SnapshotFinish)
+		s.group.finishCatchUp(s.follower, raft.SnapshotFinish)
 		return
 	}
 	s.readNextChunk()
@@ -171,11 +175,11 @@ func (s *snapshotSender) acknowledge(nextSequence uint64) {
 
 func (s *snapshotSender) readNextChunk() {
 	host := s.group.host
-	if s.isReading || s.next.isLast || len(s.unacknowledged) >= snapshotWindow || host.snapshotBudgetBytes <= 0 {
+	if s.isReading || s.next.isLast || len(s.unacknowledged) >= snapshotWindow || host.bulkBudgetBytes <= 0 {
 		return
 	}
 	s.isReading = true
-	host.snapshotBudgetBytes -= host.config.Tuning.SnapshotChunkBytes
+	host.bulkBudgetBytes -= host.config.Tuning.SnapshotChunkBytes
 	chunk, prefix := s.next, s.group.data.reader.prefix
 	var isDeleted bool
 	host.runTask(executor.QueueBulk, func() error {

@@ -96,6 +96,8 @@ type Status struct {
 	IsClockSkewed, IsDiskStalled, IsSlow, IsDraining bool
 	// The counters start at zero when the node starts.
 	LogWriteCount, LogBytes, CheckpointBytes, ElectionCount, SnapshotCount uint64
+	// BulkBytes is what the node has sent to bring other replicas up to date, from its store.
+	BulkBytes uint64
 }
 
 // GetStatus returns a detailed status that the caller owns.
@@ -110,6 +112,7 @@ func (h *Host) GetStatus() Status {
 		LogBytes:        h.counters.logBytes,
 		CheckpointBytes: h.counters.checkpointBytes,
 		ElectionCount:   h.counters.electionCount,
+		BulkBytes:       h.counters.bulkBytes,
 		SnapshotCount:   h.counters.snapshotCount,
 	}
 	for _, group := range h.groups {
@@ -121,7 +124,7 @@ func (h *Host) GetStatus() Status {
 // counters counts events since the start: elections are those that this node
 // won, and snapshots those that it installed.
 type counters struct {
-	logWriteCount, logBytes, checkpointBytes, electionCount, snapshotCount uint64
+	logWriteCount, logBytes, checkpointBytes, electionCount, snapshotCount, bulkBytes uint64
 }
 
 func (g *group) getStatus() ReplicaStatus {

@@ -261,6 +261,8 @@ func (s *simulation) buildWorld(regions []topology.RegionSpecification, isUpgrad
 		CheckpointInterval:   drawElement(s.random, []time.Duration{200 * time.Millisecond, time.Second, 10 * time.Second}),
 		CheckpointLogBytes:   drawElement(s.random, []int{8 << 10, 1 << 20}),
 		RetainedLogBytes:     drawElement(s.random, []int{1, 2 << 10, 1 << 20}),
+		ArchivedLogBytes:     drawElement(s.random, []int{1, 16 << 10, 16 << 20}),
+		ArchivePageBytes:     drawElement(s.random, []int{4 << 10, 128 << 10}),
 		SnapshotChunkBytes:   drawElement(s.random, []int{1 << 10, 256 << 10}),
 		BackgroundApplyBytes: []int{1, 256, 2 << 10}[s.result.Seed%3],
 	}

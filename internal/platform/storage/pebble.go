@@ -111,9 +111,9 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 func getSpanPolicy(key []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	const spaceEnd, kindEnd = kv.ReplicaPrefixSizeBytes + 1, kv.ReplicaPrefixSizeBytes + 2
 	switch {
-	case len(key) == kv.ReplicaPrefixSizeBytes:
-		end = append(bytes.Clone(key), 0) // The store's identity record.
-	case len(key) >= kindEnd && key[spaceEnd-1] == kv.SpaceHistory:
+	case len(key) == kv.ReplicaPrefixSizeBytes, len(key) == spaceEnd && key[spaceEnd-1] == kv.SpaceReplica:
+		end = append(bytes.Clone(key), 0) // The store's identity record, or a checkpoint's metadata.
+	case len(key) >= kindEnd && (key[spaceEnd-1] == kv.SpaceHistory || key[spaceEnd-1] == kv.SpaceReplica):
 		end = kv.GetPrefixEnd(key[:kindEnd])
 	case len(key) >= spaceEnd && key[spaceEnd-1] <= kv.SpaceState:
 		// State is overwritten in random order, and read in key order at start.

@@ -1,0 +1,110 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+)
+
+// newArchivingCluster has one shard, which node 1 leads, and keeps no checkpointed log in memory.
+func newArchivingCluster(t *testing.T, nodeCount, archivedLogBytes int) *cluster {
+	c := newSingleShardCluster(t, nodeCount)
+	c.tuning.ArchivedLogBytes, c.tuning.RetainedLogBytes = archivedLogBytes, 1
+	c.restartNodes()
+	c.waitUntil("node 1 leads", func() bool { return c.findLeader(c.shards[0]) == c.getNode(1) })
+	return c
+}
+
+// getArchivedBytes returns the size of the archived log in the node's store.
+func (n *node) getArchivedBytes() (sizeBytes int) {
+	n.cluster.requireNoError(n.disk.store.Scan(nil, nil, func(key, value []byte) bool {
+		if suffix := key[kv.ReplicaPrefixSizeBytes:]; len(suffix) > 2 && suffix[0] == kv.SpaceReplica {
+			sizeBytes += len(value)
+		}
+		return true
+	}))
+	return sizeBytes
+}
+
+func (n *node) requireSnapshotCount(expected uint64) {
+	n.cluster.t.Helper()
+	if count := n.process.host.GetStatus().SnapshotCount; count != expected {
+		n.cluster.failf("node=%d installed %d snapshots; expected %d", n.id, count, expected)
+	}
+}
+
+func TestArchiveExistsOnlyWhileReplicaLags(t *testing.T) {
+	t.Parallel()
+	c := newArchivingCluster(t, 3, 1<<20)
+	leader, lagging := c.getNode(1), c.getNode(3)
+	requireEmptyArchive := func() {
+		c.runFor(3 * c.tuning.CheckpointInterval)
+		for _, n := range c.nodes {
+			if sizeBytes := n.getArchivedBytes(); sizeBytes != 0 {
+				c.failf("node=%d has archived_bytes=%d while all replicas keep up", n.id, sizeBytes)
+			}
+		}
+	}
+	requireEmptyArchive()
+	lagging.kill()
+	c.runFor(time.Minute)
+	archivedBytes := leader.getArchivedBytes()
+	if names, err := leader.disk.fileSystem.List(logDirectory); err != nil || len(names) > 6 || archivedBytes == 0 {
+		c.failf("node=1 has log files %v, archived_bytes=%d and error=%v; expected at most 6 files and an archive", names, archivedBytes, err)
+	}
+	lagging.start()
+	c.waitUntilHealthy()
+	lagging.requireSnapshotCount(0)
+	if sentBytes := int(leader.process.host.GetStatus().BulkBytes); sentBytes == 0 || sentBytes > archivedBytes {
+		c.failf("node=1 sent bulk_bytes=%d; expected at most archived_bytes=%d", sentBytes, archivedBytes)
+	}
+	requireEmptyArchive()
+}
+
+func TestArchiveSurvivesRestartsAndLeaderChanges(t *testing.T) {
+	t.Parallel()
+	c := newArchivingCluster(t, 3, 1<<20)
+	lagging := c.getNode(3)
+	lagging.kill()
+	c.runFor(time.Minute)
+	c.disorderRate, c.diskLatency = 0.02, 10*time.Millisecond
+	lagging.start()
+	c.waitUntil("node 3 leaves quarantine", func() bool { return lagging.getReplicaStatus().Leader != 0 })
+	for _, id := range []int{0, 1, 2, 0, 1} {
+		appliedIndex := lagging.getReplicaStatus().AppliedIndex
+		c.stepUntil("node 3 progresses", func() bool { return lagging.getReplicaStatus().AppliedIndex > appliedIndex+100 })
+		lagging.requireSnapshotCount(0)
+		c.nodes[id].kill()
+		c.nodes[id].start()
+	}
+	c.waitUntilHealthy()
+	lagging.requireSnapshotCount(0)
+}
+
+func TestArchiveIsBounded(t *testing.T) {
+	t.Parallel()
+	const limitBytes = 8 << 10
+	c := newArchivingCluster(t, 3, limitBytes)
+	lagging := c.getNode(3)
+	lagging.kill()
+	for range 30 {
+		if c.runFor(time.Second); c.getNode(1).getArchivedBytes() > limitBytes {
+			c.failf("node=1 has archived_bytes=%d; expected at most %d", c.getNode(1).getArchivedBytes(), limitBytes)
+		}
+	}
+	lagging.start()
+	c.waitUntilHealthy()
+	lagging.requireSnapshotCount(1)
+}
+
+func TestVersion1ArchivesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, version1Seed, 1, 3)
+	c.tuning.ArchivedLogBytes = 1 << 20
+	c.restartNodes()
+	c.getNode(3).kill()
+	if c.runFor(5 * time.Second); c.getNode(1).getArchivedBytes() != 0 {
+		c.failf("node=1 has an archive at cluster version 1")
+	}
+}

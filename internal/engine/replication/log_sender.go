@@ -1,0 +1,113 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sulvane/sunreach/internal/base/executor"
+)
+
+// maxUnappliedPageCount bounds the memory of a follower that receives faster than it applies.
+const maxUnappliedPageCount = 32
+
+// logSender sends the archived log to a follower for which Raft has asked for a
+// snapshot. Its messages are ordinary appends of committed entries, and Raft takes
+// over again once the follower has acknowledged all that memory lacks. One page is
+// in flight at a time, because a follower rejects a page that overtakes another.
+type logSender struct {
+	group    *group
+	follower *follower
+	// hasMatch is set by the follower's first acknowledgement.
+	hasMatch              bool
+	matchIndex, sentIndex uint64
+	// pageEnds has the last index of each page that was sent and is not applied yet.
+	pageEnds      []uint64
+	isReading     bool
+	transmittedAt time.Duration
+}
+
+// startCatchUp handles Raft's request to send a snapshot.
+func (g *group) startCatchUp(to replicaID) {
+	follower := g.findFollower(to)
+	if follower == nil {
+		return
+	}
+	if follower.closeSenders(); g.data.archive.sizeBytes == 0 {
+		g.startSnapshotSender(follower)
+		return
+	}
+	follower.logSender = &logSender{group: g, follower: follower}
+}
+
+func (s *logSender) tick() {
+	if !s.group.hasRespondedWithin(s.follower.replica, snapshotTimeout) {
+		s.group.finishCatchUp(s.follower, raft.SnapshotFailure)
+		return
+	}
+	if s.group.host.now-s.transmittedAt >= snapshotRetransmitDelay && (!s.hasMatch || s.sentIndex > s.matchIndex) {
+		s.sentIndex = s.matchIndex
+		s.pageEnds = slices.DeleteFunc(s.pageEnds, func(end uint64) bool { return end > s.matchIndex })
+		// A follower answers an append before its commit index with that index.
+		s.transmit(archivePage{})
+	}
+	s.readNextPage()
+}
+
+func (s *logSender) transmit(page archivePage) {
+	g := s.group
+	g.host.sendBulk(s.follower.replica.getNode(), sumDataBytes(page.entries), raftMessage{g.shard, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(g.replica)), To: new(uint64(s.follower.replica)), Term: new(g.leadership.term),
+		Index: &page.previous.index, LogTerm: &page.previous.term, Entries: page.entries, Commit: new(page.previous.index + uint64(len(page.entries))),
+	}})
+	s.transmittedAt = g.host.now
+}
+
+func (s *logSender) acknowledge(index uint64) {
+	if s.hasMatch = true; index > s.matchIndex {
+		s.matchIndex, s.sentIndex, s.transmittedAt = index, max(s.sentIndex, index), s.group.host.now
+	}
+	if firstIndex, _ := s.group.log.FirstIndex(); s.matchIndex+1 >= firstIndex {
+		// Raft ignores the status if the acknowledgement has made it resume.
+		s.group.finishCatchUp(s.follower, raft.SnapshotFailure)
+		return
+	}
+	s.readNextPage()
+}
+
+func (s *logSender) isWindowFull() bool {
+	s.pageEnds = slices.DeleteFunc(s.pageEnds, func(end uint64) bool { return end <= s.follower.appliedIndex })
+	return s.sentIndex > s.matchIndex || len(s.pageEnds) >= maxUnappliedPageCount
+}
+
+func (s *logSender) readNextPage() {
+	g, host := s.group, s.group.host
+	if s.isReading || !s.hasMatch || host.bulkBudgetBytes <= 0 || s.isWindowFull() {
+		return
+	}
+	s.isReading = true
+	previousIndex, prefix := s.sentIndex, g.data.reader.prefix
+	var page archivePage
+	// This queue orders the read after the writes of all pages that memory has dropped.
+	host.runTask(executor.QueueStore, func() (err error) {
+		page, err = readArchivePage(host.config.Store, prefix, previousIndex)
+		return err
+	}, func() {
+		s.isReading = false
+		switch {
+		case s.follower.logSender != s:
+		case previousIndex != s.sentIndex:
+			s.readNextPage()
+		case len(page.entries) > 0:
+			s.sentIndex = page.getLast().index
+			s.pageEnds = append(s.pageEnds, s.sentIndex)
+			host.bulkBudgetBytes -= sumDataBytes(page.entries)
+			s.transmit(page)
+		default:
+			s.follower.closeSenders()
+			g.startSnapshotSender(s.follower)
+		}
+	})
+}
