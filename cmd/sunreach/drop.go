@@ -38,7 +38,7 @@ type dropCreateCommand struct {
 	OpensAt          time.Time         `placeholder:"TIME" help:"Opening time, such as 2030-01-02T18:00:00Z (default: now)."`
 	AnnouncesAt      string            `placeholder:"TIME" help:"When players may first see the drop: a time, now, or opening. Required with --opens-at."`
 	Weights          map[string]uint32 `name:"weight" mapsep:"," placeholder:"REGION=N" help:"Every region's share of the stock (default: equal)."`
-	BucketsPerRegion uint32            `default:"1" help:"Escrow buckets in each region."`
+	BucketsPerRegion uint32            `default:"1" hidden:"" help:"Escrow buckets in each region, until the upgrade from version 1 is finalized."`
 	Auctions         uint32            `placeholder:"N" help:"Further copies that are auctioned."`
 	StartingBid      int64             `placeholder:"AMOUNT" help:"Starting bid of each auction."`
 	AuctionDuration  time.Duration     `default:"10m" help:"Time from the opening until the auctions close."`

@@ -363,16 +363,12 @@ func BenchmarkLoad(b *testing.B) {
 // six shards, the default round trips, 5 ms per commit, and 100,000 requests/s
 // for a second, of which the last region sends only ten.
 func BenchmarkDropBurst(b *testing.B) {
-	for _, bucketCount := range []int{1, 2, 6} {
-		b.Run(fmt.Sprintf("buckets_per_region=%d", bucketCount), func(b *testing.B) {
-			for b.Loop() {
-				runDropBurst(b, bucketCount)
-			}
-		})
+	for b.Loop() {
+		runDropBurst(b)
 	}
 }
 
-func runDropBurst(b *testing.B, bucketCount int) {
+func runDropBurst(b *testing.B) {
 	const cycleTime, requestsPerCycle, requestCount = 5 * time.Millisecond, 500, 100_000
 	roundTripMilliseconds := [5][5]time.Duration{{0, 80, 90, 220, 200}, {0, 0, 140, 170, 150}, {0, 0, 0, 160, 250}, {0, 0, 0, 0, 100}}
 	var layout topology.Layout
@@ -392,7 +388,7 @@ func runDropBurst(b *testing.B, bucketCount int) {
 			Credits: []command.Amount{{Asset: goldID, Quantity: 100}},
 		})
 	}
-	id := w.createDrop(fmt.Sprintf("stock_count: 200 buckets_per_region: %d", bucketCount))
+	id := w.createDrop("stock_count: 200")
 	w.remoteMessageCount = 0
 	w.getDelay = func(source, destination topology.ShardID) time.Duration {
 		return roundTripMilliseconds[min(source.Region(), destination.Region())][max(source.Region(), destination.Region())] * time.Millisecond / 2
@@ -403,7 +399,7 @@ func runDropBurst(b *testing.B, bucketCount int) {
 	for ; w.now < openedAt.Add(4*time.Second); w.now = w.now.Add(cycleTime) {
 		for _, buyer := range buyers[len(keys):min(len(keys)+requestsPerCycle, requestCount)] {
 			keys = append(keys, command.NewKeyID(buyer, w.newKey()))
-			w.queueCommand(&command.Command{Operation: command.OperationBuyDrop, Player: buyer, Key: keys[len(keys)-1], Target: id})
+			w.queueCommand(&command.Command{Operation: command.OperationBuyDrop, Player: buyer, Key: keys[len(keys)-1], Target: id, ReceivedAt: w.now})
 		}
 		w.runCycle()
 	}

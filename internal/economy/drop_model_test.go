@@ -7,6 +7,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -36,6 +37,11 @@ func TestRandomDropsSellExactlyTheirStock(t *testing.T) {
 				layout = append(layout, topology.Region{Name: name, ShardCount: 1 + random.IntN(3)})
 			}
 			w := newWorld(t, layout, seed)
+			// Only a drop of format.Version1 has several buckets in a region.
+			isVersion1 := seed%4 == 0
+			if isVersion1 {
+				w.setVersion(format.Version1)
+			}
 			stockCount, playerLimit, weights := 1+random.IntN(25), 1+random.IntN(3), ""
 			positiveIndex := random.IntN(len(layout))
 			for index, region := range layout {
@@ -85,7 +91,11 @@ func TestRandomDropsSellExactlyTheirStock(t *testing.T) {
 			for range 70 {
 				for range random.IntN(2*burstPeriod+1) * (1 - min(1, random.IntN(burstPeriod))) {
 					player := choose(random, players...)
-					buyers[w.queueWrite(player, w.newKey(), buyDropFormat, id)] = player
+					receivedAt := w.now.Add(-time.Duration(random.IntN(200)) * time.Millisecond)
+					if isVersion1 {
+						receivedAt = 0
+					}
+					buyers[w.queuePurchase(player, w.newKey(), id, receivedAt)] = player
 				}
 				switch fault := random.IntN(60); {
 				case fault < 3:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -50,13 +51,16 @@ func TestDropMovesUnsoldCopiesToWaiters(t *testing.T) {
 	for _, bucketCount := range []int{1, 2, 16} {
 		t.Run(fmt.Sprintf("buckets_per_region=%d", bucketCount), func(t *testing.T) {
 			w := newCheckedWorld(t)
+			if bucketCount > 1 {
+				w.setVersion(format.Version1)
+			}
 			id := w.createDrop(fmt.Sprintf("stock_count: 18 buckets_per_region: %d", bucketCount))
 			keys := w.buyDrop(id, 0, 12)
-			requireEqual(t, "codes in the grace period", w.countCodes(keys), "ok:6 pending:6")
+			requireEqual(t, "codes in the reservation period", w.countCodes(keys), "ok:6 pending:6")
 			keys = append(keys, w.buyDrop(id, 2, 20)...)
 			requireEqual(t, "codes once all is claimed", w.countCodes(keys), "ok:12 pending:6 sold_out:14")
 			w.restartLeaders()
-			w.advanceTime(time.Second)
+			w.advanceTime(2 * time.Second)
 			requireEqual(t, "final codes", w.countCodes(keys), "ok:18 sold_out:14")
 			requireEqual(t, "state", w.getDrop(id).GetState(), "sold_out")
 			for _, key := range w.buyDrop(id, 1, 2) {
@@ -112,7 +116,7 @@ func TestDropSellsExactlyItsStockWhenCutHoldsDonatedCopies(t *testing.T) {
 	id := w.createDrop("stock_count: 4" + w.formatWeights(1, 0, 1))
 	keys := w.buyDrop(id, 0, 4)
 	w.isolateRegion(2, false)
-	w.advanceTime(time.Second)
+	w.advanceTime(2 * time.Second)
 	keys = append(keys, w.buyDrop(id, 2, 3)...)
 	w.isolateRegion(2, true)
 	w.advanceTime(time.Minute)
@@ -256,7 +260,7 @@ func TestWaitersSurviveCloseButNotCancellation(t *testing.T) {
 			id := w.createDrop("stock_count: 6")
 			keys := w.buyDrop(id, 1, 3)
 			w.requireWrite("ok", operator, controlDropFormat, id, action)
-			w.advanceTime(time.Second)
+			w.advanceTime(2 * time.Second)
 			requireEqual(t, "codes", w.countCodes(keys), expected)
 			requireEqual(t, "late codes", w.countCodes(w.buyDrop(id, 0, 1)), "drop_closed:1")
 		})

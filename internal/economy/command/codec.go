@@ -35,6 +35,9 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 	return append(AppendKeyID(nil, key), encoded[len(encoded)-decoder.Len():]...)
 }
 
+// tagReceivedAt is that of an optional field that follows the fingerprinted part.
+const tagReceivedAt = 48
+
 // Header is what routing and admission need to know about a command.
 type Header struct {
 	Key       KeyID
@@ -93,7 +96,8 @@ func (c *Command) Append(buffer []byte) []byte {
 	if buffer = AppendKeyID(buffer, c.Key); c.HasCanonicalKey() {
 		buffer = AppendKeyID(append(buffer, canonicalKeyMarker), c.CanonicalKey)
 	}
-	return c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller))
+	buffer = c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller))
+	return wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt))
 }
 
 // appendPayload appends the fingerprinted part.
@@ -158,7 +162,7 @@ func (c *Command) Decode(encoded []byte) error {
 	c.Key, c.CanonicalKey = readKeys(&decoder)
 	c.Player = ReadPlayer(&decoder)
 	c.LeaseEpoch, c.Caller = decoder.ReadUvarint(), decoder.ReadBytes()
-	c.Fingerprint = xxhash.Sum64(encoded[len(encoded)-decoder.Len():])
+	payload := encoded[len(encoded)-decoder.Len():]
 	c.Operation = Operation(decoder.ReadUint8())
 	if !c.Operation.IsKnown() {
 		c.Operation = 0
@@ -213,7 +217,8 @@ func (c *Command) Decode(encoded []byte) error {
 	if fields.contains(fieldDropOptions) {
 		c.DropOptions.Decode(&decoder)
 	}
-	if decoder.Len() != 0 {
+	c.Fingerprint = xxhash.Sum64(payload[:len(payload)-decoder.Len()])
+	if c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt)); decoder.Len() != 0 {
 		decoder.Fail()
 	}
 	return decoder.Err()

@@ -113,6 +113,9 @@ type Command struct {
 	// Caller names the service or operator, for the ledger. Caller and LeaseEpoch
 	// are outside the fingerprint, so that another server can retry a request.
 	Caller []byte
+	// ReceivedAt is the cell time at which this attempt of a buy_drop reached a node, or zero.
+	// It is outside the fingerprint too.
+	ReceivedAt hlc.Timestamp
 	// LeaseEpoch is zero for a write that is not fenced.
 	LeaseEpoch         uint64
 	HasExpectedVersion bool

@@ -11,7 +11,7 @@ func (c *Command) GetMinVersion() format.Version {
 	if c.HasCanonicalKey() || c.IsAdditional {
 		return format.Version2
 	}
-	if c.Operation == OperationCreateDrop && c.DropOptions != (DropOptions{}) {
+	if c.ReceivedAt != 0 || c.Operation == OperationCreateDrop && c.DropOptions != (DropOptions{}) {
 		return format.Version2
 	}
 	return c.Operation.GetDescriptor().MinVersion

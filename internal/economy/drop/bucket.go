@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	// gracePeriod is how long after the opening a bucket keeps its copies for
-	// its own region's buyers.
-	gracePeriod = 500 * time.Millisecond
+	// reservationPeriod is how long after it can first sell a bucket keeps its copies for its own
+	// region's buyers. A drop of format.Version1 has version1ReservationPeriod, from its opening.
+	reservationPeriod         = 2 * time.Second
+	version1ReservationPeriod = 500 * time.Millisecond
+	// cutoffFlag is set in the encoded stockRegions of a hint that ends with a cutoff.
+	cutoffFlag = 1 << topology.MaxRegionCount
 	// retryInterval is how often a bucket checks whether the waiters of an
 	// unreachable region can be served again.
 	retryInterval = 250 * time.Millisecond
@@ -29,14 +32,25 @@ type stockHint struct {
 	// stockRegions has the regions with unsold copies. It may be stale, so it
 	// only causes refusals.
 	stockRegions topology.RegionSet
+	// cutoff is zero, or the time of arrival before which a request can still
+	// displace a queued one. The hint does not apply to such a request.
+	cutoff hlc.Timestamp
 }
 
 func (h stockHint) append(buffer []byte) []byte {
-	return records.AppendIntegers(wire.AppendBool(buffer, h.isSoldOut), uint64(h.stockRegions))
+	if buffer = wire.AppendBool(buffer, h.isSoldOut); h.cutoff == 0 {
+		return records.AppendIntegers(buffer, uint64(h.stockRegions))
+	}
+	return records.AppendIntegers(buffer, uint64(h.stockRegions)|cutoffFlag, uint64(h.cutoff))
 }
 
 func readStockHint(decoder *wire.Decoder) stockHint {
-	return stockHint{decoder.ReadBool(), topology.RegionSet(decoder.ReadUvarint())}
+	isSoldOut, regionsField := decoder.ReadBool(), decoder.ReadUvarint()
+	hint := stockHint{isSoldOut: isSoldOut, stockRegions: topology.RegionSet(regionsField)}
+	if regionsField&cutoffFlag != 0 {
+		records.ReadInteger(decoder, &hint.cutoff)
+	}
+	return hint
 }
 
 func (d *Drop) getStockRegions() (regions topology.RegionSet) {
@@ -65,14 +79,18 @@ func (s *Set) setTimer(target *Drop, deadline hlc.Timestamp) {
 
 func (s *Set) fireTimer(id uint64) {
 	s.setTimer(s.byID[id], 0)
-	s.markBucketChanged(s.byID[id])
+	s.serveWaitlist(s.byID[id])
 }
 
 // PublishChanges runs at the end of an entry, so that a bucket sends each peer
 // one report and one hint per entry, however many requests it decided.
 func (s *Set) PublishChanges() {
 	for _, target := range s.changed {
-		s.rebalanceBucket(target)
+		deadline := s.rebalanceBucket(target)
+		if saleAt := target.queue.getNextSaleTime(); saleAt != 0 && (deadline == 0 || saleAt < deadline) {
+			deadline = saleAt
+		}
+		s.setTimer(target, deadline)
 		if target.hasUnsentReport {
 			for index := range target.Buckets {
 				if index != target.ownBucket {
@@ -89,14 +107,20 @@ func (s *Set) PublishChanges() {
 	s.changed = s.changed[:0]
 }
 
-func (s *Set) rebalanceBucket(target *Drop) {
-	if target.Phase == PhaseCancelled || !target.Stock.HasUnmetDemand() {
-		s.setTimer(target, 0)
-		return
+func (d *Drop) getReservationEnd() hlc.Timestamp {
+	if d.IsOfVersion1() {
+		return d.Terms.OpensAt.Add(version1ReservationPeriod)
 	}
-	if graceEnd := target.Terms.OpensAt.Add(gracePeriod); s.Clock.Now < graceEnd {
-		s.setTimer(target, graceEnd)
-		return
+	return max(d.Terms.OpensAt, d.activeSince).Add(reservationPeriod)
+}
+
+// rebalanceBucket donates copies, and returns when to do so again, or zero.
+func (s *Set) rebalanceBucket(target *Drop) hlc.Timestamp {
+	if target.Phase == PhaseCancelled || !target.Stock.HasUnmetDemand() {
+		return 0
+	}
+	if reservationEnd := target.getReservationEnd(); s.Clock.Now < reservationEnd {
+		return reservationEnd
 	}
 	target.Stock.Donate(
 		func(index int) bool { return s.IsReachable(target.Buckets[index].Shard.Region()) },
@@ -104,9 +128,10 @@ func (s *Set) rebalanceBucket(target *Drop) {
 			target.hasUnsentReport = true
 			s.sendBucketReport(target, target.Buckets[index].Shard, copies)
 		})
-	if s.setTimer(target, 0); target.Stock.HasUnmetDemand() {
-		s.setTimer(target, s.Clock.Now.Add(retryInterval))
+	if target.Stock.HasUnmetDemand() {
+		return s.Clock.Now.Add(retryInterval)
 	}
+	return 0
 }
 
 func encodeDonation(donation escrow.Copies) message.Arguments {
@@ -142,8 +167,8 @@ func (s *Set) applyBucketReport(notice *message.Notice) error {
 }
 
 func (s *Set) sendHint(target *Drop) {
-	hint := stockHint{target.Stock.IsSoldOut(), target.getStockRegions()}
-	if target.sentHint.isSoldOut || hint == target.sentHint {
+	hint := stockHint{target.Stock.IsSoldOut(), target.getStockRegions(), target.queue.getLastArrival()}
+	if target.sentHint.isSoldOut || !hint.isSoldOut && hint.stockRegions == target.sentHint.stockRegions {
 		return
 	}
 	target.sentHint = hint

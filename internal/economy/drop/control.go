@@ -43,6 +43,7 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 		Auction:              request.Auction, AuctionDurationMilliseconds: request.DurationMilliseconds,
 	}
 	if s.Version >= format.Version2 {
+		definition.Terms.BucketsPerRegion = 1 // One queue orders all of a region's buyers.
 		definition.layout, definition.Options, definition.createdAt = s.Layout, request.DropOptions, s.Clock.Now
 	}
 	return s.Holds.Broadcast(request, operator, definition.ID, "", definition.appendSetting(nil))

@@ -49,6 +49,9 @@ type Drop struct {
 	Buckets   []Bucket
 	ownBucket int
 	Stock     *escrow.Stock
+	queue     arrivalQueue
+	// activeSince is when this shard learned of the drop, or of its last resumption.
+	activeSince hlc.Timestamp
 
 	// hint is the latest from the bucket that this shard buys from.
 	hint stockHint
@@ -192,6 +195,9 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	if target.Definition = merged; merged.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
 	}
+	if (isNew || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
+		target.activeSince = s.Clock.Now
+	}
 	s.updateAuctions(target, &previous, isNew)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
 	s.scheduleAnnouncement(target)
@@ -202,7 +208,10 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 
 func (d *Drop) appendState(buffer []byte) []byte {
 	buffer = d.sentHint.append(d.hint.append(d.Stock.Append(d.append(buffer))))
-	if buffer = records.AppendIntegers(buffer, uint64(d.rebalanceAt)); d.isHidden {
+	if buffer = records.AppendIntegers(buffer, uint64(d.rebalanceAt)); !d.IsOfVersion1() {
+		buffer = d.queue.append(records.AppendIntegers(buffer, uint64(d.activeSince)))
+	}
+	if d.isHidden {
 		buffer = append(buffer, tagHidden)
 	}
 	for index, count := range d.listOptionalCounts() {
@@ -223,9 +232,13 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	}
 	loaded := s.insertDrop(definition)
 	loaded.Stock.Decode(decoder)
-	loaded.visitWaitlist(s.Holdings.LoadEscrow)
 	loaded.hint, loaded.sentHint = readStockHint(decoder), readStockHint(decoder)
 	s.setTimer(loaded, hlc.Timestamp(decoder.ReadUvarint()))
+	if !loaded.IsOfVersion1() {
+		records.ReadInteger(decoder, &loaded.activeSince)
+		loaded.queue.decode(decoder)
+	}
+	loaded.visitWaitlist(s.Holdings.LoadEscrow)
 	loaded.isHidden = decoder.SkipTag(tagHidden)
 	for index, count := range loaded.listOptionalCounts() {
 		*count = uint32(decoder.ReadOptional(tagFirstCount + uint8(index)))

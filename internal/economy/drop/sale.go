@@ -1,6 +1,7 @@
 package drop
 
 import (
+	"cmp"
 	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -89,39 +90,66 @@ func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) comma
 	if result := s.checkDropOpen(target); result.Code != 0 {
 		return result
 	}
+	receivedAt := min(request.ReceivedAt, s.Clock.Now)
+	if target.IsOfVersion1() {
+		receivedAt = 0
+	}
+	// A slow path must not turn a request from before a scheduled opening into the first one.
+	if opensAt := target.Terms.OpensAt; receivedAt != 0 && receivedAt < opensAt && opensAt > target.createdAt {
+		return command.Result{Code: command.CodeDropNotOpen, Value: int64(opensAt)}
+	}
 	if result := s.Holdings.CheckPayment(request, buyer, target.Currency, target.Price); result.Code != 0 {
 		return result
 	}
 	if result := s.checkPlayerLimit(target, buyer); result.Code != 0 {
 		return result
 	}
-	if target.hint.isSoldOut || target.Terms.StockCount == 0 {
-		return command.Result{Code: command.CodeSoldOut, IsFromFact: true}
-	}
-	if regions := target.hint.stockRegions; regions != 0 && regions&^s.Unreachable == 0 && !regions.Contains(s.Shard.Region()) {
-		return command.Result{Code: command.CodeRegionUnreachable, Region: topology.RegionID(bits.TrailingZeros16(uint16(regions)))}
+	if result := s.checkStock(target, cmp.Or(receivedAt, s.Clock.Now)); result.Code != 0 {
+		return result
 	}
 	decider := target.getBucketShard(s.Layout, s.Shard)
 	if result := s.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
 		return result
 	}
-	result := s.Holds.SendRequest(request, buyer, decider, message.Arguments{})
+	result := s.Holds.SendRequest(request, buyer, decider, message.Arguments{Signed: int64(receivedAt)})
 	s.ChangeClaimCount(buyer, request.Target, 1)
 	return result
 }
 
+// checkStock ends a request that the bucket is known to have no copy for.
+func (s *Set) checkStock(target *Drop, receivedAt hlc.Timestamp) command.Result {
+	switch regions := target.hint.stockRegions; {
+	case receivedAt < target.hint.cutoff:
+	case target.hint.isSoldOut || target.Terms.StockCount == 0:
+		return command.Result{Code: command.CodeSoldOut, IsFromFact: true}
+	case regions != 0 && regions&^s.Unreachable == 0 && !regions.Contains(s.Shard.Region()):
+		return command.Result{Code: command.CodeRegionUnreachable, Region: topology.RegionID(bits.TrailingZeros16(uint16(regions)))}
+	}
+	return command.Passed
+}
+
 func (s *Set) decideBuy(request *message.Request) command.Result {
-	target := s.byID[request.Target]
+	target, queued := s.byID[request.Target], newQueuedRequest(request, s.Clock.Now)
 	if result := s.checkDropOpen(target); result.Code != 0 {
 		return result
 	}
 	// A copy that passes through on its way to other waiters does not reopen the bucket.
-	if target.sentHint.isSoldOut || target.Stock.IsSoldOut() {
+	isSoldOut := target.sentHint.isSoldOut || target.Stock.IsSoldOut()
+	if isSoldOut && queued.receivedAt >= target.queue.getLastArrival() {
 		return command.NewResult(command.CodeSoldOut)
 	}
 	s.Holdings.MoveAll(holdings.InMessage(request.Player), target.getWaitlistPosition(request.Player), request.Amounts, nil)
-	target.Stock.Admit(escrow.Waiter{Player: request.Player, HoldID: request.HoldID})
-	target.hasUnsentReport = true
+	switch {
+	case target.IsOfVersion1():
+		target.Stock.Admit(queued.Waiter)
+	case isSoldOut:
+		s.answerWaiter(target, target.queue.popLast(), command.NewResult(command.CodeSoldOut))
+		target.queue.insertRequest(queued)
+	default:
+		target.Stock.Admit(escrow.Waiter{})
+		target.queue.insertRequest(queued)
+	}
+	target.hasUnsentReport = target.hasUnsentReport || !isSoldOut
 	s.serveWaitlist(target)
 	return command.Passed
 }
@@ -132,25 +160,37 @@ func (s *Set) serveWaitlist(target *Drop) {
 		return
 	}
 	s.markBucketChanged(target)
-	for target.Phase != PhaseCancelled {
+	isCancelled, queue := target.Phase == PhaseCancelled, &target.queue
+	for !isCancelled {
 		waiter, serial, isSold := target.Stock.PopSale()
 		if !isSold {
 			break
 		}
+		if target.hasUnsentReport = true; target.IsOfVersion1() {
+			s.answerWaiter(target, waiter, command.NewGoodsResult(serial, target.Price))
+		} else {
+			queue.serials = append(queue.serials, serial)
+		}
+	}
+	// A copy that has been reported as sold is delivered, also after a cancellation.
+	for len(queue.serials) > 0 && (isCancelled || queue.getNextSaleTime() <= s.Clock.Now) {
+		waiter, serial := queue.popSale()
 		s.answerWaiter(target, waiter, command.NewGoodsResult(serial, target.Price))
 	}
 	rejection := command.NewResult(command.CodeSoldOut)
-	if target.Phase == PhaseCancelled {
+	if isCancelled {
 		rejection.Code = command.CodeDropClosed
 	}
-	for _, waiter := range target.Stock.PopLosers(target.Phase == PhaseCancelled) {
+	for _, waiter := range target.Stock.PopLosers(isCancelled) {
+		if target.hasUnsentReport = true; !target.IsOfVersion1() {
+			waiter = queue.popLast()
+		}
 		s.answerWaiter(target, waiter, rejection)
 	}
 }
 
 // answerWaiter returns the payment of a waiter who has left the waitlist, with result.
 func (s *Set) answerWaiter(target *Drop, waiter escrow.Waiter, result command.Result) {
-	target.hasUnsentReport = true
 	payment := [1]command.Amount{{Asset: target.Currency, Quantity: target.Price}}
 	s.Holdings.Move(target.getWaitlistPosition(waiter.Player), holdings.InMessage(waiter.Player), &payment[0], nil)
 	s.Messages.SendSettlement(&message.Settlement{Player: waiter.Player, HoldID: waiter.HoldID, Refund: payment[:], Result: result})
@@ -183,9 +223,18 @@ func (d *Drop) getWaitlistPosition(waiter topology.PlayerID) holdings.Position {
 	return holdings.InEscrow(holdings.LocationWaitlist, waiter, d.ID)
 }
 
+func (d *Drop) getPayment(waiter topology.PlayerID) holdings.Holding {
+	return holdings.NewHolding(d.getWaitlistPosition(waiter), command.Amount{Asset: d.Currency, Quantity: d.Price})
+}
+
 func (d *Drop) visitWaitlist(visit func(holdings.Holding)) {
-	for _, waiter := range d.Stock.ListWaiters() {
-		visit(holdings.NewHolding(d.getWaitlistPosition(waiter.Player), command.Amount{Asset: d.Currency, Quantity: d.Price}))
+	if d.IsOfVersion1() {
+		for _, waiter := range d.Stock.ListWaiters() {
+			visit(d.getPayment(waiter.Player))
+		}
+	}
+	for _, queued := range d.queue.requests {
+		visit(d.getPayment(queued.Player))
 	}
 }
 

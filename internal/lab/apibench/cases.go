@@ -49,7 +49,7 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "cancel_listing", setup: own + createListing, text: own + `cancel_listing {listing_id: $id}`},
 		{name: "buy", setup: `player: "$other" ` + createListing, text: own + `buy {listing_id: $id quantity: 1 currency: "gold" max_unit_price: 100}`},
 		{name: "bid", setup: otherAuction, text: own + `bid {listing_id: $id currency: "gold" amount: 100}`},
-		{name: "buy_drop", setup: createDrop, isSetupShared: true, text: own + `buy_drop {drop_id: $id}`},
+		{name: "buy_drop", maxCount: operatorCount, setup: createDrop, isSetupShared: true, text: own + `buy_drop {drop_id: $id}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
 		{name: "abandon_key", text: own + `idempotency_key: "` + fundingKey + `" abandon_key {}`},
 		{name: "acquire_lease", text: own + `acquire_lease {}`},

@@ -73,17 +73,25 @@ type write struct {
 }
 
 func (s *simulation) startWrite(pending write) {
-	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion()}
-	translated, failure := translator.TranslateWrite(pending.request)
-	if failure != nil {
-		s.failRun("the workload made an invalid request {%v}: %v", pending.request, failure)
-	}
 	s.unfinishedCount++
-	s.attemptWrite(&pending, s.world.GetShardMap().GetPlayerShard(translated.Player), translated.Append(nil), 10*time.Millisecond)
+	owner, encoded := s.encodeWrite(pending.request)
+	s.attemptWrite(&pending, owner, encoded, 10*time.Millisecond)
+}
+
+func (s *simulation) encodeWrite(request *sunreachv1.WriteRequest) (owner topology.ShardID, encoded []byte) {
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion(), GetCellTime: s.getWallTime().Time}
+	translated, failure := translator.TranslateWrite(request)
+	if failure != nil {
+		s.failRun("the workload made an invalid request {%v}: %v", request, failure)
+	}
+	return s.world.GetShardMap().GetPlayerShard(translated.Player), translated.Append(nil)
 }
 
 func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encoded []byte, backoff time.Duration) {
 	invoked := s.getWallTime()
+	if pending.isRepeat && pending.request.GetBuyDrop() != nil {
+		_, encoded = s.encodeWrite(pending.request) // Each attempt has its own time of arrival.
+	}
 	wait := cmp.Or(pending.wait, drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, 2 * time.Second}))
 	call := &shard.Call{Shard: owner, Command: encoded, Wait: wait}
 	s.sendCall(pending.entry, call, func(call *shard.Call) {

@@ -32,6 +32,7 @@ func (b *callBuilder) loadConfiguration() {
 	backend := b.server.config.Backend
 	world := backend.GetWorld()
 	b.translator.Layout, b.translator.Version, b.translator.Catalog = world.Regions, world.GetClusterVersion(), backend.GetCatalog()
+	b.translator.GetCellTime = b.server.getCellTime
 }
 
 // beginRequests does the checks that the requests of one message share.

@@ -64,6 +64,7 @@ type Backend interface {
 	Submit(calls []*shard.Call)
 	// GetQueueDelay returns how long inputs have recently waited for the event loop.
 	GetQueueDelay() time.Duration
+	GetCellTime() time.Time
 	GetWorld() *topology.World
 	// GetCatalog returns nil until the node has a catalog, and never after.
 	GetCatalog() *catalog.Catalog
@@ -95,6 +96,8 @@ type Config struct {
 
 // Server serves one node's API.
 type Server struct {
+	// getCellTime is the Backend's method, bound once.
+	getCellTime func() time.Time
 	// announcedDrops has the IDs of the drops that players have watched.
 	announcedDrops sync.Map
 	config         Config
@@ -124,6 +127,8 @@ type Server struct {
 // New returns a Server with the economy, admin, health and reflection services.
 func New(config Config) *Server {
 	s := &Server{
+		getCellTime: config.Backend.GetCellTime,
+
 		config: config, startedAt: time.Now(), healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
 		readHandlers: map[reflect.Type]*ReadHandler{}, handlerSlots: make(chan struct{}, maxRunningHandlerCount),
 		playerLimiter:      auth.NewPlayerLimiter(cmp.Or(config.PlayerRequestsPerSecond, defaultPlayerRequestsPerSecond)),

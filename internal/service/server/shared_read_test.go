@@ -25,6 +25,7 @@ type remoteBackend struct {
 	version, readCount atomic.Uint64
 }
 
+func (*remoteBackend) GetCellTime() time.Time       { return time.Now() }
 func (*remoteBackend) GetQueueDelay() time.Duration { return 0 }
 
 func (*remoteBackend) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }

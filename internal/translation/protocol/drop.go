@@ -26,6 +26,13 @@ func (t *Translator) requireVersion2(query string) {
 	}
 }
 
+func (t *Translator) translateBuyDrop(purchase *sunreachv1.BuyDrop) {
+	c := t.beginTargetedOperation(command.OperationBuyDrop, "drop_id", purchase.GetDropId())
+	if t.GetCellTime != nil && t.Version >= format.Version2 {
+		c.ReceivedAt = hlc.FromTime(t.GetCellTime())
+	}
+}
+
 func (t *Translator) checkOpensAt(opensAt, minimum int64) hlc.Timestamp {
 	return hlc.Timestamp(checkRange(t, "opens_at", opensAt, minimum, int64(command.MaxOpensAt)))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -24,6 +25,8 @@ type Translator struct {
 	Catalog *catalog.Catalog
 	// Version is the cluster version that the node knows of.
 	Version format.Version
+	// GetCellTime, if set, dates the requests whose order of arrival matters.
+	GetCellTime func() time.Time
 
 	command command.Command
 	// text backs the command's byte slices.

@@ -130,7 +130,7 @@ func (t *Translator) translateMarketOperation(request *sunreachv1.WriteRequest) 
 		c.Currency = t.findCurrency(operation.Bid.GetCurrency())
 		c.Price = t.checkPositive("amount", operation.Bid.GetAmount())
 	case *sunreachv1.WriteRequest_BuyDrop:
-		t.beginTargetedOperation(command.OperationBuyDrop, "drop_id", operation.BuyDrop.GetDropId())
+		t.translateBuyDrop(operation.BuyDrop)
 	default:
 		return false
 	}

@@ -278,3 +278,6 @@ func (c pausableConnection) Write(data []byte) (int, error) {
 	c.pause.RUnlock()
 	return connection.Write(data)
 }
+
+// GetCellTime returns the wall clock.
+func (n *Node) GetCellTime() time.Time { return time.Now() }
