@@ -10,8 +10,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/google/uuid"
-
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -118,7 +116,7 @@ func (w *oddsWorld) sendTogether(drop *sunreachv1.Drop, setOperation func(*sunre
 		request := &sunreachv1.WriteRequest{Player: w.layout.FormatPlayer(buyer), IdempotencyKey: client.NewKey(), WaitMs: new(uint32(30_000))}
 		keyKind := "uuidv7"
 		if rand.IntN(2) == 0 {
-			keyKind, request.IdempotencyKey = "uuidv4", uuid.NewString()
+			keyKind, request.IdempotencyKey = "uuidv4", fmt.Sprintf("%08x-0000-4000-8000-%012x", rand.Uint32(), rand.Uint64()>>16)
 		}
 		setOperation(request)
 		isOnBucketShard := slices.ContainsFunc(drop.GetBuckets(), func(bucket *sunreachv1.DropBucket) bool { return bucket.GetShard() == uint32(shard) })
