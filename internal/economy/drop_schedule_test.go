@@ -240,3 +240,19 @@ func TestListOfDropsPagesCompletely(t *testing.T) {
 		requireEqual(t, "has next_page_token", query.GetPageToken() != "", len(expected) > 0)
 	}
 }
+
+func TestResumedDropAuctionAcceptsBidsBeforeItCloses(t *testing.T) {
+	w := newCheckedWorld(t)
+	firstBidder, secondBidder := w.addPlayer(0, 1000), w.addPlayer(topology.NewShardID(1, 0), 1000)
+	dropID := w.createDrop(dropAuctionTerms)
+	listingID := w.getDrop(dropID).GetAuctionListingIds()[0]
+	w.requireWrite("ok", firstBidder, bidFormat, listingID, 10)
+	w.requireWrite("ok", operator, controlDropFormat, dropID, "PAUSE")
+	w.advanceTime(time.Minute)
+	w.advanceTime(time.Minute - 50*time.Millisecond)
+	w.requireWrite("drop_paused", secondBidder, bidFormat, listingID, 900)
+	w.requireWrite("ok", operator, controlDropFormat, dropID, "RESUME")
+	w.advanceTime(100 * time.Millisecond)
+	// The auction had auction_duration_ms=60000, and has accepted bids for 100 ms in total.
+	w.requireWrite("ok", secondBidder, bidFormat, listingID, 900)
+}
