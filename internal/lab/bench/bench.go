@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -84,6 +85,9 @@ func (r *run) printf(format string, arguments ...any) {
 
 // generateLoad returns once every fault is undone and every request is decided.
 func (r *run) generateLoad(ctx context.Context) error {
+	if count := r.scenario.World.GeneratorCoreCount; count > 0 && r.target.isNew {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(count))
+	}
 	r.monitor = newMonitor(r.target, r.clock)
 	if r.Part.Index == 0 {
 		defer r.monitor.start(ctx)()

@@ -149,7 +149,7 @@ func (w *worker) sendFirstCall(r *request) {
 func (w *worker) sendCall(r *request, role callRole) *call {
 	next := w.takeCall()
 	next.request, next.role = r, role
-	next.Write, next.Read, next.KeepsResultEncoded = r.write, r.read, r.onRead == nil
+	next.Write, next.Read, next.KeepsResultEncoded = r.write, r.read, r.onRead == nil || r.class == classWatch
 	next.AttemptTimeout, next.Timeout, next.MaxAttemptCount, next.Node = 0, 0, 0, 0
 	if next.Session, next.sessionToken = w.getSession(r), ""; next.Session != nil && r.read.GetSearchListings() != nil {
 		next.sessionToken = next.Session.GetToken()
@@ -205,7 +205,7 @@ func (w *worker) completeCall(c *call) {
 		if w.isRemotePurchase(r) {
 			w.remotePurchases.Delete(&c.Call)
 		}
-		if r.class < classPoll {
+		if r.class < classWatch {
 			w.measurements.RecordLatency(measure.SendLag, int(w.region), r.scheduled, c.invoked-r.scheduled)
 		}
 	}
@@ -236,6 +236,9 @@ func (w *worker) completeRead(c *call, now time.Duration) {
 		if failure == nil {
 			w.measurements.AddCount(measure.AnsweredReads, 0, now, 1)
 		}
+	}
+	if r.class == classWatch {
+		response = w.decodeWatched(c.EncodedReadResponse)
 	}
 	if r.onRead != nil {
 		r.onRead(response)

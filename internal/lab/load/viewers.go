@@ -1,6 +1,8 @@
 package load
 
 import (
+	"bytes"
+	"fmt"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -59,4 +61,15 @@ func (w *worker) watchDrop(viewer topology.PlayerID, dropID, version uint64, sch
 		}
 	}
 	w.sendFirstCall(r)
+}
+
+// decodeWatched decodes the response that a node sends to all of its watchers only once.
+func (w *worker) decodeWatched(encoded []byte) *sunreachv1.ReadResponse {
+	if !bytes.Equal(encoded, w.encodedWatched) {
+		w.watched, w.encodedWatched = &sunreachv1.ReadResponse{}, append(w.encodedWatched[:0], encoded...)
+		if err := w.watched.UnmarshalVT(encoded); err != nil {
+			w.err = fmt.Errorf("decode the response to a watch: %w", err)
+		}
+	}
+	return w.watched
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/deque"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -87,6 +88,9 @@ type worker struct {
 	ownListings []ownListing
 	// players has the worker's active players by region, in the order of their ranks.
 	players [topology.MaxRegionCount][]playerState
+	// watched is the last response to a watch, and encodedWatched its encoding.
+	watched        *sunreachv1.ReadResponse
+	encodedWatched []byte
 	// created collects the objects of a set-up phase.
 	created Fixtures
 	err     error

@@ -66,8 +66,10 @@ type World struct {
 	NodesPerCell  int `toml:"nodes_per_cell"`
 	ShardsPerCell int `toml:"shards_per_cell"`
 	// NodeCPUs pins all nodes to these CPUs. Empty means no pinning.
-	NodeCPUs []int    `toml:"node_cpus,omitempty"`
-	Regions  []Region `toml:"regions"`
+	NodeCPUs []int `toml:"node_cpus,omitempty"`
+	// GeneratorCoreCount, if positive, is the GOMAXPROCS of the load generator during the load.
+	GeneratorCoreCount int      `toml:"generator_core_count"`
+	Regions            []Region `toml:"regions"`
 	// Links override the default round trips.
 	Links []Link `toml:"links,omitempty"`
 }

@@ -130,6 +130,7 @@ func (v *validator) checkWorld() {
 	}
 	checkRange(v, "world.shards_per_cell", world.ShardsPerCell, 1, topology.MaxShardsPerRegion)
 	checkRange(v, "the length of world.regions", len(world.Regions), 1, topology.MaxRegionCount)
+	checkRange(v, "world.generator_core_count", world.GeneratorCoreCount, 0, 1024)
 	for _, cpu := range world.NodeCPUs {
 		checkRange(v, "world.node_cpus", cpu, 0, 1023)
 	}

@@ -69,8 +69,14 @@ func (r *shardReader) subscribe(shard topology.ShardID, accounts map[uint64]stru
 		return nil
 	}
 	added := &subscription{dispatcher: d, accounts: accounts, wake: wake, sequence: sequence}
+	// Most accounts have one subscription. They share a list, so that the collector has no object to mark for each.
+	onlyAdded := []*subscription{added}
 	for account := range accounts {
-		d.byAccount[account] = append(d.byAccount[account], added)
+		if others := d.byAccount[account]; len(others) > 0 {
+			d.byAccount[account] = slices.Concat(others, onlyAdded)
+		} else {
+			d.byAccount[account] = onlyAdded
+		}
 	}
 	for _, dispatched := range d.recent {
 		if sequence < dispatched.GetEndSequence() {
