@@ -83,9 +83,9 @@ func (r *run) openTarget(ctx context.Context) (_ *target, err error) {
 func (r *run) newClusterConfig(worldCatalog *catalog.Catalog) cluster.Config {
 	world, config := r.scenario.World, r.Local
 	config.Catalog, config.CPUs, config.Seed, config.Regions = worldCatalog, world.NodeCPUs, r.Seed, nil
-	config.NodeCoreCounts = map[string]int{}
+	config.Tunings = map[string]cluster.Tuning{}
 	for _, region := range world.Regions {
-		config.NodeCoreCounts[region.Name] = region.NodeCoreCount
+		config.Tunings[region.Name] = cluster.Tuning{CoreCount: region.NodeCoreCount, CommitIntervalMilliseconds: region.CommitIntervalMilliseconds}
 		cellCount := max(region.CellCount, 1)
 		config.Regions = append(config.Regions, cluster.Region{
 			Name: region.Name, CellCount: cellCount, ReplicaCount: world.NodesPerCell, ShardCount: cellCount * world.ShardsPerCell,

@@ -35,6 +35,13 @@ type Region struct {
 	ShardCount   int
 }
 
+// Tuning adapts a node to a shared machine. Zero keeps a default.
+type Tuning struct {
+	// CoreCount is the GOMAXPROCS. By default the scheduler and the collector use the whole machine.
+	CoreCount                  int
+	CommitIntervalMilliseconds float64
+}
+
 // Config describes a cluster. Every field has a default.
 type Config struct {
 	// Directory is the world directory. If it has a world, that world restarts,
@@ -60,9 +67,8 @@ type Config struct {
 	CPUs []int
 	// Environment has additional "NAME=value" entries for the nodes, such as GOMAXPROCS.
 	Environment []string
-	// NodeCoreCounts has the GOMAXPROCS of each node of a region, by the region's name. Without
-	// it, every node's scheduler and collector act as if the whole machine were theirs.
-	NodeCoreCounts map[string]int
+	// Tunings has the settings of each region's nodes, by the region's name.
+	Tunings map[string]Tuning
 	// ConfigureNode, if not nil, changes a node's configuration before it is written.
 	ConfigureNode func(topology.Node, *node.Config)
 	// BootstrapNode replaces the writing of a new world's empty shards, for a restore.
@@ -171,6 +177,9 @@ func (c *Cluster) initializeWorld() (err error) {
 
 func (c *Cluster) configureNode(member topology.Node, config *node.Config) {
 	config.PeerProxy = transport.Proxy{Address: getProxyAddress(member), IncludeOwnRegion: c.config.EmulateOwnRegion}
+	if _, cell := c.world.FindNode(member.ID); cell != nil {
+		config.CommitIntervalMilliseconds = c.config.Tunings[c.world.Regions[cell.Region].Name].CommitIntervalMilliseconds
+	}
 	if c.config.ConfigureNode != nil {
 		c.config.ConfigureNode(member, config)
 	}
@@ -200,7 +209,7 @@ func (c *Cluster) startNewNodes(world *topology.World) error {
 			if err != nil {
 				return err
 			}
-			newMember.coreCount = c.config.NodeCoreCounts[world.Regions[cell.Region].Name]
+			newMember.coreCount = c.config.Tunings[world.Regions[cell.Region].Name].CoreCount
 			if _, err := c.emulator.AddNode(description, cell.Region, getProxyAddress(description)); err != nil {
 				return err
 			}

@@ -81,6 +81,8 @@ type Region struct {
 	CellCount int     `toml:"cell_count"`
 	// NodeCoreCount, if positive, is the GOMAXPROCS of each of the region's nodes.
 	NodeCoreCount int `toml:"node_core_count"`
+	// CommitIntervalMilliseconds is the commit_interval_ms of each of the region's nodes.
+	CommitIntervalMilliseconds float64 `toml:"commit_interval_ms"`
 	// ListingWeight, if positive, replaces Weight in the division of the seeded listings.
 	ListingWeight float64 `toml:"listing_weight"`
 }

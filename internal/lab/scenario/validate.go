@@ -143,6 +143,9 @@ func (v *validator) checkWorld() {
 		checkRange(v, prefix+"weight", region.Weight, 1e-6, maxCount)
 		checkRange(v, prefix+"listing_weight", region.ListingWeight, 0, maxCount)
 		checkRange(v, prefix+"node_core_count", region.NodeCoreCount, 0, 1024)
+		if region.CommitIntervalMilliseconds != 0 {
+			checkRange(v, prefix+"commit_interval_ms", region.CommitIntervalMilliseconds, 1, 50)
+		}
 		checkRange(v, prefix+"cell_count", region.CellCount, 0, topology.MaxShardsPerRegion)
 	})
 	checkEach("world.links", world.Links, func(prefix string, link Link) {
