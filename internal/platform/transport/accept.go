@@ -58,6 +58,7 @@ func (t *Transport) serveAccepted(accepted *connection, slot *connlimit.Slot) {
 			})
 		}
 		accepted.abort()
+	case class&flagStripe != 0:
 	case class == classStream:
 		t.streams.deliverStream(accepted)
 	default:

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,6 +22,8 @@ type bufferedSocket struct {
 	// writes on the reader's goroutine.
 	mutex sync.Mutex
 	batch *bufio.Writer
+	// sentBytes, if set, counts the writes.
+	sentBytes *atomic.Uint64
 }
 
 func (s *bufferedSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
@@ -27,6 +31,9 @@ func (s *bufferedSocket) Read(buffer []byte) (int, error) { return s.reader.Read
 func (s *bufferedSocket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.sentBytes != nil {
+		s.sentBytes.Add(uint64(len(data)))
+	}
 	if s.batch != nil {
 		return s.batch.Write(data)
 	}
@@ -45,6 +52,9 @@ func (s *bufferedSocket) endBatch() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	batch := s.batch
+	if batch == nil {
+		return nil
+	}
 	s.batch = nil
 	return batch.Flush()
 }
@@ -54,6 +64,13 @@ type connection struct {
 	net.Conn
 	socket   *bufferedSocket
 	openedAt time.Time
+	// context ends when the connection closes.
+	context context.Context
+	cancel  context.CancelFunc
+	// chunks, if set, carries the bytes that follow the hellos.
+	chunks *chunkedStream
+	// isLossTolerant is set if the socket uses lossTolerantAlgorithm.
+	isLossTolerant bool
 	// hasSpareSession is set if the connection continues a spare session.
 	hasSpareSession bool
 	// isEstablished is set once the peer's hello has been accepted.
@@ -62,11 +79,49 @@ type connection struct {
 
 func newConnection(socket net.Conn) *connection {
 	buffered := &bufferedSocket{Conn: socket, reader: bufio.NewReaderSize(socket, readBufferSizeBytes)}
-	return &connection{Conn: buffered, socket: buffered, openedAt: time.Now()}
+	created := &connection{Conn: buffered, socket: buffered, openedAt: time.Now()}
+	created.context, created.cancel = context.WithCancel(context.Background())
+	return created
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.chunks != nil {
+		return c.chunks.Read(buffer)
+	}
+	return c.Conn.Read(buffer)
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	if c.chunks != nil {
+		return c.chunks.Write(data)
+	}
+	return c.Conn.Write(data)
+}
+
+// SetDeadline, SetReadDeadline and SetWriteDeadline apply to the stripes from their next use.
+func (c *connection) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	if c.chunks != nil {
+		c.chunks.readDeadline.Store(&deadline)
+	}
+	return c.socket.SetReadDeadline(deadline)
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	if c.chunks != nil {
+		c.chunks.writeDeadline.Store(&deadline)
+	}
+	return c.socket.SetWriteDeadline(deadline)
 }
 
 // Close closes the socket without a TLS alert, which could block on a silent path.
-func (c *connection) Close() error { return c.socket.Close() }
+func (c *connection) Close() error {
+	c.cancel()
+	return c.socket.Close()
+}
 
 // abort closes the connection and unblocks its readers and writers.
 func (c *connection) abort() { _ = c.Close() }

@@ -28,7 +28,7 @@ type writeBuffers struct {
 }
 
 var writeBufferPool = sync.Pool{New: func() any {
-	return &writeBuffers{records: bufio.NewWriterSize(nil, recordSizeBytes), socket: bufio.NewWriterSize(nil, socketBatchSizeBytes)}
+	return &writeBuffers{records: bufio.NewWriterSize(nil, maxChunkSizeBytes), socket: bufio.NewWriterSize(nil, socketBatchSizeBytes)}
 }}
 
 // writeHeader ignores errors, because bufio.Writer returns its first one from Flush.
@@ -42,7 +42,10 @@ func (c *connection) writeFrames(frames [][]byte) error {
 	buffers := writeBufferPool.Get().(*writeBuffers)
 	defer writeBufferPool.Put(buffers)
 	buffers.records.Reset(c)
-	c.socket.beginBatch(buffers.socket)
+	// Chunks bypass the batch, because the time that each takes shows congestion.
+	if c.chunks == nil {
+		c.socket.beginBatch(buffers.socket)
+	}
 	if len(frames) == 0 {
 		buffers.writeHeader(keepaliveHeader)
 	}

@@ -9,7 +9,7 @@ import (
 func FuzzReadConnection(f *testing.F) {
 	transport := &Transport{config: Config{Node: 1}, epoch: 7}
 	var valid bytes.Buffer
-	if err := transport.writeHello(&valid, 1, ClassLive); err != nil {
+	if err := transport.writeHello(&valid, 1, ClassLive, stripeAddress{}); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(append(valid.Bytes(), 2, 0, 0, 0, 'h', 'i', 255, 255, 255, 255, 254, 255, 255, 255))

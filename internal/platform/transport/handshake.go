@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -35,11 +37,22 @@ type hello struct {
 	Class   Class
 }
 
-func (t *Transport) writeHello(writer io.Writer, to topology.NodeID, class Class) error {
-	return binary.Write(writer, binary.LittleEndian, hello{
+// writeHello sends address too if class has a flag.
+func (t *Transport) writeHello(writer io.Writer, to topology.NodeID, class Class, address stripeAddress) error {
+	var encoded bytes.Buffer
+	_ = binary.Write(&encoded, binary.LittleEndian, hello{
 		Magic: protocolMagic, Version: uint16(t.clusterVersion.Load()), Epoch: t.epoch,
 		From: t.config.Node, To: to, Class: class,
 	})
+	if class&flagMask != 0 {
+		_ = binary.Write(&encoded, binary.LittleEndian, address)
+	}
+	_, err := writer.Write(encoded.Bytes())
+	return err
+}
+
+func (t *Transport) writeHelloReply(current *connection, request hello) error {
+	return t.writeHello(current.Conn, request.From, request.Class&^flagMask, stripeAddress{})
 }
 
 func readHello(reader io.Reader) (hello, error) {
@@ -60,7 +73,7 @@ func (t *Transport) validateHello(message hello) error {
 			errIncompatiblePeer, message.Epoch, t.epoch)
 	case message.To != t.config.Node:
 		return fmt.Errorf("%w: destination node %d is not this node %d", errIncompatiblePeer, message.To, t.config.Node)
-	case message.Class > classSpare:
+	case message.Class&^flagMask > classSpare || message.Class&flagMask != 0 && message.Class&^flagMask == classSpare:
 		return fmt.Errorf("%w: class=%d is unknown", errIncompatiblePeer, message.Class)
 	}
 	return nil
@@ -89,7 +102,8 @@ func (t *Transport) raiseClusterVersion(version uint32) uint32 {
 // startHandshake sends the hello, or closes dialed. It does not wait for the
 // reply, so the first frames save a round trip. The handshake deadline stays set.
 // ctx has no effect on the hello, because the peer may write once it has that.
-func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remote *peer, class Class) error {
+func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remote *peer, class Class, address stripeAddress) error {
+	t.configureSocket(dialed, remote, class&^flagMask)
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err := dialed.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err == nil && t.config.TLS != nil && !dialed.hasSpareSession {
@@ -98,8 +112,13 @@ func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remo
 	if !stopAbort() {
 		err = ctx.Err()
 	}
+	if err == nil && remote.isRemoteRegion && class <= classStream && t.clusterVersion.Load() >= uint32(format.Version2) {
+		address.ConnectionID = rand.Uint64()
+		t.startChunks(dialed, remote, class, address.ConnectionID)
+		class |= flagChunked
+	}
 	if err == nil {
-		err = t.writeHello(dialed, remote.id, class)
+		err = t.writeHello(dialed.Conn, remote.id, class, address)
 	}
 	if err != nil {
 		dialed.abort()
@@ -108,10 +127,10 @@ func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remo
 }
 
 // dialConnection makes one connection attempt, and waits for the end of the handshake.
-func (t *Transport) dialConnection(ctx context.Context, remote *peer, class Class) (*connection, error) {
+func (t *Transport) dialConnection(ctx context.Context, remote *peer, class Class, address stripeAddress) (*connection, error) {
 	dialed, err := t.connectSocket(ctx, remote)
 	if err == nil {
-		err = t.startHandshake(ctx, dialed, remote, class)
+		err = t.startHandshake(ctx, dialed, remote, class, address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("dial node %d: %w", remote.id, err)
@@ -126,7 +145,7 @@ func (t *Transport) dialConnection(ctx context.Context, remote *peer, class Clas
 
 // readHelloReply completes the dialer's side of the handshake.
 func (t *Transport) readHelloReply(current *connection, remote *peer) error {
-	message, err := readHello(current)
+	message, err := readHello(current.Conn)
 	if err != nil {
 		return err
 	}
@@ -154,12 +173,12 @@ func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
 			return nil, 0, err
 		}
 	}
-	message, err := readHello(current)
+	message, err := readHello(current.Conn)
 	if err != nil {
 		return nil, 0, err
 	}
 	if err := t.validateHello(message); err != nil {
-		return nil, 0, errors.Join(err, t.writeHello(current, message.From, message.Class))
+		return nil, 0, errors.Join(err, t.writeHelloReply(current, message))
 	}
 	if err := current.verifyPeerName(GetCertificateName(message.From)); err != nil {
 		return nil, 0, fmt.Errorf("%w: %w", errIncompatiblePeer, err)
@@ -168,10 +187,32 @@ func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
 	if remote == nil {
 		return nil, 0, fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From)
 	}
-	versionErr := t.adoptPeerVersion(message)
-	if err := errors.Join(versionErr, t.writeHello(current, message.From, message.Class)); err != nil {
+	if err := t.adoptPeerVersion(message); err != nil {
+		return nil, 0, errors.Join(err, t.writeHelloReply(current, message))
+	}
+	t.configureSocket(current, remote, message.Class&^flagMask)
+	if err := t.acceptFlags(current, remote, message.Class); err != nil {
+		return nil, 0, err
+	}
+	if err := t.writeHelloReply(current, message); err != nil {
 		return nil, 0, err
 	}
 	current.isEstablished.Store(true)
-	return remote, message.Class, current.SetDeadline(time.Time{})
+	return remote, message.Class &^ flagChunked, current.SetDeadline(time.Time{})
+}
+
+// acceptFlags starts the chunks or attaches the stripe that a hello's class announces.
+func (t *Transport) acceptFlags(current *connection, remote *peer, class Class) error {
+	if class&flagMask == 0 {
+		return nil
+	}
+	var address stripeAddress
+	if err := binary.Read(current.Conn, binary.LittleEndian, &address); err != nil {
+		return err
+	}
+	if class&flagStripe != 0 {
+		return remote.attachStripe(current, address)
+	}
+	t.startChunks(current, remote, class&^flagMask, address.ConnectionID)
+	return nil
 }

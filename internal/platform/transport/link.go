@@ -148,7 +148,7 @@ func (l *link) dial(ctx context.Context) {
 	l.dialedAt, l.redialDelay = time.Now(), min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
 	dialed, err := l.openSocket(ctx)
 	if err == nil {
-		err = l.transport.startHandshake(ctx, dialed, l.peer, l.class)
+		err = l.transport.startHandshake(ctx, dialed, l.peer, l.class, stripeAddress{})
 	}
 	if err != nil {
 		l.dropFrames()

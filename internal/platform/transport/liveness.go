@@ -19,6 +19,8 @@ const (
 	monitorInterval = 250 * time.Millisecond
 	// maxSilentTickCount is the timeout. Counting ticks keeps a stall of this node out of it.
 	maxSilentTickCount = 6
+	// With stripes, a retransmission timeout on any of them stops the reads.
+	maxStripedSilentTickCount = 16
 )
 
 var errSilentPath = fmt.Errorf("no answer to %d frames within %v", answerFrameCount, maxSilentTickCount*monitorInterval)
@@ -99,7 +101,14 @@ func (l *link) checkLiveness() {
 	connections := [...]*connection{l.dialed, l.accepted}
 	current := l.getWritableConnection()
 	l.mutex.Unlock()
-	if current == nil || !current.isEstablished.Load() || state.silentTickCount.Add(1) <= maxSilentTickCount {
+	if current == nil || !current.isEstablished.Load() {
+		return
+	}
+	limit := int64(maxSilentTickCount)
+	if current.chunks != nil && current.chunks.hasStripes() {
+		limit = maxStripedSilentTickCount
+	}
+	if state.silentTickCount.Add(1) <= limit {
 		return
 	}
 	for _, failed := range connections {

@@ -85,7 +85,7 @@ func (t *Transport) renewSpareSession(remote *peer) {
 	t.startGoroutine(func() {
 		defer spares.isRenewing.Store(false)
 		// After a failure, the next connection makes a handshake of its own.
-		if dialed, err := t.dialConnection(remote.context, remote, classSpare); err == nil {
+		if dialed, err := t.dialConnection(remote.context, remote, classSpare, stripeAddress{}); err == nil {
 			spare, _ := dialed.detachSession()
 			spares.dialed.Store(spare)
 		}

@@ -17,7 +17,7 @@ func (t *Transport) DialStream(ctx context.Context, node topology.NodeID) (net.C
 	if remote == nil {
 		return nil, fmt.Errorf("node %d is not in the topology", node)
 	}
-	stream, err := t.dialConnection(ctx, remote, classStream)
+	stream, err := t.dialConnection(ctx, remote, classStream, stripeAddress{})
 	if err != nil {
 		return nil, err
 	}

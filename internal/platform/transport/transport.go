@@ -15,16 +15,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/connlimit"
 )
 
 // Class selects a connection, so that one kind of traffic does not queue behind another.
 type Class uint8
 
 const (
-	// ClassRaft carries replication traffic.
+	// ClassRaft carries replication traffic, and between regions urgent pings.
 	ClassRaft Class = iota
 	// ClassLive carries forwarded requests and latency-sensitive outbox lanes.
 	ClassLive
@@ -36,6 +38,12 @@ const (
 	classStream Class = frameClassCount
 	// classSpare marks a connection that only prepares a spare session.
 	classSpare = classStream + 1
+
+	// From format.Version2, a dialer may add one of these flags to the class in its
+	// hello. They mark a connection that carries chunks, and a stripe of one.
+	flagChunked Class = 1 << 7
+	flagStripe  Class = 1 << 6
+	flagMask          = flagChunked | flagStripe
 )
 
 const (
@@ -77,6 +85,8 @@ type Config struct {
 	// Listener accepts connections from peers. The Transport closes it.
 	Listener net.Listener
 	Proxy    Proxy
+	// UsesHostCongestionControl keeps the host's algorithm for connections to other regions.
+	UsesHostCongestionControl bool
 	// TLS has this node's certificate and the world's authority, in both
 	// RootCAs and ClientCAs. Nil means plaintext.
 	TLS     *tls.Config
@@ -90,6 +100,17 @@ type Statistics struct {
 	ReceivedBytes     uint64
 	DroppedFrameCount uint64
 	QueuedBytes       int64
+	// InterRegionBytes is indexed by RegionID.
+	InterRegionBytes [topology.MaxRegionCount]SentBytes
+	// StripeCount is the number of open stripes that this node has dialed.
+	StripeCount int64
+	// LacksLossTolerance is set if connections to other regions do not use BBR.
+	LacksLossTolerance bool
+}
+
+// SentBytes counts the TCP payload to one region, with TLS's overhead.
+type SentBytes struct {
+	Live, Bulk, Stream uint64
 }
 
 // Transport is one node's endpoint. It is safe for concurrent use.
@@ -101,6 +122,13 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	streams    *streamListener
 
+	startedAt          time.Time
+	paths              [topology.MaxRegionCount]regionPath
+	stripeSlots        *semaphore.Weighted
+	stripeCount        atomic.Int64
+	lacksLossTolerance atomic.Bool
+
+	congestionWarning sync.Once
 	handshakeWarnings rate.Sometimes
 	// clusterVersion is the highest of any World and of any peer's hello.
 	clusterVersion atomic.Uint32
@@ -119,7 +147,9 @@ type Transport struct {
 // peer is the state for one remote node at one address.
 type peer struct {
 	id                topology.NodeID
+	region            topology.RegionID
 	address           string
+	isRemoteRegion    bool
 	hasProxy          bool
 	keepsSpareSession bool
 	connectInterval   time.Duration
@@ -128,11 +158,14 @@ type peer struct {
 	cancel  context.CancelFunc
 	links   [frameClassCount]link
 	spares  spareSessions
+	// chunkedStreams maps a connection's ID to its *chunkedStream.
+	chunkedStreams sync.Map
 }
 
 // New returns a Transport that is accepting connections.
 func New(config Config) *Transport {
 	t := &Transport{config: config, epoch: config.World.Epoch, streams: newStreamListener(config.Listener.Addr())}
+	t.startedAt, t.stripeSlots = time.Now(), semaphore.NewWeighted(int64(connlimit.GetDescriptorShare(16, maxStripeCount)))
 	t.handshakeWarnings.Interval = warningInterval
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[topology.NodeID]*peer{})
@@ -156,7 +189,7 @@ func (t *Transport) SetWorld(world *topology.World) {
 			if previous := previousPeers[node.ID]; previous != nil && previous.address == node.PeerAddress {
 				peers[node.ID] = previous
 			} else {
-				peers[node.ID] = t.newPeer(node, isRemoteRegion)
+				peers[node.ID] = t.newPeer(node, cell.Region, isRemoteRegion)
 			}
 		}
 	}
@@ -168,10 +201,10 @@ func (t *Transport) SetWorld(world *topology.World) {
 	}
 }
 
-func (t *Transport) newPeer(node topology.Node, isRemoteRegion bool) *peer {
+func (t *Transport) newPeer(node topology.Node, region topology.RegionID, isRemoteRegion bool) *peer {
 	proxy := t.config.Proxy
 	remote := &peer{
-		id: node.ID, address: node.PeerAddress, connectInterval: localConnectInterval,
+		id: node.ID, region: region, isRemoteRegion: isRemoteRegion, address: node.PeerAddress, connectInterval: localConnectInterval,
 		hasProxy: proxy.Address != "" && (isRemoteRegion || proxy.IncludeOwnRegion),
 	}
 	if isRemoteRegion {
@@ -185,6 +218,9 @@ func (t *Transport) newPeer(node topology.Node, isRemoteRegion bool) *peer {
 }
 
 func (t *Transport) findPeer(id topology.NodeID) *peer { return (*t.peers.Load())[id] }
+
+// getTime returns the monotonic time since the Transport started.
+func (t *Transport) getTime() time.Duration { return time.Since(t.startedAt) }
 
 // Send queues frame, which the caller must not change afterwards. It never
 // blocks. It drops the frame if the node is unknown or the queue is full.
@@ -200,10 +236,16 @@ func (t *Transport) Send(to topology.NodeID, class Class, frame []byte) {
 
 // GetStatistics returns the current counters.
 func (t *Transport) GetStatistics() Statistics {
-	return Statistics{
+	statistics := Statistics{
 		SentBytes: t.sentBytes.Load(), ReceivedBytes: t.receivedBytes.Load(),
 		DroppedFrameCount: t.droppedFrameCount.Load(), QueuedBytes: t.queuedBytes.Load(),
+		StripeCount: t.stripeCount.Load(), LacksLossTolerance: t.lacksLossTolerance.Load(),
 	}
+	for region := range t.paths {
+		sent := &t.paths[region].sentBytes
+		statistics.InterRegionBytes[region] = SentBytes{sent[ClassRaft].Load() + sent[ClassLive].Load(), sent[ClassBulk].Load(), sent[classStream].Load()}
+	}
+	return statistics
 }
 
 // startGoroutine runs function unless the Transport is closed.
@@ -217,7 +259,7 @@ func (t *Transport) startGoroutine(function func()) (isStarted bool) {
 }
 
 // Close closes the listener and all frame connections, and waits for running
-// Handler calls. Queued frames are dropped. Streams belong to their users.
+// Handler calls. Queued frames are dropped. Streams inside the region belong to their users.
 func (t *Transport) Close() error {
 	// The listener closes first, so that a peer's redial is refused.
 	err := t.config.Listener.Close()

@@ -40,6 +40,10 @@ type Config struct {
 	Listen                     ListenConfig      `toml:"listen"`
 	TLS                        credentials.Files `toml:"tls"`
 	Auth                       AuthConfig        `toml:"auth"`
+	// UsesHostCongestionControl keeps the host's TCP algorithm between regions, instead of BBR. Under
+	// loss that takes parallel connections and is slower. Set it only if the network's operator forbids
+	// BBR. See journal/lossy-links.md.
+	UsesHostCongestionControl bool `toml:"use_host_congestion_control,omitempty"`
 	// PeerProxy, if it has an address, carries connections to other nodes.
 	PeerProxy transport.Proxy `toml:"peer_proxy,omitempty"`
 }
