@@ -84,7 +84,7 @@ func (n *node) getStream(class lane) *stream {
 	return nil
 }
 
-// isSuspected reports whether the node has recently failed to reach a leader.
+// isSuspected reports whether the node has recently failed to reach a leader, or said that it is impaired.
 func (n *node) isSuspected() bool {
 	until := n.suspectedUntil.Load()
 	if until != 0 && int64(n.client.getTime()) >= until {

@@ -18,8 +18,9 @@ const (
 	// minRefreshInterval limits how often the client fetches the routes.
 	minRefreshInterval = time.Second
 	// maxRefreshNodeCount is the number of known nodes that a refresh asks.
-	maxRefreshNodeCount   = 3
-	maxIndexNodeDrawCount = 4
+	maxRefreshNodeCount = 3
+	// maxIndexNodeDrawCount leaves one search in 6,000 to the successor of one unusable node of three.
+	maxIndexNodeDrawCount = 8
 )
 
 // routeTable is one version of the topology. Only its leaders change.

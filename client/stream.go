@@ -273,6 +273,9 @@ func (s *stream) applyControlFields(response *sunreachv1.BatchResponse) {
 			s.client.requestRefresh()
 		}
 	}
+	if response.GetImpaired() {
+		s.node.suspectedUntil.Store(int64(s.client.getTime() + suspicionDuration))
+	}
 	if response.GetDraining() {
 		s.retire()
 	}

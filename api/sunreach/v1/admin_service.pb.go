@@ -108,8 +108,17 @@ type NodeStatus struct {
 	// How far timestamps from a cell with a faster clock have moved this node's hybrid time ahead of its cell's time.
 	TimestampLeadMs float64 `protobuf:"fixed64,70,opt,name=timestamp_lead_ms,json=timestampLeadMs,proto3" json:"timestamp_lead_ms,omitempty"`
 	DiskStalled     bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	// The node is slower than the others of its cell, so it avoids leading.
-	Slow              bool   `protobuf:"varint,29,opt,name=slow,proto3" json:"slow,omitempty"`
+	// The node's condition is not "healthy", so it avoids leading.
+	Slow bool `protobuf:"varint,29,opt,name=slow,proto3" json:"slow,omitempty"`
+	// How the node compares with the others of its cell: "healthy", "slow", "stalling" (it pauses or
+	// loses packets), "disconnected" (from a region that they reach), or "recovering" from one of those.
+	Condition string `protobuf:"bytes,110,opt,name=condition,proto3" json:"condition,omitempty"`
+	// The paths to the other nodes of the cell.
+	Paths []*PathStatus `protobuf:"bytes,111,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Connections to other regions use the host's congestion control instead of BBR.
+	UsesHostCongestionControl bool `protobuf:"varint,112,opt,name=uses_host_congestion_control,json=usesHostCongestionControl,proto3" json:"uses_host_congestion_control,omitempty"`
+	// The parallel connections that the node has added because of packet loss.
+	StripeCount       uint64 `protobuf:"varint,113,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
 	LogWriteCount     uint64 `protobuf:"varint,22,opt,name=log_write_count,json=logWriteCount,proto3" json:"log_write_count,omitempty"`
 	LogBytes          uint64 `protobuf:"varint,23,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	CheckpointBytes   uint64 `protobuf:"varint,24,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
@@ -332,6 +341,34 @@ func (x *NodeStatus) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetPaths() []*PathStatus {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUsesHostCongestionControl() bool {
+	if x != nil {
+		return x.UsesHostCongestionControl
+	}
+	return false
+}
+
+func (x *NodeStatus) GetStripeCount() uint64 {
+	if x != nil {
+		return x.StripeCount
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetLogWriteCount() uint64 {
@@ -1035,12 +1072,18 @@ func (x *AssetTotals) GetHeld() string {
 
 // LinkStatus is the health of the link to one other region.
 type LinkStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Reachable     bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	RoundTripMs   float64                `protobuf:"fixed64,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Region      string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Reachable   bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	RoundTripMs float64                `protobuf:"fixed64,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// The node reaches the region only through this other node of its cell.
+	DetourNodeId uint32 `protobuf:"varint,4,opt,name=detour_node_id,json=detourNodeId,proto3" json:"detour_node_id,omitempty"`
+	// The TCP payload sent to the region: requests and messages, the backlog, and the search index.
+	LiveSentBytes    uint64 `protobuf:"varint,5,opt,name=live_sent_bytes,json=liveSentBytes,proto3" json:"live_sent_bytes,omitempty"`
+	BacklogSentBytes uint64 `protobuf:"varint,6,opt,name=backlog_sent_bytes,json=backlogSentBytes,proto3" json:"backlog_sent_bytes,omitempty"`
+	IndexSentBytes   uint64 `protobuf:"varint,7,opt,name=index_sent_bytes,json=indexSentBytes,proto3" json:"index_sent_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -1094,6 +1137,97 @@ func (x *LinkStatus) GetRoundTripMs() float64 {
 	return 0
 }
 
+func (x *LinkStatus) GetDetourNodeId() uint32 {
+	if x != nil {
+		return x.DetourNodeId
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetLiveSentBytes() uint64 {
+	if x != nil {
+		return x.LiveSentBytes
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetBacklogSentBytes() uint64 {
+	if x != nil {
+		return x.BacklogSentBytes
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetIndexSentBytes() uint64 {
+	if x != nil {
+		return x.IndexSentBytes
+	}
+	return 0
+}
+
+// PathStatus describes the path to another node of the cell, in the last quarter of a second.
+type PathStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Zero if the node was silent. It includes the wait for both event loops.
+	RoundTripMs float64 `protobuf:"fixed64,2,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// The sum of recent delays of 100 ms or more, which halves in 8 s.
+	StallMs       float64 `protobuf:"fixed64,3,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathStatus) Reset() {
+	*x = PathStatus{}
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathStatus) ProtoMessage() {}
+
+func (x *PathStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
+func (*PathStatus) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PathStatus) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PathStatus) GetRoundTripMs() float64 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *PathStatus) GetStallMs() float64 {
+	if x != nil {
+		return x.StallMs
+	}
+	return 0
+}
+
 // ExportShardRequest selects a shard and a cut.
 type ExportShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1108,7 +1242,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1254,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[9]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1267,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportShardRequest) GetShard() uint32 {
@@ -1172,7 +1306,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1318,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[10]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1331,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportShardResponse) GetAppliedIndex() uint64 {
@@ -1237,7 +1371,7 @@ type GetWorldRequest struct {
 
 func (x *GetWorldRequest) Reset() {
 	*x = GetWorldRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1383,7 @@ func (x *GetWorldRequest) String() string {
 func (*GetWorldRequest) ProtoMessage() {}
 
 func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[11]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1396,7 @@ func (x *GetWorldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorldRequest.ProtoReflect.Descriptor instead.
 func (*GetWorldRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
 }
 
 // WorldDocument is a topology file.
@@ -1275,7 +1409,7 @@ type WorldDocument struct {
 
 func (x *WorldDocument) Reset() {
 	*x = WorldDocument{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1421,7 @@ func (x *WorldDocument) String() string {
 func (*WorldDocument) ProtoMessage() {}
 
 func (x *WorldDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[12]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1434,7 @@ func (x *WorldDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorldDocument.ProtoReflect.Descriptor instead.
 func (*WorldDocument) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorldDocument) GetWorldToml() string {
@@ -1319,7 +1453,7 @@ type GetCatalogRequest struct {
 
 func (x *GetCatalogRequest) Reset() {
 	*x = GetCatalogRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1465,7 @@ func (x *GetCatalogRequest) String() string {
 func (*GetCatalogRequest) ProtoMessage() {}
 
 func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[13]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1478,7 @@ func (x *GetCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogRequest.ProtoReflect.Descriptor instead.
 func (*GetCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 // GetCatalogResponse has the catalog in its binary encoding.
@@ -1357,7 +1491,7 @@ type GetCatalogResponse struct {
 
 func (x *GetCatalogResponse) Reset() {
 	*x = GetCatalogResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1503,7 @@ func (x *GetCatalogResponse) String() string {
 func (*GetCatalogResponse) ProtoMessage() {}
 
 func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[14]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1516,7 @@ func (x *GetCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalogResponse.ProtoReflect.Descriptor instead.
 func (*GetCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCatalogResponse) GetCatalog() []byte {
@@ -1402,7 +1536,7 @@ type OverrideQuarantineRequest struct {
 
 func (x *OverrideQuarantineRequest) Reset() {
 	*x = OverrideQuarantineRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1548,7 @@ func (x *OverrideQuarantineRequest) String() string {
 func (*OverrideQuarantineRequest) ProtoMessage() {}
 
 func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[15]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1561,7 @@ func (x *OverrideQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OverrideQuarantineRequest) GetShard() uint32 {
@@ -1446,7 +1580,7 @@ type OverrideQuarantineResponse struct {
 
 func (x *OverrideQuarantineResponse) Reset() {
 	*x = OverrideQuarantineResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1592,7 @@ func (x *OverrideQuarantineResponse) String() string {
 func (*OverrideQuarantineResponse) ProtoMessage() {}
 
 func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[16]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1605,7 @@ func (x *OverrideQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*OverrideQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 // AcceptClockRequest has the time that the node's wall clock must agree with.
@@ -1485,7 +1619,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1631,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[17]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1644,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptClockRequest) GetCurrentTime() int64 {
@@ -1529,7 +1663,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1675,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[18]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1688,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 // ClusterVersionRequest names a cluster version.
@@ -1567,7 +1701,7 @@ type ClusterVersionRequest struct {
 
 func (x *ClusterVersionRequest) Reset() {
 	*x = ClusterVersionRequest{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1713,7 @@ func (x *ClusterVersionRequest) String() string {
 func (*ClusterVersionRequest) ProtoMessage() {}
 
 func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[19]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1726,7 @@ func (x *ClusterVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionRequest.ProtoReflect.Descriptor instead.
 func (*ClusterVersionRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterVersionRequest) GetClusterVersion() uint32 {
@@ -1611,7 +1745,7 @@ type ClusterVersionResponse struct {
 
 func (x *ClusterVersionResponse) Reset() {
 	*x = ClusterVersionResponse{}
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1757,7 @@ func (x *ClusterVersionResponse) String() string {
 func (*ClusterVersionResponse) ProtoMessage() {}
 
 func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_admin_service_proto_msgTypes[20]
+	mi := &file_sunreach_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1770,7 @@ func (x *ClusterVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersionResponse.ProtoReflect.Descriptor instead.
 func (*ClusterVersionResponse) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 var File_sunreach_v1_admin_service_proto protoreflect.FileDescriptor
@@ -1647,7 +1781,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xe8\f\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x99\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1676,7 +1810,11 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12*\n" +
 	"\x11timestamp_lead_ms\x18F \x01(\x01R\x0ftimestampLeadMs\x12!\n" +
 	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12\x12\n" +
-	"\x04slow\x18\x1d \x01(\bR\x04slow\x12&\n" +
+	"\x04slow\x18\x1d \x01(\bR\x04slow\x12\x1c\n" +
+	"\tcondition\x18n \x01(\tR\tcondition\x12-\n" +
+	"\x05paths\x18o \x03(\v2\x17.sunreach.v1.PathStatusR\x05paths\x12?\n" +
+	"\x1cuses_host_congestion_control\x18p \x01(\bR\x19usesHostCongestionControl\x12!\n" +
+	"\fstripe_count\x18q \x01(\x04R\vstripeCount\x12&\n" +
 	"\x0flog_write_count\x18\x16 \x01(\x04R\rlogWriteCount\x12\x1b\n" +
 	"\tlog_bytes\x18\x17 \x01(\x04R\blogBytes\x12)\n" +
 	"\x10checkpoint_bytes\x18\x18 \x01(\x04R\x0fcheckpointBytes\x12%\n" +
@@ -1748,12 +1886,21 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x04sunk\x18\x03 \x01(\tR\x04sunk\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\tR\breceived\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\tR\x04held\"f\n" +
+	"\x04held\x18\x06 \x01(\tR\x04held\"\x8c\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\"x\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\x12$\n" +
+	"\x0edetour_node_id\x18\x04 \x01(\rR\fdetourNodeId\x12&\n" +
+	"\x0flive_sent_bytes\x18\x05 \x01(\x04R\rliveSentBytes\x12,\n" +
+	"\x12backlog_sent_bytes\x18\x06 \x01(\x04R\x10backlogSentBytes\x12(\n" +
+	"\x10index_sent_bytes\x18\a \x01(\x04R\x0eindexSentBytes\"d\n" +
+	"\n" +
+	"PathStatus\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\"\n" +
+	"\rround_trip_ms\x18\x02 \x01(\x01R\vroundTripMs\x12\x19\n" +
+	"\bstall_ms\x18\x03 \x01(\x01R\astallMs\"x\n" +
 	"\x12ExportShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rcut_timestamp\x18\x02 \x01(\x03R\fcutTimestamp\x12'\n" +
@@ -1803,7 +1950,7 @@ func file_sunreach_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_admin_service_proto_rawDescData
 }
 
-var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_sunreach_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 0: sunreach.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                 // 1: sunreach.v1.NodeStatus
@@ -1814,50 +1961,52 @@ var file_sunreach_v1_admin_service_proto_goTypes = []any{
 	(*OutboxStatus)(nil),               // 6: sunreach.v1.OutboxStatus
 	(*AssetTotals)(nil),                // 7: sunreach.v1.AssetTotals
 	(*LinkStatus)(nil),                 // 8: sunreach.v1.LinkStatus
-	(*ExportShardRequest)(nil),         // 9: sunreach.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),        // 10: sunreach.v1.ExportShardResponse
-	(*GetWorldRequest)(nil),            // 11: sunreach.v1.GetWorldRequest
-	(*WorldDocument)(nil),              // 12: sunreach.v1.WorldDocument
-	(*GetCatalogRequest)(nil),          // 13: sunreach.v1.GetCatalogRequest
-	(*GetCatalogResponse)(nil),         // 14: sunreach.v1.GetCatalogResponse
-	(*OverrideQuarantineRequest)(nil),  // 15: sunreach.v1.OverrideQuarantineRequest
-	(*OverrideQuarantineResponse)(nil), // 16: sunreach.v1.OverrideQuarantineResponse
-	(*AcceptClockRequest)(nil),         // 17: sunreach.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),        // 18: sunreach.v1.AcceptClockResponse
-	(*ClusterVersionRequest)(nil),      // 19: sunreach.v1.ClusterVersionRequest
-	(*ClusterVersionResponse)(nil),     // 20: sunreach.v1.ClusterVersionResponse
+	(*PathStatus)(nil),                 // 9: sunreach.v1.PathStatus
+	(*ExportShardRequest)(nil),         // 10: sunreach.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 11: sunreach.v1.ExportShardResponse
+	(*GetWorldRequest)(nil),            // 12: sunreach.v1.GetWorldRequest
+	(*WorldDocument)(nil),              // 13: sunreach.v1.WorldDocument
+	(*GetCatalogRequest)(nil),          // 14: sunreach.v1.GetCatalogRequest
+	(*GetCatalogResponse)(nil),         // 15: sunreach.v1.GetCatalogResponse
+	(*OverrideQuarantineRequest)(nil),  // 16: sunreach.v1.OverrideQuarantineRequest
+	(*OverrideQuarantineResponse)(nil), // 17: sunreach.v1.OverrideQuarantineResponse
+	(*AcceptClockRequest)(nil),         // 18: sunreach.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),        // 19: sunreach.v1.AcceptClockResponse
+	(*ClusterVersionRequest)(nil),      // 20: sunreach.v1.ClusterVersionRequest
+	(*ClusterVersionResponse)(nil),     // 21: sunreach.v1.ClusterVersionResponse
 }
 var file_sunreach_v1_admin_service_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.NodeStatus.replicas:type_name -> sunreach.v1.ReplicaStatus
 	8,  // 1: sunreach.v1.NodeStatus.links:type_name -> sunreach.v1.LinkStatus
 	3,  // 2: sunreach.v1.NodeStatus.write_counts:type_name -> sunreach.v1.CodeCount
-	2,  // 3: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
-	5,  // 4: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
-	6,  // 5: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
-	7,  // 6: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
-	0,  // 7: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
-	9,  // 8: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
-	11, // 9: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
-	12, // 10: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
-	13, // 11: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
-	15, // 12: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
-	17, // 13: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
-	19, // 14: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	19, // 15: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
-	1,  // 16: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
-	10, // 17: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
-	12, // 18: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
-	12, // 19: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
-	14, // 20: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
-	16, // 21: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
-	18, // 22: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
-	20, // 23: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	20, // 24: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
-	16, // [16:25] is the sub-list for method output_type
-	7,  // [7:16] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 3: sunreach.v1.NodeStatus.paths:type_name -> sunreach.v1.PathStatus
+	2,  // 4: sunreach.v1.NodeStatus.feeds:type_name -> sunreach.v1.FeedStatus
+	5,  // 5: sunreach.v1.ReplicaStatus.hot_keys:type_name -> sunreach.v1.HotKey
+	6,  // 6: sunreach.v1.ReplicaStatus.outbox:type_name -> sunreach.v1.OutboxStatus
+	7,  // 7: sunreach.v1.ReplicaStatus.totals:type_name -> sunreach.v1.AssetTotals
+	0,  // 8: sunreach.v1.AdminService.GetNodeStatus:input_type -> sunreach.v1.GetNodeStatusRequest
+	10, // 9: sunreach.v1.AdminService.ExportShard:input_type -> sunreach.v1.ExportShardRequest
+	12, // 10: sunreach.v1.AdminService.GetWorld:input_type -> sunreach.v1.GetWorldRequest
+	13, // 11: sunreach.v1.AdminService.UpdateWorld:input_type -> sunreach.v1.WorldDocument
+	14, // 12: sunreach.v1.AdminService.GetCatalog:input_type -> sunreach.v1.GetCatalogRequest
+	16, // 13: sunreach.v1.AdminService.OverrideQuarantine:input_type -> sunreach.v1.OverrideQuarantineRequest
+	18, // 14: sunreach.v1.AdminService.AcceptClock:input_type -> sunreach.v1.AcceptClockRequest
+	20, // 15: sunreach.v1.AdminService.PromiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	20, // 16: sunreach.v1.AdminService.RaiseClusterVersion:input_type -> sunreach.v1.ClusterVersionRequest
+	1,  // 17: sunreach.v1.AdminService.GetNodeStatus:output_type -> sunreach.v1.NodeStatus
+	11, // 18: sunreach.v1.AdminService.ExportShard:output_type -> sunreach.v1.ExportShardResponse
+	13, // 19: sunreach.v1.AdminService.GetWorld:output_type -> sunreach.v1.WorldDocument
+	13, // 20: sunreach.v1.AdminService.UpdateWorld:output_type -> sunreach.v1.WorldDocument
+	15, // 21: sunreach.v1.AdminService.GetCatalog:output_type -> sunreach.v1.GetCatalogResponse
+	17, // 22: sunreach.v1.AdminService.OverrideQuarantine:output_type -> sunreach.v1.OverrideQuarantineResponse
+	19, // 23: sunreach.v1.AdminService.AcceptClock:output_type -> sunreach.v1.AcceptClockResponse
+	21, // 24: sunreach.v1.AdminService.PromiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	21, // 25: sunreach.v1.AdminService.RaiseClusterVersion:output_type -> sunreach.v1.ClusterVersionResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_admin_service_proto_init() }
@@ -1871,7 +2020,7 @@ func file_sunreach_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_admin_service_proto_rawDesc), len(file_sunreach_v1_admin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

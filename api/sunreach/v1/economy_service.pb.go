@@ -105,7 +105,10 @@ type BatchResponse struct {
 	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// The node is stopping, or the token has expired. The client sends no more
 	// requests on this stream, half-closes it and reads the remaining responses.
-	Draining      bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The node is slower than its peers, or cut off from a region. The client prefers other nodes for
+	// requests that any can serve. While that lasts, the server sends a message every 100 ms.
+	Impaired      bool `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +188,13 @@ func (x *BatchResponse) GetTopologyVersion() uint64 {
 func (x *BatchResponse) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *BatchResponse) GetImpaired() bool {
+	if x != nil {
+		return x.Impaired
 	}
 	return false
 }
@@ -597,7 +607,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.sunreach.v1.WriteRequestR\x06writes\x12\x19\n" +
 	"\bread_ids\x18\x03 \x03(\x04R\areadIds\x12.\n" +
-	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\"\xa6\x02\n" +
+	"\x05reads\x18\x04 \x03(\v2\x18.sunreach.v1.ReadRequestR\x05reads\"\xc2\x02\n" +
 	"\rBatchResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x122\n" +
 	"\x06writes\x18\x02 \x03(\v2\x1a.sunreach.v1.WriteResponseR\x06writes\x12\x19\n" +
@@ -605,7 +615,8 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x05reads\x18\x04 \x03(\v2\x19.sunreach.v1.ReadResponseR\x05reads\x121\n" +
 	"\aleaders\x18\x05 \x03(\v2\x17.sunreach.v1.ShardRouteR\aleaders\x12)\n" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\x12\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1a\n" +
+	"\bimpaired\x18\b \x01(\bR\bimpaired\"\x12\n" +
 	"\x10GetRoutesRequest\"\xb3\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x17\n" +

@@ -39,6 +39,9 @@ func findLeader(replicas []replicaReport) (leader *replicaReport) {
 // SummarizeStatus derives the shards, links, hot keys and problems from the nodes' reports.
 func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	summary := summarizeShards(world, nodes, world.Regions.ListShards())
+	for index := range nodes {
+		summary.addNetworkFaults(&nodes[index])
+	}
 	for _, link := range summary.Links {
 		if !link.Reachable {
 			summary.addProblem("region %s cannot reach region %s", link.From, link.To)

@@ -1,5 +1,4 @@
-// Package relay moves committed outbox messages between shard leaders, and
-// measures which regions are reachable.
+// Package relay moves committed outbox messages between shard leaders.
 //
 // Exactly-once delivery rests on the replicated outbox and inbox alone. The
 // state here is volatile and belongs to one leadership term: losing it, or any
@@ -8,7 +7,6 @@ package relay
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -83,29 +81,6 @@ func (a *Acknowledgement) Decode(decoder *wire.Decoder) {
 	a.Lane, a.Origin = outbox.Lane(decoder.ReadUvarint()), topology.NodeID(decoder.ReadUvarint())
 	a.Generation, a.Sequence, a.ResumeSequence = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	a.Congestion, a.Timestamp = admission.Congestion(decoder.ReadUint8()), hlc.Timestamp(decoder.ReadUint64())
-}
-
-// Ping asks for an answer, answers the receiver's latest ping, or does both.
-type Ping struct {
-	// SentAt is the sender's monotonic time, or zero if it expects no answer.
-	SentAt time.Duration
-	// EchoedSentAt, if not zero, is the SentAt of a ping that arrived EchoDelay ago.
-	EchoedSentAt, EchoDelay time.Duration
-}
-
-// Append appends the ping's encoding to buffer.
-func (p *Ping) Append(buffer []byte) []byte {
-	for _, field := range [...]time.Duration{p.SentAt, p.EchoedSentAt, p.EchoDelay} {
-		buffer = binary.AppendUvarint(buffer, uint64(field))
-	}
-	return buffer
-}
-
-// Decode reads a value written by Append.
-func (p *Ping) Decode(decoder *wire.Decoder) {
-	for _, field := range [...]*time.Duration{&p.SentAt, &p.EchoedSentAt, &p.EchoDelay} {
-		*field = time.Duration(decoder.ReadUvarint())
-	}
 }
 
 // channelKey identifies a channel at one of its ends.

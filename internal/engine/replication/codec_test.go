@@ -52,7 +52,8 @@ func checkRoundTrip(f *testing.F, sample []byte, transcode func([]byte) ([]byte,
 func FuzzDecodeFrame(f *testing.F) {
 	members := configuration{position: position{2, 5}, worldVersion: 6, voters: []replicaID{1, 2}, outgoing: []replicaID{3}, learners: []replicaID{4}}
 	sample := encodeFrame(frameHeader{1, 2, 3, 4, 5, true}, []message{
-		delayReport{-1, 2},
+		delayReport{InboundDelay: -1, QuorumRoundTrip: 2},
+		delayReport{-1, 2, true, 3, 4, 5},
 		raftMessage{7, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(4)), Index: new(uint64(7)), Entries: listSampleEntries()}},
 		&probe{shard: 7, sender: 1, sentAt: 2},
 		&report{7, 1, 2, 3, 4, 5, position{6, 7}, members, position{8, 9}, true, false},

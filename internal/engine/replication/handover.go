@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
 const (
@@ -69,27 +71,36 @@ func (g *group) findSuccessor() *follower {
 	return nil
 }
 
-// findPreferredSuccessor returns a follower that precedes this node in the
-// placement and can take over without delay, or nil. A slow node ranks last.
-func (g *group) findPreferredSuccessor() *follower {
-	now := g.host.now
+// findPreferredSuccessor returns the follower that can take over without delay and has the
+// best condition, if that is better than this node's. Among healthy nodes the placement decides.
+func (g *group) findPreferredSuccessor() (best *follower) {
+	now, own := g.host.now, g.host.comparison.GetCondition()
 	if now < g.host.nextRebalanceAt {
 		return nil
 	}
+	// The next best has a condition below limit.
+	limit := max(own, health.Recovering)
 	for _, node := range g.placement {
 		if node == g.host.config.Node {
-			if g.host.isSlow() {
-				continue
-			}
-			break
+			limit = min(limit, own)
+			continue
 		}
-		follower := g.findFollower(findReplica(g.data.configuration.voters, node))
-		if g.canSucceed(follower) && follower.match >= g.recentCommit &&
-			now-max(follower.fitSince, g.host.getPeer(node).avoidsLeadingAt) >= rebalanceDelay {
-			return follower
+		follower, condition := g.findFollower(findReplica(g.data.configuration.voters, node)), g.host.getPeerCondition(node)
+		if condition < limit && g.canSucceed(follower) &&
+			(own.IsImpaired() || follower.match >= g.recentCommit && now-follower.fitSince >= rebalanceDelay) {
+			best, limit = follower, condition
 		}
 	}
-	return nil
+	return best
+}
+
+// stepDownIfCongested ends the leadership of a node whose queues keep its followers from
+// catching up, so that it cannot hand over. The followers then elect one of themselves.
+func (g *group) stepDownIfCongested() {
+	if g.host.comparison.IsCongested() && g.host.now-g.leadership.startedAt >= rebalanceDelay {
+		g.logger.Warn("stepping down: this node is too slow for a handover", "term", g.term)
+		g.raiseTerm(g.term + 1)
+	}
 }
 
 // isRecovering reports whether a replica is being loaded or received, which

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
 const (
@@ -46,7 +47,7 @@ type Host struct {
 	monotonic, now time.Duration
 	nextTickAt     time.Duration
 	clock          cellClock
-	slowness       slowness
+	comparison     health.Comparison
 
 	// incarnation identifies this run of the node. It is never zero.
 	incarnation uint64
@@ -99,10 +100,11 @@ func NewHost(config Config) (*Host, error) {
 // towards its placement.
 func (h *Host) SetWorld(world *topology.World) {
 	h.world, h.cellPeers = world, nil
+	var peerNodes []topology.NodeID
 	if _, cell := world.FindNode(h.config.Node); cell != nil {
 		for _, node := range cell.Nodes {
 			if node.ID != h.config.Node {
-				h.cellPeers = append(h.cellPeers, h.getPeer(node.ID))
+				h.cellPeers, peerNodes = append(h.cellPeers, h.getPeer(node.ID)), append(peerNodes, node.ID)
 			}
 		}
 		for _, shard := range cell.Shards {
@@ -111,6 +113,7 @@ func (h *Host) SetWorld(world *topology.World) {
 			}
 		}
 	}
+	h.comparison.SetPeers(peerNodes)
 	for _, group := range h.groups {
 		group.placement = listPreferredLeaders(world, group.shard)
 		if group.isEmpty() && !group.isPlacedHere() {
@@ -122,6 +125,9 @@ func (h *Host) SetWorld(world *topology.World) {
 // Advance sets the time and fires the timers that are due.
 func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	step := min(monotonic-h.monotonic, maxTimeStep)
+	if step == maxTimeStep {
+		h.comparison.RecordPause(monotonic - h.monotonic - tickInterval)
+	}
 	h.monotonic = monotonic
 	h.now += step
 	h.updateClock(wall, step)
@@ -139,7 +145,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 		group.tick()
 	}
 	h.tickSenders()
-	h.tickSlowness()
+	h.tickComparison()
 	h.tickPeers()
 }
 

@@ -255,6 +255,9 @@ func (g *group) tickLeadership() {
 	g.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)})
 	g.tickHandover()
 	g.reconcileMembership()
+	if g.leadership != nil {
+		g.stepDownIfCongested()
+	}
 }
 
 func (g *group) updateProgress() {

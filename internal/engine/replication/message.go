@@ -28,6 +28,8 @@ const (
 	kindSnapshotChunk
 	kindSnapshotAcknowledgement
 	kindDelayReport
+	// kindConditionReport replaces kindDelayReport from format.Version2.
+	kindConditionReport
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -79,8 +81,8 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 			messages = append(messages, readSnapshotChunk(&decoder, shard))
 		case kindSnapshotAcknowledgement:
 			messages = append(messages, readSnapshotAcknowledgement(&decoder, shard))
-		case kindDelayReport:
-			messages = append(messages, readDelayReport(&decoder))
+		case kindDelayReport, kindConditionReport:
+			messages = append(messages, readDelayReport(&decoder, kind == kindConditionReport))
 		default:
 			decoder.Fail()
 		}

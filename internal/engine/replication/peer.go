@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
 const (
@@ -35,8 +36,7 @@ type peer struct {
 	hasReadAcknowledgement bool
 
 	clock peerClock
-	path  peerPath
-	// avoidsLeadingAt is the last time that the peer was recovering or slow.
+	// avoidsLeadingAt is the last time that the peer was loading a replica or not healthy.
 	avoidsLeadingAt time.Duration
 	lastWarningAt   time.Duration
 }
@@ -98,7 +98,7 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 		challenge:           to.challenge,
 		echoedChallenge:     to.echoedChallenge,
 		wall:                h.clock.local.Now(),
-		avoidsLeading:       h.isRecovering() || h.isSlow(),
+		avoidsLeading:       h.isRecovering() || h.comparison.GetCondition() != health.Healthy,
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
 
@@ -126,7 +126,7 @@ func (h *Host) encodeOutgoing(to *peer, onFrame func([]byte)) {
 		to.clearOutgoing()
 	}
 	capacityBytes := min(to.outgoingDataBytes, 2*frameSizeBytes) + len(to.outgoing)*messageOverheadBytes
-	to.path.sentBytes += to.outgoingDataBytes
+	h.comparison.RecordSentEntries(to.node, to.outgoingDataBytes)
 	frame := h.newFrame(to, capacityBytes)
 	for _, outgoing := range to.outgoing {
 		if len(frame) >= frameSizeBytes {
@@ -158,7 +158,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	peer.clock.addSample(header.wall)
-	peer.path.addReceivedFrame(h.clock.local.Now().Sub(header.wall), len(frame))
+	h.comparison.RecordReceivedFrame(from, h.clock.local.Now().Sub(header.wall), len(frame))
 	if header.avoidsLeading {
 		peer.avoidsLeadingAt = h.now
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/health"
 )
 
 // GroupStatus is what the request path needs to know about a shard, as of the
@@ -106,7 +107,7 @@ func (h *Host) GetStatus() Status {
 		ClockOffset:     h.clock.offset + h.clock.local.GetHeldStep(),
 		IsClockSkewed:   h.clock.isSkewed() || h.clock.local.GetHeldStep() != 0,
 		IsDiskStalled:   h.getLogWriteAge() >= stalledDiskTimeout,
-		IsSlow:          h.isSlow(),
+		IsSlow:          h.comparison.GetCondition() != health.Healthy,
 		IsDraining:      h.isDraining,
 		LogWriteCount:   h.counters.logWriteCount,
 		LogBytes:        h.counters.logBytes,

@@ -20,7 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
@@ -28,7 +28,7 @@ import (
 const (
 	// tickInterval is the resolution of timeouts, and the longest that a shard
 	// goes without an entry, so that its timestamp keeps advancing.
-	tickInterval = relay.TickInterval
+	tickInterval = health.TickInterval
 	// maxCallCount bounds the calls that a node holds, in all states.
 	maxCallCount = 1 << 20
 )
@@ -79,7 +79,7 @@ type Engine struct {
 	random   *rand.Rand
 	logger   *slog.Logger
 	host     *replication.Host
-	health   *relay.Health
+	health   *health.Reachability
 
 	world        *topology.World
 	encodedWorld []byte
@@ -96,6 +96,8 @@ type Engine struct {
 	// gateways is indexed by region, and is nil for the regions of directPeers.
 	gateways, directPeers []*peer
 	largeRegions          topology.RegionSet
+	// detours has, by region, the peer of the cell that carries this node's traffic there, if any does.
+	detours [topology.MaxRegionCount]topology.NodeID
 	// unroutedCalls and unroutedSegments wait for their shard to have a known leader.
 	unroutedCalls    []*Call
 	unroutedSegments []unroutedSegment
@@ -132,7 +134,7 @@ func NewEngine(config Config) (*Engine, error) {
 		executor:    hostConfig.Executor,
 		random:      hostConfig.Random,
 		logger:      hostConfig.Logger,
-		health:      relay.NewHealth(hostConfig.Node, hostConfig.World, 0),
+		health:      health.NewReachability(hostConfig.Node, hostConfig.World, 0),
 		peers:       map[topology.NodeID]*peer{},
 		completions: completions{indexes: map[Receiver]int{}},
 	}

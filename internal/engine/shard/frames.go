@@ -14,8 +14,8 @@ import (
 // to their round trips, and it bounds a node's writes per peer.
 const interRegionSendInterval = 8 * time.Millisecond
 
-// A frame of transport.ClassRaft belongs to the replication layer. The last
-// byte of any other frame is its kind: a suffix, because a prefix needs a copy.
+// A frame of transport.ClassRaft belongs to the replication layer, or is an urgent
+// ping if it comes from another region. The last byte of any other frame is its kind: a suffix, because a prefix needs a copy.
 // The transport's handshake carries the version of this format.
 const (
 	frameReplication byte = iota + 1
@@ -40,6 +40,8 @@ const (
 	recordChecksumAcknowledgement
 	recordReceiptRequest
 	recordReceipts
+	// recordStableRegions is sent inside a cell, from format.Version2.
+	recordStableRegions
 )
 
 // peer is another node of the world.
@@ -138,6 +140,8 @@ func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []by
 	sender.receivedAt = e.now
 	body, kind := frame[:len(frame)-1], frame[len(frame)-1]
 	switch {
+	case class == transport.ClassRaft && sender.cell.Region != e.region:
+		e.receiveUrgentPing(sender, frame)
 	case class == transport.ClassRaft:
 		e.host.Receive(from, frame)
 	case kind == frameReplication:
@@ -175,6 +179,8 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 		e.receiveLeader(decoder)
 	case recordPing:
 		e.receivePing(from, decoder)
+	case recordStableRegions:
+		e.health.ReceiveStableRegions(from.id, topology.RegionSet(decoder.ReadUvarint()))
 	case recordWorld:
 		e.receiveWorld(decoder)
 	case recordTimestamp:

@@ -4,10 +4,11 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
@@ -22,28 +23,75 @@ const ticksPerUnreachableFrame = 3
 
 // checkHealth runs once per tick.
 func (e *Engine) checkHealth() {
-	e.health.Tick(e.now, func(node topology.NodeID, ping relay.Ping) {
+	e.health.Tick(e.now, func(node topology.NodeID, ping health.Ping) {
 		e.scheduleFrame(e.peers[node], e.now)
 		e.appendPing(e.peers[node], ping)
 		e.appendTimestamp(e.peers[node])
-	})
+		e.appendStableRegions(e.peers[node])
+	}, e.sendUrgentPing)
 	e.unreachable = e.health.GetUnreachableRegions(e.now)
 	e.updateGateways()
+	e.updateDetours()
 	e.sendKeepalives()
-	e.probeUnreachablePeers()
+	e.probeSilentPeers()
 }
 
-// probeUnreachablePeers makes the transport redial every direct peer of an
-// unreachable region. A connection with little traffic would otherwise stay open,
+// sendUrgentPing uses the connection of transport.ClassRaft, which has no other frames between regions.
+func (e *Engine) sendUrgentPing(node topology.NodeID, ping health.Ping) {
+	if e.world.GetClusterVersion() >= format.Version2 {
+		e.config.Send(node, transport.ClassRaft, ping.Append(nil))
+		return
+	}
+	e.scheduleFrame(e.peers[node], e.now)
+	e.appendPing(e.peers[node], ping)
+}
+
+func (e *Engine) receiveUrgentPing(from *peer, frame []byte) {
+	var ping health.Ping
+	decoder := wire.NewDecoder(frame)
+	switch ping.Decode(&decoder); {
+	case decoder.Err() != nil:
+	case ping.SentAt != 0:
+		e.sendUrgentPing(from.id, health.Ping{EchoedSentAt: ping.SentAt})
+	default:
+		e.health.ReceivePing(from.id, from.cell.Region, ping, e.now)
+	}
+}
+
+func (e *Engine) appendStableRegions(to *peer) {
+	if to.cell == e.cell && e.world.GetClusterVersion() >= format.Version2 {
+		to.live = binary.AppendUvarint(append(to.live, byte(recordStableRegions)), uint64(e.health.GetStableRegions(e.now)))
+	}
+}
+
+// updateDetours moves the traffic of each region that only this node has lost to a peer, and back.
+func (e *Engine) updateDetours() {
+	for region := range topology.RegionID(len(e.world.Regions)) {
+		detour := e.health.FindDetour(region, e.now)
+		if detour == e.detours[region] {
+			continue
+		}
+		e.detours[region] = detour
+		for _, to := range e.forwardPeers {
+			e.redirectForwardedCalls(to, func(call *Call) bool { return call.Shard.Region() == region })
+		}
+		e.rewindChannels(func(destination topology.ShardID, _ outbox.Lane) bool { return destination.Region() == region })
+	}
+	e.host.Comparison().SetDisconnected(e.detours != [topology.MaxRegionCount]topology.NodeID{})
+}
+
+// probeSilentPeers makes the transport redial every direct peer of a
+// silent region. A connection with little traffic would otherwise stay open,
 // and be in TCP's backoff when the heal has made its region reachable.
-func (e *Engine) probeUnreachablePeers() {
-	if e.unreachable == 0 || e.tickCount%ticksPerUnreachableFrame != 0 {
+func (e *Engine) probeSilentPeers() {
+	silent := e.health.GetSilentRegions(e.now)
+	if silent == 0 || e.tickCount%ticksPerUnreachableFrame != 0 {
 		return
 	}
 	for _, to := range e.directPeers {
-		if e.unreachable.Contains(to.cell.Region) {
+		if silent.Contains(to.cell.Region) {
 			e.scheduleFrame(to, e.now)
-			e.appendPing(to, relay.Ping{})
+			e.appendPing(to, health.Ping{})
 		}
 	}
 }
@@ -64,7 +112,7 @@ func (e *Engine) sendKeepalives() {
 }
 
 func (e *Engine) appendKeepalive(to *peer) {
-	e.appendPing(to, relay.Ping{})
+	e.appendPing(to, health.Ping{})
 	for _, replica := range e.replicas {
 		if replica.leader != nil {
 			to.appendLeader(replica.shard, e.self, replica.leader.term)
@@ -72,12 +120,12 @@ func (e *Engine) appendKeepalive(to *peer) {
 	}
 }
 
-func (e *Engine) appendPing(to *peer, ping relay.Ping) {
+func (e *Engine) appendPing(to *peer, ping health.Ping) {
 	to.live = binary.AppendUvarint(ping.Append(append(to.live, byte(recordPing))), e.worldRank)
 }
 
 func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
-	var ping relay.Ping
+	var ping health.Ping
 	ping.Decode(decoder)
 	worldRank := decoder.ReadUvarint()
 	if decoder.Err() != nil {
@@ -87,7 +135,7 @@ func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
 		e.sendWorld(from, e.encodedWorld)
 	}
 	e.health.ReceivePing(from.id, from.cell.Region, ping, e.now)
-	e.unreachable &= e.health.GetUnreachableRegions(e.now)
+	e.clearUnreachableRegions()
 }
 
 // OnConnectionReset reports that node refused a connection.
@@ -115,7 +163,7 @@ func (e *Engine) OnPathRestored(node topology.NodeID, class transport.Class) {
 	}
 	if class == transport.ClassLive {
 		e.health.ConfirmPath(node, peer.cell.Region, e.now, e.now)
-		e.unreachable &= e.health.GetUnreachableRegions(e.now)
+		e.clearUnreachableRegions()
 		e.updateGateways()
 		e.scheduleFrame(peer, e.now)
 		e.appendKeepalive(peer)
@@ -126,3 +174,6 @@ func (e *Engine) OnPathRestored(node topology.NodeID, class transport.Class) {
 		return getLaneClass(lane) == class && e.getNextHop(destination, true) == peer
 	})
 }
+
+// clearUnreachableRegions follows an answer. Only a tick adds a region, or starts a detour.
+func (e *Engine) clearUnreachableRegions() { e.unreachable &= e.health.GetSilentRegions(e.now) }

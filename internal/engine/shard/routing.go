@@ -51,6 +51,9 @@ func (e *Engine) getLocalLeader(shard topology.ShardID) *leader {
 // should wait for an election. Traffic that originates here may take a detour,
 // through a peer that is not known to lead, around a partial partition.
 func (e *Engine) getNextHop(shard topology.ShardID, isOrigin bool) *peer {
+	if detour := e.detours[shard.Region()]; detour != 0 && isOrigin && e.peers[detour] != nil {
+		return e.peers[detour]
+	}
 	if gateway := e.gateways[shard.Region()]; gateway != nil {
 		return gateway
 	}

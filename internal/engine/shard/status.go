@@ -87,6 +87,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		ClockSkewed:         hostStatus.IsClockSkewed,
 		DiskStalled:         hostStatus.IsDiskStalled,
 		Slow:                hostStatus.IsSlow,
+		Condition:           e.host.Comparison().GetCondition().String(),
 		LogWriteCount:       hostStatus.LogWriteCount,
 		LogBytes:            hostStatus.LogBytes,
 		CheckpointBytes:     hostStatus.CheckpointBytes,
@@ -101,10 +102,14 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 			status.WriteCounts = append(status.WriteCounts, &sunreachv1.CodeCount{Code: command.Code(code).String(), Count: count})
 		}
 	}
+	for _, path := range e.host.Comparison().ListPaths() {
+		status.Paths = append(status.Paths, &sunreachv1.PathStatus{NodeId: uint32(path.Node), RoundTripMs: toMilliseconds(path.RoundTrip), StallMs: toMilliseconds(path.Stalls)})
+	}
 	for index, region := range e.world.Regions {
 		if id := topology.RegionID(index); id != e.region {
 			status.Links = append(status.Links, &sunreachv1.LinkStatus{
 				Region: region.Name, Reachable: !e.unreachable.Contains(id), RoundTripMs: toMilliseconds(e.health.GetRoundTrip(id)),
+				DetourNodeId: uint32(e.detours[id]),
 			})
 		}
 	}

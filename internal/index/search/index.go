@@ -97,12 +97,18 @@ func (x *Index) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
 // the shard's own contents, which nothing modifies during the call.
 func (x *Index) EncodeSnapshot(shard topology.ShardID) []byte {
 	contents := x.getShard(shard)
-	snapshot := make([]byte, 0, contents.listings.Len()*128)
+	snapshot := make([]byte, 0, x.EstimateSnapshotSize(shard))
 	for body := range contents.arena.iterateStrings() {
 		header, bodyOffset := beginItem(snapshot, itemListing)
 		snapshot = finishItem(append(header, body...), bodyOffset)
 	}
 	return contents.prices.appendRows(snapshot)
+}
+
+// EstimateSnapshotSize returns about the length of EncodeSnapshot, and has the same preconditions.
+func (x *Index) EstimateSnapshotSize(shard topology.ShardID) int {
+	const typicalListingSizeBytes = 128
+	return x.getShard(shard).listings.Len() * typicalListingSizeBytes
 }
 
 // FindDocument returns a copy of the document of an open listing, or false.

@@ -51,6 +51,11 @@ var faultKinds = slices.Concat(abruptFaults, []faultKind{
 	{"successive_clock_steps", (*faultInjector).stepClocksInTurn},
 	{"region_partition", (*faultInjector).cutRegion},
 	{"flapping_partition", (*faultInjector).flapLink},
+	{"slow_node", (*faultInjector).delayNode},
+	{"lossy_node", (*faultInjector).dropNodePackets},
+	{"limited_bandwidth", (*faultInjector).limitBandwidth},
+	{"repeated_pauses", (*faultInjector).pauseRepeatedly},
+	{"node_without_other_regions", (*faultInjector).cutFromRegions},
 	{"lossy_network", (*faultInjector).degradeNetwork},
 	{"replace_node_command", (*faultInjector).runReplaceNode},
 })

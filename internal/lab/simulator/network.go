@@ -16,6 +16,7 @@ type network struct {
 	regionLatencies []time.Duration
 	// The probabilities apply to each frame. A fault raises them for a while.
 	lossProbability, duplicationProbability, reorderingProbability float64
+	impairments                                                    map[*machine]*impairment
 	// onFrame, if set, gets each frame that a node sends.
 	onFrame func(from, to *machine, class transport.Class, frame []byte)
 }
@@ -43,7 +44,7 @@ const (
 )
 
 func newNetwork(s *simulation) *network {
-	n := &network{simulation: s, links: map[[2]topology.NodeID]*link{}}
+	n := &network{simulation: s, links: map[[2]topology.NodeID]*link{}, impairments: map[*machine]*impairment{}}
 	for range s.world.Regions {
 		n.regionLatencies = append(n.regionLatencies, s.random.drawDuration(20*time.Millisecond, 62*time.Millisecond))
 	}
@@ -89,7 +90,7 @@ func (n *network) sendFrame(from, to *machine, class transport.Class, frame []by
 		n.result.FaultCounts["frame_lost"]++
 		return
 	}
-	arrival := max(link.lastArrival[class], n.now+link.latency+n.random.drawDuration(0, link.latency/8))
+	arrival := max(link.lastArrival[class], n.now+link.latency+n.random.drawDuration(0, link.latency/8)+n.drawImpairmentDelay(from, len(frame)))
 	link.lastArrival[class] = arrival
 	if n.random.drawBool(n.reorderingProbability) {
 		n.result.FaultCounts["frame_reordered"]++

@@ -68,7 +68,7 @@ type network struct {
 func newNetwork(t testing.TB) *network {
 	n := &network{emulator: wan.New(1)}
 	t.Cleanup(n.emulator.Close)
-	world := &topology.World{Epoch: 7}
+	world := &topology.World{Epoch: 7, ClusterVersion: format.Latest}
 	for index := range n.configs {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

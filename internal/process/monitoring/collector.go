@@ -107,7 +107,9 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeFlag("clock_skewed", "1 while the node's wall clock disagrees with its cell's time.", status.ClockSkewed)
 	w.writeGauge("timestamp_lead_seconds", "How far another cell's clock has moved timestamps ahead of this cell's time.", status.TimestampLeadMs/1e3)
 	w.writeFlag("disk_stalled", "1 while the node's disk keeps it from leading.", status.DiskStalled)
-	w.writeFlag("node_slow", "1 while the node is slower than its cell, which keeps it from leading.", status.Slow)
+	w.writeFlag("node_slow", "1 while the node is less fit than the others of its cell, which keeps it from leading.", status.Slow)
+	w.writeFlag("host_congestion_control", "1 if connections to other regions do not use BBR.", status.UsesHostCongestionControl)
+	w.writeGauge("peer_stripes", "Parallel connections that the node has added because of packet loss.", float64(status.StripeCount))
 	w.writeCounter("log_writes_total", "Writes to the Raft log.", status.LogWriteCount)
 	w.writeCounter("log_bytes_total", "Bytes written to the Raft log.", status.LogBytes)
 	w.writeCounter("checkpoint_bytes_total", "Bytes written by checkpoints.", status.CheckpointBytes)
@@ -124,6 +126,10 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 		labeled := w.withLabel("destination", link.Region)
 		labeled.writeFlag("link_reachable", "1 if the destination region is reachable in both directions.", link.Reachable)
 		labeled.writeGauge("link_round_trip_seconds", "The round trip to the destination region.", link.RoundTripMs/1e3)
+		labeled.writeFlag("link_detour", "1 if the node reaches the destination region only through another node.", link.DetourNodeId != 0)
+		for traffic, sentBytes := range map[string]uint64{"live": link.LiveSentBytes, "backlog": link.BacklogSentBytes, "index": link.IndexSentBytes} {
+			labeled.withLabel("traffic", traffic).writeCounter("link_sent_bytes_total", "TCP payload sent to the destination region.", sentBytes)
+		}
 	}
 	w.writeGauge("indexed_listings", "Open listings in the node's search index.", float64(status.IndexedListingCount))
 	for _, feed := range status.Feeds {

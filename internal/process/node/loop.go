@@ -74,6 +74,8 @@ type eventLoop struct {
 	stopped chan struct{}
 	// unreachable is a topology.RegionSet, copied from the Engine in each cycle.
 	unreachable atomic.Uint32
+	// isImpaired is set while clients and feeds should prefer other nodes.
+	isImpaired atomic.Bool
 	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited.
 	queueDelay     atomic.Int64
 	cycleStartedAt time.Time
@@ -120,6 +122,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.engine.Submit(current.calls)
 		l.engine.Flush()
 		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
+		l.isImpaired.Store(l.engine.Host().Comparison().ShouldBeAvoided())
 		if duration := time.Since(now); duration > slowCycleDuration {
 			slowCycleWarnings.Do(func() {
 				logger.Warn("slow event loop cycle", "duration", duration.String(), "call_count", len(current.calls), "frame_bytes", current.frameBytes)

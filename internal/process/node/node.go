@@ -131,7 +131,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	credentials.verifier.GetTime = n.GetCellTime
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
-		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond,
+		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
 	})
 	n.apiServer = apiServer
 	n.registerHistory(apiServer)

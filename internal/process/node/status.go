@@ -46,6 +46,13 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	statistics := n.transport.GetStatistics()
 	status.PeerSentBytes, status.DroppedFrameCount = statistics.SentBytes, statistics.DroppedFrameCount
 	status.PeerReceivedBytes, status.PeerQueuedBytes = statistics.ReceivedBytes, uint64(statistics.QueuedBytes)
+	status.UsesHostCongestionControl, status.StripeCount = statistics.LacksLossTolerance, uint64(statistics.StripeCount)
+	for _, link := range status.Links {
+		if region, exists := n.GetWorld().Regions.FindRegion(link.Region); exists {
+			sent := statistics.InterRegionBytes[region]
+			link.LiveSentBytes, link.BacklogSentBytes, link.IndexSentBytes = sent.Live, sent.Bulk, sent.Stream
+		}
+	}
 	status.ShedRequestCount, status.QueueDelayMs = n.apiServer.GetShedCount(), n.GetQueueDelay().Seconds()*1000
 	n.derived.AddStatus(status)
 	n.addVersionStatus(status)

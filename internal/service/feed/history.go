@@ -12,6 +12,9 @@ const (
 	// retentionDuration lets a subscriber resume after a pause or a short cut. At full
 	// load, replaying that much costs less than half as much as a snapshot.
 	retentionDuration = 30 * time.Second
+	// While a region is unreachable, and for holdDuration afterwards, a shard also keeps
+	// older history, as long as that is smaller than the snapshot that it replaces.
+	holdDuration = time.Minute
 	// maxRetentionFactor bounds a busy shard's history, as a multiple of its share of the retained size.
 	maxRetentionFactor = 16
 	// maxSegmentSizeBytes bounds the search for a cursor's record, which holds the log's mutex.
@@ -43,11 +46,13 @@ func (h *history) addSegment(added segment) {
 }
 
 // discardSegments drops the segments that limits does not cover at the shard's time now.
-func (h *history) discardSegments(limits retention, now hlc.Timestamp) {
+// It keeps heldSizeBytes of any age.
+func (h *history) discardSegments(limits retention, now hlc.Timestamp, heldSizeBytes int) {
 	count := 0
 	for _, oldest := range h.segments {
 		remainingSizeBytes := h.sizeBytes - len(oldest.data)
-		if remainingSizeBytes < limits.minSizeBytes || h.sizeBytes <= limits.maxSizeBytes && now < oldest.end.Timestamp.Add(retentionDuration) {
+		isNeeded := h.sizeBytes <= heldSizeBytes || now < oldest.end.Timestamp.Add(retentionDuration)
+		if remainingSizeBytes < limits.minSizeBytes || h.sizeBytes <= limits.maxSizeBytes && isNeeded {
 			break
 		}
 		h.sizeBytes, count = remainingSizeBytes, count+1

@@ -19,6 +19,8 @@ type View interface {
 	ApplySnapshot(shard topology.ShardID, snapshot []byte) error
 	// EncodeSnapshot returns the shard's contents in the format of ApplySnapshot.
 	EncodeSnapshot(shard topology.ShardID) []byte
+	// EstimateSnapshotSize returns about the length of EncodeSnapshot, in constant time.
+	EstimateSnapshotSize(shard topology.ShardID) int
 }
 
 type shardFeed struct {
@@ -53,6 +55,8 @@ type Mirror struct {
 	regions    []regionFeed
 	shardCount int
 	retention  retention
+	// isHoldingHistory is set while a region may have to resume after a cut.
+	isHoldingHistory atomic.Bool
 	// published is signaled when a local replica has published an entry.
 	published chan struct{}
 }

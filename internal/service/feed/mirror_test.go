@@ -47,6 +47,10 @@ func (v *concatenatingView) ApplySnapshot(shard topology.ShardID, snapshot []byt
 	return nil
 }
 
+func (v *concatenatingView) EstimateSnapshotSize(shard topology.ShardID) int {
+	return len(v.EncodeSnapshot(shard))
+}
+
 func (v *concatenatingView) EncodeSnapshot(shard topology.ShardID) []byte {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

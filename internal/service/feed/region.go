@@ -161,7 +161,11 @@ func (m *Mirror) applyShards(regionID topology.RegionID, status *RegionStatus) m
 			}
 			region.recordChange(changedAt)
 		}
-		feed.log.history.discardSegments(m.retention, feed.log.applied.Timestamp)
+		heldSizeBytes := 0
+		if m.isHoldingHistory.Load() {
+			heldSizeBytes = m.view.EstimateSnapshotSize(records.shard)
+		}
+		feed.log.history.discardSegments(m.retention, feed.log.applied.Timestamp, heldSizeBytes)
 		status.Watermarks[index] = feed.log.applied.Timestamp
 		if feed.mutex.Unlock(); len(records.data) > 0 {
 			batch = append(batch, records)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
@@ -151,6 +152,9 @@ func (s *sender) sendBatch() error {
 	}
 	if loadingAt := hlc.Timestamp(s.region.loadingAt.Load()); time.Since(loadingAt.Time()) < loadingLifetime {
 		s.link.writeUpdate(&Update{Kind: kindLoading, Shard: s.cursors[0].Shard, Position: Position{Timestamp: loadingAt}})
+	}
+	if s.IsImpaired != nil && s.IsImpaired() && s.GetWorld().GetClusterVersion() >= format.Version2 {
+		s.link.writeUpdate(&Update{Kind: kindImpaired, Shard: s.cursors[0].Shard})
 	}
 	s.sentAt = time.Now()
 	s.batchTimer.Reset(heartbeatInterval)

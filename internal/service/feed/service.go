@@ -30,6 +30,8 @@ type Config struct {
 	Node                  topology.NodeID
 	GetWorld              func() *topology.World
 	GetUnreachableRegions func() topology.RegionSet
+	// IsImpaired, if set, reports whether subscribers should prefer other sources.
+	IsImpaired func() bool
 	// Dial opens an authenticated stream that the Listener of node accepts.
 	Dial     func(ctx context.Context, node topology.NodeID) (net.Conn, error)
 	Listener net.Listener
@@ -123,6 +125,7 @@ func (s *service) flushLocalChanges(ctx context.Context, home topology.RegionID)
 func (s *service) superviseRoutes(ctx context.Context) {
 	var world *topology.World
 	var supervisors []*routeSupervisor
+	var holdsHistoryUntil time.Time
 	for {
 		if current := s.GetWorld(); current != world {
 			world = current
@@ -132,6 +135,10 @@ func (s *service) superviseRoutes(ctx context.Context) {
 			return
 		}
 		unreachable := s.GetUnreachableRegions()
+		if unreachable != 0 {
+			holdsHistoryUntil = time.Now().Add(holdDuration)
+		}
+		s.mirror.isHoldingHistory.Store(time.Now().Before(holdsHistoryUntil))
 		for _, supervisor := range supervisors {
 			supervisor.checkHealth(ctx, unreachable)
 		}

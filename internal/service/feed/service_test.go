@@ -145,7 +145,14 @@ type network struct {
 	group   sync.WaitGroup
 	traffic trafficCounter
 	// publishedWorld is the world that the nodes see.
-	publishedWorld atomic.Pointer[topology.World]
+	publishedWorld    atomic.Pointer[topology.World]
+	retainedSizeBytes int
+	// isCut separates the regions.
+	isCut atomic.Bool
+	// impairedNode is zero or a topology.NodeID.
+	impairedNode atomic.Uint32
+	// dialedPairs has a [2]topology.NodeID for each subscriber and source.
+	dialedPairs sync.Map
 }
 
 // trafficCounter counts what a node sends and receives.
@@ -176,18 +183,50 @@ func dialPipe(ctx context.Context, streams chan<- net.Conn, counters ...*traffic
 	}
 }
 
-func (n *network) dial(ctx context.Context, node topology.NodeID) (net.Conn, error) {
-	return dialPipe(ctx, n.streams[node], &n.traffic)
+// cuttableStream fails while isCut is set.
+type cuttableStream struct {
+	net.Conn
+	isCut *atomic.Bool
+}
+
+func (c cuttableStream) Read(buffer []byte) (int, error) {
+	if c.isCut.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Read(buffer)
+}
+
+func (n *network) dial(ctx context.Context, from, to topology.NodeID) (net.Conn, error) {
+	n.dialedPairs.Store([2]topology.NodeID{from, to}, true)
+	_, fromCell := n.publishedWorld.Load().FindNode(from)
+	_, toCell := n.publishedWorld.Load().FindNode(to)
+	if fromCell == nil || toCell == nil || fromCell.Region == toCell.Region {
+		return dialPipe(ctx, n.streams[to], &n.traffic)
+	}
+	if n.isCut.Load() {
+		return nil, net.ErrClosed
+	}
+	stream, err := dialPipe(ctx, n.streams[to], &n.traffic)
+	return cuttableStream{stream, &n.isCut}, err
+}
+
+func (n *network) getUnreachableRegions(node topology.NodeID) (unreachable topology.RegionSet) {
+	if _, cell := n.publishedWorld.Load().FindNode(node); n.isCut.Load() {
+		return unreachable.With(1 - cell.Region)
+	}
+	return 0
 }
 
 func (n *network) startNode(id topology.NodeID) {
 	ctx, stop := context.WithCancel(n.t.Context())
 	node := &networkNode{view: newConcatenatingView(), stop: stop, appliedIndexes: map[topology.ShardID]int{}}
-	node.mirror, n.nodes[id] = NewMirror(n.world.Regions, node.view, 64<<10), node
+	node.mirror, n.nodes[id] = NewMirror(n.world.Regions, node.view, n.retainedSizeBytes), node
 	n.group.Go(func() {
 		Run(ctx, node.mirror, Config{
-			Node: id, Dial: n.dial, Listener: &pipeListener{ctx: ctx, streams: n.streams[id]}, Logger: slog.New(slog.DiscardHandler),
-			GetWorld: n.publishedWorld.Load, GetUnreachableRegions: func() topology.RegionSet { return 0 },
+			Node: id, Listener: &pipeListener{ctx: ctx, streams: n.streams[id]}, Logger: slog.New(slog.DiscardHandler),
+			GetWorld: n.publishedWorld.Load, GetUnreachableRegions: func() topology.RegionSet { return n.getUnreachableRegions(id) },
+			Dial:       func(ctx context.Context, to topology.NodeID) (net.Conn, error) { return n.dial(ctx, id, to) },
+			IsImpaired: func() bool { return n.impairedNode.Load() == uint32(id) },
 		})
 	})
 }
@@ -236,8 +275,12 @@ func (n *network) runAndCheck(duration time.Duration) {
 
 // startNetwork starts all nodes of world, whose shards each begin with initialSizeBytes.
 func startNetwork(t *testing.T, world *topology.World, initialSizeBytes int) *network {
+	return startNetworkWithRetention(t, world, initialSizeBytes, 64<<10)
+}
+
+func startNetworkWithRetention(t *testing.T, world *topology.World, initialSizeBytes, retainedSizeBytes int) *network {
 	n := &network{
-		t: t, world: world, logs: map[topology.ShardID]*committedLog{},
+		retainedSizeBytes: retainedSizeBytes, t: t, world: world, logs: map[topology.ShardID]*committedLog{},
 		nodes: map[topology.NodeID]*networkNode{}, streams: map[topology.NodeID]chan net.Conn{},
 	}
 	t.Cleanup(n.group.Wait)

@@ -29,6 +29,8 @@ type subscriber struct {
 	batchCount   atomic.Int64
 	// loadingCount counts the signs that snapshots are on their way, one at a time.
 	loadingCount atomic.Int64
+	// impairedCount counts the batches in which the source said that it is impaired.
+	impairedCount atomic.Int64
 }
 
 func (s *service) startSubscriber(ctx context.Context, source topology.NodeID, shards []topology.ShardID) *subscriber {
@@ -107,6 +109,9 @@ func (s *subscriber) readBatches(link *connection) error {
 		switch update.Kind {
 		case kindLoading:
 			s.recordLoading(update.Timestamp)
+			continue
+		case kindImpaired:
+			s.impairedCount.Add(1)
 			continue
 		case kindSnapshotPart:
 			if appendSnapshotPart(&snapshot, update); update.Index > mirror.GetCursor(update.Shard).Index {

@@ -45,9 +45,9 @@ type routeSupervisor struct {
 	// primary is nil if the preferred source is the local replicas.
 	primary, backup *subscriber
 	// shardDetectors follow the primary's progress in each of route.Shards.
-	shardDetectors                []stallDetector
-	batchDetector, backupDetector stallDetector
-	backupIndex                   int
+	shardDetectors                                    []stallDetector
+	batchDetector, backupDetector, impairmentDetector stallDetector
+	backupIndex                                       int
 }
 
 func (s *service) startSupervisor(ctx context.Context, route Route) *routeSupervisor {
@@ -82,8 +82,14 @@ func (r *routeSupervisor) listStalledShards() (stalled []topology.ShardID) {
 	if !r.route.IsDirect && r.batchDetector.countIdleChecks(r.primary.batchCount.Load()) < stalledCheckCount {
 		limit = relayCheckCount
 	}
+	// The failure detector's verdict on the source counts as a stall of all its shards.
+	isImpaired := false
+	if r.primary != nil {
+		impairedCount := r.primary.impairedCount.Load()
+		isImpaired = r.impairmentDetector.countIdleChecks(impairedCount) < relayCheckCount && impairedCount > 0
+	}
 	for index, shard := range r.route.Shards {
-		if r.shardDetectors[index].countIdleChecks(r.getPrimaryProgress(shard)) >= limit {
+		if r.shardDetectors[index].countIdleChecks(r.getPrimaryProgress(shard)) >= limit || isImpaired {
 			stalled = append(stalled, shard)
 		}
 	}

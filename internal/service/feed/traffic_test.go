@@ -29,6 +29,7 @@ func (discardingView) ApplyChanges(iter.Seq2[topology.ShardID, []byte]) map[topo
 }
 
 func (discardingView) ApplySnapshot(topology.ShardID, []byte) error { return nil }
+func (discardingView) EstimateSnapshotSize(topology.ShardID) int    { return 0 }
 func (discardingView) EncodeSnapshot(topology.ShardID) []byte       { return nil }
 
 // trafficWorld has 600 nodes in five regions. Its shards have no contents.

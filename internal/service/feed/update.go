@@ -61,6 +61,8 @@ const (
 	// kindLoading says that the source, or one upstream of it, was receiving a
 	// snapshot of the shard's region at Timestamp.
 	kindLoading
+	// kindImpaired asks the subscriber to use another source too. It is sent from format.Version2.
+	kindImpaired
 )
 
 // Update is one message of a shard's feed.

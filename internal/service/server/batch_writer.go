@@ -62,6 +62,8 @@ func (s *batchStream) runWriter() error {
 			heartbeat.Reset(heartbeatInterval)
 		case isReaderDone:
 			return readerError
+		case writer.control.Impaired: // The client learns that it lasts without sending a request.
+			heartbeat.Reset(heartbeatInterval)
 		default:
 			heartbeat.Stop()
 		}
@@ -127,6 +129,7 @@ func (w *batchWriter) sendFullMessage() error {
 func (w *batchWriter) sendMessage() error {
 	w.control.TopologyVersion, w.control.Leaders = w.server.config.Backend.GetWorld().Version, w.control.GetLeaders()[:0]
 	w.control.Draining = w.isDraining.Load()
+	w.control.Impaired = w.server.config.IsImpaired != nil && w.server.config.IsImpaired()
 	for id, leader := range w.leaders {
 		w.control.Leaders = append(w.control.Leaders, newShardRoute(id, leader))
 	}

@@ -92,6 +92,8 @@ type Config struct {
 	TLS *tls.Config
 	// PlayerRequestsPerSecond limits the requests with each player's tokens. The default is 20.
 	PlayerRequestsPerSecond int
+	// IsImpaired, if set, reports whether clients should prefer other nodes.
+	IsImpaired func() bool
 }
 
 // Server serves one node's API.

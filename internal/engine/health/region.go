@@ -1,4 +1,4 @@
-package relay
+package health
 
 import (
 	"slices"
@@ -14,6 +14,16 @@ const (
 	// answeringTimeout covers a ping interval with one target down, a 250 ms round
 	// trip and the answer's wait for a tick.
 	answeringTimeout = 800 * time.Millisecond
+	// A region is overdue once its last answered ping is older than a round trip and
+	// overdueMargin, which covers the interval and the answer's wait for a tick. It
+	// then gets urgent pings on every tick, so that a lost packet, or data in front
+	// of a ping, does not look like a cut.
+	overdueMargin = 400 * time.Millisecond
+	// ticksPerUrgentKeepalive keeps the connections for urgent pings open.
+	ticksPerUrgentKeepalive = 50
+	// stableDuration is how long a region must have answered before the node offers a
+	// detour to it. The nodes of a cell notice a heal at different times.
+	stableDuration = 3 * time.Second
 	// A node pings a constant number of nodes per region, in turn, whatever the
 	// world's size. Two keep the region reachable while one of them is replaced.
 	pingTargetCount = 2
@@ -40,6 +50,16 @@ type regionHealth struct {
 	targets []pingTarget
 	// confirmedAt is the send time of the latest ping that any node answered.
 	confirmedAt, roundTrip time.Duration
+	// silentAt is the latest tick at which the region was silent, or the node's start.
+	silentAt time.Duration
+}
+
+func (r *regionHealth) isSilent(now time.Duration) bool {
+	return now-r.confirmedAt > unreachableTimeout
+}
+
+func (r *regionHealth) isOverdue(now time.Duration) bool {
+	return !r.isSilent(now) && now-r.confirmedAt > min(r.roundTrip+overdueMargin, answeringTimeout)
 }
 
 // setNodes chooses targets far apart, so that they are in different cells.
@@ -55,11 +75,14 @@ func (r *regionHealth) setNodes(nodes []topology.Node, offset int, now time.Dura
 }
 
 func (r *regionHealth) runTick(tickCount int, now time.Duration, requestAnswer func(topology.NodeID)) {
+	if r.isSilent(now) {
+		r.silentAt = now
+	}
 	for index := range r.targets {
 		target := &r.targets[index]
 		// While the whole region is silent the first target stays, so that a dial
 		// is in progress at the moment of the heal.
-		if now >= target.expiresAt && (index > 0 || now-r.confirmedAt <= unreachableTimeout) {
+		if now >= target.expiresAt && (index > 0 || !r.isSilent(now)) {
 			r.replaceTarget(target, now)
 		}
 		if tickCount%(ticksPerPing*len(r.targets)) == ticksPerPing*index {

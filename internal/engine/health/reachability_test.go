@@ -1,4 +1,4 @@
-package relay
+package health
 
 import (
 	"slices"
@@ -10,22 +10,22 @@ import (
 
 // testWorld has the cell of nodes 1 to 3 in region 0, and nodes 4 to 9 in region 1.
 type testWorld struct {
-	world   *topology.World
-	healths map[topology.NodeID]*Health
-	now     time.Duration
+	world *topology.World
+	nodes map[topology.NodeID]*Reachability
+	now   time.Duration
 	// pingCounts counts what node 1 has sent to each node.
 	pingCounts map[topology.NodeID]int
 }
 
 func newTestWorld() *testWorld {
-	w := &testWorld{healths: map[topology.NodeID]*Health{}, pingCounts: map[topology.NodeID]int{}}
+	w := &testWorld{nodes: map[topology.NodeID]*Reachability{}, pingCounts: map[topology.NodeID]int{}}
 	w.world = &topology.World{Regions: make(topology.Layout, 2), Cells: []topology.Cell{
 		{Region: 0, Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}},
 		{Region: 1, Nodes: []topology.Node{{ID: 4}, {ID: 5}, {ID: 6}}},
 		{Region: 1, Nodes: []topology.Node{{ID: 7}, {ID: 8}, {ID: 9}}},
 	}}
 	for _, node := range w.world.ListNodes() {
-		w.healths[node.ID] = NewHealth(node.ID, w.world, 0)
+		w.nodes[node.ID] = NewReachability(node.ID, w.world, 0)
 	}
 	return w
 }
@@ -36,21 +36,21 @@ func (w *testWorld) runTicks(duration time.Duration, silentNodes ...topology.Nod
 		w.now += TickInterval
 		for _, node := range w.world.ListNodes() {
 			_, cell := w.world.FindNode(node.ID)
-			w.healths[node.ID].Tick(w.now, func(to topology.NodeID, ping Ping) {
+			w.nodes[node.ID].Tick(w.now, func(to topology.NodeID, ping Ping) {
 				if node.ID == 1 {
 					w.pingCounts[to]++
 				}
 				if !slices.Contains(silentNodes, node.ID) {
-					w.healths[to].ReceivePing(node.ID, cell.Region, ping, w.now)
+					w.nodes[to].ReceivePing(node.ID, cell.Region, ping, w.now)
 				}
-			})
+			}, func(topology.NodeID, Ping) {})
 		}
-		wasUnreachable = wasUnreachable || w.healths[1].GetUnreachableRegions(w.now) != 0
+		wasUnreachable = wasUnreachable || w.nodes[1].GetUnreachableRegions(w.now) != 0
 	}
 	return wasUnreachable
 }
 
-func TestHealthFollowsCutsAndIgnoresDeadNodes(t *testing.T) {
+func TestReachabilityFollowsCutsAndIgnoresDeadNodes(t *testing.T) {
 	w := newTestWorld()
 	for _, node := range []topology.NodeID{2, 4, 5, 6, 7, 8, 9} {
 		if w.runTicks(5*time.Second, node) {
@@ -70,35 +70,35 @@ func TestHealthFollowsCutsAndIgnoresDeadNodes(t *testing.T) {
 
 func TestGatewayLeavesASilentNodeAndReturns(t *testing.T) {
 	w := newTestWorld()
-	health := w.healths[1]
+	first := w.nodes[1]
 	w.runTicks(time.Second)
-	preferred := health.GetGateway(1)
-	if other := w.healths[2].GetGateway(1); other == preferred {
+	preferred := first.GetGateway(1)
+	if other := w.nodes[2].GetGateway(1); other == preferred {
 		t.Errorf("nodes 1 and 2 share gateway %d", other)
 	}
 	for _, duration := range []time.Duration{800 * time.Millisecond, 10 * time.Second} {
-		if w.runTicks(duration, preferred); health.GetGateway(1) == preferred {
+		if w.runTicks(duration, preferred); first.GetGateway(1) == preferred {
 			t.Errorf("node %d is the gateway after %v of silence", preferred, duration)
 		}
 	}
-	if w.runTicks(6 * time.Second); health.GetGateway(1) != preferred {
-		t.Errorf("the gateway is node %d, expected node %d again", health.GetGateway(1), preferred)
+	if w.runTicks(6 * time.Second); first.GetGateway(1) != preferred {
+		t.Errorf("the gateway is node %d, expected node %d again", first.GetGateway(1), preferred)
 	}
-	if health.ReportRefusal(preferred, 1, w.now); health.GetGateway(1) == preferred {
+	if first.ReportRefusal(preferred, 1, w.now); first.GetGateway(1) == preferred {
 		t.Errorf("node %d is the gateway after it refused a connection", preferred)
 	}
 }
 
 func TestCellPeersShareOneFramePerTick(t *testing.T) {
 	w := newTestWorld()
-	health := w.healths[1]
-	if w.runTicks(10 * TickInterval); w.pingCounts[2] != 10 || health.IsUnresponsive(2) {
-		t.Errorf("10 ticks sent %d pings to a cell peer, with unresponsive=%v", w.pingCounts[2], health.IsUnresponsive(2))
+	first := w.nodes[1]
+	if w.runTicks(10 * TickInterval); w.pingCounts[2] != 10 || first.IsUnresponsive(2) {
+		t.Errorf("10 ticks sent %d pings to a cell peer, with unresponsive=%v", w.pingCounts[2], first.IsUnresponsive(2))
 	}
-	if w.runTicks(4*TickInterval, 2); !health.IsUnresponsive(2) || health.IsIsolated() {
-		t.Errorf("with one silent peer: unresponsive=%v isolated=%v", health.IsUnresponsive(2), health.IsIsolated())
+	if w.runTicks(4*TickInterval, 2); !first.IsUnresponsive(2) || first.IsIsolated() {
+		t.Errorf("with one silent peer: unresponsive=%v isolated=%v", first.IsUnresponsive(2), first.IsIsolated())
 	}
-	if w.runTicks(5*TickInterval, 1); !health.IsIsolated() {
+	if w.runTicks(5*TickInterval, 1); !first.IsIsolated() {
 		t.Error("a node whose pings are lost is not isolated, although it hears its peers")
 	}
 }

@@ -1,0 +1,331 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// A node that is slow, loses packets or pauses, but misses no timeout, delays every
+// shard that it leads. As a follower it delays nothing, because the other nodes form a
+// quorum. Its fault shows on all of its paths, and on only one path of each peer. So
+// the nodes of a cell compare their best paths to a quorum (journal/slow-nodes.md).
+const (
+	windowDuration = 250 * time.Millisecond
+	// reportTimeout is long, because a report waits in the queue whose delay it measures.
+	reportTimeout = 3 * time.Second
+
+	// A window is slow if the round trip exceeds 1.5 times a peer's by slowMargin, and
+	// counts twice from severeMargin. Any other window lowers the count by one. One
+	// delayed burst of frames affects two windows.
+	slowMargin      = 8 * time.Millisecond
+	severeMargin    = 60 * time.Millisecond
+	slowWindowCount = 6
+	// From this excess, a handover's own messages may not arrive in time.
+	congestedMargin = 200 * time.Millisecond
+
+	// A stall is a delay that rises by at least minStall and falls again: a
+	// retransmission or a pause. A path's stalls are summed, and the sum loses
+	// 1/stallDecayDivisor in each window, which halves it in 8 s.
+	minStall          = 100 * time.Millisecond
+	maxStallSum       = 600 * time.Millisecond
+	stallDecayDivisor = 48
+	// A node stalls if its sum is at least stallLimit and stallFactor times a peer's,
+	// for stallWindowCount windows, in which a stall of the whole cell is reported.
+	// One pause that starts no election is below the limit.
+	stallLimit       = 350 * time.Millisecond
+	stallFactor      = 3
+	stallWindowCount = 3
+
+	// Without its leaderships a node has less work, and may measure as healthy at once.
+	// The backoff doubles if a fault returns within maxBackoff of the previous one's end.
+	minBackoff = 15 * time.Second
+	maxBackoff = 4 * time.Minute
+)
+
+// Condition says how fit a node is to lead. A greater one is worse. The values are part of the wire format.
+type Condition uint8
+
+// The conditions.
+const (
+	Healthy Condition = iota
+	// Recovering follows a worse condition, for the backoff.
+	Recovering
+	// Slow means that the node's round trips exceed its peers'.
+	Slow
+	// Stalling means that the node pauses or loses packets.
+	Stalling
+	// Disconnected means that the node cannot reach a region that its peers can.
+	Disconnected
+)
+
+// String returns the name that `status` shows.
+func (c Condition) String() string {
+	return [...]string{"healthy", "recovering", "slow", "stalling", "disconnected"}[min(c, Disconnected)]
+}
+
+// IsImpaired reports whether the node has a fault now.
+func (c Condition) IsImpaired() bool { return c > Recovering }
+
+// Report is the result of a node's last window, for one peer.
+type Report struct {
+	// InboundDelay is the mean delay of that peer's frames. It includes the offset
+	// of the two clocks, which cancels in the sum of both directions.
+	InboundDelay time.Duration
+	// QuorumRoundTrip is zero if it is not known.
+	QuorumRoundTrip time.Duration
+	// HasCondition is set if the report has the remaining fields, as it does from format.Version2.
+	HasCondition bool
+	Condition    Condition
+	// InboundStalls is the sum for that peer's frames, and QuorumStalls that of the path that completes a quorum.
+	InboundStalls, QuorumStalls time.Duration
+}
+
+// window has the frames of one peer in one window.
+type window struct {
+	delaySum, minDelay, maxDelay         time.Duration
+	frameCount, receivedBytes, sentBytes int
+	// pause is the longest time for which this node did not run.
+	pause time.Duration
+}
+
+func (w *window) getMeanDelay() time.Duration { return w.delaySum / time.Duration(w.frameCount) }
+
+// path measures the frames between this node and one peer.
+type path struct {
+	node    topology.NodeID
+	current window
+	// earlier has the last two windows with frames, oldest first.
+	earlier       [2]window
+	inboundStalls time.Duration
+	report        Report
+	reportedAt    time.Duration
+	// roundTrip is zero unless the last window was measured.
+	roundTrip time.Duration
+}
+
+func (p *path) getStalls() time.Duration { return p.inboundStalls + p.report.InboundStalls }
+
+func (p *path) measureWindow(now time.Duration) {
+	p.inboundStalls -= p.inboundStalls / stallDecayDivisor
+	if p.roundTrip = 0; p.current.frameCount == 0 {
+		return
+	}
+	// A clock step or a new constant delay moves the minimum on one side too.
+	stall := max(p.earlier[1].maxDelay-max(p.earlier[0].minDelay, p.current.minDelay), p.earlier[1].pause)
+	if stall >= minStall && p.earlier[0].frameCount > 0 {
+		p.inboundStalls = min(p.inboundStalls+stall, maxStallSum)
+	}
+	p.earlier = [2]window{p.earlier[1], p.current}
+	if p.reportedAt != 0 && now-p.reportedAt < reportTimeout {
+		p.roundTrip = max(1, p.current.getMeanDelay()+p.report.InboundDelay)
+	}
+}
+
+// Comparison finds this node's Condition by comparing it with the others of its cell.
+type Comparison struct {
+	paths        []path
+	windowEndsAt time.Duration
+	// The results of the last window.
+	quorumRoundTrip, quorumStalls, excess time.Duration
+	slowCount, stallCount                 int
+
+	isDisconnected bool
+	condition      Condition
+	// backoff has run since impairedAt, the last window with a fault.
+	backoff, impairedAt time.Duration
+	// isRepeated is set if the latest fault began within maxBackoff of another.
+	isRepeated bool
+}
+
+// SetPeers replaces the other nodes of the cell.
+func (c *Comparison) SetPeers(nodes []topology.NodeID) {
+	paths := make([]path, len(nodes))
+	for index, node := range nodes {
+		if paths[index].node = node; c.findPath(node) != nil {
+			paths[index] = *c.findPath(node)
+		}
+	}
+	c.paths = paths
+}
+
+func (c *Comparison) findPath(node topology.NodeID) *path {
+	for index := range c.paths {
+		if c.paths[index].node == node {
+			return &c.paths[index]
+		}
+	}
+	return nil
+}
+
+// RecordReceivedFrame adds a frame whose delay runs from the sender's cycle to this node's, by their two clocks.
+func (c *Comparison) RecordReceivedFrame(from topology.NodeID, delay time.Duration, sizeBytes int) {
+	found := c.findPath(from)
+	if found == nil {
+		return
+	}
+	current := &found.current
+	if current.frameCount == 0 {
+		current.minDelay, current.maxDelay = delay, delay
+	}
+	current.minDelay, current.maxDelay = min(current.minDelay, delay), max(current.maxDelay, delay)
+	current.delaySum += delay
+	current.frameCount++
+	current.receivedBytes += sizeBytes
+}
+
+// RecordPause adds a time for which this node did not run. Its frames do not always
+// show that, because none are on their way while the whole cell is paused.
+func (c *Comparison) RecordPause(duration time.Duration) {
+	for index := range c.paths {
+		c.paths[index].current.pause = max(c.paths[index].current.pause, duration)
+	}
+}
+
+// RecordSentEntries adds log entries of sizeBytes that were sent to a peer.
+func (c *Comparison) RecordSentEntries(to topology.NodeID, sizeBytes int) {
+	if found := c.findPath(to); found != nil {
+		found.current.sentBytes += sizeBytes
+	}
+}
+
+// ReceiveReport records a peer's report.
+func (c *Comparison) ReceiveReport(from topology.NodeID, report Report, now time.Duration) {
+	if found := c.findPath(from); found != nil {
+		found.report, found.reportedAt = report, now
+	}
+}
+
+// SetDisconnected records whether Reachability uses a detour.
+func (c *Comparison) SetDisconnected(isDisconnected bool) { c.isDisconnected = isDisconnected }
+
+// Tick ends a window if one is due, and then sends a report to each peer that was heard in it.
+func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report)) {
+	if now < c.windowEndsAt {
+		return
+	}
+	// The margin keeps a tick that is slightly early from lengthening the window.
+	c.windowEndsAt = now + windowDuration*9/10
+	for index := range c.paths {
+		c.paths[index].measureWindow(now)
+	}
+	c.quorumRoundTrip = c.findQuorumValue(func(p *path) time.Duration { return p.roundTrip })
+	c.quorumStalls = c.findQuorumValue((*path).getStalls)
+	c.compareWithPeers()
+	c.updateCondition(now)
+	for index := range c.paths {
+		p := &c.paths[index]
+		if p.current.frameCount > 0 {
+			send(p.node, Report{p.current.getMeanDelay(), c.quorumRoundTrip, true, c.condition, p.inboundStalls, c.quorumStalls})
+		}
+		p.current = window{}
+	}
+}
+
+// findQuorumValue returns the least value within which a quorum of paths is, or zero if too few are measured.
+func (c *Comparison) findQuorumValue(getValue func(*path) time.Duration) time.Duration {
+	var values []time.Duration
+	for index := range c.paths {
+		if c.paths[index].roundTrip != 0 {
+			values = append(values, getValue(&c.paths[index]))
+		}
+	}
+	quorumPeerCount := (len(c.paths) + 1) / 2
+	if quorumPeerCount == 0 || len(values) < quorumPeerCount {
+		return 0
+	}
+	slices.Sort(values)
+	return values[quorumPeerCount-1]
+}
+
+func (c *Comparison) compareWithPeers() {
+	c.excess = 0
+	isStalling, receivedBytes, sentBytes := false, 0, 0
+	for _, p := range c.paths {
+		receivedBytes, sentBytes = receivedBytes+p.current.receivedBytes, max(sentBytes, p.current.sentBytes)
+		if p.roundTrip != 0 && p.report.QuorumRoundTrip != 0 {
+			c.excess = max(c.excess, c.quorumRoundTrip-p.report.QuorumRoundTrip*3/2)
+			isStalling = isStalling || p.report.HasCondition && c.quorumStalls >= max(stallLimit, stallFactor*p.report.QuorumStalls)
+		}
+	}
+	switch {
+	case c.excess >= severeMargin:
+		c.slowCount += 2
+	// A node that sends most of its cell's entries is a little late because of that load, which would move too.
+	case c.excess >= slowMargin && sentBytes <= receivedBytes:
+		c.slowCount++
+	default:
+		c.slowCount--
+	}
+	c.slowCount = min(max(c.slowCount, 0), slowWindowCount+2)
+	if c.stallCount++; !isStalling {
+		c.stallCount = 0
+	}
+}
+
+func (c *Comparison) updateCondition(now time.Duration) {
+	previous := c.condition
+	switch {
+	case c.isDisconnected:
+		c.condition = Disconnected
+	case c.stallCount >= stallWindowCount:
+		c.condition = Stalling
+	case c.slowCount >= slowWindowCount:
+		c.condition = Slow
+	case now-c.impairedAt < c.backoff:
+		c.condition = Recovering
+	default:
+		c.condition = Healthy
+	}
+	if !c.condition.IsImpaired() {
+		return
+	}
+	if !previous.IsImpaired() {
+		if c.isRepeated = c.backoff != 0 && now-c.impairedAt < c.backoff+maxBackoff; !c.isRepeated {
+			c.backoff = minBackoff
+		} else if previous == Healthy {
+			c.backoff = min(2*c.backoff, maxBackoff)
+		}
+	}
+	c.impairedAt = now
+}
+
+// GetCondition returns this node's condition.
+func (c *Comparison) GetCondition() Condition { return c.condition }
+
+// GetPeerCondition returns the condition that node has last reported, or Healthy.
+func (c *Comparison) GetPeerCondition(node topology.NodeID) Condition {
+	if found := c.findPath(node); found != nil {
+		return found.report.Condition
+	}
+	return Healthy
+}
+
+// IsCongested reports whether this node is so much slower than a peer that it cannot complete a handover.
+func (c *Comparison) IsCongested() bool {
+	return c.slowCount >= slowWindowCount && c.excess >= congestedMargin
+}
+
+// ShouldBeAvoided reports whether clients and feeds should prefer the node's peers. Their
+// load moves too, so this holds between faults only if they recur and no peer is worse.
+func (c *Comparison) ShouldBeAvoided() bool {
+	return c.condition.IsImpaired() || c.condition == Recovering && c.isRepeated &&
+		!slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition != Healthy })
+}
+
+// PathStatus describes the path to one peer of the cell.
+type PathStatus struct {
+	Node topology.NodeID
+	// RoundTrip is zero if the peer is silent. Stalls is the decaying sum of both directions.
+	RoundTrip, Stalls time.Duration
+}
+
+// ListPaths describes the last window.
+func (c *Comparison) ListPaths() []PathStatus {
+	statuses := make([]PathStatus, len(c.paths))
+	for index, p := range c.paths {
+		statuses[index] = PathStatus{p.node, p.roundTrip, p.getStalls()}
+	}
+	return statuses
+}

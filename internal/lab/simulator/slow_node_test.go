@@ -1,0 +1,207 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/transport"
+)
+
+// detectionTimeout is the time after a fault's start from which bystanders must not notice it.
+const detectionTimeout = 3 * time.Second
+
+// runSlowNodeCase runs body in a balanced world of two regions, each a cell with six
+// shards. The seeds reach the other region directly and through gateways.
+func runSlowNodeCase(t *testing.T, body func(*script)) {
+	for _, seed := range []uint64{0, 2} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			getRegions := func(source) []topology.RegionSpecification {
+				return []topology.RegionSpecification{newRegion(0, 3, 6), newRegion(1, 3, 6)}
+			}
+			reportFailures(t, runScript(Options{Seed: seed}, getRegions, func(s *simulation) {
+				current := &script{faultInjector: newFaultInjector(s), requests: &workload{simulation: s}}
+				for _, member := range s.machines {
+					member.maxSyncLatency = time.Millisecond
+				}
+				current.sender, current.receiver = current.createPlayer(0, 0), current.createPlayer(topology.NewShardID(1, 0), 1000)
+				s.runFor(5 * time.Second)
+				for _, member := range s.machines {
+					current.requireLeadershipCount(member, 2, "at the start")
+				}
+				body(current)
+			}).Failures)
+		})
+	}
+}
+
+func (s *script) requireLeadershipCount(member *machine, expectedCount int, when string) {
+	count := 0
+	for _, shard := range s.world.Regions.ListShards() {
+		if s.findLeader(shard) == member {
+			count++
+		}
+	}
+	if count != expectedCount {
+		s.failRun("node=%d leads %d shards %s; expected %d", member.id, count, when, expectedCount)
+	}
+}
+
+func (s *script) countElections() (count uint64) {
+	for _, member := range s.machines {
+		count += member.process.engine.GetStatus().ElectionCount
+	}
+	return count
+}
+
+// requireNoElection runs for duration.
+func (s *script) requireNoElection(duration time.Duration, when string) {
+	previousCount := s.countElections()
+	if s.runFor(duration); s.countElections() != previousCount {
+		s.failRun("%d elections took place %s; expected none", s.countElections()-previousCount, when)
+	}
+}
+
+// requireConditions checks that only impaired, which may be nil, reports a fault.
+func (s *script) requireConditions(impaired *machine, expected string) {
+	for _, member := range s.machines {
+		if condition := member.process.engine.GetStatus().Condition; member == impaired && condition != expected || member != impaired && condition != "healthy" {
+			s.failRun("node=%d has condition=%q; expected %q at the impaired node and healthy elsewhere", member.id, condition, expected)
+		}
+	}
+}
+
+func TestNodeThatLosesOtherRegionsGivesUpItsShardsAndUsesADetour(t *testing.T) {
+	runSlowNodeCase(t, func(s *script) {
+		disconnected := s.findLeader(s.shard)
+		heal := s.cutFromRegions(disconnected)
+		s.runFor(detectionTimeout)
+		s.requireLeadershipCount(disconnected, 0, "without links to other regions")
+		s.requireConditions(disconnected, "disconnected")
+		// Requests that cross the regions in either direction, and one that enters at the node itself.
+		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(s.receiver, transferFormat, s.sender, 100), entry: disconnected}), outcomeOK, "")
+		for _, pair := range [][2]string{{s.sender, s.receiver}, {s.receiver, s.sender}} {
+			listingID := s.requireWrite(pair[0], `create_listing{item{asset:"ore" quantity:1} currency:"gold" auction{starting_bid:10} duration_ms:600000}`).Id
+			bid := s.newRequest(pair[1], `bid{listing_id:%d currency:"gold" amount:20}`, listingID)
+			s.requireOutcome(s.beginAttempt(write{request: bid, entry: s.findLeader(s.getShard(pair[1])), wait: time.Second}), outcomeOK, "")
+		}
+		s.requireNoElection(20*time.Second, "while the links stayed cut")
+		heal()
+		s.runFor(22 * time.Second)
+		s.requireLeadershipCount(disconnected, 2, "after the heal and the backoff")
+	})
+}
+
+func TestCutOfAWholeRegionMovesNoLeadership(t *testing.T) {
+	runSlowNodeCase(t, func(s *script) {
+		for _, duration := range []time.Duration{2 * time.Second, 2300 * time.Millisecond, 6 * time.Second} {
+			heal := s.network.cutLinks(s.machines[:3], s.machines[3:], false)
+			s.requireNoElection(2*time.Second, "at the start of a cut")
+			for _, member := range s.machines {
+				if member.process.engine.GetUnreachableRegions() == 0 {
+					s.failRun("node=%d has not detected the cut after 2 s", member.id)
+				}
+			}
+			s.requireNoElection(duration-2*time.Second, "during a cut")
+			heal()
+			s.requireNoElection(5*time.Second, "after a heal")
+			s.requireConditions(nil, "")
+		}
+	})
+}
+
+func TestSecondSlowNodeGivesUpItsShardsWhileTheFirstBacksOff(t *testing.T) {
+	for name, second := range map[string]impairment{"delay": {delay: 100 * time.Millisecond}, "bandwidth": {bytesPerSecond: 6000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSlowNodeCase(t, func(s *script) {
+				heal := s.network.impairMachine(s.machines[0], impairment{delay: 15 * time.Millisecond})
+				s.runFor(5 * time.Second)
+				s.requireLeadershipCount(s.machines[0], 0, "with a delay of 15 ms")
+				s.requireConditions(s.machines[0], "slow")
+				heal()
+				heal = s.network.impairMachine(s.machines[1], second)
+				s.runFor(detectionTimeout)
+				s.requireLeadershipCount(s.machines[1], 0, "as the second slow node")
+				s.requireNoElection(3*time.Second, "after the handovers")
+				heal()
+			})
+		})
+	}
+}
+
+func TestNodeThatLosesPacketsGivesUpItsShards(t *testing.T) {
+	// Detection takes two losses on every path, and a path has only 60 frames a second here.
+	for lossProbability, timeout := range map[float64]time.Duration{0.03: 5 * time.Second, 0.1: detectionTimeout} {
+		t.Run(fmt.Sprint(lossProbability), func(t *testing.T) {
+			t.Parallel()
+			runSlowNodeCase(t, func(s *script) {
+				lossy := s.findLeader(s.shard)
+				heal := s.network.impairMachine(lossy, impairment{lossProbability: lossProbability})
+				for end := s.now + timeout; s.now < end; s.runFor(10 * time.Millisecond) {
+					s.beginWrite(s.sender, `mint{reason:"loot" amounts{asset:"ore" quantity:1}}`)
+				}
+				for range 30 {
+					s.requireLeadershipCount(lossy, 0, "under packet loss")
+					s.runFor(time.Second)
+				}
+				heal()
+			})
+		})
+	}
+}
+
+func TestNodeThatPausesRepeatedlyGetsNoShardBack(t *testing.T) {
+	// One pause that is too short to start an election is not yet a fault.
+	const period = 5 * time.Second
+	for pause, timeout := range map[time.Duration]time.Duration{300 * time.Millisecond: period + detectionTimeout, 600 * time.Millisecond: detectionTimeout} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			runSlowNodeCase(t, func(s *script) {
+				pausing := s.findLeader(s.shard)
+				heal := s.pausePeriodically(pausing, pause, period)
+				s.runFor(timeout)
+				s.requireLeadershipCount(pausing, 0, "with repeated pauses")
+				s.requireNoElection(30*time.Second, "during further pauses")
+				heal()
+			})
+		})
+	}
+}
+
+func TestPauseOfAWholeCellAndShortPausesMoveNoLeadership(t *testing.T) {
+	runSlowNodeCase(t, func(s *script) {
+		for round := range 12 {
+			duration, members := 90*time.Millisecond, s.machines[round%3:][:1]
+			if round%4 == 0 {
+				duration, members = 300*time.Millisecond, s.machines[:3]
+			}
+			for _, member := range members {
+				s.scheduleAfter(duration, s.pauseNode(member))
+			}
+			s.requireNoElection(2070*time.Millisecond, fmt.Sprintf("after a pause of %d nodes for %v", len(members), duration))
+		}
+		s.requireConditions(nil, "")
+	})
+}
+
+// Retransmissions, or a backlog, can hold up the live connections for longer than a cut takes to detect.
+func TestRegionStaysReachableWhileLiveConnectionsAreStalled(t *testing.T) {
+	runSlowNodeCase(t, func(s *script) {
+		const stall = 3 * time.Second
+		for _, link := range s.network.links {
+			if link.from.region != link.to.region {
+				link.lastArrival[transport.ClassLive] = s.now + stall
+			}
+		}
+		for end := s.now + stall + time.Second; s.now < end; s.runFor(50 * time.Millisecond) {
+			for _, member := range s.machines {
+				if unreachable := member.process.engine.GetUnreachableRegions(); unreachable != 0 {
+					s.failRun("node=%d has unreachable_regions=%b; expected none", member.id, unreachable)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+func TestRegionResumesAfterALongCutWithoutSnapshot(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const shardSizeBytes = 4 << 20
+		n := startNetworkWithRetention(t, buildWorld(1, 1), shardSizeBytes, 512<<10)
+		n.runAndCheck(10 * time.Second)
+		n.isCut.Store(true)
+		n.commitEntries(2 * time.Minute)
+		n.traffic.sizeBytes.Store(0)
+		n.isCut.Store(false)
+		n.runAndCheck(5 * time.Second)
+		// Each node needs 1.2 MB of changes for each of the two remote shards.
+		if sizeBytes, limit := n.traffic.sizeBytes.Load(), int64(len(n.nodes)*shardSizeBytes); sizeBytes > limit {
+			t.Errorf("%d bytes were sent after the heal; expected at most %d, which is half of the snapshots", sizeBytes, limit)
+		}
+		n.runAndCheck(holdDuration)
+		for id, node := range n.nodes {
+			if node.mirror.isHoldingHistory.Load() {
+				t.Errorf("node %d still holds its history %v after the heal", id, holdDuration)
+			}
+		}
+	})
+}
+
+func TestSubscribersOfAnImpairedSourceAddAnother(t *testing.T) {
+	for version, expected := range map[format.Version]bool{format.Version1: false, format.Version2: true} {
+		runInBubble(t, func(t *testing.T) {
+			world := buildWorld(1, 1)
+			world.ClusterVersion = version
+			n := startNetwork(t, world, 0)
+			n.runAndCheck(5 * time.Second)
+			tree := listTreeNodes(world, 0, 1)
+			n.dialedPairs.Clear()
+			n.impairedNode.Store(uint32(tree[0]))
+			n.runAndCheck(time.Second)
+			for _, child := range tree[1:] {
+				hasDialed := false
+				for pair := range n.dialedPairs.Range {
+					hasDialed = hasDialed || pair.([2]topology.NodeID)[0] == child
+				}
+				if hasDialed != expected {
+					t.Errorf("at cluster version %d, node %d has_dialed=%t another source; expected %t", version, child, hasDialed, expected)
+				}
+			}
+		})
+	}
+}
