@@ -105,7 +105,8 @@ type path struct {
 	roundTrip time.Duration
 }
 
-func (p *path) getStalls() time.Duration { return p.inboundStalls + p.report.InboundStalls }
+// getStalls takes the worse direction, because one pause can show in both.
+func (p *path) getStalls() time.Duration { return max(p.inboundStalls, p.report.InboundStalls) }
 
 func (p *path) measureWindow(now time.Duration) {
 	p.inboundStalls -= p.inboundStalls / stallDecayDivisor
@@ -317,7 +318,7 @@ func (c *Comparison) ShouldBeAvoided() bool {
 // PathStatus describes the path to one peer of the cell.
 type PathStatus struct {
 	Node topology.NodeID
-	// RoundTrip is zero if the peer is silent. Stalls is the decaying sum of both directions.
+	// RoundTrip is zero if the peer is silent. Stalls is the decaying sum of the worse direction.
 	RoundTrip, Stalls time.Duration
 }
 
