@@ -126,7 +126,8 @@ func (h *Host) SetWorld(world *topology.World) {
 func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	step := min(monotonic-h.monotonic, maxTimeStep)
 	if step == maxTimeStep {
-		h.comparison.RecordPause(monotonic - h.monotonic - tickInterval)
+		// The pause belongs to the window of the frames that it has delayed, which may begin below.
+		defer h.comparison.RecordPause(monotonic - h.monotonic - tickInterval)
 	}
 	h.monotonic = monotonic
 	h.now += step
