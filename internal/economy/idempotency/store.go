@@ -188,3 +188,25 @@ func searchPage(page []byte, key command.KeyID) ([]byte, error) {
 	}
 	return nil, nil
 }
+
+// GetLoadedRange returns the part of kv.SpaceHistory that Load reads from checkpoint.
+// No later checkpoint adds to the generations below it.
+func GetLoadedRange(checkpoint kv.Reader) (kv.Range, error) {
+	var stored watermarks
+	value, err := checkpoint.Get(watermarksKey)
+	if value != nil {
+		err = stored.decode(value)
+	}
+	first := makePageKey(generationPrefix, pageID{setNumber: stored.firstInMemory})
+	return kv.Range{Lower: GetGenerationPrefix(first), Upper: kv.GetPrefixEnd(generationPrefix[:])}, err
+}
+
+// GetGenerationPrefix returns the prefix of all pages of the generation that key
+// starts with, or nil. Replicas divide a generation into pages differently.
+func GetGenerationPrefix(key []byte) []byte {
+	const sizeBytes = len(generationPrefix) + 8
+	if len(key) < sizeBytes || keyPrefix(key) != generationPrefix {
+		return nil
+	}
+	return key[:sizeBytes:sizeBytes]
+}

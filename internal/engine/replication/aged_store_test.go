@@ -22,11 +22,11 @@ const (
 func (c *cluster) addHistoryPages(shard topology.ShardID, pageCount int) {
 	var batch kv.Batch
 	for index := range pageCount {
-		batch.Set(binary.BigEndian.AppendUint32([]byte{kv.SpaceHistory, 0}, uint32(index)), make([]byte, historyPageSizeBytes))
+		batch.Set(binary.BigEndian.AppendUint32(agedPagePrefix[:2:2], uint32(index)), make([]byte, historyPageSizeBytes))
 	}
 	const bootstrapGeneration = 1
 	prefix := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, uint16(shard)), bootstrapGeneration)
-	for _, n := range c.nodes {
+	for _, n := range c.nodes[:len(c.world.Cells[0].Nodes)] {
 		c.requireNoError(n.disk.store.Write(prefix, &batch))
 		c.requireNoError(n.disk.store.Flush())
 	}

@@ -46,6 +46,8 @@ func (h *Host) CaptureBefore(shard topology.ShardID, isAfterCut func(data []byte
 	switch {
 	case group == nil || group.data.machine == nil:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrNoReplica))
+	case group.lacksHistory():
+		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrHistoryMissing))
 	case len(group.captures) >= maxCaptureCount:
 		done(nil, 0, fmt.Errorf("shard=%s: %w", shard, ErrTooManyCaptures))
 	default:

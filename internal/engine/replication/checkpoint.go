@@ -113,6 +113,14 @@ func (h *Host) beginDueCheckpoint() bool {
 	return false
 }
 
+// ensureCheckpoint reports whether the store has the entry at index, and otherwise brings the next checkpoint forward.
+func (g *group) ensureCheckpoint(index uint64) bool {
+	if g.data.checkpoint.applied.index < index && g.data.applied.index >= index && g.data.checkpointJob == nil {
+		g.isCheckpointDue = true
+	}
+	return g.data.checkpoint.applied.index >= index
+}
+
 func (g *group) beginCheckpoint(captures []*capture) {
 	g.finishBackgroundApply()
 	g.data.checkpointJob = &checkpointJob{metadata: g.data.checkpointMetadata, captures: captures}
@@ -127,7 +135,8 @@ func (g *group) continueCheckpoint() {
 	}
 	job.isWriting, job.archive = true, g.updateArchive(job.metadata.applied.index)
 	host.counters.checkpointBytes += uint64(batch.SizeBytes())
-	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.prefix, batch) }, func() {
+	missing := data.historyReceiver.subtractDeletions(batch)
+	host.runTask(executor.QueueStore, func() error { return job.write(host, data.reader.prefix, batch, missing) }, func() {
 		data.checkpointJob, data.checkpoint = nil, job.metadata
 		host.checkpoints.hasUnflushedWrites = true
 		if !data.isRetired() {
@@ -140,8 +149,8 @@ func (g *group) continueCheckpoint() {
 }
 
 // write runs off the event loop.
-func (j *checkpointJob) write(host *Host, prefix []byte, batch *kv.Batch) error {
-	if err := host.config.Store.Write(prefix, batch, j.metadata.toBatch(), j.archive.toBatch(host.config.Tuning.ArchivePageBytes)); err != nil {
+func (j *checkpointJob) write(host *Host, prefix []byte, batch, missing *kv.Batch) error {
+	if err := host.config.Store.Write(prefix, batch, missing, j.metadata.toBatch(), j.archive.toBatch(host.config.Tuning.ArchivePageBytes)); err != nil {
 		return err
 	}
 	for _, capture := range j.captures {

@@ -75,7 +75,9 @@ type cluster struct {
 	disorderRate    float64
 	isIdle          bool
 	isFatalExpected bool
-	wrapStore       func(*node) storage.Store
+	// retainedUnitCount is how much history the machines keep. It must not change after the first entries.
+	retainedUnitCount uint64
+	wrapStore         func(*node) storage.Store
 
 	histories                            map[topology.ShardID]*history
 	proposalCount, readCount, frameCount int
@@ -85,15 +87,16 @@ type cluster struct {
 // all shards.
 func newCluster(t testing.TB, seed uint64, shardCount int, cellSizes ...int) *cluster {
 	c := &cluster{
-		t:              t,
-		random:         rand.New(rand.NewPCG(seed, 0)),
-		tuning:         replication.Tuning{CheckpointInterval: 700 * time.Millisecond, RetainedLogBytes: 8 << 10, ArchivedLogBytes: 1, ArchivePageBytes: 2 << 10, SnapshotChunkBytes: 48},
-		world:          &topology.World{Epoch: 7, Version: 1, Regions: topology.Layout{{Name: "europe", ShardCount: shardCount}}},
-		cutLinks:       map[link]bool{},
-		networkLatency: time.Millisecond,
-		diskLatency:    time.Millisecond,
-		histories:      map[topology.ShardID]*history{},
-		wrapStore:      func(n *node) storage.Store { return n.disk.store },
+		t:                 t,
+		random:            rand.New(rand.NewPCG(seed, 0)),
+		tuning:            replication.Tuning{CheckpointInterval: 700 * time.Millisecond, RetainedLogBytes: 8 << 10, ArchivedLogBytes: 1, ArchivePageBytes: 2 << 10, SnapshotChunkBytes: 48},
+		world:             &topology.World{Epoch: 7, Version: 1, Regions: topology.Layout{{Name: "europe", ShardCount: shardCount}}},
+		cutLinks:          map[link]bool{},
+		retainedUnitCount: 12,
+		networkLatency:    time.Millisecond,
+		diskLatency:       time.Millisecond,
+		histories:         map[topology.ShardID]*history{},
+		wrapStore:         func(n *node) storage.Store { return n.disk.store },
 	}
 	if seed%2 == 1 {
 		c.tuning.BackgroundApplyBytes = 1
@@ -354,6 +357,7 @@ func (n *node) isHealthy() bool {
 func (c *cluster) waitUntilHealthy() {
 	c.t.Helper()
 	c.waitUntil("all nodes are healthy", func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.isHealthy() }) })
+	c.checkRows()
 	c.waitUntilWritable()
 }
 

@@ -28,7 +28,7 @@ import (
 )
 
 // Machine is one shard's replicated state machine. Its store keys must not
-// start with a zero byte.
+// start with 0x00 or 0xff.
 type Machine interface {
 	// Apply receives every committed entry in order. data is nil for Raft's own
 	// entries, and otherwise stays valid and immutable. Machines of different
@@ -67,6 +67,7 @@ type Config struct {
 	// LoadMachine builds a machine from a checkpoint, off the event loop. The
 	// machine may be discarded without a call to OnMachine.
 	LoadMachine func(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (Machine, error)
+	History     HistoryLayout
 	// OnMachine announces the machine that receives a shard's entries from now
 	// on. It is nil when the previous one is removed or about to be replaced.
 	OnMachine func(shard topology.ShardID, machine Machine)

@@ -23,9 +23,9 @@ import (
 const prefixSizeBytes = kv.ReplicaPrefixSizeBytes
 
 var (
-	// metadataKey sorts before the machine's keys, which start at firstMachineKey.
-	metadataKey     = []byte{kv.SpaceReplica}
-	firstMachineKey = []byte{1}
+	// metadataKey sorts before machineKeys.
+	metadataKey = []byte{kv.SpaceReplica}
+	machineKeys = kv.Range{Lower: []byte{kv.SpaceReplica + 1}, Upper: []byte{math.MaxUint8}}
 )
 
 func getPrefix(shard topology.ShardID, generation uint16) []byte {
@@ -93,7 +93,7 @@ func (r *prefixReader) Get(key []byte) ([]byte, error) {
 // Scan implements kv.Reader. An empty lower or nil upper is no bound.
 func (r *prefixReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	if len(lower) == 0 || lower[0] == 0 {
-		lower = firstMachineKey
+		lower = machineKeys.Lower
 	}
 	end := kv.GetPrefixEnd(r.prefix)
 	if upper != nil {
@@ -136,6 +136,8 @@ type replicaData struct {
 	durableIndex  uint64
 	checkpointJob *checkpointJob
 	archive       logArchive
+	// historyReceiver is nil once the history is complete.
+	historyReceiver *historyReceiver
 }
 
 func (h *Host) newReplicaData(shard topology.ShardID, generation uint16) *replicaData {
@@ -162,9 +164,12 @@ func (h *Host) allocateGeneration(current uint16) uint16 {
 // loadMachine calls done once data.machine is set, unless data is retired first.
 func (h *Host) loadMachine(shard topology.ShardID, data *replicaData, done func()) {
 	var machine Machine
-	index := data.applied.index
+	index, reader := data.applied.index, kv.Reader(data.reader)
+	if data.historyReceiver != nil {
+		reader = partialReader{reader, data.historyReceiver.ranges}
+	}
 	h.runTask(executor.QueueBulk, func() (err error) {
-		if machine, err = h.config.LoadMachine(shard, data.reader, index); err != nil && !data.isRetired() {
+		if machine, err = h.config.LoadMachine(shard, reader, index); err != nil && !data.isRetired() {
 			return fmt.Errorf("load shard=%s at index=%d: %w", shard, index, err)
 		}
 		return nil

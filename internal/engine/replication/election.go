@@ -48,12 +48,13 @@ func listPreferredLeaders(world *topology.World, shard topology.ShardID) []topol
 }
 
 // mustGiveUpLeadership reports whether another node would lead better.
-func (h *Host) mustGiveUpLeadership() bool {
-	return h.isDraining || h.clock.isSkewed() || h.getLogWriteAge() >= stalledDiskTimeout
+func (g *group) mustGiveUpLeadership() bool {
+	h := g.host
+	return g.lacksHistory() || h.isDraining || h.clock.isSkewed() || h.getLogWriteAge() >= stalledDiskTimeout
 }
 
 func (g *group) isFitToLead() bool {
-	return !g.host.mustGiveUpLeadership() && g.host.getLogWriteAge() < slowDiskTimeout && g.isCaughtUp()
+	return !g.mustGiveUpLeadership() && g.host.getLogWriteAge() < slowDiskTimeout && g.isCaughtUp()
 }
 
 func (g *group) canCampaign() bool {
@@ -106,14 +107,14 @@ func (g *group) scheduleFirstCampaign(skipped topology.NodeID) {
 			g.campaignAt += campaignStagger
 		}
 	}
-	if g.host.mustGiveUpLeadership() {
+	if g.mustGiveUpLeadership() {
 		g.campaignAt += unfitCampaignDelay
 	}
 }
 
 func (g *group) postponeCampaign() {
 	delay := campaignRetryDelay << min(g.term-min(g.lastLeaderTerm, g.term), maxCampaignDoublings)
-	if g.host.mustGiveUpLeadership() {
+	if g.mustGiveUpLeadership() {
 		delay += unfitCampaignDelay
 	}
 	g.campaignAt = g.host.now + delay + g.host.drawDuration(delay/2)

@@ -156,6 +156,7 @@ func (g *group) tick() {
 	}
 	g.expireCaptures()
 	g.expireSnapshotReceiver()
+	g.finishHistory()
 }
 
 // step passes a message to Raft. A response from a replica that is no longer a
@@ -276,9 +277,7 @@ func (g *group) routeMessage(message *raftpb.Message) {
 		g.sendHeartbeat(message)
 	case raftpb.MsgHeartbeatResp:
 		message.Reject = new(!g.isFitToLead())
-		if g.host.hasVersion2() {
-			message.Index = new(g.data.applied.index)
-		}
+		g.reportHistory(message)
 		leader := g.getRecipient(message)
 		leader.sendLater(raftMessage{g.shard, message})
 		leader.hasReadAcknowledgement = leader.hasReadAcknowledgement || len(message.GetContext()) > 0

@@ -39,7 +39,7 @@ func (g *group) tickHandover() {
 		return
 	}
 	var successor *follower
-	if g.host.mustGiveUpLeadership() || !slices.Contains(g.data.configuration.voters, g.replica) {
+	if g.mustGiveUpLeadership() || !slices.Contains(g.data.configuration.voters, g.replica) {
 		successor = g.findSuccessor()
 	} else if successor = g.findPreferredSuccessor(); successor != nil {
 		g.host.nextRebalanceAt = now + rebalanceInterval

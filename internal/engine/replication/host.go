@@ -63,7 +63,9 @@ type Host struct {
 	logWriter       logWriter
 	checkpoints     checkpointRound
 	snapshotSenders []*snapshotSender
-	// bulkBudgetBytes is what the senders of snapshots and archived log may still read in this tick.
+	// historyRequests wait for the budget.
+	historyRequests []*historyRequest
+	// bulkBudgetBytes is what the senders of snapshots, archived log and history may still read in this tick.
 	bulkBudgetBytes int
 	applyTasks      []applyTask
 	counters        counters
@@ -147,6 +149,8 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	}
 	h.tickSenders()
 	h.tickComparison()
+	h.serveHistoryRequests()
+	h.requestHistory()
 	h.tickPeers()
 }
 
@@ -214,12 +218,17 @@ func (h *Host) RequestRead(shard topology.ShardID) (ticket uint64) {
 }
 
 // GetReader returns the stored records of the shard's current machine, or nil.
-// Its reads fail with ErrNoReplica once that machine is removed or replaced.
+// Its reads fail with ErrNoReplica once that machine is removed or replaced,
+// and those of kv.SpaceHistory with ErrHistoryMissing if the replica now lacks any of it.
 func (h *Host) GetReader(shard topology.ShardID) kv.Reader {
-	if group := h.groupsByShard[shard]; group != nil && !group.isEmpty() {
+	switch group := h.groupsByShard[shard]; {
+	case group == nil || group.isEmpty():
+		return nil
+	case group.lacksHistory():
+		return partialReader{group.data.reader, allHistory}
+	default:
 		return group.data.reader
 	}
-	return nil
 }
 
 // BeginDrain makes the node hand over the leadership of all its shards.

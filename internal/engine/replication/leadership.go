@@ -28,7 +28,9 @@ type leadership struct {
 	// settleIndex is that of the first entry appended under the current
 	// configuration. Replicas that have it know that configuration is committed.
 	settleIndex uint64
-	handover    handover
+	// historyIndex is at least the index up to which any member lacks history.
+	historyIndex uint64
+	handover     handover
 }
 
 // follower is the leader's view of another member.
@@ -50,8 +52,8 @@ type follower struct {
 	isProbeRepeated bool
 	lastHeartbeatAt time.Duration
 
-	// appliedIndex is from the last heartbeat response.
-	appliedIndex uint64
+	// appliedIndex is from the last heartbeat response, and so is completeIndex, which is zero if it lacks history.
+	appliedIndex, completeIndex uint64
 
 	// At most one sender is set.
 	logSender      *logSender
@@ -62,7 +64,7 @@ type follower struct {
 }
 
 func (g *group) beginLeadership() {
-	g.leadership = &leadership{term: g.term, startedAt: g.host.now, settleIndex: g.last.index}
+	g.leadership = &leadership{term: g.term, startedAt: g.host.now, settleIndex: g.last.index, historyIndex: g.last.index}
 	g.host.counters.electionCount++
 	g.updateFollowers()
 	g.logger.Info("became leader", "term", g.term)
@@ -187,7 +189,7 @@ func (g *group) receiveResponse(message *raftpb.Message) {
 	}
 	follower.respondedAt = g.host.now
 	if message.GetType() == raftpb.MsgHeartbeatResp {
-		follower.appliedIndex = message.GetIndex()
+		g.receiveHistoryReport(follower, message)
 	}
 	switch {
 	case message.GetType() == raftpb.MsgAppResp:

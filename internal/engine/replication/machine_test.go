@@ -18,13 +18,14 @@ type registerMachine struct {
 	appliedIndex uint64
 	registers    [registerCount]uint64
 	checkpointed [registerCount]uint64
+	rows         rowWriter
 
 	pendingBatch       *kv.Batch
 	remainingStepCount int
 }
 
 func loadRegisters(reader kv.Reader) (registers [registerCount]uint64, err error) {
-	err = reader.Scan([]byte{kv.SpaceState}, nil, func(key, value []byte) bool {
+	err = reader.Scan([]byte{kv.SpaceState}, []byte{kv.SpaceState, registerCount}, func(key, value []byte) bool {
 		registers[key[1]] = binary.LittleEndian.Uint64(value)
 		return true
 	})
@@ -52,6 +53,7 @@ func (m *registerMachine) Apply(index, term uint64, data []byte) {
 	hash.Write(data)
 	m.registers[index%registerCount] = hash.Sum64()
 	m.cluster.recordApply(m.shard, index, computeDigest(m.registers), data != nil)
+	m.rows.addRow(index, computeDigest(m.registers))
 }
 
 func (*registerMachine) CanApplyInBackground() bool { return true }
@@ -67,6 +69,7 @@ func (m *registerMachine) BeginCheckpoint() {
 		}
 	}
 	m.checkpointed = m.registers
+	m.rows.writeCheckpoint(m.pendingBatch, m.cluster.retainedUnitCount)
 }
 
 func (m *registerMachine) ContinueCheckpoint() *kv.Batch {

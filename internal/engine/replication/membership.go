@@ -96,7 +96,7 @@ func (g *group) findLearnerChange() *raftpb.ConfChangeSingle {
 
 // listVoterChanges moves to the placement once each of its nodes has a voter
 // or a caught-up learner. Until then it only replaces voters whose nodes have
-// lost them.
+// lost them. The previous voters delete their data, so a majority of the next ones must have all history.
 func (g *group) listVoterChanges() []*raftpb.ConfChangeSingle {
 	current := g.data.configuration
 	getReadyMember := func(node topology.NodeID) replicaID {
@@ -128,7 +128,7 @@ func (g *group) listVoterChanges() []*raftpb.ConfChangeSingle {
 			changes = append(changes, newChange(removal, voter))
 		}
 	}
-	if !isMajority(voters, g.isResponsive) {
+	if !isMajority(voters, g.isResponsive) || !isMajority(voters, g.hasAllHistory) {
 		return nil
 	}
 	return changes

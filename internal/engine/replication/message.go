@@ -30,6 +30,9 @@ const (
 	kindDelayReport
 	// kindConditionReport replaces kindDelayReport from format.Version2.
 	kindConditionReport
+	// The history messages exist from format.Version2.
+	kindHistoryRequest
+	kindHistoryChunk
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -83,6 +86,10 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 			messages = append(messages, readSnapshotAcknowledgement(&decoder, shard))
 		case kindDelayReport, kindConditionReport:
 			messages = append(messages, readDelayReport(&decoder, kind == kindConditionReport))
+		case kindHistoryRequest:
+			messages = append(messages, readHistoryRequest(&decoder, shard))
+		case kindHistoryChunk:
+			messages = append(messages, readHistoryChunk(&decoder, shard))
 		default:
 			decoder.Fail()
 		}
@@ -101,6 +108,7 @@ func appendMessageHeader(buffer []byte, kind uint8, shard topology.ShardID) []by
 //     at what the recipient has, so it does not reveal lag.
 //   - Reject of MsgHeartbeatResp means that the sender should not lead.
 //   - Index of MsgHeartbeatResp is the sender's applied index, from format.Version2.
+//   - RejectHint of MsgHeartbeatResp is nonzero if the sender may lack history.
 //   - MsgForgetLeader means that the sender has stopped leading.
 type raftMessage struct {
 	shard topology.ShardID

@@ -85,7 +85,7 @@ func (n *node) start() {
 		Node: n.id, World: n.world, Log: log, Store: c.wrapStore(n), Executor: p, Tuning: c.tuning, Logger: c.newLogger(n.id),
 		Random:      rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		Send:        func(to topology.NodeID, _ bool, frame []byte) { c.sendFrame(n, to, frame) },
-		LoadMachine: c.loadMachine,
+		LoadMachine: c.loadMachine, History: rowLayout{},
 		OnMachine: func(shard topology.ShardID, machine replication.Machine) {
 			p.machines[shard], _ = machine.(*registerMachine)
 		},
@@ -226,5 +226,6 @@ func (c *cluster) loadMachine(shard topology.ShardID, reader kv.Reader, appliedI
 		return nil, err
 	}
 	c.recordApply(shard, appliedIndex, computeDigest(registers), false)
-	return &registerMachine{cluster: c, shard: shard, appliedIndex: appliedIndex, registers: registers, checkpointed: registers}, nil
+	rows, err := loadRowWriter(reader)
+	return &registerMachine{cluster: c, shard: shard, appliedIndex: appliedIndex, registers: registers, checkpointed: registers, rows: rows}, err
 }

@@ -55,6 +55,7 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	c.networkLatency, c.diskLatency = 1+c.drawDuration(20*time.Millisecond), 1+c.drawDuration(20*time.Millisecond)
 	meanGap := 50*time.Millisecond + c.drawDuration(time.Second)
 	for end := c.now + 20*time.Second; c.now < end; c.runFor(c.drawDuration(2 * meanGap)) {
+		c.checkRows()
 		injector.injectFault()
 	}
 	c.disorderRate = 0

@@ -106,6 +106,11 @@ func (h *Host) recoverGroup(log *recoveredLog) error {
 	if data.archive, err = loadLogArchive(data.reader); err != nil {
 		return err
 	}
+	missing, err := loadMissingHistory(data.reader)
+	if err != nil {
+		return err
+	}
+	data.setMissingHistory(missing)
 
 	// The log continues from start, which is the checkpoint or an earlier entry.
 	start, mustResetLog := metadata.applied, false

@@ -21,7 +21,8 @@ type snapshotChunk struct {
 	term, transferID, sequence uint64
 	isLast                     bool
 	metadata                   checkpointMetadata
-	// records holds length-prefixed keys and values in turn.
+	// records holds length-prefixed keys and values in turn. Those of a snapshot
+	// that omits history include a missingHistory.
 	records []byte
 }
 
@@ -48,11 +49,7 @@ func readSnapshotChunk(decoder *wire.Decoder, shard topology.ShardID) *snapshotC
 // only a complete generation has any.
 func (c *snapshotChunk) write(store storage.Store, prefix []byte) error {
 	batch := &kv.Batch{}
-	decoder := wire.NewDecoder(c.records)
-	for decoder.Len() > 0 {
-		batch.Set(decoder.ReadBytes(), decoder.ReadBytes())
-	}
-	if err := decoder.Err(); err != nil {
+	if err := decodeRecords(batch, c.records, func([]byte) bool { return true }); err != nil {
 		return fmt.Errorf("snapshot of shard=%s from node=%d: %w", c.shard, c.from.getNode(), err)
 	}
 	if c.isLast {
@@ -115,11 +112,18 @@ func (r *snapshotReceiver) acknowledge() {
 func (r *snapshotReceiver) store(chunk *snapshotChunk) {
 	host, data := r.group.host, r.data
 	r.isComplete = chunk.isLast
-	host.runTask(executor.QueueStore, func() error { return chunk.write(host.config.Store, data.reader.prefix) }, func() {
+	var missing *missingHistory
+	host.runTask(executor.QueueStore, func() (err error) {
+		if err = chunk.write(host.config.Store, data.reader.prefix); err == nil && chunk.isLast {
+			missing, err = loadMissingHistory(&prefixReader{source: host.config.Store, prefix: data.reader.prefix})
+		}
+		return err
+	}, func() {
 		switch {
 		case data.isRetired():
 		case chunk.isLast:
 			data.setStoredCheckpoint(chunk.metadata)
+			data.setMissingHistory(missing)
 			host.runTask(executor.QueueBulk, host.config.Store.Flush, func() {
 				host.loadMachine(chunk.shard, data, func() { r.install(chunk) })
 			})
@@ -162,7 +166,7 @@ func (g *group) switchToReceivedSnapshot() *replicaData {
 	g.last, g.lastChangeIndex = g.data.applied, 0
 	g.log.reset(g.last)
 	g.host.counters.snapshotCount++
-	g.logger.Info("installed a snapshot", "index", g.last.index)
+	g.logger.Info("installed a snapshot", "index", g.last.index, "lacks_history", g.lacksHistory())
 	g.host.config.OnMachine(g.shard, g.data.machine)
 	return previous
 }

@@ -20,8 +20,10 @@ const (
 	snapshotRetransmitDelay = 300 * time.Millisecond
 	// snapshotTimeout is the silence after which either side gives a transfer up.
 	snapshotTimeout = 5 * time.Second
+	// omissionTimeout is how long a sender waits for canOmitHistory before it includes the history.
+	omissionTimeout = time.Second
 	// maxActiveSnapshotCount and bulkBytesPerTick (80 MiB/s) limit what one
-	// node spends on sending snapshots and archived log.
+	// node spends on sending snapshots, archived log and history.
 	maxActiveSnapshotCount = 2
 	bulkBytesPerTick       = 4 << 20
 )
@@ -62,10 +64,15 @@ type snapshotSender struct {
 	// While isReading, these fields belong to the read task.
 	snapshot kv.Snapshot
 	metadata checkpointMetadata
-	nextKey  []byte
+	// sealed is what the snapshot may omit, and isComplete whether it has all of that.
+	sealed     kv.Ranges
+	isComplete bool
+	// unread is empty until selectRanges has decided, and after the last chunk.
+	unread       kv.Ranges
+	omitsHistory bool
 
-	isActive, isReading, isClosed bool
-	acknowledgedAt, transmittedAt time.Duration
+	isActive, isReading, isClosed              bool
+	activatedAt, acknowledgedAt, transmittedAt time.Duration
 }
 
 func (g *group) startSnapshotSender(follower *follower) {
@@ -133,12 +140,79 @@ func (s *snapshotSender) activate() bool {
 		g.isCheckpointDue = g.data.checkpointJob == nil
 		return false
 	}
-	s.isActive, s.acknowledgedAt, s.follower.snapshotIndex = true, g.host.now, g.data.checkpoint.applied.index
+	s.isActive, s.activatedAt, s.acknowledgedAt, s.follower.snapshotIndex = true, g.host.now, g.host.now, g.data.checkpoint.applied.index
+	prefix := g.data.reader.prefix
+	s.runRead(func() error { return s.openSnapshot(prefix) }, func() {
+		if g.host.hasVersion2() {
+			g.leadership.historyIndex = max(g.leadership.historyIndex, s.metadata.applied.index)
+		}
+		s.readNextChunk()
+	})
 	return true
+}
+
+// runRead calls done unless the transfer has ended meanwhile.
+func (s *snapshotSender) runRead(read func() error, done func()) {
+	s.isReading = true
+	var isDeleted bool
+	s.group.host.runTask(executor.QueueBulk, func() error {
+		err := read()
+		if isDeleted = errors.Is(err, ErrNoReplica); isDeleted {
+			return nil
+		}
+		return err
+	}, func() {
+		// The data is deleted only after the leadership has ended.
+		if s.isReading = false; !s.isClosed && !isDeleted {
+			done()
+		}
+	})
+}
+
+// openSnapshot runs off the event loop.
+func (s *snapshotSender) openSnapshot(prefix []byte) (err error) {
+	config := &s.group.host.config
+	s.snapshot = newPrefixSnapshot(config.Store, prefix)
+	if s.metadata, err = loadCheckpointMetadata(s.snapshot); err != nil {
+		return err
+	}
+	missing, err := loadMissingHistory(s.snapshot)
+	if err != nil {
+		return err
+	}
+	s.isComplete = missing == nil
+	s.sealed, err = config.History.ListSealedRanges(s.snapshot)
+	return err
+}
+
+// canOmitHistory reports whether the snapshot may be the live state alone.
+func (s *snapshotSender) canOmitHistory() bool {
+	g := s.group
+	return g.host.hasVersion2() && g.leadership.historyIndex >= s.metadata.applied.index && g.canOmitHistory(s.follower.replica)
+}
+
+// selectRanges reports whether it is decided what the snapshot includes.
+func (s *snapshotSender) selectRanges() bool {
+	host := s.group.host
+	switch isOverdue := host.now-s.activatedAt >= omissionTimeout; {
+	case len(s.unread) > 0:
+	case s.canOmitHistory():
+		s.unread, s.omitsHistory = kv.Ranges{machineKeys}.Subtract(s.sealed...), true
+	case s.isComplete && (isOverdue || !host.hasVersion2()):
+		s.unread = kv.Ranges{machineKeys}
+	case isOverdue:
+		s.group.finishCatchUp(s.follower, raft.SnapshotFailure)
+	}
+	return len(s.unread) > 0
 }
 
 func (s *snapshotSender) tick() {
 	now := s.group.host.now
+	// Starting again without the history is faster than finishing with it.
+	if s.next.sequence > 0 && !s.next.isLast && !s.omitsHistory && s.canOmitHistory() {
+		s.group.finishCatchUp(s.follower, raft.SnapshotFailure)
+		return
+	}
 	if len(s.unacknowledged) == 0 {
 		s.acknowledgedAt = now
 	} else if now-s.acknowledgedAt >= snapshotTimeout {
@@ -175,24 +249,12 @@ func (s *snapshotSender) acknowledge(nextSequence uint64) {
 
 func (s *snapshotSender) readNextChunk() {
 	host := s.group.host
-	if s.isReading || s.next.isLast || len(s.unacknowledged) >= snapshotWindow || host.bulkBudgetBytes <= 0 {
+	if s.isReading || s.next.isLast || len(s.unacknowledged) >= snapshotWindow || host.bulkBudgetBytes <= 0 || !s.selectRanges() {
 		return
 	}
-	s.isReading = true
 	host.bulkBudgetBytes -= host.config.Tuning.SnapshotChunkBytes
-	chunk, prefix := s.next, s.group.data.reader.prefix
-	var isDeleted bool
-	host.runTask(executor.QueueBulk, func() error {
-		err := s.fillChunk(&chunk, prefix)
-		if isDeleted = errors.Is(err, ErrNoReplica); isDeleted {
-			return nil
-		}
-		return err
-	}, func() {
-		// The data is deleted only after the leadership has ended.
-		if s.isReading = false; s.isClosed || isDeleted {
-			return
-		}
+	chunk := s.next
+	s.runRead(func() error { return s.fillChunk(&chunk) }, func() {
 		s.next.sequence, s.next.isLast = chunk.sequence+1, chunk.isLast
 		s.unacknowledged = append(s.unacknowledged, &chunk)
 		s.transmit(&chunk)
@@ -201,21 +263,16 @@ func (s *snapshotSender) readNextChunk() {
 }
 
 // fillChunk runs off the event loop.
-func (s *snapshotSender) fillChunk(chunk *snapshotChunk, prefix []byte) (err error) {
-	config := &s.group.host.config
-	if s.snapshot == nil {
-		s.snapshot = newPrefixSnapshot(config.Store, prefix)
-		if s.metadata, err = loadCheckpointMetadata(s.snapshot); err != nil {
-			return err
-		}
+func (s *snapshotSender) fillChunk(chunk *snapshotChunk) (err error) {
+	limitBytes := s.group.host.config.Tuning.SnapshotChunkBytes
+	for len(s.unread) > 0 && len(chunk.records) < limitBytes && err == nil {
+		var covered kv.Range
+		chunk.records, covered, err = appendRecords(chunk.records, s.snapshot, s.unread[0], limitBytes)
+		s.unread = s.unread.Subtract(covered)
 	}
-	chunk.metadata, chunk.isLast = s.metadata, true
-	return s.snapshot.Scan(s.nextKey, nil, func(key, value []byte) bool {
-		if len(chunk.records) >= config.Tuning.SnapshotChunkBytes {
-			chunk.isLast, s.nextKey = false, slices.Clone(key)
-			return false
-		}
-		chunk.records = wire.AppendBytes(wire.AppendBytes(chunk.records, key), value)
-		return true
-	})
+	if chunk.metadata, chunk.isLast = s.metadata, len(s.unread) == 0; chunk.isLast && s.omitsHistory {
+		missing := missingHistory{ranges: s.sealed, index: s.metadata.applied.index}
+		chunk.records = wire.AppendBytes(wire.AppendBytes(chunk.records, missingHistoryKey), missing.encode())
+	}
+	return err
 }

@@ -47,7 +47,9 @@ const (
 	// StateCatchingUp is a replica that is loading or behind the leader.
 	StateCatchingUp ReplicaState = "catching_up"
 	StateLearner    ReplicaState = "learner"
-	StateFollower   ReplicaState = "follower"
+	// StateCopyingHistory is a caught-up voter that lacks part of its history.
+	StateCopyingHistory ReplicaState = "copying_history"
+	StateFollower       ReplicaState = "follower"
 	// StateLeaderless is a voter that knows no leader.
 	StateLeaderless ReplicaState = "leaderless"
 	StateLeader     ReplicaState = "leader"
@@ -62,7 +64,7 @@ type ReplicaStatus struct {
 	Shard   topology.ShardID
 	Replica uint64
 	State   ReplicaState
-	// IsReady means that the replica is a caught-up voter with a leader, so that
+	// IsReady means that the replica is a caught-up voter with a leader and all history, so that
 	// another node of the cell may be stopped, or lose its disk.
 	IsReady bool
 	// IsPlaced means that the membership equals the world's placement.
@@ -143,7 +145,7 @@ func (g *group) getStatus() ReplicaStatus {
 		Voters:          listNodes(configuration.voters, configuration.outgoing),
 		Learners:        listNodes(configuration.learners),
 	}
-	status.IsReady = g.quarantine.hasRecovered && (status.State == StateLeader || status.State == StateFollower)
+	status.IsReady = g.quarantine.hasRecovered && !g.lacksHistory() && (status.State == StateLeader || status.State == StateFollower)
 	status.IsBlocked = len(status.WaitingFor) > 0 && g.host.now-g.leaderContactAt >= blockedDelay
 	if g.leadership != nil {
 		status.IsChangingMembership = !g.isSettled() || g.lastChangeIndex > g.data.applied.index
@@ -175,6 +177,8 @@ func (g *group) getState() ReplicaState {
 		return StateLeaderless
 	case !g.quarantine.hasRecovered || g.isLagUnknown:
 		return StateCatchingUp
+	case g.lacksHistory():
+		return StateCopyingHistory
 	default:
 		return StateFollower
 	}

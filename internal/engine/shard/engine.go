@@ -142,6 +142,7 @@ func NewEngine(config Config) (*Engine, error) {
 	e.region = cell.Region
 	e.installWorld(hostConfig.World)
 	hostConfig.Send, hostConfig.OnMachine = e.sendReplicationFrame, e.installReplica
+	hostConfig.History = economy.HistoryLayout{}
 	hostConfig.LoadMachine = func(shard topology.ShardID, reader kv.Reader, appliedIndex uint64) (replication.Machine, error) {
 		return loadReplica(shard, reader, appliedIndex, config.Observers)
 	}

@@ -1,0 +1,60 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Range is the keys in [Lower, Upper).
+type Range struct{ Lower, Upper []byte }
+
+// NewPrefixRange returns the keys that start with prefix.
+func NewPrefixRange(prefix ...byte) Range { return Range{prefix, GetPrefixEnd(prefix)} }
+
+// Overlaps reports whether the ranges have a key in common.
+func (r Range) Overlaps(other Range) bool {
+	return bytes.Compare(r.Lower, other.Upper) < 0 && bytes.Compare(other.Lower, r.Upper) < 0 && !r.isEmpty() && !other.isEmpty()
+}
+
+func (r Range) isEmpty() bool { return bytes.Compare(r.Lower, r.Upper) >= 0 }
+
+// Ranges is a set of keys, as ascending ranges that do not overlap. No method changes its receiver.
+type Ranges []Range
+
+// Contains reports whether key is in the set.
+func (r Ranges) Contains(key []byte) bool {
+	return slices.ContainsFunc(r, func(part Range) bool {
+		return bytes.Compare(part.Lower, key) <= 0 && bytes.Compare(key, part.Upper) < 0
+	})
+}
+
+// Subtract returns the keys that are in none of removed. It retains their bounds.
+func (r Ranges) Subtract(removed ...Range) Ranges {
+	for _, hole := range removed {
+		var remaining Ranges
+		for _, part := range r {
+			if part.Overlaps(hole) {
+				remaining = append(remaining, Range{part.Lower, hole.Lower}, Range{hole.Upper, part.Upper})
+			} else {
+				remaining = append(remaining, part)
+			}
+		}
+		r = slices.DeleteFunc(remaining, Range.isEmpty)
+	}
+	return r
+}
+
+// Add returns the union of the set and added. It retains their bounds.
+func (r Ranges) Add(added ...Range) Ranges {
+	sorted := slices.DeleteFunc(slices.Concat(r, added), Range.isEmpty)
+	slices.SortFunc(sorted, func(left, right Range) int { return bytes.Compare(left.Lower, right.Lower) })
+	var union Ranges
+	for _, part := range sorted {
+		if last := len(union) - 1; last < 0 || bytes.Compare(union[last].Upper, part.Lower) < 0 {
+			union = append(union, part)
+		} else if bytes.Compare(union[last].Upper, part.Upper) < 0 {
+			union[last].Upper = part.Upper
+		}
+	}
+	return union
+}

@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+)
+
+// historyChunkMultiple is the size of a historyChunk, in units of Tuning.SnapshotChunkBytes.
+const historyChunkMultiple = 4
+
+// historyRequest asks any replica for the first records in keys, from a checkpoint
+// at or after minIndex. The source keeps no state between requests.
+type historyRequest struct {
+	shard    topology.ShardID
+	minIndex uint64
+	keys     kv.Range
+	// from is not encoded.
+	from topology.NodeID
+}
+
+func (r *historyRequest) appendTo(buffer []byte) []byte {
+	return appendRange(appendUvarints(appendMessageHeader(buffer, kindHistoryRequest, r.shard), r.minIndex), r.keys)
+}
+
+func readHistoryRequest(decoder *wire.Decoder, shard topology.ShardID) *historyRequest {
+	return &historyRequest{shard: shard, minIndex: decoder.ReadUvarint(), keys: readRange(decoder)}
+}
+
+func (r *historyRequest) deliver(host *Host, from *peer) {
+	r.from = from.node
+	isRepeated := func(other *historyRequest) bool { return other.shard == r.shard && other.from == r.from }
+	host.historyRequests = append(slices.DeleteFunc(host.historyRequests, isRepeated), r)
+	host.serveHistoryRequests()
+}
+
+// serveHistoryRequests answers as many as the tick's budget allows.
+func (h *Host) serveHistoryRequests() {
+	for len(h.historyRequests) > 0 && h.bulkBudgetBytes > 0 {
+		request := h.historyRequests[0]
+		h.historyRequests = slices.Delete(h.historyRequests, 0, 1)
+		h.serveHistoryRequest(request)
+	}
+}
+
+func (h *Host) serveHistoryRequest(request *historyRequest) {
+	chunk, g := &historyChunk{shard: request.shard}, h.groupsByShard[request.shard]
+	if g == nil || g.isEmpty() || g.lacksHistory() || !g.ensureCheckpoint(request.minIndex) {
+		h.sendBulk(request.from, 0, chunk)
+		return
+	}
+	limitBytes := historyChunkMultiple * h.config.Tuning.SnapshotChunkBytes
+	h.bulkBudgetBytes -= limitBytes
+	chunk.source = h.incarnation + uint64(g.data.generation)<<1
+	prefix := g.data.reader.prefix
+	h.runTask(executor.QueueBulk, func() error {
+		snapshot := newPrefixSnapshot(h.config.Store, prefix)
+		defer h.closeSnapshot(snapshot)
+		metadata, err := loadCheckpointMetadata(snapshot)
+		if errors.Is(err, ErrNoReplica) {
+			return nil // The generation was deleted, so the chunk is a refusal.
+		} else if err != nil {
+			return err
+		}
+		chunk.index = metadata.applied.index
+		chunk.records, chunk.keys, err = appendRecords(make([]byte, 0, limitBytes+limitBytes/8), snapshot, request.keys, limitBytes)
+		return err
+	}, func() { h.sendBulk(request.from, len(chunk.records), chunk) })
+}
+
+// appendRecords appends the first records in keys until records has limitBytes, and
+// returns the part of keys that they cover.
+func appendRecords(records []byte, reader kv.Reader, keys kv.Range, limitBytes int) ([]byte, kv.Range, error) {
+	err := reader.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
+		if len(records) >= limitBytes {
+			keys.Upper = slices.Clone(key)
+			return false
+		}
+		records = wire.AppendBytes(wire.AppendBytes(records, key), value)
+		return true
+	})
+	return records, keys, err
+}
+
+// decodeRecords adds to batch the records whose keys satisfy isIncluded.
+func decodeRecords(batch *kv.Batch, records []byte, isIncluded func(key []byte) bool) error {
+	decoder := wire.NewDecoder(records)
+	for decoder.Len() > 0 {
+		if key, value := decoder.ReadBytes(), decoder.ReadBytes(); isIncluded(key) {
+			batch.SetShared(key, value)
+		}
+	}
+	return decoder.Err()
+}
