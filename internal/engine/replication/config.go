@@ -87,7 +87,7 @@ type Tuning struct {
 	// divided by the node's shard count. The default is 256 MiB.
 	CheckpointLogBytes int
 	// RetainedLogBytes is how much checkpointed log a shard keeps in memory for
-	// a lagging replica. The default is 32 MiB.
+	// a lagging replica, if it is not archived. The default is 32 MiB.
 	RetainedLogBytes int
 	// ArchivedLogBytes is how much log the node keeps in its store for lagging
 	// replicas before they need a snapshot. Its shards have equal shares. The default is 16 GiB.

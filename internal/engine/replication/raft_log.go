@@ -48,7 +48,7 @@ func (l raftLog) getTerm(index uint64) uint64 {
 
 // truncateLog drops the entries that are checkpointed and that every replica
 // has, and beyond the retention limit also those that a replica still lacks.
-// From format.Version2 the latter wait until a checkpoint has archived them.
+// From format.Version2 the latter go once a checkpoint has archived them.
 func (g *group) truncateLog() {
 	firstIndex, err := g.log.FirstIndex()
 	mustSucceed(err)
@@ -56,8 +56,10 @@ func (g *group) truncateLog() {
 		return
 	}
 	droppedIndex := g.findDroppableIndex(max(g.replicatedIndex, firstIndex-1), g.host.config.Tuning.RetainedLogBytes)
-	if g.host.hasVersion2() {
-		droppedIndex = min(droppedIndex, max(g.replicatedIndex, g.data.archive.lastIndex))
+	if archive := g.data.archive; archive.sizeBytes > 0 {
+		droppedIndex = min(g.data.durableIndex, max(g.replicatedIndex, archive.lastIndex))
+	} else if g.host.hasVersion2() {
+		droppedIndex = min(droppedIndex, max(g.replicatedIndex, archive.lastIndex))
 	}
 	if g.leadership != nil {
 		for _, follower := range g.leadership.followers {

@@ -67,6 +67,8 @@ type ReplicaStatus struct {
 	// IsReady means that the replica is a caught-up voter with a leader and all history, so that
 	// another node of the cell may be stopped, or lose its disk.
 	IsReady bool
+	// LacksHistory means that the replica has the live state, and is copying its history.
+	LacksHistory bool
 	// IsPlaced means that the membership equals the world's placement.
 	IsPlaced bool
 	// IsChangingMembership means that this replica leads, and that Voters may be
@@ -137,6 +139,7 @@ func (g *group) getStatus() ReplicaStatus {
 		Shard:           g.shard,
 		Replica:         uint64(g.replica),
 		State:           g.getState(),
+		LacksHistory:    g.lacksHistory(),
 		IsPlaced:        configuration.matchesPlacement(g.placement),
 		WaitingFor:      g.listAwaitedNodes(),
 		CommitIndex:     g.commit,

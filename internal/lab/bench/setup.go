@@ -96,7 +96,7 @@ func (r *run) seedWorld(ctx context.Context) (err error) {
 	if r.faults, err = newFaultRunner(r); err != nil {
 		return err
 	}
-	if !r.target.isNew && !r.AppendsHistory {
+	if (!r.target.isNew || isAged(r.scenario.World)) && !r.AppendsHistory {
 		r.printf("Exporting the state before the run")
 		if err := r.recordState(ctx, history.PhaseInitial); err != nil {
 			return fmt.Errorf("export the initial state: %w", err)

@@ -36,7 +36,7 @@ type target struct {
 	latestWorld atomic.Pointer[topology.World]
 	catalog     *catalog.Catalog
 	roundTrips  [][]time.Duration
-	// isNew is set if the run started the world, which then has no earlier state.
+	// isNew is set if the run started the world.
 	isNew bool
 	close func() error
 }
@@ -90,6 +90,9 @@ func (r *run) newClusterConfig(worldCatalog *catalog.Catalog) cluster.Config {
 		config.Regions = append(config.Regions, cluster.Region{
 			Name: region.Name, CellCount: cellCount, ReplicaCount: world.NodesPerCell, ShardCount: cellCount * world.ShardsPerCell,
 		})
+	}
+	if isAged(world) {
+		config.BootstrapNode = newAgedBootstrap(world, worldCatalog)
 	}
 	config.GetConditions = func(first, second string) wan.Conditions { return getLinkConditions(world, first, second) }
 	config.EmulateOwnRegion = config.EmulateOwnRegion || slices.ContainsFunc(r.scenario.ListFaultKinds(), func(kind scenario.FaultKind) bool {

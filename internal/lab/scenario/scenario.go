@@ -83,6 +83,8 @@ type Region struct {
 	NodeCoreCount int `toml:"node_core_count"`
 	// CommitIntervalMilliseconds is the commit_interval_ms of each of the region's nodes.
 	CommitIntervalMilliseconds float64 `toml:"commit_interval_ms"`
+	// HistoryMebibytes is the ledger and keys that each of the region's nodes has at the start of a new world.
+	HistoryMebibytes int `toml:"history_mib"`
 	// ListingWeight, if positive, replaces Weight in the division of the seeded listings.
 	ListingWeight float64 `toml:"listing_weight"`
 }

@@ -142,6 +142,7 @@ func (v *validator) checkWorld() {
 		names[region.Name] = true
 		checkRange(v, prefix+"weight", region.Weight, 1e-6, maxCount)
 		checkRange(v, prefix+"listing_weight", region.ListingWeight, 0, maxCount)
+		checkRange(v, prefix+"history_mib", region.HistoryMebibytes, 0, 1<<20)
 		checkRange(v, prefix+"node_core_count", region.NodeCoreCount, 0, 1024)
 		if region.CommitIntervalMilliseconds != 0 {
 			checkRange(v, prefix+"commit_interval_ms", region.CommitIntervalMilliseconds, 1, 50)

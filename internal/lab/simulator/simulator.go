@@ -117,6 +117,9 @@ func Run(options Options) *Result {
 		faults.healAll()
 		s.awaitRecovery()
 		s.awaitFinalization()
+		if options.Seed%agedSeedInterval == 1 {
+			newFaultInjector(s).rebuildAgedRegion(workload)
+		}
 		workload.replayKeys()
 	})
 }

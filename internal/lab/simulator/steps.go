@@ -28,6 +28,10 @@ var (
 		return before.State == replication.StateQuarantined && after.State != replication.StateQuarantined
 	}, restartCauses}
 
+	historyCopy = protocolStep{"history_copy", func(before, after *replication.ReplicaStatus) bool {
+		return !before.LacksHistory && after.LacksHistory
+	}, membershipCauses}
+
 	protocolSteps = []protocolStep{
 		quarantineEnd,
 		{"new_term", func(before, after *replication.ReplicaStatus) bool { return after.Term > before.Term }, restartCauses},
@@ -39,6 +43,10 @@ var (
 		}, []faultKind{oldDiskFault, emptyDiskFault}},
 		{"first_snapshot", func(before, after *replication.ReplicaStatus) bool {
 			return before.State == replication.StateJoining && after.State != replication.StateJoining
+		}, membershipCauses},
+		historyCopy,
+		{"full_history", func(before, after *replication.ReplicaStatus) bool {
+			return before.LacksHistory && !after.LacksHistory
 		}, membershipCauses},
 		{"membership_change", func(before, after *replication.ReplicaStatus) bool {
 			return !slices.Equal(before.Voters, after.Voters) || !slices.Equal(before.Learners, after.Learners)

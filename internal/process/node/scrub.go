@@ -11,7 +11,7 @@ import (
 const (
 	scrubInterval = 24 * time.Hour
 	// maxScrubWait bounds how long a large store keeps a node from being ready.
-	maxScrubWait = time.Minute
+	maxScrubWait = 20 * time.Second
 )
 
 // startScrubbing verifies the store now and once every scrubInterval. The node
