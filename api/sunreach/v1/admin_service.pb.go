@@ -118,12 +118,14 @@ type NodeStatus struct {
 	// Connections to other regions use the host's congestion control instead of BBR.
 	UsesHostCongestionControl bool `protobuf:"varint,112,opt,name=uses_host_congestion_control,json=usesHostCongestionControl,proto3" json:"uses_host_congestion_control,omitempty"`
 	// The parallel connections that the node has added because of packet loss.
-	StripeCount       uint64 `protobuf:"varint,113,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
-	LogWriteCount     uint64 `protobuf:"varint,22,opt,name=log_write_count,json=logWriteCount,proto3" json:"log_write_count,omitempty"`
-	LogBytes          uint64 `protobuf:"varint,23,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	CheckpointBytes   uint64 `protobuf:"varint,24,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
-	ElectionCount     uint64 `protobuf:"varint,25,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
-	SnapshotCount     uint64 `protobuf:"varint,26,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	StripeCount     uint64 `protobuf:"varint,113,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	LogWriteCount   uint64 `protobuf:"varint,22,opt,name=log_write_count,json=logWriteCount,proto3" json:"log_write_count,omitempty"`
+	LogBytes        uint64 `protobuf:"varint,23,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	CheckpointBytes uint64 `protobuf:"varint,24,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
+	ElectionCount   uint64 `protobuf:"varint,25,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
+	SnapshotCount   uint64 `protobuf:"varint,26,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	// The archived log, snapshots and history that the node has sent to other replicas.
+	CatchUpSentBytes  uint64 `protobuf:"varint,120,opt,name=catch_up_sent_bytes,json=catchUpSentBytes,proto3" json:"catch_up_sent_bytes,omitempty"`
 	PeerSentBytes     uint64 `protobuf:"varint,27,opt,name=peer_sent_bytes,json=peerSentBytes,proto3" json:"peer_sent_bytes,omitempty"`
 	DroppedFrameCount uint64 `protobuf:"varint,28,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
 	// The version of the binary.
@@ -402,6 +404,13 @@ func (x *NodeStatus) GetElectionCount() uint64 {
 func (x *NodeStatus) GetSnapshotCount() uint64 {
 	if x != nil {
 		return x.SnapshotCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCatchUpSentBytes() uint64 {
+	if x != nil {
+		return x.CatchUpSentBytes
 	}
 	return 0
 }
@@ -1781,7 +1790,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\x99\x0e\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xc8\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1819,7 +1828,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\tlog_bytes\x18\x17 \x01(\x04R\blogBytes\x12)\n" +
 	"\x10checkpoint_bytes\x18\x18 \x01(\x04R\x0fcheckpointBytes\x12%\n" +
 	"\x0eelection_count\x18\x19 \x01(\x04R\relectionCount\x12%\n" +
-	"\x0esnapshot_count\x18\x1a \x01(\x04R\rsnapshotCount\x12&\n" +
+	"\x0esnapshot_count\x18\x1a \x01(\x04R\rsnapshotCount\x12-\n" +
+	"\x13catch_up_sent_bytes\x18x \x01(\x04R\x10catchUpSentBytes\x12&\n" +
 	"\x0fpeer_sent_bytes\x18\x1b \x01(\x04R\rpeerSentBytes\x12.\n" +
 	"\x13dropped_frame_count\x18\x1c \x01(\x04R\x11droppedFrameCount\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1d\n" +

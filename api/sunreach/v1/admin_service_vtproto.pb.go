@@ -104,6 +104,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CatchUpSentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatchUpSentBytes))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.StripeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripeCount))
 		i--
@@ -1781,6 +1788,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.StripeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripeCount))
 	}
+	if m.CatchUpSentBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatchUpSentBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3369,6 +3379,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpSentBytes", wireType)
+			}
+			m.CatchUpSentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatchUpSentBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7081,6 +7110,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpSentBytes", wireType)
+			}
+			m.CatchUpSentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatchUpSentBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

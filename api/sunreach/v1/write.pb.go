@@ -1778,7 +1778,7 @@ type CreateDrop struct {
 	OpensAt int64 `protobuf:"varint,6,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`
 	// Each region's share of stock_count. If set, it names every region. The default is equal shares.
 	RegionWeights []*RegionWeight `protobuf:"bytes,7,rep,name=region_weights,json=regionWeights,proto3" json:"region_weights,omitempty"`
-	// The number of escrow buckets in each region. The default is 1.
+	// From cluster version 2 this is ignored: each region has one escrow bucket.
 	BucketsPerRegion uint32 `protobuf:"varint,8,opt,name=buckets_per_region,json=bucketsPerRegion,proto3" json:"buckets_per_region,omitempty"`
 	// The number of further copies that are auctioned, one listing each.
 	AuctionCount uint32        `protobuf:"varint,9,opt,name=auction_count,json=auctionCount,proto3" json:"auction_count,omitempty"`

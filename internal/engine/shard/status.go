@@ -92,6 +92,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		LogBytes:            hostStatus.LogBytes,
 		CheckpointBytes:     hostStatus.CheckpointBytes,
 		ElectionCount:       hostStatus.ElectionCount,
+		CatchUpSentBytes:    hostStatus.BulkBytes,
 		SnapshotCount:       hostStatus.SnapshotCount,
 	}
 	if node, cell := e.world.FindNode(e.self); node != nil {

@@ -115,6 +115,7 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeCounter("checkpoint_bytes_total", "Bytes written by checkpoints.", status.CheckpointBytes)
 	w.writeCounter("elections_total", "Elections on this node.", status.ElectionCount)
 	w.writeCounter("snapshots_total", "Snapshot transfers on this node.", status.SnapshotCount)
+	w.writeCounter("catch_up_sent_bytes_total", "Archived log, snapshots and history sent to other replicas.", status.CatchUpSentBytes)
 	w.writeCounter("peer_sent_bytes_total", "Frame bytes sent to other nodes.", status.PeerSentBytes)
 	w.writeCounter("peer_received_bytes_total", "Frame bytes received from other nodes.", status.PeerReceivedBytes)
 	w.writeGauge("peer_queued_bytes", "Frame bytes in send queues.", float64(status.PeerQueuedBytes))

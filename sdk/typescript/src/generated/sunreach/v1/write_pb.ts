@@ -845,7 +845,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
   regionWeights: RegionWeight[];
 
   /**
-   * The number of escrow buckets in each region. The default is 1.
+   * From cluster version 2 this is ignored: each region has one escrow bucket.
    *
    * @generated from field: uint32 buckets_per_region = 8;
    */
