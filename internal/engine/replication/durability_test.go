@@ -163,3 +163,19 @@ func TestReplicaWhoseLogIsOlderThanItsStoreStartsFromCheckpoint(t *testing.T) {
 	damaged.start()
 	c.waitUntilHealthy()
 }
+
+// Only the commit index shows it, once the idle shard's entries have been recycled.
+func TestIdleReplicaWhoseStoreIsOlderThanItsLogIsDiscarded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2, 3)
+	damaged := c.getNode(3)
+	oldStore := damaged.disk.copySynced().store
+	c.runFor(time.Second)
+	c.shards = c.shards[1:]
+	c.runFor(10 * time.Second)
+	damaged.kill()
+	damaged.disk.store = oldStore
+	if state := damaged.recoverAfterPowerLoss().State; state != replication.StateJoining {
+		c.failf("the replica starts with state=%s; expected %s", state, replication.StateJoining)
+	}
+}

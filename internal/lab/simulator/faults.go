@@ -92,24 +92,25 @@ func (f *faultInjector) start(duration time.Duration) {
 	for range f.random.IntN(4) {
 		kinds = append(kinds, faultKind{"aimed_at_step", (*faultInjector).aimAtStep})
 	}
+	// These need a healthy region, so one of them may start before the other faults.
+	openings := []faultKind{addCellFault}
 	// Few worlds have a cell of five or two cells in a region, so those get their own faults often.
 	if len(f.world.Cells[0].Nodes) == 5 {
-		kinds = append(kinds, pausedLeaderFault, pausedLeaderFault)
+		kinds, openings = append(kinds, pausedLeaderFault), append(openings, pausedLeaderFault, pausedLeaderFault, pausedLeaderFault)
 	}
 	if len(f.world.Cells) > len(f.world.Regions) {
-		kinds = append(kinds, moveFault, moveFault,
-			faultKind{"remove_cell_command", (*faultInjector).runRemoveCell},
-			faultKind{"replacements_during_move", (*faultInjector).replaceSourcesDuringMove})
+		replacements := faultKind{"replacements_during_move", (*faultInjector).replaceSourcesDuringMove}
+		kinds = append(kinds, moveFault, moveFault, replacements, faultKind{"remove_cell_command", (*faultInjector).runRemoveCell})
+		openings = append(openings, replacements)
 	}
 	for _, member := range f.listShardMachines(0) {
 		f.saveDisk(member)
 	}
 	maxInterval := drawElement(f.random, []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second})
 	firstAt := time.Duration(0)
-	// A topology command proceeds only in a healthy region, so this one starts before the faults.
-	if f.random.drawBool(0.12) {
+	if f.random.drawBool(0.12 * float64(len(openings))) {
 		firstAt = f.random.drawDuration(500*time.Millisecond, 3*time.Second)
-		f.injectFault(addCellFault, f.drawMachine(), 0)
+		f.injectFault(drawElement(f.random, openings), f.findLeader(0), 0)
 	}
 	for at := firstAt; at < duration; at += f.random.drawDuration(0, maxInterval) {
 		f.scheduleAfter(at, func() {
