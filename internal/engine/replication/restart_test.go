@@ -235,3 +235,17 @@ func TestChunkOfEarlierTransferIsIgnored(t *testing.T) {
 		}
 	}
 }
+
+// Frames can be reordered, and the earlier report may lack an entry that has since been committed.
+func TestDelayedReportDoesNotLowerFloor(t *testing.T) {
+	n := newQuarantinedNode(t, 3)
+	short, long := report{term: 1, last: position{1, 1}}, report{term: 1, last: position{1, 2}}
+	n.answerAsGroup(map[topology.NodeID]report{2: long, 3: short})
+	n.answerProbesFor(time.Second, short, 3)
+	delayed := *n.probes[2]
+	n.advanceTime(tickInterval)
+	n.answerProbesFor(2*probeInterval, long, 2)
+	n.probes[2] = &delayed
+	n.answerProbe(2, short)
+	n.requireVote(false, "after a delayed report")
+}
