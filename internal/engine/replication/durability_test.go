@@ -179,3 +179,37 @@ func TestIdleReplicaWhoseStoreIsOlderThanItsLogIsDiscarded(t *testing.T) {
 		c.failf("the replica starts with state=%s; expected %s", state, replication.StateJoining)
 	}
 }
+
+// snapshotCountingStore counts its open snapshots, each of which keeps Pebble from reclaiming space.
+type snapshotCountingStore struct {
+	storage.Store
+	openCount *int
+}
+
+type countedSnapshot struct {
+	kv.Snapshot
+	openCount *int
+}
+
+func (s snapshotCountingStore) NewSnapshot() kv.Snapshot {
+	*s.openCount++
+	return countedSnapshot{s.Store.NewSnapshot(), s.openCount}
+}
+
+func (s countedSnapshot) Close() error {
+	*s.openCount--
+	return s.Snapshot.Close()
+}
+
+func TestSenderClosesItsStoreSnapshot(t *testing.T) {
+	t.Parallel()
+	c, openCount := newSingleShardCluster(t, 3), 0
+	c.wrapStore = func(n *node) storage.Store { return snapshotCountingStore{n.disk.store, &openCount} }
+	c.restartNodes()
+	wiped := c.getNode(3)
+	wiped.kill()
+	wiped.disk = newDisk()
+	wiped.start()
+	c.stepUntil("a snapshot is open", func() bool { return openCount > 0 })
+	c.waitUntil("the snapshot is closed", func() bool { return openCount == 0 })
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/executor"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
@@ -275,4 +276,37 @@ func TestIdleShardConfirmsRead(t *testing.T) {
 	leader, ticket := c.getNode(1).process, uint64(0)
 	leader.runCycle(func() { ticket = leader.host.RequestRead(c.shards[0]) })
 	c.waitUntil("the read is confirmed", func() bool { return leader.host.GetGroupStatus(c.shards[0]).ConfirmedReadTicket >= ticket })
+}
+
+func TestProposalsOfOneCycleGetTheirIndexes(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	c.isIdle = true
+	c.runFor(time.Second)
+	leader, lastIndex := c.getNode(1).process, c.histories[c.shards[0]].lastIndex
+	leader.runCycle(func() {
+		for expected := lastIndex + 1; expected <= lastIndex+2; expected++ {
+			if index, err := leader.host.Propose(c.shards[0], encodeProposal(0)); index != expected {
+				c.failf("Propose returned index=%d and error %v; expected index=%d", index, err, expected)
+			}
+		}
+	})
+}
+
+// The followers commit the entry before the leader has stored and applied it.
+func TestReadIsConfirmedOnceItsIndexIsApplied(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	leader, ticket := c.getNode(1), uint64(0)
+	leader.queueLatencies[executor.QueueLog] = 100 * time.Millisecond
+	c.runFor(3 * loadInterval)
+	c.isIdle = true
+	c.runFor(loadInterval)
+	host := leader.process.host
+	leader.process.runCycle(func() { ticket = host.RequestRead(c.shards[0]) })
+	commitIndex := leader.getReplicaStatus().CommitIndex
+	c.stepUntil("the index is applied", func() bool { return host.GetGroupStatus(c.shards[0]).AppliedIndex >= commitIndex })
+	if confirmed := host.GetGroupStatus(c.shards[0]).ConfirmedReadTicket; confirmed != ticket {
+		c.failf("confirmed_read_ticket=%d; expected %d", confirmed, ticket)
+	}
 }
