@@ -203,3 +203,14 @@ func TestLeaderReportsEveryChangeOfItsMembershipInAdvance(t *testing.T) {
 		c.failf("the leaders changed their voters %d times; expected 2", changeCount)
 	}
 }
+
+func TestHandoverToSilentFollowerTimesOut(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	c.runFor(time.Second)
+	leader := c.getNode(1).process
+	c.getNode(2).cutPower()
+	leader.runCycle(leader.host.BeginDrain)
+	c.stepUntil("the handover begins", func() bool { return !leader.host.GetGroupStatus(c.shards[0]).IsServing })
+	c.waitUntil("the other follower leads", func() bool { return c.findLeader(c.shards[0]) == c.getNode(3) })
+}
