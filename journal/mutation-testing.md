@@ -22,6 +22,9 @@ reaches, and runs the tests with `-short`, so tests on real processes kill nothi
 | | With new tests | 52 | 17 | 35 | 29 | 5 | 1 |
 | `economy/outbox`, `position.go` | First | 29 | 1 | 28 | 23 | 5 | 0 |
 | | With new tests | 29 | 0 | 29 | 27 | 2 | 0 |
+| `engine/replication`: quarantine, membership, log, checkpoints, recovery | First | 1,003 | 33 | 220 | 160 | 60 | 0 |
+| | With most new tests, on another sample | 1,005 | 30 | 220 | 172 | 45 | 3 |
+| `engine/replication`: elections, leadership, host, codecs | First | 618 | 36 | 70 | 47 | 23 | 0 |
 | `economy/ledger`, `gap.go` | First | 26 | 0 | 26 | 24 | 2 | 0 |
 
 ## Gaps that mattered
@@ -30,6 +33,10 @@ reaches, and runs the tests with `-short`, so tests on real processes kill nothi
   segment shorter than its header is refused, or that a closed log starts no segment.
 - **Store.** The corruption marker could go unsynced, a second corruption could reuse `corrupt-1`, a table that a compaction had deleted could count as
   corruption, and files could stay open across a rebuild.
+- **Replication.** Nothing checked that unused generations are deleted at a start, that a snapshot gets a generation that no log record names, or that a
+  chunk from another transfer, term or replica is ignored. Nor that a lost replica's report is believed only under a known topology, that a delayed
+  report is ignored, that an idle replica with an old store is discarded, that a read on an idle shard is confirmed, that a handover times out, or that
+  a sender closes its store snapshot. One of the new tests found a fault: after a partition, a replica was ready for up to 500 ms however far behind it was.
 - **Backup.** A shard file could go unsynced, the manifest's size and record count could be zero, and a damaged length could allocate any amount.
 
 The survivors that remain are mostly tuning (filters, block sizes, pacing), log lines, closes and equivalent boundaries. The comparison of a blob

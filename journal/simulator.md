@@ -71,3 +71,52 @@ A search that ignores its token gave 29 G6 violations in 10 s of `bench steady -
 
 The scripted case "pause C, commit on A and B, cut B's power, pause A" passes even without `fsync`, because the quarantine makes B
 wait for A. Only the cases that cut the power of every node catch that defect.
+
+## Why 10,000 seeds missed a lost write
+
+In a cell of five, an old disk and a paused leader could lose an acknowledged write ([quarantine.md](quarantine.md#no-rule-depends-on-time)). The
+oracle was good enough: replicas differ at that index. The generator could not produce the schedule.
+
+| The schedule needs | The generator had |
+| --- | --- |
+| A cell of five | One seed in four |
+| A leader that reaches exactly one follower, and is paused within its 600 ms quorum timeout | Cuts from one peer or from all, so three overlapping cuts of one node |
+| A pause of over a second, with an old disk on that very follower | One pause in five was that long, and each fault drew its target independently |
+| A fifth node that reports to the follower, and then misses the election that follows within milliseconds | Faults at random times, 0.3 to 1.5 s apart |
+| A resumed leader that reaches only that node | Three more cuts |
+
+A seed had about 16 faults, and the schedule needs at least eight particular ones. The only composed fault was written from the argument for
+the quarantine. It cuts the old disk off from all but one peer, so it never got three reports: it tested that the rule is there, not that it is right.
+The timing assumption was even written down, and nothing aimed at it.
+
+`replace-node` was missed for a simpler reason. The simulated operator had its own, stricter check, so the product's never ran.
+
+### What changed
+
+| Addition | How |
+| --- | --- |
+| Faults aimed at a step | A watcher compares a replica's status after each cycle. At the end of a quarantine, a new term or leader, readiness, a first snapshot, a membership change or a checkpoint, it injects one or two faults |
+| Composed faults | An old disk with a paused leader; replacements during a stuck move; clock steps on one node after another; pauses of 4 to 12 s |
+| The operator | `add-cell`, `rebalance`, `remove-cell` and `replace-node` poll the product's own status summary and checks. They bypass the world directory |
+| Worlds | Five regions in 6% of the seeds, and added cells of three or five |
+| A second disk fault | It may follow as soon as the first node reports ready, as the guarantees say |
+
+At first the long sequences ran among the other faults, which broke most of them: 3 of 100 seeds caught the planted three-report rule, and 4 of 300
+removed a cell. Some seeds now start one in a healthy region. A seed costs 0.31 user CPU-seconds, against 0.32 before, because fewer have a second region.
+
+| Planted defect | Seeds of 100 that fail | Symptom |
+| --- | --- | --- |
+| Three reports after a second | 8 | Replicas compute different states |
+| `replace-node` judges by the topology | 14 | A shard never has a leader again |
+
+The composed faults were written from the known failures, so those counts show that they stay fixed, not that the simulator would find the next one.
+For the quarantine that is the job of the model checker.
+
+### What the new faults found
+
+6,500 seeds had three failures:
+
+- With five regions, an auction of a drop from the fifth was reported missing, because its ID was decoded with 14 of 16 bits. Cluster version 2 fixes that,
+  so worlds that start at version 1 have at most four regions.
+- Twice, two clock steps of under 500 ms in one cell, less than 1.5 s apart, moved the cell's time, because peers still had the first clock's samples. Another
+  region's timestamps then led its deadlines, which is permitted, but the history checker computed `closes_at` from the timestamp. Such steps are now 2 s apart.
