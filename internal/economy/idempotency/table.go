@@ -273,11 +273,12 @@ func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
 		if key.GetTimestamp() > t.now.Add(MaxClockLead) {
 			return Record{}, StatusFuture
 		}
-		generation, _ := t.findGeneration(getGeneration(key))
-		if generation == nil {
-			return Record{}, StatusNew
+		if generation, _ := t.findGeneration(getGeneration(key)); generation != nil {
+			if value := generation.findValue(key); value != nil {
+				return interpretValue(value, key)
+			}
 		}
-		return interpretValue(generation.findValue(key), key)
+		return Record{}, StatusNew
 	}
 	for _, epoch := range [...]*keySet{t.currentEpoch, t.previousEpoch} {
 		if value := epoch.findValue(key); value != nil {
