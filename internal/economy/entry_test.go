@@ -1,11 +1,14 @@
 package economy_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
@@ -48,4 +51,32 @@ func TestPlayersListsEveryPlayerOfTheShard(t *testing.T) {
 	if slices.Sort(players); !slices.Equal(players, expected) {
 		t.Errorf("players=%q, expected %q", players, expected)
 	}
+}
+
+func TestEveryKindOfMessageHasItsShardsVersionAndEpoch(t *testing.T) {
+	w := newCheckedWorld(t)
+	ana, kai := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
+	listingID := w.listOre(kai, 1, "unit_price: 20")
+	w.backUp()()
+	w.dropsAcknowledgements = true
+	w.requireWrite("ok", ana, transferFormat, kai, 1)
+	w.requireWrite("ok", ana, buyFormat, listingID, 1, 20)
+	w.requireWrite("ok", ana, "set_switch {feature: FEATURE_TRANSFERS enabled: true}")
+	var seen [4]bool
+	for _, shard := range w.shards {
+		queue := shard.leader.state.Outbox()
+		for channel := range queue.NonEmptyChannels() {
+			for _, encoded := range queue.Messages(channel.Destination, channel.Lane) {
+				var decoded message.Incoming
+				requireNoError(t, decoded.Decode(shard.id, encoded))
+				for index, envelope := range [...]message.Envelope{decoded.Credit.Envelope, decoded.Request.Envelope, decoded.Settlement.Envelope, decoded.Notice.Envelope} {
+					if envelope.Version != 0 {
+						requireEqual(t, fmt.Sprintf("kind=%d has the version and an epoch", decoded.Kind), envelope.Version == format.Latest && envelope.Epoch != 0, true)
+						seen[index] = true
+					}
+				}
+			}
+		}
+	}
+	requireEqual(t, "has a credit, request, settlement and notice", seen, [4]bool{true, true, true, true})
 }
