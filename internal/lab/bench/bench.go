@@ -32,6 +32,8 @@ type run struct {
 	monitor   *monitor
 	faults    *faultRunner
 	scraper   *scraper
+	// ballast is never used; see getBallastSize.
+	ballast []byte
 	// undecided describes the requests that had no final result at the end.
 	undecided string
 	// cores is the mean CPU use of this process over the scenario's duration.
@@ -76,6 +78,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 			return nil, err
 		}
 	}
+	r.ballast = nil
 	return r.finish(ctx)
 }
 

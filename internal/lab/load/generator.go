@@ -198,6 +198,14 @@ func (g *Generator) GetPopulation() history.Population {
 	return g.population
 }
 
+// GetPeakRate returns this part's highest planned rate of requests.
+func (g *Generator) GetPeakRate() (rate float64) {
+	for _, w := range g.workers {
+		rate += g.getPeakRate(w.region) / float64(w.count)
+	}
+	return rate
+}
+
 // GetHotShards returns the shard of each of Scenario.ListHotKeyNames.
 func (g *Generator) GetHotShards() []topology.ShardID { return g.hotShards }
 

@@ -38,13 +38,16 @@ func StartTuning(ctx context.Context) {
 }
 
 // ReserveHugePages is StartTuning for a process that sets its own target percentage. The returned
-// function makes the memory resident that the heap will use until its live size has tripled.
+// function makes the memory resident that the heap will use until its live size has tripled, or its
+// goal has grown by maxGrowthBytes.
 func ReserveHugePages() (prefault func()) {
 	reserved := reserveAddresses()
 	return func() {
 		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 		metrics.Read(goal)
-		reserved.prefault(3 * goal[0].Value.Uint64())
+		const maxGrowthBytes = 4 << 30
+		goalBytes := goal[0].Value.Uint64()
+		reserved.prefault(min(3*goalBytes, goalBytes+maxGrowthBytes))
 	}
 }
 
