@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/bench"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
@@ -20,13 +21,14 @@ import (
 )
 
 type benchCommand struct {
-	Scenario       string   `arg:"" optional:"" help:"A built-in scenario or a .toml file. Without one, list the built-in scenarios."`
-	Scale          *float64 `placeholder:"F" help:"Multiplies players, listings and background rates; 1 is the full scale (default: 0.1)."`
-	Seed           uint64   `default:"1" placeholder:"N" help:"Determines the traffic and the chaos."`
-	Set            []string `sep:"none" placeholder:"PATH=VALUE" help:"Override a key of the scenario, such as drops.0.stock_count=20."`
-	Print          bool     `help:"Print the scenario with all of its keys instead of running it."`
-	PrintCatalog   bool     `help:"Print the catalog that the scenario's world needs instead of running it."`
-	NodeExecutable string   `type:"existingfile" xor:"executable" placeholder:"FILE" help:"Run the nodes of the new world from this sunreach binary (default: this one)."`
+	Scenario       string         `arg:"" optional:"" help:"A built-in scenario or a .toml file. Without one, list the built-in scenarios."`
+	Scale          *float64       `placeholder:"F" help:"Multiplies players, listings and background rates; 1 is the full scale (default: 0.1)."`
+	Seed           uint64         `default:"1" placeholder:"N" help:"Determines the traffic and the chaos."`
+	Set            []string       `sep:"none" placeholder:"PATH=VALUE" help:"Override a key of the scenario, such as drops.0.stock_count=20."`
+	Print          bool           `help:"Print the scenario with all of its keys instead of running it."`
+	PrintCatalog   bool           `help:"Print the catalog that the scenario's world needs instead of running it."`
+	NodeExecutable string         `type:"existingfile" xor:"executable" placeholder:"FILE" help:"Run the nodes of the new world from this sunreach binary (default: this one)."`
+	ClusterVersion format.Version `placeholder:"N" help:"Create the new world at this cluster version, which an older --node-executable needs (default: the latest)."`
 
 	Report       string        `group:"Output" placeholder:"FILE" help:"Write the report as JSON."`
 	Windows      bool          `group:"Output" help:"Include each second's figures in the report."`
@@ -83,9 +85,14 @@ func (c *benchCommand) Run(ctx context.Context) error {
 
 func (c *benchCommand) newOptions() (options bench.Options, err error) {
 	options = bench.Options{
-		Seed: c.Seed, LatencyLimit: c.LatencyLimit, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep, Executable: c.NodeExecutable}, ReusesPlayers: c.ReusePlayers,
+		Seed: c.Seed, LatencyLimit: c.LatencyLimit, HistoryPath: c.History, Local: cluster.Config{Directory: c.Keep, Executable: c.NodeExecutable, ClusterVersion: c.ClusterVersion}, ReusesPlayers: c.ReusePlayers,
 		SkipsCheck: c.SkipCheck, DefersCheck: c.DeferCheck, AppendsHistory: c.Append, ExportsOneReplica: c.OneReplica,
 		Part: bench.Part{Index: c.PartIndex, Count: c.PartCount, Region: c.PartRegion}, CoordinatorAddress: c.Coordinator, HasPartAffinity: c.PartAffinity,
+	}
+	if c.ClusterVersion != 0 {
+		if err := c.ClusterVersion.Check(); err != nil {
+			return options, err
+		}
 	}
 	if c.Scale != nil {
 		c.Set = append(c.Set, fmt.Sprintf("scale=%e", *c.Scale))

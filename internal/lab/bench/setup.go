@@ -22,6 +22,8 @@ const (
 	eventLead = 1500 * time.Millisecond
 	// maxRecordedReadCount bounds the reads in a history; more are sampled.
 	maxRecordedReadCount = 4_000_000
+	// defaultPageWeight is the number of reads that one with a default page size counts as.
+	defaultPageWeight = 4
 	// accountRangeBits gives each run of a world its own 2^28 accounts.
 	accountRangeBits = 28
 )
@@ -82,6 +84,9 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	}
 	background := r.scenario.Background
 	readCount := background.WritesPerSecond * background.ReadsPerWrite * (r.scenario.Warmup.Seconds() + r.scenario.Duration.Seconds())
+	if background.InventoryPageSize == 0 {
+		readCount *= defaultPageWeight
+	}
 	population, clusterVersion := r.generator.GetPopulation(), r.target.world.GetClusterVersion()
 	if r.AppendsHistory {
 		population, clusterVersion = previous.Population, previous.ClusterVersion
