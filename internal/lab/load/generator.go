@@ -183,6 +183,7 @@ func (g *Generator) Close() {
 			w.mutex.Lock()
 			for w.handleCompletion() {
 			}
+			w.handleWatches(math.MaxInt)
 			w.history.Flush()
 			w.mutex.Unlock()
 		}

@@ -95,6 +95,7 @@ type call struct {
 	request            *request
 	role               callRole
 	invoked, completed time.Duration
+	isWatch            bool
 	// sessionToken is at most the token that the client adds to a search.
 	sessionToken string
 }
@@ -148,7 +149,7 @@ func (w *worker) sendFirstCall(r *request) {
 
 func (w *worker) sendCall(r *request, role callRole) *call {
 	next := w.takeCall()
-	next.request, next.role = r, role
+	next.request, next.role, next.isWatch = r, role, r.class == classWatch
 	next.Write, next.Read, next.KeepsResultEncoded = r.write, r.read, r.onRead == nil || r.class == classWatch
 	next.AttemptTimeout, next.Timeout, next.MaxAttemptCount, next.Node = 0, 0, 0, 0
 	if next.Session, next.sessionToken = w.getSession(r), ""; next.Session != nil && r.read.GetSearchListings() != nil {

@@ -24,6 +24,9 @@ const (
 	maxEmitCount = 128
 	// maxCompletionCount keeps a burst of responses from delaying the requests that are due.
 	maxCompletionCount = 512
+	// maxWatchCompletionCount is the number of watches that a worker renews in a tick. A node answers
+	// all of them at once, and the timed requests must not wait for that.
+	maxWatchCompletionCount = 48
 	// maxCallCount bounds a client's outstanding calls. At the bound its workers fall
 	// behind their schedule, which invalidates the run.
 	maxCallCount = 500_000
@@ -72,6 +75,9 @@ type worker struct {
 	// handling has the completed calls that are being handled, from handledCount on.
 	handling     []*call
 	handledCount int
+	// completedWatches wait until the timed requests have been handled, and watchesHandledAt limits their rate.
+	completedWatches deque.Deque[*call]
+	watchesHandledAt time.Duration
 	// lastCompleted is the completion time of the call that is being handled.
 	lastCompleted time.Duration
 	freeCalls     []*call
@@ -157,6 +163,10 @@ func (w *worker) emitDue(now time.Duration) (hasMore bool) {
 	for _, position := range w.cursors {
 		emitSome(func() bool { return w.callCount*w.groupSize < maxCallCount && position.emitNext(w, now) })
 	}
+	if (now - w.watchesHandledAt).Abs() >= tickInterval/2 {
+		w.watchesHandledAt = now
+		w.handleWatches(maxWatchCompletionCount)
+	}
 	w.cursors = slices.DeleteFunc(w.cursors, func(position *cursor) bool { return position.isExhausted(now) })
 	return hasMore
 }
@@ -181,8 +191,18 @@ func (w *worker) handleCompletion() bool {
 		}
 	}
 	w.handledCount++
-	w.completeCall(w.handling[w.handledCount-1])
+	if next := w.handling[w.handledCount-1]; next.isWatch {
+		w.completedWatches.PushBack(next)
+	} else {
+		w.completeCall(next)
+	}
 	return true
+}
+
+func (w *worker) handleWatches(maxCount int) {
+	for range min(w.completedWatches.Len(), maxCount) {
+		w.completeCall(w.completedWatches.PopFront())
+	}
 }
 
 func (w *worker) checkProgress(now time.Duration) (isDone bool, err error) {
