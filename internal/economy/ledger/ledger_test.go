@@ -159,6 +159,12 @@ func (l *ledgerTest) checkView() {
 		return entry.Serial == serial && entry.Sequence >= first && entry.Sequence < view.NextSequence
 	})
 
+	visitCount := 0
+	err = view.ScanItem(l.store, serial, first, func(*Entry) bool { visitCount++; return false })
+	if err != nil || visitCount != min(len(entries), 1) {
+		l.t.Fatalf("ScanItem made %d visits with err=%v, expected it to stop after the first", visitCount, err)
+	}
+
 	entries, first = nil, view.FirstSequence+l.random.Uint64N(view.NextSequence-view.FirstSequence+1)
 	err = view.ScanPages(l.store, first, func(page []byte) bool {
 		return VisitPage(page, func(entry *Entry) { _ = entry.Sequence >= first && collectEntry(entry) }) == nil
