@@ -13,6 +13,8 @@ http:
     - {selector: sunreach.v1.EconomyService.GetDrop, get: "/v1/drops/{drop_id}"}
     - {selector: sunreach.v1.EconomyService.ListDrops, get: /v1/drops}
     - {selector: sunreach.v1.EconomyService.GetTrade, get: "/v1/trades/{trade_id}"}
+    - {selector: sunreach.v1.EconomyService.GetSwitches, get: /v1/switches}
+    - {selector: sunreach.v1.EconomyService.ListOperatorActions, get: /v1/operator-actions}
     - {selector: sunreach.v1.EconomyService.GetRoutes, get: /v1/routes}
     - {selector: sunreach.v1.EconomyService.IssuePlayerToken, post: "/v1/players/{player}/tokens", body: "*"}
     - {selector: sunreach.v1.MarketService.SearchListings, get: /v1/listings}

@@ -73,7 +73,8 @@ func (c *catalogUpdateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkFile(ctx, content); err != nil {
+	// With --key this may be a retry, whose recorded result only the shard knows.
+	if err := c.checkFile(ctx, content); err != nil && (c.DryRun || c.Key == "") {
 		return fmt.Errorf("catalog %s: %w", c.File, err)
 	}
 	if c.DryRun {
@@ -94,10 +95,11 @@ func (c *catalogUpdateCommand) checkFile(ctx context.Context, content []byte) er
 	if err != nil {
 		return err
 	}
-	changes, err := current.ListChanges(next, content, format.Latest)
+	omissions, err := catalog.FindOmissions(next, content)
 	if err != nil {
 		return err
 	}
+	changes := current.ListChanges(next, omissions, format.Latest)
 	output := os.Stderr // Standard output has the write's response.
 	if c.DryRun {
 		output = os.Stdout

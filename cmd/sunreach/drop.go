@@ -140,7 +140,7 @@ type dropControlCommand struct {
 
 func (c *dropControlCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	action := sunreachv1.DropAction_value["DROP_ACTION_"+strings.ToUpper(parsed.Selected().Name)]
-	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{
+	return c.runControl(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{
 		ControlDrop: &sunreachv1.ControlDrop{DropId: c.Drop, Action: sunreachv1.DropAction(action)},
 	}})
 }

@@ -39,13 +39,15 @@ type commandLine struct {
 	Backup   backupCommand   `cmd:"" group:"Operate" help:"Write a consistent copy of the running world to a directory."`
 	Restore  restoreCommand  `cmd:"" group:"Operate" help:"Create a new world from a backup."`
 
-	Player  playerCommand  `cmd:"" group:"Economy" help:"Inspect, grant to, freeze or compensate a player."`
-	Ledger  ledgerCommand  `cmd:"" group:"Economy" help:"Show a player's ledger or an item's history, follow events, or export the ledger."`
-	Listing listingCommand `cmd:"" group:"Economy" help:"Inspect or remove a listing."`
-	Drop    dropCommand    `cmd:"" group:"Economy" help:"Create, inspect and control a limited drop."`
-	Switch  switchCommand  `cmd:"" group:"Economy" help:"Switch trading, transfers or one mint reason off or on."`
-	Catalog catalogCommand `cmd:"" group:"Economy" help:"Export, check or update the catalog and fees."`
-	Import  importCommand  `cmd:"" group:"Economy" help:"Import inventories from a CSV file."`
+	Player   playerCommand   `cmd:"" group:"Economy" help:"Inspect, grant to, freeze or compensate a player."`
+	Ledger   ledgerCommand   `cmd:"" group:"Economy" help:"Show a player's ledger or an item's history, follow events, or export the ledger."`
+	Listing  listingCommand  `cmd:"" group:"Economy" help:"Inspect or remove a listing."`
+	Drop     dropCommand     `cmd:"" group:"Economy" help:"Create, inspect and control a limited drop."`
+	Switch   switchCommand   `cmd:"" group:"Economy" help:"Switch trading, transfers or one mint reason off or on."`
+	Switches switchesCommand `cmd:"" group:"Economy" help:"Print the switches that are in force in each region."`
+	Trail    trailCommand    `cmd:"" group:"Economy" help:"Print the operators' actions with their parameters and outcomes, newest first."`
+	Catalog  catalogCommand  `cmd:"" group:"Economy" help:"Export, check or update the catalog and fees."`
+	Import   importCommand   `cmd:"" group:"Economy" help:"Import inventories from a CSV file."`
 }
 
 // newSignalContext runs only for a command that takes a context. A signal ends any other command at once.

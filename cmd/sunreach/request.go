@@ -86,6 +86,20 @@ type writeFlags struct {
 }
 
 func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequest) error {
+	return printWriteResult(f.executeWrite(ctx, request))
+}
+
+// printWriteResult prints response unless it is nil, and returns writeErr.
+func printWriteResult(response *sunreachv1.WriteResponse, writeErr error) error {
+	if response == nil {
+		return writeErr
+	}
+	defer warnOfUnconfirmedRegions(response)
+	return errors.Join(printMessage(response), writeErr)
+}
+
+// executeWrite returns no response if the write was not sent, or has no final result.
+func (f *writeFlags) executeWrite(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
 	economy, err := f.connectOwner(ctx, func(layout topology.Layout) (topology.ShardID, bool) {
 		if request.GetPlayer() == "" {
 			// Account 0 of the first region executes it, even if it names a listing or a drop.
@@ -94,15 +108,15 @@ func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequ
 		return routing.NewPlayerKey(request.GetPlayer()).FindShard(layout)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer economy.Close()
 	request.IdempotencyKey = cmp.Or(f.Key, client.NewKey())
 	response, err := economy.Write(ctx, request)
 	if outcome := response.Outcome; outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN || outcome == sunreachv1.Outcome_OUTCOME_PENDING {
-		return fmt.Errorf("%w; the write may take effect, so repeat it only with --key=%s", err, request.IdempotencyKey)
+		return nil, fmt.Errorf("%w; the write may take effect, so repeat it only with --key=%s", err, request.IdempotencyKey)
 	}
-	return errors.Join(printMessage(response), explainUnreachableRegion(err))
+	return response, explainUnreachableRegion(err)
 }
 
 // parseAmounts parses arguments of the form ASSET=QUANTITY or ASSET#SERIAL.

@@ -35,5 +35,5 @@ func TestCommandsConnectToOwnerRegionDuringCut(t *testing.T) {
 	sunreach.runCommand("drop pause " + drop + " --profile oceania.toml")
 	sunreach.runCommand("drop show " + drop + " --profile oceania.toml")
 	sunreach.expectFailure("player grant mars:7 gold=5", "invalid_argument")
-	sunreach.expectFailure("drop resume "+drop+" --address "+oceaniaAddress, "shows that region europe is reachable")
+	sunreach.expectFailure("drop create sunblade --stock 3 --price 10 --address "+oceaniaAddress, "shows that region europe is reachable")
 }

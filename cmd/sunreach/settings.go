@@ -16,7 +16,7 @@ type switchCommand struct {
 
 func (c *switchCommand) Run(ctx context.Context) error {
 	feature := sunreachv1.Feature_value["FEATURE_"+strings.ToUpper(strings.ReplaceAll(c.Feature, "-", "_"))]
-	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{
+	return c.runControl(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{
 		SetSwitch: &sunreachv1.SetSwitch{Feature: sunreachv1.Feature(feature), Reason: c.Reason, Enabled: c.State == "on"},
 	}})
 }

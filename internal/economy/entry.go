@@ -127,6 +127,9 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.applyParts(entry[entryHeaderSizeBytes:])
 	s.drops.PublishChanges()
 	s.deliverLocalMessages()
+	for index := 0; s.trail.HasPendingActions() && index < len(s.holds.Completions); index++ {
+		s.trail.CompleteAction(s.holds.Completions[index].KeyID, s.holds.Completions[index].Result)
+	}
 	output.ScoreChanges, output.Completions = s.holdings.ScoreChanges, s.holds.Completions
 	output.ListingChanges, output.PriceChanges = s.listings.Changes, s.listings.PriceChanges
 }

@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 )
@@ -35,7 +36,11 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 
 	result.Operation = request.Operation
 	outcome := result.Code.Outcome()
-	if outcome == command.OutcomeRefused || outcome == command.OutcomeError {
+	if outcome == command.OutcomeRefused {
+		return
+	}
+	if outcome == command.OutcomeError {
+		s.recordOperatorAction(request, result)
 		return
 	}
 	if owner == nil {
@@ -48,6 +53,13 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		result.SetDecision(&s.context.Clock, s.context.Shard.Region())
 	}
 	s.recordResult(request, result)
+	s.recordOperatorAction(request, result)
+}
+
+func (s *State) recordOperatorAction(request *command.Command, result *command.Result) {
+	if len(request.OperatorRequest) > 0 && s.context.Version >= format.Version2 {
+		s.trail.AddAction(request, *result)
+	}
 }
 
 // checkPlayer applies the preconditions that the operation's descriptor

@@ -32,6 +32,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/prices"
 	"github.com/sulvane/sunreach/internal/economy/settings"
 	"github.com/sulvane/sunreach/internal/economy/trade"
+	"github.com/sulvane/sunreach/internal/economy/trail"
 )
 
 // State is one replica of one shard. It decodes entries, applies the checks
@@ -48,6 +49,7 @@ type State struct {
 	drops     *drop.Set
 	trades    *trade.Set
 	settings  *settings.Registers
+	trail     *trail.Trail
 	modules   []module.Module
 	handlers  dispatcher
 
@@ -75,6 +77,7 @@ func newState(shard topology.ShardID) *State {
 	s.inventory, s.listings = inventory.NewRules(services), market.NewListings(services)
 	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
 	s.settings.OnTradingSwitch = s.listings.SetTradingEnabled
+	s.trail = trail.New(&s.context)
 	s.registerModules(s.inventory, s.listings, s.drops, s.trades, s.settings)
 	return s
 }
@@ -88,11 +91,12 @@ type View struct {
 	Drops    *drop.Set
 	Trades   *trade.Set
 	Settings *settings.Registers
+	Trail    *trail.Trail
 }
 
 // GetView returns the view, which follows the state.
 func (s *State) GetView() View {
-	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings}
+	return View{&s.context, s.holdings, s.holds, s.listings, s.drops, s.trades, s.settings, s.trail}
 }
 
 // Output is what one entry produced. It is valid until the next Apply.

@@ -602,7 +602,7 @@ var File_sunreach_v1_economy_service_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\n" +
-	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x16sunreach/v1/read.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xa9\x01\n" +
+	"!sunreach/v1/economy_service.proto\x12\vsunreach.v1\x1a\x1asunreach/v1/controls.proto\x1a\x16sunreach/v1/read.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xa9\x01\n" +
 	"\fBatchRequest\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x121\n" +
 	"\x06writes\x18\x02 \x03(\v2\x19.sunreach.v1.WriteRequestR\x06writes\x12\x19\n" +
@@ -643,7 +643,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\vPlayerToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xaa\a\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xd2\b\n" +
 	"\x0eEconomyService\x12B\n" +
 	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12D\n" +
 	"\tSendBatch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse0\x01\x12>\n" +
@@ -656,7 +656,9 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x10GetRequestStatus\x12$.sunreach.v1.GetRequestStatusRequest\x1a\x1a.sunreach.v1.WriteResponse\x12<\n" +
 	"\bGetTrade\x12\x1c.sunreach.v1.GetTradeRequest\x1a\x12.sunreach.v1.Trade\x12V\n" +
 	"\x12ListPlayerListings\x12&.sunreach.v1.ListPlayerListingsRequest\x1a\x18.sunreach.v1.ListingPage\x12J\n" +
-	"\x0eListPlayerBids\x12\".sunreach.v1.ListPlayerBidsRequest\x1a\x14.sunreach.v1.BidPage\x12?\n" +
+	"\x0eListPlayerBids\x12\".sunreach.v1.ListPlayerBidsRequest\x1a\x14.sunreach.v1.BidPage\x12E\n" +
+	"\vGetSwitches\x12\x1f.sunreach.v1.GetSwitchesRequest\x1a\x15.sunreach.v1.Switches\x12_\n" +
+	"\x13ListOperatorActions\x12'.sunreach.v1.ListOperatorActionsRequest\x1a\x1f.sunreach.v1.OperatorActionPage\x12?\n" +
 	"\tGetRoutes\x12\x1d.sunreach.v1.GetRoutesRequest\x1a\x13.sunreach.v1.Routes\x12R\n" +
 	"\x10IssuePlayerToken\x12$.sunreach.v1.IssuePlayerTokenRequest\x1a\x18.sunreach.v1.PlayerTokenB8Z6github.com/sulvane/sunreach/api/sunreach/v1;sunreachv1b\x06proto3"
 
@@ -674,34 +676,38 @@ func file_sunreach_v1_economy_service_proto_rawDescGZIP() []byte {
 
 var file_sunreach_v1_economy_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_sunreach_v1_economy_service_proto_goTypes = []any{
-	(*BatchRequest)(nil),              // 0: sunreach.v1.BatchRequest
-	(*BatchResponse)(nil),             // 1: sunreach.v1.BatchResponse
-	(*GetRoutesRequest)(nil),          // 2: sunreach.v1.GetRoutesRequest
-	(*Routes)(nil),                    // 3: sunreach.v1.Routes
-	(*RegionRoute)(nil),               // 4: sunreach.v1.RegionRoute
-	(*NodeRoute)(nil),                 // 5: sunreach.v1.NodeRoute
-	(*ShardRoute)(nil),                // 6: sunreach.v1.ShardRoute
-	(*IssuePlayerTokenRequest)(nil),   // 7: sunreach.v1.IssuePlayerTokenRequest
-	(*PlayerToken)(nil),               // 8: sunreach.v1.PlayerToken
-	(*WriteRequest)(nil),              // 9: sunreach.v1.WriteRequest
-	(*ReadRequest)(nil),               // 10: sunreach.v1.ReadRequest
-	(*WriteResponse)(nil),             // 11: sunreach.v1.WriteResponse
-	(*ReadResponse)(nil),              // 12: sunreach.v1.ReadResponse
-	(*GetPlayerRequest)(nil),          // 13: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),         // 14: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),            // 15: sunreach.v1.GetDropRequest
-	(*ListDropsRequest)(nil),          // 16: sunreach.v1.ListDropsRequest
-	(*GetRequestStatusRequest)(nil),   // 17: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 18: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil), // 19: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),     // 20: sunreach.v1.ListPlayerBidsRequest
-	(*Player)(nil),                    // 21: sunreach.v1.Player
-	(*Listing)(nil),                   // 22: sunreach.v1.Listing
-	(*Drop)(nil),                      // 23: sunreach.v1.Drop
-	(*DropPage)(nil),                  // 24: sunreach.v1.DropPage
-	(*Trade)(nil),                     // 25: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 26: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 27: sunreach.v1.BidPage
+	(*BatchRequest)(nil),               // 0: sunreach.v1.BatchRequest
+	(*BatchResponse)(nil),              // 1: sunreach.v1.BatchResponse
+	(*GetRoutesRequest)(nil),           // 2: sunreach.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 3: sunreach.v1.Routes
+	(*RegionRoute)(nil),                // 4: sunreach.v1.RegionRoute
+	(*NodeRoute)(nil),                  // 5: sunreach.v1.NodeRoute
+	(*ShardRoute)(nil),                 // 6: sunreach.v1.ShardRoute
+	(*IssuePlayerTokenRequest)(nil),    // 7: sunreach.v1.IssuePlayerTokenRequest
+	(*PlayerToken)(nil),                // 8: sunreach.v1.PlayerToken
+	(*WriteRequest)(nil),               // 9: sunreach.v1.WriteRequest
+	(*ReadRequest)(nil),                // 10: sunreach.v1.ReadRequest
+	(*WriteResponse)(nil),              // 11: sunreach.v1.WriteResponse
+	(*ReadResponse)(nil),               // 12: sunreach.v1.ReadResponse
+	(*GetPlayerRequest)(nil),           // 13: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),          // 14: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),             // 15: sunreach.v1.GetDropRequest
+	(*ListDropsRequest)(nil),           // 16: sunreach.v1.ListDropsRequest
+	(*GetRequestStatusRequest)(nil),    // 17: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),            // 18: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),  // 19: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),      // 20: sunreach.v1.ListPlayerBidsRequest
+	(*GetSwitchesRequest)(nil),         // 21: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil), // 22: sunreach.v1.ListOperatorActionsRequest
+	(*Player)(nil),                     // 23: sunreach.v1.Player
+	(*Listing)(nil),                    // 24: sunreach.v1.Listing
+	(*Drop)(nil),                       // 25: sunreach.v1.Drop
+	(*DropPage)(nil),                   // 26: sunreach.v1.DropPage
+	(*Trade)(nil),                      // 27: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 28: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 29: sunreach.v1.BidPage
+	(*Switches)(nil),                   // 30: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 31: sunreach.v1.OperatorActionPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	9,  // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
@@ -723,23 +729,27 @@ var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	18, // 16: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
 	19, // 17: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
 	20, // 18: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
-	2,  // 19: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	7,  // 20: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 21: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	1,  // 22: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
-	11, // 23: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	21, // 24: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	22, // 25: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	23, // 26: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	24, // 27: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
-	11, // 28: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	25, // 29: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	26, // 30: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	27, // 31: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	3,  // 32: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	8,  // 33: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	21, // [21:34] is the sub-list for method output_type
-	8,  // [8:21] is the sub-list for method input_type
+	21, // 19: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
+	22, // 20: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
+	2,  // 21: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	7,  // 22: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 23: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 24: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	11, // 25: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	23, // 26: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	24, // 27: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	25, // 28: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	26, // 29: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
+	11, // 30: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	27, // 31: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	28, // 32: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	29, // 33: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	30, // 34: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
+	31, // 35: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
+	3,  // 36: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	8,  // 37: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	23, // [23:38] is the sub-list for method output_type
+	8,  // [8:23] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -750,6 +760,7 @@ func file_sunreach_v1_economy_service_proto_init() {
 	if File_sunreach_v1_economy_service_proto != nil {
 		return
 	}
+	file_sunreach_v1_controls_proto_init()
 	file_sunreach_v1_read_proto_init()
 	file_sunreach_v1_state_proto_init()
 	file_sunreach_v1_write_proto_init()

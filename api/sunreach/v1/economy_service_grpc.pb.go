@@ -19,19 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	EconomyService_Batch_FullMethodName              = "/sunreach.v1.EconomyService/Batch"
-	EconomyService_SendBatch_FullMethodName          = "/sunreach.v1.EconomyService/SendBatch"
-	EconomyService_Write_FullMethodName              = "/sunreach.v1.EconomyService/Write"
-	EconomyService_GetPlayer_FullMethodName          = "/sunreach.v1.EconomyService/GetPlayer"
-	EconomyService_GetListing_FullMethodName         = "/sunreach.v1.EconomyService/GetListing"
-	EconomyService_GetDrop_FullMethodName            = "/sunreach.v1.EconomyService/GetDrop"
-	EconomyService_ListDrops_FullMethodName          = "/sunreach.v1.EconomyService/ListDrops"
-	EconomyService_GetRequestStatus_FullMethodName   = "/sunreach.v1.EconomyService/GetRequestStatus"
-	EconomyService_GetTrade_FullMethodName           = "/sunreach.v1.EconomyService/GetTrade"
-	EconomyService_ListPlayerListings_FullMethodName = "/sunreach.v1.EconomyService/ListPlayerListings"
-	EconomyService_ListPlayerBids_FullMethodName     = "/sunreach.v1.EconomyService/ListPlayerBids"
-	EconomyService_GetRoutes_FullMethodName          = "/sunreach.v1.EconomyService/GetRoutes"
-	EconomyService_IssuePlayerToken_FullMethodName   = "/sunreach.v1.EconomyService/IssuePlayerToken"
+	EconomyService_Batch_FullMethodName               = "/sunreach.v1.EconomyService/Batch"
+	EconomyService_SendBatch_FullMethodName           = "/sunreach.v1.EconomyService/SendBatch"
+	EconomyService_Write_FullMethodName               = "/sunreach.v1.EconomyService/Write"
+	EconomyService_GetPlayer_FullMethodName           = "/sunreach.v1.EconomyService/GetPlayer"
+	EconomyService_GetListing_FullMethodName          = "/sunreach.v1.EconomyService/GetListing"
+	EconomyService_GetDrop_FullMethodName             = "/sunreach.v1.EconomyService/GetDrop"
+	EconomyService_ListDrops_FullMethodName           = "/sunreach.v1.EconomyService/ListDrops"
+	EconomyService_GetRequestStatus_FullMethodName    = "/sunreach.v1.EconomyService/GetRequestStatus"
+	EconomyService_GetTrade_FullMethodName            = "/sunreach.v1.EconomyService/GetTrade"
+	EconomyService_ListPlayerListings_FullMethodName  = "/sunreach.v1.EconomyService/ListPlayerListings"
+	EconomyService_ListPlayerBids_FullMethodName      = "/sunreach.v1.EconomyService/ListPlayerBids"
+	EconomyService_GetSwitches_FullMethodName         = "/sunreach.v1.EconomyService/GetSwitches"
+	EconomyService_ListOperatorActions_FullMethodName = "/sunreach.v1.EconomyService/ListOperatorActions"
+	EconomyService_GetRoutes_FullMethodName           = "/sunreach.v1.EconomyService/GetRoutes"
+	EconomyService_IssuePlayerToken_FullMethodName    = "/sunreach.v1.EconomyService/IssuePlayerToken"
 )
 
 // EconomyServiceClient is the client API for EconomyService service.
@@ -64,6 +66,10 @@ type EconomyServiceClient interface {
 	ListPlayerListings(ctx context.Context, in *ListPlayerListingsRequest, opts ...grpc.CallOption) (*ListingPage, error)
 	// ListPlayerBids returns the auctions that a player leads.
 	ListPlayerBids(ctx context.Context, in *ListPlayerBidsRequest, opts ...grpc.CallOption) (*BidPage, error)
+	// GetSwitches returns the switches that are in force in each region.
+	GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error)
+	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
+	ListOperatorActions(ctx context.Context, in *ListOperatorActionsRequest, opts ...grpc.CallOption) (*OperatorActionPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error)
 	// IssuePlayerToken returns a token with which a player's own client can trade.
@@ -200,6 +206,26 @@ func (c *economyServiceClient) ListPlayerBids(ctx context.Context, in *ListPlaye
 	return out, nil
 }
 
+func (c *economyServiceClient) GetSwitches(ctx context.Context, in *GetSwitchesRequest, opts ...grpc.CallOption) (*Switches, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Switches)
+	err := c.cc.Invoke(ctx, EconomyService_GetSwitches_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *economyServiceClient) ListOperatorActions(ctx context.Context, in *ListOperatorActionsRequest, opts ...grpc.CallOption) (*OperatorActionPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperatorActionPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListOperatorActions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Routes)
@@ -250,6 +276,10 @@ type EconomyServiceServer interface {
 	ListPlayerListings(context.Context, *ListPlayerListingsRequest) (*ListingPage, error)
 	// ListPlayerBids returns the auctions that a player leads.
 	ListPlayerBids(context.Context, *ListPlayerBidsRequest) (*BidPage, error)
+	// GetSwitches returns the switches that are in force in each region.
+	GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error)
+	// ListOperatorActions returns the operators' actions, with parameters and outcomes.
+	ListOperatorActions(context.Context, *ListOperatorActionsRequest) (*OperatorActionPage, error)
 	// GetRoutes returns what a client needs to send requests straight to leaders.
 	GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error)
 	// IssuePlayerToken returns a token with which a player's own client can trade.
@@ -296,6 +326,12 @@ func (UnimplementedEconomyServiceServer) ListPlayerListings(context.Context, *Li
 }
 func (UnimplementedEconomyServiceServer) ListPlayerBids(context.Context, *ListPlayerBidsRequest) (*BidPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPlayerBids not implemented")
+}
+func (UnimplementedEconomyServiceServer) GetSwitches(context.Context, *GetSwitchesRequest) (*Switches, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSwitches not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListOperatorActions(context.Context, *ListOperatorActionsRequest) (*OperatorActionPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOperatorActions not implemented")
 }
 func (UnimplementedEconomyServiceServer) GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
@@ -504,6 +540,42 @@ func _EconomyService_ListPlayerBids_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EconomyService_GetSwitches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSwitchesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).GetSwitches(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_GetSwitches_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).GetSwitches(ctx, req.(*GetSwitchesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EconomyService_ListOperatorActions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListOperatorActionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListOperatorActions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListOperatorActions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListOperatorActions(ctx, req.(*ListOperatorActionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EconomyService_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRoutesRequest)
 	if err := dec(in); err != nil {
@@ -582,6 +654,14 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListPlayerBids",
 			Handler:    _EconomyService_ListPlayerBids_Handler,
+		},
+		{
+			MethodName: "GetSwitches",
+			Handler:    _EconomyService_GetSwitches_Handler,
+		},
+		{
+			MethodName: "ListOperatorActions",
+			Handler:    _EconomyService_ListOperatorActions_Handler,
 		},
 		{
 			MethodName: "GetRoutes",

@@ -42,6 +42,8 @@ type ReadRequest struct {
 	//	*ReadRequest_GetLeaderboard
 	//	*ReadRequest_WatchListing
 	//	*ReadRequest_WatchDrop
+	//	*ReadRequest_GetSwitches
+	//	*ReadRequest_ListOperatorActions
 	//	*ReadRequest_ListDrops
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
@@ -229,6 +231,24 @@ func (x *ReadRequest) GetWatchDrop() *WatchRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetGetSwitches() *GetSwitchesRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_GetSwitches); ok {
+			return x.GetSwitches
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetListOperatorActions() *ListOperatorActionsRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListOperatorActions); ok {
+			return x.ListOperatorActions
+		}
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetListDrops() *ListDropsRequest {
 	if x != nil {
 		if x, ok := x.Query.(*ReadRequest_ListDrops); ok {
@@ -306,6 +326,14 @@ type ReadRequest_WatchDrop struct {
 	WatchDrop *WatchRequest `protobuf:"bytes,20,opt,name=watch_drop,json=watchDrop,proto3,oneof"`
 }
 
+type ReadRequest_GetSwitches struct {
+	GetSwitches *GetSwitchesRequest `protobuf:"bytes,200,opt,name=get_switches,json=getSwitches,proto3,oneof"`
+}
+
+type ReadRequest_ListOperatorActions struct {
+	ListOperatorActions *ListOperatorActionsRequest `protobuf:"bytes,201,opt,name=list_operator_actions,json=listOperatorActions,proto3,oneof"`
+}
+
 type ReadRequest_ListDrops struct {
 	ListDrops *ListDropsRequest `protobuf:"bytes,300,opt,name=list_drops,json=listDrops,proto3,oneof"`
 }
@@ -342,6 +370,10 @@ func (*ReadRequest_WatchListing) isReadRequest_Query() {}
 
 func (*ReadRequest_WatchDrop) isReadRequest_Query() {}
 
+func (*ReadRequest_GetSwitches) isReadRequest_Query() {}
+
+func (*ReadRequest_ListOperatorActions) isReadRequest_Query() {}
+
 func (*ReadRequest_ListDrops) isReadRequest_Query() {}
 
 // ReadResponse has either an error or the result that matches the query.
@@ -365,6 +397,8 @@ type ReadResponse struct {
 	//	*ReadResponse_CatalogPart
 	//	*ReadResponse_PriceHistory
 	//	*ReadResponse_Leaderboard
+	//	*ReadResponse_Switches
+	//	*ReadResponse_OperatorActionPage
 	//	*ReadResponse_DropPage
 	Result isReadResponse_Result `protobuf_oneof:"result"`
 	// The node has no complete search index, and another node answered for it.
@@ -542,6 +576,24 @@ func (x *ReadResponse) GetLeaderboard() *Leaderboard {
 	return nil
 }
 
+func (x *ReadResponse) GetSwitches() *Switches {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_Switches); ok {
+			return x.Switches
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetOperatorActionPage() *OperatorActionPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_OperatorActionPage); ok {
+			return x.OperatorActionPage
+		}
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetDropPage() *DropPage {
 	if x != nil {
 		if x, ok := x.Result.(*ReadResponse_DropPage); ok {
@@ -614,6 +666,14 @@ type ReadResponse_Leaderboard struct {
 	Leaderboard *Leaderboard `protobuf:"bytes,21,opt,name=leaderboard,proto3,oneof"`
 }
 
+type ReadResponse_Switches struct {
+	Switches *Switches `protobuf:"bytes,200,opt,name=switches,proto3,oneof"`
+}
+
+type ReadResponse_OperatorActionPage struct {
+	OperatorActionPage *OperatorActionPage `protobuf:"bytes,201,opt,name=operator_action_page,json=operatorActionPage,proto3,oneof"`
+}
+
 type ReadResponse_DropPage struct {
 	DropPage *DropPage `protobuf:"bytes,300,opt,name=drop_page,json=dropPage,proto3,oneof"`
 }
@@ -643,6 +703,10 @@ func (*ReadResponse_CatalogPart) isReadResponse_Result() {}
 func (*ReadResponse_PriceHistory) isReadResponse_Result() {}
 
 func (*ReadResponse_Leaderboard) isReadResponse_Result() {}
+
+func (*ReadResponse_Switches) isReadResponse_Result() {}
+
+func (*ReadResponse_OperatorActionPage) isReadResponse_Result() {}
 
 func (*ReadResponse_DropPage) isReadResponse_Result() {}
 
@@ -767,8 +831,7 @@ var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\x84\n" +
-	"\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xab\v\n" +
 	"\vReadRequest\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
@@ -789,10 +852,12 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	" \x01(\v2\".sunreach.v1.GetLeaderboardRequestH\x00R\x0egetLeaderboard\x12@\n" +
 	"\rwatch_listing\x18\v \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\fwatchListing\x12:\n" +
 	"\n" +
-	"watch_drop\x18\x14 \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\twatchDrop\x12?\n" +
+	"watch_drop\x18\x14 \x01(\v2\x19.sunreach.v1.WatchRequestH\x00R\twatchDrop\x12E\n" +
+	"\fget_switches\x18\xc8\x01 \x01(\v2\x1f.sunreach.v1.GetSwitchesRequestH\x00R\vgetSwitches\x12^\n" +
+	"\x15list_operator_actions\x18\xc9\x01 \x01(\v2'.sunreach.v1.ListOperatorActionsRequestH\x00R\x13listOperatorActions\x12?\n" +
 	"\n" +
 	"list_drops\x18\xac\x02 \x01(\v2\x1d.sunreach.v1.ListDropsRequestH\x00R\tlistDropsB\a\n" +
-	"\x05query\"\xb6\a\n" +
+	"\x05query\"\xc2\b\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -808,7 +873,9 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\fshard_ledger\x18\x0e \x01(\v2\x18.sunreach.v1.ShardLedgerH\x00R\vshardLedger\x12=\n" +
 	"\fcatalog_part\x18\x0f \x01(\v2\x18.sunreach.v1.CatalogPartH\x00R\vcatalogPart\x12@\n" +
 	"\rprice_history\x18\x14 \x01(\v2\x19.sunreach.v1.PriceHistoryH\x00R\fpriceHistory\x12<\n" +
-	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboard\x125\n" +
+	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboard\x124\n" +
+	"\bswitches\x18\xc8\x01 \x01(\v2\x15.sunreach.v1.SwitchesH\x00R\bswitches\x12T\n" +
+	"\x14operator_action_page\x18\xc9\x01 \x01(\v2\x1f.sunreach.v1.OperatorActionPageH\x00R\x12operatorActionPage\x125\n" +
 	"\tdrop_page\x18\xac\x02 \x01(\v2\x15.sunreach.v1.DropPageH\x00R\bdropPage\x12\x18\n" +
 	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
 	"\x06result\"S\n" +
@@ -835,39 +902,43 @@ func file_sunreach_v1_read_proto_rawDescGZIP() []byte {
 
 var file_sunreach_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_sunreach_v1_read_proto_goTypes = []any{
-	(*ReadRequest)(nil),               // 0: sunreach.v1.ReadRequest
-	(*ReadResponse)(nil),              // 1: sunreach.v1.ReadResponse
-	(*ReadCatalogRequest)(nil),        // 2: sunreach.v1.ReadCatalogRequest
-	(*CatalogPart)(nil),               // 3: sunreach.v1.CatalogPart
-	(*GetPlayerRequest)(nil),          // 4: sunreach.v1.GetPlayerRequest
-	(*GetListingRequest)(nil),         // 5: sunreach.v1.GetListingRequest
-	(*GetDropRequest)(nil),            // 6: sunreach.v1.GetDropRequest
-	(*GetRequestStatusRequest)(nil),   // 7: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 8: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil), // 9: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),     // 10: sunreach.v1.ListPlayerBidsRequest
-	(*ListLedgerEntriesRequest)(nil),  // 11: sunreach.v1.ListLedgerEntriesRequest
-	(*GetItemHistoryRequest)(nil),     // 12: sunreach.v1.GetItemHistoryRequest
-	(*ReadShardLedgerRequest)(nil),    // 13: sunreach.v1.ReadShardLedgerRequest
-	(*SearchListingsRequest)(nil),     // 14: sunreach.v1.SearchListingsRequest
-	(*GetPriceHistoryRequest)(nil),    // 15: sunreach.v1.GetPriceHistoryRequest
-	(*GetLeaderboardRequest)(nil),     // 16: sunreach.v1.GetLeaderboardRequest
-	(*WatchRequest)(nil),              // 17: sunreach.v1.WatchRequest
-	(*ListDropsRequest)(nil),          // 18: sunreach.v1.ListDropsRequest
-	(*Error)(nil),                     // 19: sunreach.v1.Error
-	(*Player)(nil),                    // 20: sunreach.v1.Player
-	(*Listing)(nil),                   // 21: sunreach.v1.Listing
-	(*Drop)(nil),                      // 22: sunreach.v1.Drop
-	(*WriteResponse)(nil),             // 23: sunreach.v1.WriteResponse
-	(*Trade)(nil),                     // 24: sunreach.v1.Trade
-	(*ListingPage)(nil),               // 25: sunreach.v1.ListingPage
-	(*BidPage)(nil),                   // 26: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),           // 27: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),               // 28: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),               // 29: sunreach.v1.ShardLedger
-	(*PriceHistory)(nil),              // 30: sunreach.v1.PriceHistory
-	(*Leaderboard)(nil),               // 31: sunreach.v1.Leaderboard
-	(*DropPage)(nil),                  // 32: sunreach.v1.DropPage
+	(*ReadRequest)(nil),                // 0: sunreach.v1.ReadRequest
+	(*ReadResponse)(nil),               // 1: sunreach.v1.ReadResponse
+	(*ReadCatalogRequest)(nil),         // 2: sunreach.v1.ReadCatalogRequest
+	(*CatalogPart)(nil),                // 3: sunreach.v1.CatalogPart
+	(*GetPlayerRequest)(nil),           // 4: sunreach.v1.GetPlayerRequest
+	(*GetListingRequest)(nil),          // 5: sunreach.v1.GetListingRequest
+	(*GetDropRequest)(nil),             // 6: sunreach.v1.GetDropRequest
+	(*GetRequestStatusRequest)(nil),    // 7: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),            // 8: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),  // 9: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),      // 10: sunreach.v1.ListPlayerBidsRequest
+	(*ListLedgerEntriesRequest)(nil),   // 11: sunreach.v1.ListLedgerEntriesRequest
+	(*GetItemHistoryRequest)(nil),      // 12: sunreach.v1.GetItemHistoryRequest
+	(*ReadShardLedgerRequest)(nil),     // 13: sunreach.v1.ReadShardLedgerRequest
+	(*SearchListingsRequest)(nil),      // 14: sunreach.v1.SearchListingsRequest
+	(*GetPriceHistoryRequest)(nil),     // 15: sunreach.v1.GetPriceHistoryRequest
+	(*GetLeaderboardRequest)(nil),      // 16: sunreach.v1.GetLeaderboardRequest
+	(*WatchRequest)(nil),               // 17: sunreach.v1.WatchRequest
+	(*GetSwitchesRequest)(nil),         // 18: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil), // 19: sunreach.v1.ListOperatorActionsRequest
+	(*ListDropsRequest)(nil),           // 20: sunreach.v1.ListDropsRequest
+	(*Error)(nil),                      // 21: sunreach.v1.Error
+	(*Player)(nil),                     // 22: sunreach.v1.Player
+	(*Listing)(nil),                    // 23: sunreach.v1.Listing
+	(*Drop)(nil),                       // 24: sunreach.v1.Drop
+	(*WriteResponse)(nil),              // 25: sunreach.v1.WriteResponse
+	(*Trade)(nil),                      // 26: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 27: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 28: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),            // 29: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),                // 30: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),                // 31: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),               // 32: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),                // 33: sunreach.v1.Leaderboard
+	(*Switches)(nil),                   // 34: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 35: sunreach.v1.OperatorActionPage
+	(*DropPage)(nil),                   // 36: sunreach.v1.DropPage
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -886,27 +957,31 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	16, // 13: sunreach.v1.ReadRequest.get_leaderboard:type_name -> sunreach.v1.GetLeaderboardRequest
 	17, // 14: sunreach.v1.ReadRequest.watch_listing:type_name -> sunreach.v1.WatchRequest
 	17, // 15: sunreach.v1.ReadRequest.watch_drop:type_name -> sunreach.v1.WatchRequest
-	18, // 16: sunreach.v1.ReadRequest.list_drops:type_name -> sunreach.v1.ListDropsRequest
-	19, // 17: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	20, // 18: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	21, // 19: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	22, // 20: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	23, // 21: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	24, // 22: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	25, // 23: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	26, // 24: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	27, // 25: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	28, // 26: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	29, // 27: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	3,  // 28: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
-	30, // 29: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
-	31, // 30: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
-	32, // 31: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 16: sunreach.v1.ReadRequest.get_switches:type_name -> sunreach.v1.GetSwitchesRequest
+	19, // 17: sunreach.v1.ReadRequest.list_operator_actions:type_name -> sunreach.v1.ListOperatorActionsRequest
+	20, // 18: sunreach.v1.ReadRequest.list_drops:type_name -> sunreach.v1.ListDropsRequest
+	21, // 19: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	22, // 20: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	23, // 21: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	24, // 22: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	25, // 23: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	26, // 24: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	27, // 25: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	28, // 26: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	29, // 27: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	30, // 28: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	31, // 29: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	3,  // 30: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
+	32, // 31: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	33, // 32: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	34, // 33: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
+	35, // 34: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
+	36, // 35: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -915,6 +990,7 @@ func file_sunreach_v1_read_proto_init() {
 		return
 	}
 	file_sunreach_v1_common_proto_init()
+	file_sunreach_v1_controls_proto_init()
 	file_sunreach_v1_history_proto_init()
 	file_sunreach_v1_search_proto_init()
 	file_sunreach_v1_state_proto_init()
@@ -936,6 +1012,8 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_GetLeaderboard)(nil),
 		(*ReadRequest_WatchListing)(nil),
 		(*ReadRequest_WatchDrop)(nil),
+		(*ReadRequest_GetSwitches)(nil),
+		(*ReadRequest_ListOperatorActions)(nil),
 		(*ReadRequest_ListDrops)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
@@ -952,6 +1030,8 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_CatalogPart)(nil),
 		(*ReadResponse_PriceHistory)(nil),
 		(*ReadResponse_Leaderboard)(nil),
+		(*ReadResponse_Switches)(nil),
+		(*ReadResponse_OperatorActionPage)(nil),
 		(*ReadResponse_DropPage)(nil),
 	}
 	type x struct{}

@@ -91,42 +91,69 @@ func (r Rules) isPruning(key string, next Rules, version format.Version) bool {
 	return false
 }
 
-// ListChanges compares c with next, which is the result of Parse for file, under the rules of version.
-func (c *Catalog) ListChanges(next *Catalog, file []byte, version format.Version) (changes []Change, err error) {
+// Omissions says which keys a catalog's file lacks. It has one byte for the rules, and then
+// one for each asset in the order of ListAssets. Bit i stands for element i of listSettings.
+type Omissions []byte
+
+func (o Omissions) contains(tableIndex, settingIndex int) bool {
+	return tableIndex < len(o) && o[tableIndex]>>settingIndex&1 != 0
+}
+
+// FindOmissions returns the omissions of file, for which Parse has returned parsed.
+func FindOmissions(parsed *Catalog, file []byte) (Omissions, error) {
 	tables, err := tomlfile.DecodeTable(file)
 	if err != nil {
 		return nil, err
 	}
-	currentSettings := c.rules.listSettings()
-	for index, updated := range next.rules.listSettings() {
-		if current := currentSettings[index]; current != updated {
-			tableName, key, _ := strings.Cut(updated.key, ".")
-			table, _ := tables[tableName].(map[string]any)
-			changes = append(changes, Change{updated.key, current.value, updated.value, table[key] == nil, c.rules.isPruning(updated.key, next.rules, version)})
+	omissions := make(Omissions, 1+len(parsed.assets))
+	for index, rule := range parsed.rules.listSettings() {
+		tableName, key, _ := strings.Cut(rule.key, ".")
+		if table, _ := tables[tableName].(map[string]any); table[key] == nil {
+			omissions[0] |= 1 << index
 		}
 	}
+	tablesByID := map[AssetID]map[string]any{}
 	assetTables, _ := tables["assets"].([]any)
 	for _, element := range assetTables {
 		table, _ := element.(map[string]any)
 		id, _ := table["id"].(int64)
-		current, updated := c.GetAsset(AssetID(id)), next.GetAsset(AssetID(id))
-		switch {
-		case updated == nil:
-			return nil, fmt.Errorf("the file has asset id=%v, which its catalog lacks", table["id"])
+		tablesByID[AssetID(id)] = table
+	}
+	assetSettings := Asset{}.listSettings()
+	for assetIndex, asset := range parsed.assets {
+		for index, value := range assetSettings {
+			if tablesByID[asset.ID][value.key] == nil {
+				omissions[1+assetIndex] |= 1 << index
+			}
+		}
+	}
+	return omissions, nil
+}
+
+// ListChanges compares c with next, whose file has omissions, under the rules of version.
+func (c *Catalog) ListChanges(next *Catalog, omissions Omissions, version format.Version) (changes []Change) {
+	currentSettings := c.rules.listSettings()
+	for index, updated := range next.rules.listSettings() {
+		if current := currentSettings[index]; current != updated {
+			changes = append(changes, Change{updated.key, current.value, updated.value, omissions.contains(0, index), c.rules.isPruning(updated.key, next.rules, version)})
+		}
+	}
+	for assetIndex, updated := range next.assets {
+		switch current := c.GetAsset(updated.ID); {
 		case current == nil:
 			changes = append(changes, Change{Key: "assets." + updated.Name, New: fmt.Sprintf("id=%d kind=%s", updated.ID, updated.Kind)})
 		case current.Name != updated.Name || current.Kind != updated.Kind:
 			// CheckUpdate refuses it.
-		case *current != *updated:
+		case *current != updated:
 			currentSettings = current.listSettings()
 			for index, value := range updated.listSettings() {
 				if old := currentSettings[index]; old != value {
-					changes = append(changes, Change{"assets." + updated.Name + "." + value.key, old.value, value.value, table[value.key] == nil, false})
+					changes = append(changes, Change{"assets." + updated.Name + "." + value.key, old.value, value.value, omissions.contains(1+assetIndex, index), false})
 				}
 			}
 		}
 	}
-	return changes, nil
+	return changes
 }
 
 // CheckChanges refuses a reset by omission, and pruning unless it is confirmed.

@@ -39,10 +39,11 @@ func checkFile(t *testing.T, currentFile, nextFile string, isPruningConfirmed bo
 	if err != nil {
 		t.Fatal(err)
 	}
-	changes, err := current.ListChanges(next, []byte(nextFile), format.Version1)
+	omissions, err := FindOmissions(next, []byte(nextFile))
 	if err != nil {
 		t.Fatal(err)
 	}
+	changes := current.ListChanges(next, omissions, format.Version1)
 	return changes, CheckChanges(changes, isPruningConfirmed, "confirm_pruning")
 }
 

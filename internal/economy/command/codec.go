@@ -11,12 +11,16 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-// An encoded command is the key, optionally canonicalKeyMarker and the canonical key, the player, the lease epoch, the caller, and
+// An encoded command is the key, optionally canonicalKeyMarker and the canonical key, optionally operatorMarker and an
+// operator's fields, the player, the lease epoch, the caller, and
 // then the fingerprinted part: the operation and its fields. The log entry or
 // frame that contains it carries the format version.
 
-// canonicalKeyMarker is no region's ID, so it differs from the first byte of a player.
-const canonicalKeyMarker = 0xff
+// The markers are no region's ID, so they differ from the first byte of a player.
+const (
+	canonicalKeyMarker = 0xff
+	operatorMarker     = 0xfe
+)
 
 // tagAdditional ends a compensation that has IsAdditional.
 const tagAdditional = 1
@@ -26,6 +30,13 @@ func readKeys(decoder *wire.Decoder) (key, canonicalKey KeyID) {
 		canonicalKey = ReadKeyID(decoder)
 	}
 	return key, canonicalKey
+}
+
+func readOperatorFields(decoder *wire.Decoder) (request, catalogOmissions []byte, isPruningConfirmed bool) {
+	if !decoder.SkipTag(operatorMarker) {
+		return nil, nil, false
+	}
+	return decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadBool()
 }
 
 // ReplaceKey returns a copy of the encoded command that has only key.
@@ -60,6 +71,7 @@ func (h Header) HasTargetKey() bool {
 // readHeaderStart reads the fields that precede those of the operation.
 func readHeaderStart(decoder *wire.Decoder) Header {
 	key, _ := readKeys(decoder)
+	readOperatorFields(decoder)
 	header := Header{Key: key, Player: ReadPlayer(decoder)}
 	decoder.ReadUvarint()
 	decoder.ReadBytes()
@@ -95,6 +107,10 @@ func Peek(encoded []byte) Header {
 func (c *Command) Append(buffer []byte) []byte {
 	if buffer = AppendKeyID(buffer, c.Key); c.HasCanonicalKey() {
 		buffer = AppendKeyID(append(buffer, canonicalKeyMarker), c.CanonicalKey)
+	}
+	if len(c.OperatorRequest) > 0 {
+		buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, operatorMarker), c.OperatorRequest), []byte(c.CatalogOmissions))
+		buffer = wire.AppendBool(buffer, c.IsPruningConfirmed)
 	}
 	buffer = c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller))
 	return wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt))
@@ -160,6 +176,7 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 func (c *Command) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
 	c.Key, c.CanonicalKey = readKeys(&decoder)
+	c.OperatorRequest, c.CatalogOmissions, c.IsPruningConfirmed = readOperatorFields(&decoder)
 	c.Player = ReadPlayer(&decoder)
 	c.LeaseEpoch, c.Caller = decoder.ReadUvarint(), decoder.ReadBytes()
 	payload := encoded[len(encoded)-decoder.Len():]

@@ -141,6 +141,16 @@ type Command struct {
 	Text                 []byte
 	IsAdditional         bool
 
+	// The next three fields are outside the fingerprint, so that a retry is the same
+	// request before and after format.Version2, which has them.
+
+	// OperatorRequest is the encoded WriteRequest of an operator's action, for the trail. It is empty for any other write.
+	OperatorRequest []byte
+	// CatalogOmissions is set if the shard must refuse a catalog update that resets an
+	// omitted key, or deletes history without IsPruningConfirmed.
+	CatalogOmissions   catalog.Omissions
+	IsPruningConfirmed bool
+
 	// Fingerprint is a hash of the operation and its parameters. Decode sets it.
 	Fingerprint uint64
 }

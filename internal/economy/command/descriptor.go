@@ -283,6 +283,12 @@ func (o Operation) String() string {
 // IsOperator reports whether only an operator may issue the operation.
 func (o Operation) IsOperator() bool { return o.GetDescriptor().Roles == RoleOperator }
 
+// ChangesSupply reports whether the operation mints or sinks at its caller's request, which then gives a reason.
+func (o Operation) ChangesSupply() bool {
+	fields := o.GetDescriptor().fields
+	return fields.contains(fieldReason) && fields.contains(fieldDebits|fieldCredits)
+}
+
 // HasPayment reports whether the operation holds funds for a listing or drop to decide on.
 func (o Operation) HasPayment() bool { return o.GetDescriptor().HasPayment }
 

@@ -1,6 +1,7 @@
 package holds
 
 import (
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -42,6 +43,10 @@ func (t *Table) completeRequest(hold *Hold, owner *holdings.Player, decision *co
 	value.IsPending = false
 	t.holdings.RemoveFromIndex(owner, holdings.IndexPendingHolds, hold.Key)
 	t.changePendingCount(value.Target, -1)
+	if result.Code != command.CodeOK && value.Operation.IsOperator() && t.context.Version >= format.Version2 {
+		// The ledger has had the action since it was sent.
+		t.holdings.LogOperatorAction(&command.Command{Operation: value.Operation}, owner, value.Target, "rejected="+result.Code.String())
+	}
 	result.Operation, result.Version = value.Operation, owner.Value.Version
 	if hold.Key == t.commandHoldID {
 		t.commandResult = result

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -21,8 +22,13 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 	if r.Shard != r.Shards.GetPlayerShard(topology.PlayerID{}) {
 		return command.NewResult(command.CodeInvalidArgument)
 	}
-	if next, err := catalog.Decode(request.Text); err != nil || r.Catalog.CheckUpdate(next) != nil {
+	next, err := catalog.Decode(request.Text)
+	if err != nil || r.Catalog.CheckUpdate(next) != nil {
 		return command.NewResult(command.CodeInvalidCatalog)
+	}
+	if r.Version >= format.Version2 && len(request.CatalogOmissions) > 0 &&
+		catalog.CheckChanges(r.Catalog.ListChanges(next, request.CatalogOmissions, r.Version), request.IsPruningConfirmed, "") != nil {
+		return command.NewResult(command.CodeInvalidArgument) // The key stays unused, for the corrected request.
 	}
 	return r.Holds.Broadcast(request, operator, 0, "", append([]byte{byte(message.SettingCatalog)}, request.Text...))
 }

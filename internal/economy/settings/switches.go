@@ -76,6 +76,22 @@ func (r *Registers) ReportTradingSwitch() {
 	r.OnTradingSwitch(!isSet || value.isEnabled)
 }
 
+// Switch is a switch that has been set.
+type Switch struct {
+	Feature   command.Feature
+	Reason    string
+	IsEnabled bool
+	ChangedAt hlc.Timestamp
+}
+
+// ListSwitches returns the shard's switches, in no order.
+func (r *Registers) ListSwitches() (switches []Switch) {
+	for key, value := range r.switches {
+		switches = append(switches, Switch{command.Feature(key[0]), key[1:], value.isEnabled, value.timestamp})
+	}
+	return switches
+}
+
 func (v switchValue) append(buffer []byte) []byte {
 	return records.AppendIntegers(wire.AppendBool(buffer, v.isEnabled), uint64(v.timestamp), uint64(v.writer))
 }

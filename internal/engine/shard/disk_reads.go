@@ -36,7 +36,8 @@ func newDiskReadQueue(owner *leader, workers executor.Queue, concurrency admissi
 
 // isScan reports whether a query follows a chain of ledger entries or encodes the catalog, instead of reading one range.
 func isScan(query *sunreachv1.ReadRequest) bool {
-	return query.GetListLedgerEntries() != nil || query.GetReadShardLedger().GetSerial() != 0 || query.GetReadCatalog() != nil
+	return query.GetListLedgerEntries() != nil || query.GetReadShardLedger().GetSerial() != 0 || query.GetReadCatalog() != nil ||
+		query.GetListOperatorActions() != nil
 }
 
 func (q *readQueue) enqueueDiskRead(read servedRead, now time.Duration) {

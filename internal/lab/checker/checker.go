@@ -117,7 +117,7 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 }
 
 func (c *checker) runPasses() error {
-	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.checkCorrections, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
+	for _, pass := range []func() error{c.loadSetup, c.loadInitialState, c.scanWrites, c.checkControls, c.indexOffers, c.scanReads, c.settleObjects, c.compareAccounts} {
 		if err := pass(); err != nil {
 			return err
 		}

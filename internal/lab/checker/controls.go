@@ -13,6 +13,8 @@ import (
 type controls struct {
 	// A client cannot tell for how long a shard's auctions were blocked, so then only a lower bound of their deadlines is known.
 	hasTradingOutage, hasPausedDrop bool
+	// actionCount is the number of decided writes that only an operator may make.
+	actionCount uint64
 	// corrections is keyed by the ID of the corrected ledger entry.
 	corrections map[uint64]correctionCounts
 }
@@ -29,11 +31,13 @@ func (c *checker) addControl(decided operation) {
 	}
 	change, compensation := request.GetSetSwitch(), request.GetCompensate()
 	isPause := request.GetControlDrop().GetAction() == sunreachv1.DropAction_DROP_ACTION_PAUSE
-	if change == nil && compensation == nil && !isPause {
+	if change == nil && compensation == nil && request.GetControlDrop() == nil && request.GetCreateDrop() == nil &&
+		request.GetFreezePlayer() == nil && request.GetRemoveListing() == nil && request.GetUpdateCatalog() == nil {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.actionCount++
 	c.hasPausedDrop = c.hasPausedDrop || isPause && decided.isOK
 	// Switching trading on ends an outage that may be older than the history.
 	c.hasTradingOutage = c.hasTradingOutage || change.GetFeature() == sunreachv1.Feature_FEATURE_TRADING && decided.isOK
@@ -56,7 +60,11 @@ func (c *checker) addControl(decided operation) {
 	c.corrections[compensation.GetCorrectedEntryId()] = counts
 }
 
-func (c *checker) checkCorrections() error {
+func (c *checker) checkControls() error {
+	// The history does not tell which grants were made with an operator's token.
+	if c.hasOnlyVersion2() && c.final.OperatorActionCount < c.actionCount {
+		c.addViolation(Durability, "the operator trail has %d actions, but %d were decided", c.final.OperatorActionCount, c.actionCount)
+	}
 	for entryID, counts := range c.corrections {
 		if counts.firstCount > 1 && c.hasOnlyVersion2() {
 			c.addViolation(Rules, "entry=%d has %d compensations that are not additional", entryID, counts.firstCount)

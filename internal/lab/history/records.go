@@ -53,6 +53,8 @@ type Dump struct {
 	InTransit []Delivery `json:"in_transit"`
 	// ReplicaCount is the number of replicas whose state hashes the audit compared.
 	ReplicaCount int `json:"replica_count"`
+	// OperatorActionCount is the length of the operator trail.
+	OperatorActionCount uint64 `json:"operator_action_count,omitempty"`
 	// AuditViolations are the findings of the audit of the same export.
 	AuditViolations []string `json:"audit_violations"`
 }

@@ -79,7 +79,7 @@ func (s *simulation) startWrite(pending write) {
 }
 
 func (s *simulation) encodeWrite(request *sunreachv1.WriteRequest) (owner topology.ShardID, encoded []byte) {
-	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion(), GetCellTime: s.getWallTime().Time}
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion(), GetCellTime: s.getWallTime().Time, HasOperatorToken: true}
 	translated, failure := translator.TranslateWrite(request)
 	if failure != nil {
 		s.failRun("the workload made an invalid request {%v}: %v", request, failure)

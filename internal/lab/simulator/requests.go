@@ -262,7 +262,7 @@ func (w *workload) issueSetting(*player) {
 		return
 	}
 	feature := drawElement(w.random, []sunreachv1.Feature{sunreachv1.Feature_FEATURE_TRADING, sunreachv1.Feature_FEATURE_TRANSFERS})
-	w.issueToggle(nil, func(isRestricted bool) *sunreachv1.WriteRequest {
+	w.issueToggle(w.drawPlayer(), func(isRestricted bool) *sunreachv1.WriteRequest {
 		return &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: &sunreachv1.SetSwitch{Feature: feature, Enabled: !isRestricted}}}
 	})
 }

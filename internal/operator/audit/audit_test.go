@@ -70,7 +70,7 @@ func (s *testShard) applyEntry(build func(*economy.EntryBuilder)) []command.Resu
 
 func (s *testShard) applyWrite(request *sunreachv1.WriteRequest) command.Result {
 	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, client.DeriveKey(s.getTimestamp().Time(), ""))
-	translator := protocol.Translator{Layout: testLayout, Catalog: catalog.GetDefault()}
+	translator := protocol.Translator{Layout: testLayout, Catalog: catalog.GetDefault(), Version: cmp.Or(s.version, format.Latest), HasOperatorToken: true}
 	translated, failure := translator.TranslateWrite(request)
 	if failure != nil {
 		s.Fatal(failure)

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/trail"
 )
 
 // recentWriteAge is far below the retention of keys, so the key of a write of that age has not expired.
@@ -24,6 +25,8 @@ type historyAudit struct {
 	hashes map[string]uint64
 	// provenance sums the copies of unique items' entries, which are never pruned.
 	provenance ledger.Totals
+	// storedActions is the operator trail in the store, and expectedActions according to the state.
+	storedActions, expectedActions trail.Summary
 }
 
 func (h *historyAudit) addRecord(key, value []byte) error {
@@ -37,6 +40,9 @@ func (h *historyAudit) addRecord(key, value []byte) error {
 		if err := ledger.VisitPage(value, h.provenance.AddEntry); err != nil {
 			return err
 		}
+	case trail.IsStoredKey(key):
+		kind = "operator_trail"
+		h.storedActions.AddRecord(value)
 	case ledger.IsTotalsKey(key):
 		kind = "ledger_totals"
 	case economy.IsArchiveKey(key):
@@ -87,6 +93,9 @@ func (s *replicaAudit) checkHistory() {
 	}
 	if keys.GetPendingCount() < s.pendingHoldCount {
 		s.addViolation("the store has %d pending idempotency keys for %d pending requests", keys.GetPendingCount(), s.pendingHoldCount)
+	}
+	if stored, expected := s.history.storedActions, s.history.expectedActions; stored != expected {
+		s.addViolation("the operator trail has %d actions with hash=%x, expected %d with hash=%x", stored.Count, stored.Hash, expected.Count, expected.Hash)
 	}
 	if err := s.retained.CheckSegments(); err != nil {
 		s.addViolation("%v", err)

@@ -128,7 +128,7 @@ func TestHistoryOfReplicasIsComparedWhateverTheirCheckpoints(t *testing.T) {
 // A backup has one replica of each shard.
 func TestLossOfHistoryIsFoundWithoutAnotherReplica(t *testing.T) {
 	west, east, released := newTestShard(t, 1).takeCheckpoint(), newAgedShard(t, format.Latest, 1), newAgedShard(t, format.Version1, 1)
-	for _, key := range listRecordKeys(t, east, "hK", "hT", "hU", "hL", "sB", "sG") {
+	for _, key := range listRecordKeys(t, east, "hK", "hT", "hU", "hL", "ho", "sB", "sG", "so") {
 		if report := runAudit(t, west, deleteRecords(t, east, key)); report.ViolationCount == 0 {
 			t.Errorf("the loss of key=%q is no violation", key)
 		}

@@ -20,14 +20,15 @@ type Report struct {
 	Cut            hlc.Timestamp `json:"cut_timestamp"`
 	ViolationCount int           `json:"violation_count"`
 	// Violations describes the first violations.
-	Violations       []string      `json:"violations"`
-	ShardCount       int           `json:"shard_count"`
-	PlayerCount      int           `json:"player_count"`
-	ListingCount     int           `json:"listing_count"`
-	UniqueItemCount  int           `json:"unique_item_count"`
-	LedgerEntryCount uint64        `json:"ledger_entry_count"`
-	Assets           []AssetReport `json:"assets"`
-	Replicas         []ReplicaHash `json:"replicas"`
+	Violations          []string      `json:"violations"`
+	ShardCount          int           `json:"shard_count"`
+	PlayerCount         int           `json:"player_count"`
+	ListingCount        int           `json:"listing_count"`
+	UniqueItemCount     int           `json:"unique_item_count"`
+	LedgerEntryCount    uint64        `json:"ledger_entry_count"`
+	OperatorActionCount uint64        `json:"operator_action_count"`
+	Assets              []AssetReport `json:"assets"`
+	Replicas            []ReplicaHash `json:"replicas"`
 	// InTransit has the value in messages that their destinations have not applied.
 	InTransit []economy.Holding `json:"-"`
 	// Catalog is the one with the most assets among the shards.

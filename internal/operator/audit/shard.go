@@ -21,7 +21,7 @@ type ShardSummary struct {
 	// Catalog is encoded, and has AssetCount assets.
 	Catalog                               []byte
 	AssetCount, PlayerCount, ListingCount int
-	LedgerEntryCount                      uint64
+	LedgerEntryCount, OperatorActionCount uint64
 	Assets                                map[catalog.AssetID]*assetSums
 	Items                                 []itemLocation
 	Messages                              []economy.Holding
@@ -197,7 +197,8 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.catalog, s.retained = part.GetCatalog(), part.Ledger()
 	s.Catalog, s.AssetCount = s.catalog.Append(nil), len(s.catalog.ListAssets())
 	s.Inbound, s.Outbound = slices.Collect(part.Inbox().Channels()), slices.Collect(part.Outbox().Channels())
-	s.timestamp = part.GetTimestamp()
+	s.timestamp, s.history.expectedActions = part.GetTimestamp(), part.GetView().Trail.GetSummary()
+	s.OperatorActionCount = s.history.storedActions.Count
 	for hold := range part.Holds() {
 		if hold.IsPending {
 			s.pendingHoldCount++

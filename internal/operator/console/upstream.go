@@ -96,6 +96,11 @@ func listAssets(r *http.Request, node *upstream) (any, error) {
 	return descriptions, nil
 }
 
+// listDeciders returns the regions that can execute a switch or a drop's control now.
+func (c *console) listDeciders(r *http.Request, node *upstream) (any, error) {
+	return c.admin.ListDeciders(r.Context(), node.world, nil, "console-probe"), nil
+}
+
 func decodeMessage(r *http.Request, message proto.Message) error {
 	body, err := io.ReadAll(r.Body)
 	if err == nil {

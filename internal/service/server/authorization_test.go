@@ -37,6 +37,7 @@ var methodPermissions = map[string]string{
 	"SearchListings": "OGRPA", "GetPriceHistory": "OGRPA", "GetLeaderboard": "OGRPA", "WatchListing": "OGRPA", "WatchDrop": "OGRPA",
 	"ListLedgerEntries": "OGRP", "StreamEvents": "OGRP", "GetItemHistory": "OGR", "ExportLedger": "OR",
 	"GetCatalog": "OGR", "GetNodeStatus": "OR", "GetWorld": "OR", "ExportShard": "OR", "UpdateWorld": "O", "OverrideQuarantine": "O",
+	"GetSwitches": "OGR", "ListOperatorActions": "OR",
 	"AcceptClock":           "O",
 	"PromiseClusterVersion": "O", "RaiseClusterVersion": "O",
 }

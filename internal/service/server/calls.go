@@ -38,6 +38,7 @@ func (b *callBuilder) loadConfiguration() {
 // beginRequests does the checks that the requests of one message share.
 func (b *callBuilder) beginRequests() {
 	b.loadConfiguration()
+	b.translator.HasOperatorToken = b.principal != nil && b.principal.Role == auth.RoleOperator
 	if b.failure = checkValidity(b.principal); b.failure == nil && b.translator.Catalog == nil {
 		b.failure = errNoCatalog
 	}
@@ -58,7 +59,7 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.Command = translated.Append(call.Command)
-	if level, isLogged := b.server.getLogLevel(translated.Operation); isLogged {
+	if level, isLogged := b.getLogLevel(translated.Operation); isLogged {
 		b.server.config.Logger.Log(context.Background(), level, "write received", "key_id", formatKeyID(translated.Key),
 			"player", request.GetPlayer(), "idempotency_key", request.GetIdempotencyKey(),
 			"operation", translated.Operation.String(), "caller", b.principal.Subject)
@@ -67,11 +68,11 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 }
 
 // getLogLevel returns the level of a write's two log records, which key_id joins.
-func (s *Server) getLogLevel(operation command.Operation) (level slog.Level, isLogged bool) {
-	if operation.IsOperator() {
+func (b *callBuilder) getLogLevel(operation command.Operation) (level slog.Level, isLogged bool) {
+	if b.translator.IsOperatorAction(operation) {
 		return slog.LevelInfo, true
 	}
-	return slog.LevelDebug, s.logsEveryWrite
+	return slog.LevelDebug, b.server.logsEveryWrite
 }
 
 func formatKeyID(key command.KeyID) string { return fmt.Sprintf("%016x%016x", key.High, key.Low) }
@@ -87,6 +88,9 @@ func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error
 		return nil, failure
 	}
 	if handler := b.server.findReadHandler(call.Query); handler != nil && (handler.Accepts == nil || handler.Accepts(call.Query)) {
+		if handler.FullMethod != "" && !b.principal.Role.CanCall(handler.FullMethod) {
+			return nil, newCallDeniedError(b.principal.Role, handler.FullMethod)
+		}
 		return handler, nil
 	}
 	if !hasShard {
@@ -106,7 +110,10 @@ func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call
 	protocol.FillWriteResponse(response, &call.Result, b.translator.Layout, b.translator.Catalog)
 	if call.Response != nil {
 		response.Error = call.Response.GetError()
-	} else if level, isLogged := b.server.getLogLevel(call.Result.Operation); isLogged {
+		return
+	}
+	response.Error = b.translator.ExplainFailure(call.Command, call.Result.Code, response.GetError())
+	if level, isLogged := b.getLogLevel(call.Result.Operation); isLogged {
 		b.server.config.Logger.Log(context.Background(), level, "write answered",
 			"key_id", formatKeyID(command.Peek(call.Command).Key), "code", call.Result.Code.String())
 	}

@@ -18,6 +18,8 @@ const maxRunningHandlerCount = 1 << 16
 // a search index. It reports a failure in ReadResponse.Error, or as an error
 // (a *protocol.Error keeps its code).
 type ReadHandler struct {
+	// FullMethod, if set, is the RPC whose permission the query needs, in a batch too.
+	FullMethod string
 	// Accepts, if set, is called once for each query, and returns false to leave it to the Backend.
 	Accepts func(request *sunreachv1.ReadRequest) bool
 	// Read runs on a goroutine of its own and may block until ctx ends.

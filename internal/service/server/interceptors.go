@@ -78,7 +78,7 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 // releaseCaller when the RPC ends.
 func (s *Server) admitCaller(principal *auth.Principal, fullMethod string) error {
 	if !principal.Role.CanCall(fullMethod) {
-		return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot call %s", principal.Role, fullMethod)
+		return newCallDeniedError(principal.Role, fullMethod)
 	}
 	if principal.Role == auth.RolePlayer {
 		if err := s.playerLimiter.Acquire(principal.Subject); err != nil {
@@ -86,6 +86,10 @@ func (s *Server) admitCaller(principal *auth.Principal, fullMethod string) error
 		}
 	}
 	return nil
+}
+
+func newCallDeniedError(role auth.Role, fullMethod string) *protocol.Error {
+	return protocol.NewErrorf(command.CodePermissionDenied, "a token with role=%s cannot call %s", role, fullMethod)
 }
 
 func (s *Server) releaseCaller(principal *auth.Principal) {

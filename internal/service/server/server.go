@@ -164,6 +164,7 @@ func New(config Config) *Server {
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	s.registerSharedReads()
+	s.registerControlReads()
 	s.catalogChecker = s.newCatalogChecker()
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)

@@ -27,6 +27,8 @@ type Translator struct {
 	Version format.Version
 	// GetCellTime, if set, dates the requests whose order of arrival matters.
 	GetCellTime func() time.Time
+	// HasOperatorToken makes a mint, sink or exchange an operator's action.
+	HasOperatorToken bool
 
 	command command.Command
 	// text backs the command's byte slices.

@@ -46,6 +46,8 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 	case *sunreachv1.ReadRequest_GetItemHistory:
 		t.checkObjectID("serial", query.GetItemHistory.GetSerial())
 		checkRange(t, "page_size", query.GetItemHistory.GetPageSize(), 0, MaxPageSize)
+	case *sunreachv1.ReadRequest_ListOperatorActions:
+		t.validateTrailQuery(query.ListOperatorActions)
 	case *sunreachv1.ReadRequest_ReadShardLedger:
 		t.failField("read_shard_ledger", " is a query between nodes; use ExportLedger")
 	case *sunreachv1.ReadRequest_ReadCatalog:

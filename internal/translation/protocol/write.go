@@ -2,12 +2,10 @@ package protocol
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -52,6 +50,9 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	c.Key = command.NewKeyID(c.Player, request.GetIdempotencyKey())
 	if t.Version >= format.Version2 {
 		c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
+		if t.IsOperatorAction(c.Operation) {
+			c.OperatorRequest = t.encodeOperatorRequest(request)
+		}
 	}
 	c.LeaseEpoch = request.GetLeaseEpoch()
 	c.HasExpectedVersion, c.ExpectedVersion = request.ExpectedVersion != nil, request.GetExpectedVersion()
@@ -214,21 +215,6 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 		return false
 	}
 	return true
-}
-
-// translateUpdateCatalog leaves CheckUpdate to the shard, so that a retry gets its recorded
-// result even after later updates. Only the file tells which keys were omitted.
-func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
-	c, file := t.beginOperation(command.OperationUpdateCatalog), []byte(update.GetCatalogToml())
-	var changes []catalog.Change
-	next, err := catalog.Parse(file)
-	if err == nil {
-		c.Text = next.Append(nil)
-		changes, err = t.Catalog.ListChanges(next, file, t.Version)
-	}
-	if err := errors.Join(err, catalog.CheckChanges(changes, update.GetConfirmPruning(), "confirm_pruning")); err != nil {
-		t.failField("catalog_toml", ": %v", err)
-	}
 }
 
 func (t *Translator) translateSetSwitch(setting *sunreachv1.SetSwitch) {

@@ -68,6 +68,10 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 		return r.queryPlayerBids(query.ListPlayerBids), nil
 	case *sunreachv1.ReadRequest_ListLedgerEntries:
 		return r.queryLedgerEntries(query.ListLedgerEntries)
+	case *sunreachv1.ReadRequest_GetSwitches:
+		return r.querySwitches(), nil
+	case *sunreachv1.ReadRequest_ListOperatorActions:
+		return nil, r.queryOperatorActions(query.ListOperatorActions)
 	case *sunreachv1.ReadRequest_ReadShardLedger:
 		return r.queryShardLedger(query.ReadShardLedger)
 	}

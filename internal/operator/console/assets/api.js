@@ -84,6 +84,13 @@ function isIrreversible(request) {
   return ["DROP_ACTION_CLOSE", "DROP_ACTION_CANCEL"].includes(request.control_drop?.action);
 }
 
+/** Returns the regions that can decide request now, if any region may. That of an open write comes first, because it has the key. */
+async function listDeciders({ set_switch: change, control_drop: control }, earlier) {
+  const deciders = change || (control && control.action !== "DROP_ACTION_RESCHEDULE") ? ((await callApi("deciders")) ?? []) : [];
+  const isEarlier = (decider) => Number(decider.region === earlier?.decider?.region);
+  return deciders.sort((left, right) => isEarlier(right) - isEarlier(left));
+}
+
 /** Throws if a later submission, of any tab, has taken over the record of a setting. */
 function checkNotSuperseded(record) {
   if (getSetting(record.request) && findOpenWrite(record.subject)?.submissionId !== record.submissionId) {
@@ -93,7 +100,8 @@ function checkNotSuperseded(record) {
 
 /** Stores record, and sends its request until the response is final for its key, or says that the request is invalid. */
 async function sendRecord(record) {
-  const { request, key } = record;
+  const { decider, key } = record;
+  const request = decider ? { ...record.request, player: decider.player } : record.request;
   const path = `write?region=${encodeURIComponent(getHomeRegion(request.player))}`;
   saveOpenWrite(record);
   for (let attempt = 1; ; attempt++) {
@@ -123,10 +131,15 @@ async function sendRecord(record) {
  *
  * A setting reuses the key of any open write of that setting, so that the older one cannot arrive after it. If that key
  * turns out to be used, its result says nothing about the present, and the setting is sent again under a new key.
+ *
+ * A write that any region can decide is repeated in each region that has not confirmed it and that the console reaches.
  */
 export async function executeWrite(request, description = Object.keys(request).join(" ")) {
   const [identity, setting] = [JSON.stringify(request), getSetting(request)];
-  const createRecord = (earlier) => ({
+  const earlier = findOpenWrite(setting ?? identity);
+  const deciders = await listDeciders(request, earlier);
+  const createRecord = (earlier, decider = deciders[0]) => ({
+    decider,
     subject: setting ?? identity,
     key: earlier?.key ?? `console-${crypto.randomUUID()}`,
     request,
@@ -135,11 +148,16 @@ export async function executeWrite(request, description = Object.keys(request).j
     submissionId: crypto.randomUUID(),
     sentRequests: [...(earlier?.sentRequests ?? []), identity],
   });
-  const earlier = findOpenWrite(setting ?? identity);
   let response = await sendRecord(createRecord(earlier));
   const mayBeReplay = earlier?.sentRequests.includes(identity) && !isIrreversible(request);
   if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
     response = await sendRecord(createRecord());
+  }
+  for (const decider of deciders.slice(1)) {
+    if (response.unconfirmed_regions?.includes(decider.region)) {
+      const { error, unconfirmed_regions: unconfirmed = [] } = await sendRecord(createRecord(undefined, decider));
+      response.unconfirmed_regions = response.unconfirmed_regions.filter((region) => error || unconfirmed.includes(region));
+    }
   }
   removeOpenWrite(setting ?? identity);
   if (response.error) {

@@ -88,6 +88,7 @@ test("incident controls take effect", async () => {
   await openView("Controls");
   await submitForm("Feature switches", { feature: "mint_reason", reason: "exploit" }, "Apply");
   await page.getByText("Done: Disable").waitFor();
+  await findPanel(page, "Switches in force").getByRole("row", { name: 'mint reason "exploit" off' }).waitFor();
   await assert.rejects(
     executeWrite({ player: SELLER, mint: { amounts: [{ asset: "gold", quantity: 1 }], reason: "exploit" } }),
     /disabled/,

@@ -1,15 +1,24 @@
 import { executeWrite } from "../api.js";
-import { createForm, createNote, createPanel } from "../components.js";
+import { createForm, createNote, createPanel, showNotification } from "../components.js";
 
 export const DIGITS = { inputmode: "numeric", pattern: "[0-9]+" };
+
+/** Executes request. It is reported as done only if it is in force in every region. */
+export async function executeAndReport(request, description) {
+  const { unconfirmed_regions: regions = [] } = await executeWrite(request, description);
+  if (regions.length === 0) {
+    return `Done: ${description}.`;
+  }
+  showNotification("warning", `Not confirmed in ${regions.join(", ")}: ${description}. A region applies it when it is reachable again.`);
+  return undefined;
+}
 
 /** Executes request after a confirmation of description. */
 export async function confirmWrite(description, request) {
   if (!confirm(`${description}?`)) {
     return undefined;
   }
-  await executeWrite(request, description);
-  return `Done: ${description}.`;
+  return executeAndReport(request, description);
 }
 
 export function createControlPanel(title, note, fields, submitText, action) {

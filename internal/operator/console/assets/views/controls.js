@@ -2,6 +2,7 @@ import { createField } from "../components.js";
 import { confirmWrite, createControlPanel, DIGITS } from "./control_forms.js";
 import { createDropPanels } from "./drop_controls.js";
 import { removeListing } from "./market.js";
+import { createSwitchStatesPanel } from "./switches.js";
 
 const createPlayerField = () => createField("Player", "player", { required: true, placeholder: "europe:42" });
 
@@ -49,18 +50,33 @@ function createCompensationPanel() {
     createField("Quantity", "quantity", { required: true, ...DIGITS }),
     createField("Serial, to sink a unique item", "serial", DIGITS),
     createField("Reason", "reason", { required: true }),
+    createField("If the entry has a compensation", "additional", {
+      options: [
+        ["", "Reject this one"],
+        ["true", "Add to it"],
+      ],
+    }),
   ];
   const note = "The new ledger entry names the one that it corrects.";
-  return createControlPanel("Compensate", note, fields, "Compensate", ({ player, entryId, action, reason, ...amount }) =>
-    confirmWrite(`${action} ${amount.quantity} ${amount.asset} for ${player}`, {
+  return createControlPanel("Compensate", note, fields, "Compensate", ({ player, entryId, action, reason, additional, ...amount }) =>
+    confirmWrite(`${action} ${amount.quantity} ${amount.asset} for ${player}${additional ? ", in addition" : ""}`, {
       player,
-      compensate: { corrected_entry_id: entryId, reason, [action.toLowerCase()]: [amount] },
+      compensate: { corrected_entry_id: entryId, reason, additional: additional && true, [action.toLowerCase()]: [amount] },
     }),
   );
 }
 
 export function createControlsView({ assets }) {
+  const switches = createSwitchStatesPanel();
   return {
-    content: [createFreezePanel(), createSwitchPanel(), createListingPanel(), createCompensationPanel(), createDropPanels(assets)],
+    update: switches.update,
+    content: [
+      switches.element,
+      createFreezePanel(),
+      createSwitchPanel(),
+      createListingPanel(),
+      createCompensationPanel(),
+      createDropPanels(assets),
+    ],
   };
 }

@@ -1,14 +1,11 @@
-import { executeWrite } from "../api.js";
 import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
 import { createElement } from "../dom.js";
 import { formatTimestamp } from "../format.js";
 import { listOpenWrites, removeOpenWrite } from "../open_writes.js";
+import { executeAndReport } from "./control_forms.js";
 
 function createActions({ subject, request, description }) {
-  const retry = async () => {
-    await executeWrite(request, description);
-    return `Done: ${description}.`;
-  };
+  const retry = () => executeAndReport(request, description);
   const forget = () => {
     if (confirm(`Forget "${description}"? It may have taken effect, or still do so, and submitting it again would then repeat it.`)) {
       removeOpenWrite(subject);

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+)
+
+// runControl executes a write that any region can decide, in the first one that answers. It repeats
+// it in each region that has not confirmed it and that this machine reaches, so that a cut does not delay it.
+func (f *writeFlags) runControl(ctx context.Context, request *sunreachv1.WriteRequest) error {
+	adminClient, world, err := f.connectAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	flags := writeFlags{f.connectionFlags, cmp.Or(f.Key, client.NewKey())}
+	deciders := adminClient.ListDeciders(ctx, world, f.Addresses, flags.Key)
+	adminClient.Close()
+	// A retry gets the recorded results, and executes nowhere else.
+	if slices.ContainsFunc(deciders, func(decider admin.Decider) bool { return decider.HasKey }) {
+		deciders = slices.DeleteFunc(deciders, func(decider admin.Decider) bool { return !decider.HasKey })
+	}
+	if len(deciders) == 0 {
+		return flags.runWrite(ctx, request) // Its error has the cause.
+	}
+	request.Player = deciders[0].Player
+	response, err := flags.executeWrite(ctx, request)
+	for _, decider := range deciders[1:] {
+		if !slices.Contains(response.GetUnconfirmedRegions(), decider.Region) {
+			continue
+		}
+		request.Player = decider.Player
+		if repeated, err := flags.executeWrite(ctx, request); err == nil {
+			response.UnconfirmedRegions = slices.DeleteFunc(response.UnconfirmedRegions, func(region string) bool {
+				return !slices.Contains(repeated.GetUnconfirmedRegions(), region)
+			})
+		}
+	}
+	return printWriteResult(response, err)
+}
+
+func warnOfUnconfirmedRegions(response *sunreachv1.WriteResponse) {
+	if regions := response.GetUnconfirmedRegions(); len(regions) > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: not confirmed in %s. A region applies the action when it is reachable again.\n", strings.Join(regions, ", "))
+	}
+}
+
+type switchesCommand struct{ connectionFlags }
+
+func (c *switchesCommand) Run(ctx context.Context) error {
+	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetSwitches{
+		GetSwitches: &sunreachv1.GetSwitchesRequest{},
+	}}, (*sunreachv1.ReadResponse).GetSwitches)
+}
+
+type trailCommand struct {
+	connectionFlags
+	Player    string `help:"Print only the actions on this player."`
+	Operation string `help:"Print only this operation, such as set_switch or mint."`
+	Caller    string `help:"Print only the actions of this token subject."`
+	PageSize  uint32 `placeholder:"N" help:"The most actions to print (default: 100)."`
+	PageToken string `help:"The next_page_token of the previous page."`
+}
+
+func (c *trailCommand) Run(ctx context.Context) error {
+	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListOperatorActions{
+		ListOperatorActions: &sunreachv1.ListOperatorActionsRequest{
+			Player: c.Player, Operation: c.Operation, Caller: c.Caller, PageSize: c.PageSize, PageToken: c.PageToken,
+		},
+	}}, (*sunreachv1.ReadResponse).GetOperatorActionPage)
+}

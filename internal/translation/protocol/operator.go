@@ -1,0 +1,120 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/trail"
+)
+
+const (
+	// The trail has a larger catalog file only as a summary, with at most maxSummarizedChangeCount changes.
+	maxRecordedCatalogSizeBytes = 32 << 10
+	maxSummarizedChangeCount    = 100
+	confirmationFieldName       = "confirm_pruning"
+)
+
+// IsOperatorAction reports whether the trail and the node's log have a write with operation.
+func (t *Translator) IsOperatorAction(operation command.Operation) bool {
+	return operation.IsOperator() || t.HasOperatorToken && operation.ChangesSupply()
+}
+
+// encodeOperatorRequest returns the command.Command.OperatorRequest of the request that was just translated.
+func (t *Translator) encodeOperatorRequest(request *sunreachv1.WriteRequest) []byte {
+	if update := request.GetUpdateCatalog(); len(update.GetCatalogToml()) > maxRecordedCatalogSizeBytes {
+		summary := fmt.Appendf(nil, "# size_bytes=%d sha256=%x\n", len(update.GetCatalogToml()), sha256.Sum256([]byte(update.GetCatalogToml())))
+		changes := t.listCatalogChanges(&t.command)
+		for _, change := range changes[:min(len(changes), maxSummarizedChangeCount)] {
+			summary = fmt.Appendf(summary, "# %s\n", change)
+		}
+		request = &sunreachv1.WriteRequest{IdempotencyKey: request.GetIdempotencyKey(), Operation: &sunreachv1.WriteRequest_UpdateCatalog{
+			UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: string(summary), ConfirmPruning: update.GetConfirmPruning()},
+		}}
+	}
+	encoded, _ := request.MarshalVT() // It has no failure case.
+	return encoded
+}
+
+// translateUpdateCatalog leaves the comparison with the current catalog to the shard, which orders
+// the updates and knows a retry. A shard of format.Version1 cannot tell which keys were omitted.
+func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
+	c, file := t.beginOperation(command.OperationUpdateCatalog), []byte(update.GetCatalogToml())
+	next, err := catalog.Parse(file)
+	var omissions catalog.Omissions
+	if err == nil {
+		c.Text = next.Append(nil)
+		omissions, err = catalog.FindOmissions(next, file)
+	}
+	switch {
+	case err != nil:
+	case t.Version >= format.Version2:
+		c.CatalogOmissions, c.IsPruningConfirmed = omissions, update.GetConfirmPruning()
+	default:
+		err = catalog.CheckChanges(t.Catalog.ListChanges(next, omissions, t.Version), update.GetConfirmPruning(), confirmationFieldName)
+	}
+	if err != nil {
+		t.failField("catalog_toml", ": %v", err)
+	}
+}
+
+func (t *Translator) listCatalogChanges(update *command.Command) []catalog.Change {
+	next, err := catalog.Decode(update.Text)
+	if err != nil {
+		return nil
+	}
+	return t.Catalog.ListChanges(next, update.CatalogOmissions, t.Version)
+}
+
+// ExplainFailure returns detail, which is that of code, or a copy with what only the encoded command tells.
+func (t *Translator) ExplainFailure(encoded []byte, code command.Code, detail *sunreachv1.Error) *sunreachv1.Error {
+	if code != command.CodeInvalidArgument && code != command.CodeRegionUnreachable {
+		return detail
+	}
+	var failed command.Command
+	switch header := command.Peek(encoded); {
+	case header.Operation == command.OperationUpdateCatalog && code == command.CodeInvalidArgument && failed.Decode(encoded) == nil:
+		err := catalog.CheckChanges(t.listCatalogChanges(&failed), failed.IsPruningConfirmed, confirmationFieldName)
+		if err == nil {
+			err = errors.New("after a concurrent update, the file would reset an omitted key or delete history; start from `sunreach catalog export`")
+		}
+		return BuildError(code, "update_catalog.catalog_toml: "+err.Error())
+	case code == command.CodeRegionUnreachable && header.Player == topology.PlayerID{} && detail.GetRegion() == t.Layout[0].Name &&
+		(header.Operation == command.OperationSetSwitch || header.Operation == command.OperationControlDrop):
+		return &sunreachv1.Error{
+			Code: detail.GetCode(), Region: detail.GetRegion(), RetryAfterMs: detail.GetRetryAfterMs(),
+			Message: detail.GetMessage() + `; to let another region decide, set player to "REGION:0"`,
+		}
+	}
+	return detail
+}
+
+// ParseTrailPosition reverses FormatTrailPosition. Empty text is the position before all others.
+func ParseTrailPosition(text string) (position trail.Position, isValid bool) {
+	decoded, err := hex.DecodeString(text)
+	return position, text == "" || err == nil && copy(position[:], decoded) == len(decoded) && FormatTrailPosition(position) == text
+}
+
+// FormatTrailPosition returns an action's id, which is also a page token. The texts have the order of the positions.
+func FormatTrailPosition(position trail.Position) string { return hex.EncodeToString(position[:]) }
+
+func (t *Translator) validateTrailQuery(query *sunreachv1.ListOperatorActionsRequest) {
+	checkRange(t, "page_size", query.GetPageSize(), 0, MaxPageSize)
+	if query.GetPlayer() != "" {
+		t.parsePlayer("player", query.GetPlayer())
+	}
+	hasName := func(operation command.Operation) bool { return operation.String() == query.GetOperation() }
+	if query.GetOperation() != "" && !slices.ContainsFunc(command.ListOperations(), hasName) {
+		t.failField("operation", "=%s is not an operation, such as set_switch", quote(query.GetOperation()))
+	}
+	if _, isValid := ParseTrailPosition(query.GetPageToken()); !isValid {
+		t.failField("page_token", "=%s is not a next_page_token of this query", quote(query.GetPageToken()))
+	}
+}
