@@ -91,7 +91,8 @@ func TestAnyRegionStopsAnExploit(t *testing.T) {
 		}
 		pageToken = page.NextPageToken
 	}
-	const expected = "set_switch@europe:0 set_switch@oceania:0 set_switch@europe:0 set_switch@oceania:0 freeze_player@oceania:8 mint@oceania:7 create_drop@europe:0"
+	const expected = "set_switch@europe:0 set_switch@oceania:0 set_switch@europe:0 set_switch@oceania:0 freeze_player@oceania:8 mint@oceania:7 " +
+		"create_drop@europe:0 mint@oceania:2 mint@europe:1" // dev grants the last two.
 	if actual := strings.Join(operations, " "); actual != expected {
 		t.Errorf("the trail is %q, expected %q", actual, expected)
 	}

@@ -25,6 +25,8 @@ type Profile struct {
 	Addresses []string `toml:"addresses,multiline"`
 	// Token is the bearer token of each request.
 	Token string `toml:"token,omitempty"`
+	// GameServerToken, if set, is for generated load, whose mints would otherwise fill the operator trail.
+	GameServerToken string `toml:"game_server_token,omitempty"`
 	// AuthorityCertificate is the PEM certificate that signed the nodes' certificates.
 	AuthorityCertificate string `toml:"authority_certificate,multiline,omitempty"`
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -75,7 +76,8 @@ func (r *run) connectGenerator(ctx context.Context) error {
 	}
 	r.generator, err = load.NewGenerator(ctx, load.Config{
 		Scenario: r.scenario, World: r.target.world, Catalog: r.target.catalog, CatalogFile: r.Catalog, RoundTrips: r.target.roundTrips,
-		ClientOptions: client.Options{Token: r.target.profile.Token, TLS: r.target.profile.GetTLSConfig()},
+		ClientOptions: client.Options{Token: cmp.Or(r.target.profile.GameServerToken, r.target.profile.Token), TLS: r.target.profile.GetTLSConfig()},
+		OperatorToken: r.target.profile.Token,
 		Seed:          r.Seed, FirstAccount: agreements[0].FirstAccount, ReusesPlayers: r.ReusesPlayers,
 		RegionParts: r.parts.regionParts, PartIndex: r.Part.Index, HasPartAffinity: r.HasPartAffinity, Clock: r.clock, Recorder: r.recorder, Timeline: r.timeline, LatencyLimit: r.LatencyLimit,
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // controls is what the history says about the operator's actions. checker.mutex guards it during the scan of the writes.
@@ -31,8 +32,7 @@ func (c *checker) addControl(decided operation) {
 	}
 	change, compensation := request.GetSetSwitch(), request.GetCompensate()
 	isPause := request.GetControlDrop().GetAction() == sunreachv1.DropAction_DROP_ACTION_PAUSE
-	if change == nil && compensation == nil && request.GetControlDrop() == nil && request.GetCreateDrop() == nil &&
-		request.GetFreezePlayer() == nil && request.GetRemoveListing() == nil && request.GetUpdateCatalog() == nil {
+	if !protocol.GetOperation(request).IsOperator() {
 		return
 	}
 	c.mutex.Lock()

@@ -45,6 +45,8 @@ type Config struct {
 	RoundTrips [][]time.Duration
 	// ClientOptions has the token and TLS configuration.
 	ClientOptions client.Options
+	// OperatorToken, if set, replaces that token for the writes that only an operator may make.
+	OperatorToken string
 	Seed          uint64
 	// FirstAccount starts the range of accounts that the run creates for its own
 	// purposes. It must be unused, and above the population.
@@ -73,6 +75,9 @@ type Generator struct {
 	workers  []*worker
 	// clientGroups has the workers of each client.
 	clientGroups [][]*worker
+	// operatorClients has a client with the OperatorToken for each region that has workers.
+	operatorClients      map[topology.RegionID]*client.Client
+	operatorClientsMutex sync.Mutex
 	// scheduleEnd is the time after which the current phase starts no new request.
 	scheduleEnd time.Duration
 	// remotePurchases maps the *client.Call of each remote buy or bid to its
@@ -86,7 +91,7 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Generator{plan: planned, config: config, clock: config.Clock, timeline: config.Timeline}
+	g := &Generator{plan: planned, config: config, clock: config.Clock, timeline: config.Timeline, operatorClients: map[topology.RegionID]*client.Client{}}
 	if err := g.checkAffinity(); err != nil {
 		return nil, err
 	}
@@ -169,12 +174,27 @@ func (g *Generator) connectClient(ctx context.Context, workers []*worker) error 
 	for _, w := range workers {
 		w.client = connected
 	}
+	g.operatorClientsMutex.Lock()
+	defer g.operatorClientsMutex.Unlock()
+	if g.operatorClients[first.region] == nil {
+		options.Token, options.OnAttempt = cmp.Or(g.config.OperatorToken, options.Token), nil
+		if connected, err = client.Connect(ctx, options); err != nil {
+			return fmt.Errorf("region %s: %w", options.Region, err)
+		}
+		g.operatorClients[first.region] = connected
+	}
+	for _, w := range workers {
+		w.operatorClient = g.operatorClients[first.region]
+	}
 	return nil
 }
 
 // Close closes the clients, which ends outstanding calls, and flushes the history.
 // A second call does nothing.
 func (g *Generator) Close() {
+	for _, operatorClient := range g.operatorClients {
+		operatorClient.Close()
+	}
 	for _, workers := range g.clientGroups {
 		if workers[0].client != nil {
 			workers[0].client.Close()

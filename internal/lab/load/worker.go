@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
@@ -48,8 +49,8 @@ type worker struct {
 	// isCrashing makes the worker close its client after its last request.
 	isCrashing bool
 	// groupSize workers share client.
-	client    *client.Client
-	groupSize int
+	client, operatorClient *client.Client
+	groupSize              int
 
 	// completed has the calls that the client's goroutines have timed. The worker
 	// handles them at its next tick, so those goroutines never wait for it.
@@ -117,7 +118,11 @@ func (w *worker) run(ctx context.Context, traffics []*traffic) error {
 		w.mutex.Unlock()
 		for _, next := range batch {
 			next.invoked = w.clock.Now()
-			w.client.Submit(&next.Call)
+			if protocol.GetOperation(next.Write).IsOperator() {
+				w.operatorClient.Submit(&next.Call)
+			} else {
+				w.client.Submit(&next.Call)
+			}
 		}
 		clear(batch)
 		if isDone || err != nil {

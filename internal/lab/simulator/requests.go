@@ -247,8 +247,9 @@ func (w *workload) issueCompensation(actor *player) {
 		w.unfinishedCount--
 		if entries := response.GetLedgerEntryPage().GetEntries(); len(entries) > 0 {
 			w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Compensate{Compensate: &sunreachv1.Compensate{
-				CorrectedEntryId: entries[(len(entries)-1)*w.random.IntN(2)].Id, Reason: "support", Additional: w.random.drawBool(0.3),
-				Sink: []*sunreachv1.Amount{w.drawAmount(actor)}, Mint: []*sunreachv1.Amount{w.drawAmount(&player{})},
+				CorrectedEntryId: entries[(len(entries)-1)*w.random.IntN(2)].Id, Reason: "support",
+				Additional: w.random.drawBool(0.3) && w.world.GetClusterVersion() >= format.Version2,
+				Sink:       []*sunreachv1.Amount{w.drawAmount(actor)}, Mint: []*sunreachv1.Amount{w.drawAmount(&player{})},
 			}}}, func(*sunreachv1.WriteResponse) { w.result.EventCounts["compensation"]++ })
 		}
 	})

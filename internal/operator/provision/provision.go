@@ -20,6 +20,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/durable"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -97,11 +98,11 @@ func (d Directory) writeWorld(world *topology.World, options Options) error {
 	if err := d.writeNodes(world, world.ListNodes(), options); err != nil {
 		return err
 	}
-	token, err := d.issueProfileToken()
-	if err != nil {
+	clientProfile := &profile.Profile{AuthorityCertificate: string(authority.GetCertificatePEM())}
+	if err := d.issueProfileTokens(clientProfile, world.GetClusterVersion() >= format.Version2); err != nil {
 		return err
 	}
-	return d.saveWorld(world, &profile.Profile{Token: token, AuthorityCertificate: string(authority.GetCertificatePEM())})
+	return d.saveWorld(world, clientProfile)
 }
 
 // updateWorld records a new version of the topology, and its addresses in the profile.

@@ -39,8 +39,13 @@ func (d Directory) IssueToken(claims auth.Claims, lifetime time.Duration) (strin
 	return ring.Issue(claims, lifetime)
 }
 
-func (d Directory) issueProfileToken() (string, error) {
-	return d.IssueToken(auth.Claims{Role: auth.RoleOperator, Subject: "operator"}, profileTokenLifetime)
+// issueProfileTokens sets the tokens of target. The first release cannot read a profile that has a game server's.
+func (d Directory) issueProfileTokens(target *profile.Profile, includesGameServer bool) (err error) {
+	target.Token, err = d.IssueToken(auth.Claims{Role: auth.RoleOperator, Subject: "operator"}, profileTokenLifetime)
+	if err == nil && includesGameServer {
+		target.GameServerToken, err = d.IssueToken(auth.Claims{Role: auth.RoleGameServer, Subject: "bench"}, profileTokenLifetime)
+	}
+	return err
 }
 
 // RenewProfile replaces the operator token in the client profile.
@@ -49,7 +54,7 @@ func (d Directory) RenewProfile() error {
 	if err != nil {
 		return err
 	}
-	if clientProfile.Token, err = d.issueProfileToken(); err != nil {
+	if err := d.issueProfileTokens(clientProfile, clientProfile.GameServerToken != ""); err != nil {
 		return err
 	}
 	return clientProfile.Save(d.GetProfilePath())
