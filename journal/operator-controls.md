@@ -1,0 +1,64 @@
+# Operator controls
+
+Six faults had one theme: an operator's action, or its absence, was not what the answer said.
+
+## Who has applied a broadcast
+
+A broadcast skipped the regions that its entry saw as unreachable and answered a plain `ok`. If a region failed a moment later, it stayed `pending`
+for the whole outage.
+
+| Option | Result |
+| --- | --- |
+| Name the entry's unreachable regions | Misses a cut that is not detected yet, and a region that answers pings while one shard has no leader |
+| Complete when a later entry sees the region as unreachable | An idle shard proposes no entry, and the leaderless shard is still missed |
+| Count acknowledgements by region, with a 5 s timer (chosen) | Covers all three. The count outlives the hold, because a settlement for an unknown hold means lost entries and stops the shard |
+
+A node could execute a switch without a player in its own region when the first is down. But a key belongs to a player, so a retry after the heal would
+execute again in the first region, and undo a later change. The API therefore keeps its default, and the tools choose: they ask account 0 of every region for
+the key, which finds both the regions that answer and an earlier execution. A catalog update stays with one shard, because two could give one asset ID two meanings.
+
+## Blocked time
+
+Moving every auction's deadline in the entry of the switch would publish all of them at once. Instead a shard sums its outages, an auction remembers how much of
+the sum it has, and a timer brings eight up to date per firing. The sweep's sorted IDs are only a cache, so a replica that restarts takes the same steps.
+
+Adding the time so far whenever a timer fires fails for an auction with 1 ms left: it fires every millisecond. A blocked auction has no timer at all, which is
+part of its record, since the number of timers per entry is replicated behaviour. Adding a minute at a time, as a paused drop did, closes at an arbitrary
+moment after the resumption.
+
+Only the listing's own shard counts. A bidder whose region learns of the switch earlier or later gains or loses that difference.
+
+## Fees
+
+100 units at 19 with a 5% fee:
+
+| Rule | One purchase | 100 purchases | 100 listings |
+| --- | --- | --- | --- |
+| Each sale, rounded down (before) | 95 | 0 | 0 |
+| A listing's sales so far, rounded down | 95 | 95 | 0 |
+| A remainder per seller and currency | 95 | 95 | 95, or 0 with 100 sellers; a new record per seller |
+| A listing's sales so far, rounded up (chosen) | 95 | 95 | 100; no new state |
+
+The deposit still rounds down: rounding it up would stop a player without funds from listing anything.
+
+Price history divided a saturated turnover by a true quantity, so two sales at 2^63 - 1 had a mean of half their minimum. The sums now carry.
+
+## Compensations
+
+Searching the player's ledger for an earlier correction is a disk lookup, which two commands of one entry both pass. So the state has a row per corrected
+entry. The search remains for entries from before cluster version 2, whose corrections have no row.
+
+## The trail
+
+The ledger is the wrong home: it is pruned, scattered by player, and written before the decision. Rows in memory would be simple, but an import is a million
+grants. The trail is therefore history on disk, with a count and a sum of hashes in the state, so that one replica or a backup can be checked alone. History is
+written once, so an action is state until it is decided.
+
+The command carries the client's own request. Translating commands back would need code for every operation, and would lose the key's text.
+
+The load generator used the operator's token, so its loot would have filled the trail. A new profile has a game server's token for it.
+
+## Catalog updates
+
+The keys that a file omits travel in the command, one byte per asset, outside the fingerprint: otherwise a retry across the upgrade would be a `key_conflict`.
+A result has no room for a list of changes, so the receiving node explains the shard's refusal from its own catalog.
