@@ -11,13 +11,16 @@ import (
 )
 
 type playerCommand struct {
-	Show       playerShowCommand       `cmd:"" help:"Print a player's assets, holds and pending requests."`
-	Request    playerRequestCommand    `cmd:"" help:"Print the recorded result of one of a player's idempotency keys."`
-	Abandon    playerAbandonCommand    `cmd:"" help:"Print the result of a key, or make sure that its write never executes."`
-	Grant      playerGrantCommand      `cmd:"" help:"Mint assets for a player."`
-	Compensate playerCompensateCommand `cmd:"" help:"Correct a ledger entry."`
-	Freeze     playerFreezeCommand     `cmd:"" help:"Reject a player's writes."`
-	Unfreeze   playerFreezeCommand     `cmd:"" help:"Allow a player's writes again."`
+	Show        playerShowCommand        `cmd:"" help:"Print a player's assets, escrow and pending requests."`
+	Request     playerRequestCommand     `cmd:"" help:"Print the recorded result of one of a player's idempotency keys."`
+	Abandon     playerAbandonCommand     `cmd:"" help:"Print the result of a key, or make sure that its write never executes."`
+	Grant       playerGrantCommand       `cmd:"" help:"Mint assets for a player."`
+	Compensate  playerCompensateCommand  `cmd:"" help:"Correct a ledger entry."`
+	Claim       playerClaimCommand       `cmd:"" help:"Move a player's claimable deliveries into the inventory."`
+	Discard     playerDiscardCommand     `cmd:"" help:"Sink a player's claimable deliveries."`
+	CancelTrade playerCancelTradeCommand `cmd:"" help:"Cancel a trade of a player, even a frozen one, and return both offers."`
+	Freeze      playerFreezeCommand      `cmd:"" help:"Reject a player's writes, and stop that player's escrow from settling."`
+	Unfreeze    playerFreezeCommand      `cmd:"" help:"Allow a player's writes again."`
 }
 
 type playerArgument struct {
@@ -87,7 +90,7 @@ type playerCompensateCommand struct {
 	playerArgument
 	Entry      uint64   `required:"" placeholder:"ID" help:"ID of the ledger entry to correct."`
 	Mint       []string `placeholder:"AMOUNT" help:"Amounts to give, such as gold=100."`
-	Sink       []string `placeholder:"AMOUNT" help:"Amounts to take, such as gold=100 or sunblade#SERIAL."`
+	Sink       []string `placeholder:"AMOUNT" help:"Amounts to take, available or else claimable, such as gold=100 or sunblade#SERIAL."`
 	Reason     string   `required:"" help:"Reason in the ledger."`
 	Additional bool     `help:"Add to an earlier compensation of the entry."`
 }
@@ -100,6 +103,50 @@ func (c *playerCompensateCommand) Run(ctx context.Context) error {
 	}
 	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_Compensate{
 		Compensate: &sunreachv1.Compensate{CorrectedEntryId: c.Entry, Mint: mint, Sink: sink, Reason: c.Reason, Additional: c.Additional},
+	}})
+}
+
+type playerClaimCommand struct {
+	writeFlags
+	playerArgument
+	Amounts []string `arg:"" optional:"" help:"Amounts, such as copper_ore=5 or sunblade#SERIAL. The default is as much as fits."`
+}
+
+func (c *playerClaimCommand) Run(ctx context.Context) error {
+	amounts, err := parseAmounts(c.Amounts)
+	if err != nil {
+		return err
+	}
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_ClaimDeliveries{
+		ClaimDeliveries: &sunreachv1.ClaimDeliveries{Amounts: amounts},
+	}})
+}
+
+type playerDiscardCommand struct {
+	writeFlags
+	playerArgument
+	Amounts []string `arg:"" help:"Amounts, such as copper_ore=5 or sunblade#SERIAL."`
+}
+
+func (c *playerDiscardCommand) Run(ctx context.Context) error {
+	amounts, err := parseAmounts(c.Amounts)
+	if err != nil {
+		return err
+	}
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_DiscardDeliveries{
+		DiscardDeliveries: &sunreachv1.DiscardDeliveries{Amounts: amounts},
+	}})
+}
+
+type playerCancelTradeCommand struct {
+	writeFlags
+	playerArgument
+	TradeID uint64 `arg:"" help:"The object_id of the player's escrow."`
+}
+
+func (c *playerCancelTradeCommand) Run(ctx context.Context) error {
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_CancelTrade{
+		CancelTrade: &sunreachv1.CancelTrade{TradeId: c.TradeID},
 	}})
 }
 

@@ -85,6 +85,7 @@ func (s *State) applyMessage(incoming *message.Incoming) {
 	}
 	switch incoming.Kind {
 	case message.KindCredit:
+		s.trades.ForgetOffer(&incoming.Credit)
 		s.inventory.ApplyCredit(&incoming.Credit)
 	case message.KindRequest:
 		s.requireValidMessage(incoming, s.applyRequest(&incoming.Request))

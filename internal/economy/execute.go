@@ -35,7 +35,10 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 	}
 
 	result.Operation = request.Operation
-	outcome := result.Code.Outcome()
+	if s.context.Version >= format.Version2 && request.IsReceipt() {
+		result.MarkRetryable()
+	}
+	outcome := result.GetOutcome()
 	if outcome == command.OutcomeRefused {
 		return
 	}
@@ -75,7 +78,7 @@ func (s *State) checkPlayer(request *command.Command, owner *holdings.Player) co
 		return command.NewStaleLeaseResult(leaseEpoch)
 	case owner == nil && (descriptor.Player == command.PlayerMustExist || len(request.Debits) > 0):
 		return command.NewResult(command.CodePlayerNotFound)
-	case owner != nil && owner.Value.IsFrozen && !descriptor.IsUnrestricted:
+	case owner != nil && owner.Value.IsFrozen && !s.ignoresFreeze(request):
 		return command.NewResult(command.CodePlayerFrozen)
 	case request.HasExpectedVersion && request.ExpectedVersion != version:
 		return command.NewResult(command.CodeVersionMismatch)
@@ -83,4 +86,10 @@ func (s *State) checkPlayer(request *command.Command, owner *holdings.Player) co
 		return command.NewResult(command.CodeFeatureDisabled)
 	}
 	return command.Passed
+}
+
+// ignoresFreeze reports whether request executes for a frozen player.
+func (s *State) ignoresFreeze(request *command.Command) bool {
+	descriptor := request.Operation.GetDescriptor()
+	return descriptor.IsUnrestricted || descriptor.OnlyReturnsEscrow && !request.IsByPlayer() && s.context.Version >= format.Version2
 }

@@ -159,7 +159,7 @@ func (l *workload) collectResults() {
 		result := l.results[previous.id]
 		if first, isFinal := l.finalResults[previous.id]; isFinal {
 			requireEqual(l.t, "result of a retry", result, first)
-		} else if outcome := result.Code.Outcome(); outcome == command.OutcomeOK || outcome == command.OutcomeRejected {
+		} else if outcome := result.GetOutcome(); outcome == command.OutcomeOK || outcome == command.OutcomeRejected {
 			l.finalResults[previous.id] = result
 			if outcome == command.OutcomeOK {
 				l.objects[result.Operation] = append(l.objects[result.Operation], result.Reference)
@@ -243,6 +243,7 @@ func runRandomHistory(t *testing.T, seed uint64) map[command.Operation][]uint64 
 	l.collectResults()
 	l.checkInvariants()
 	l.checkDrained()
+	l.checkVisibility(l.players...)
 	l.checkDrops()
 	for _, previous := range l.attempts {
 		requireEqual(t, previous.text+" is still pending", l.results[previous.id].Code == command.CodePending, false)

@@ -81,9 +81,9 @@ func (ListingState) EnumDescriptor() ([]byte, []int) {
 type GetPlayerRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
-	// If set, available lists only these assets, and pending_requests is left out.
+	// If set, available lists only these assets, and pending_requests and escrow are left out.
 	Assets []string `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
-	// The most entries of available to return. The default is 1000.
+	// The most entries of each list to return. The default is 1000.
 	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -148,7 +148,7 @@ func (x *GetPlayerRequest) GetPageToken() string {
 	return ""
 }
 
-// Player is the state of one player.
+// Player is the state of one player. Each page continues all of its lists.
 type Player struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
@@ -156,15 +156,18 @@ type Player struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Spendable currencies, stacks and unique items.
 	Available []*Amount `protobuf:"bytes,3,rep,name=available,proto3" json:"available,omitempty"`
-	// Funds behind pending requests and leading bids.
+	// Funds behind pending requests and leading bids, by currency. Only the first page has them.
 	Held []*Amount `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
-	// The oldest ones, at most page_size and at most 100.
+	// Oldest first, at most 100 on a page.
 	PendingRequests []*PendingRequest `protobuf:"bytes,5,rep,name=pending_requests,json=pendingRequests,proto3" json:"pending_requests,omitempty"`
 	// Deliveries that did not fit; see ClaimDeliveries.
-	Claimable     []*Amount `protobuf:"bytes,6,rep,name=claimable,proto3" json:"claimable,omitempty"`
-	Frozen        bool      `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	LeaseEpoch    uint64    `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
-	NextPageToken string    `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Claimable  []*Amount `protobuf:"bytes,6,rep,name=claimable,proto3" json:"claimable,omitempty"`
+	Frozen     bool      `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	LeaseEpoch uint64    `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
+	// Set while any of the lists has more entries.
+	NextPageToken string `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The player's value in listings, auctions and trades, at most 100 entries on a page.
+	Escrow        []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +265,76 @@ func (x *Player) GetNextPageToken() string {
 	return ""
 }
 
+func (x *Player) GetEscrow() []*Escrow {
+	if x != nil {
+		return x.Escrow
+	}
+	return nil
+}
+
+// Escrow is value that has left a player's inventory and not yet changed its owner.
+type Escrow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "listed", "deposit", "bid", "trade", or "in_transit" for a pending offer_trade.
+	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// The listing or trade.
+	ObjectId      uint64    `protobuf:"varint,2,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
+	Amounts       []*Amount `protobuf:"bytes,3,rep,name=amounts,proto3" json:"amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Escrow) Reset() {
+	*x = Escrow{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Escrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Escrow) ProtoMessage() {}
+
+func (x *Escrow) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
+func (*Escrow) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Escrow) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Escrow) GetObjectId() uint64 {
+	if x != nil {
+		return x.ObjectId
+	}
+	return 0
+}
+
+func (x *Escrow) GetAmounts() []*Amount {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
 // PendingRequest is a request whose owner's decision has not come back.
 type PendingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +353,7 @@ type PendingRequest struct {
 
 func (x *PendingRequest) Reset() {
 	*x = PendingRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[2]
+	mi := &file_sunreach_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +365,7 @@ func (x *PendingRequest) String() string {
 func (*PendingRequest) ProtoMessage() {}
 
 func (x *PendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[2]
+	mi := &file_sunreach_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +378,7 @@ func (x *PendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRequest.ProtoReflect.Descriptor instead.
 func (*PendingRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PendingRequest) GetOperation() string {
@@ -360,7 +433,7 @@ type GetListingRequest struct {
 
 func (x *GetListingRequest) Reset() {
 	*x = GetListingRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[3]
+	mi := &file_sunreach_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +445,7 @@ func (x *GetListingRequest) String() string {
 func (*GetListingRequest) ProtoMessage() {}
 
 func (x *GetListingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[3]
+	mi := &file_sunreach_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +458,7 @@ func (x *GetListingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetListingRequest.ProtoReflect.Descriptor instead.
 func (*GetListingRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetListingRequest) GetListingId() uint64 {
@@ -427,7 +500,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[4]
+	mi := &file_sunreach_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +512,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[4]
+	mi := &file_sunreach_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +525,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Listing) GetListingId() uint64 {
@@ -582,7 +655,7 @@ type ListingEvent struct {
 
 func (x *ListingEvent) Reset() {
 	*x = ListingEvent{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[5]
+	mi := &file_sunreach_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +667,7 @@ func (x *ListingEvent) String() string {
 func (*ListingEvent) ProtoMessage() {}
 
 func (x *ListingEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[5]
+	mi := &file_sunreach_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +680,7 @@ func (x *ListingEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingEvent.ProtoReflect.Descriptor instead.
 func (*ListingEvent) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListingEvent) GetKind() string {
@@ -655,7 +728,7 @@ type GetDropRequest struct {
 
 func (x *GetDropRequest) Reset() {
 	*x = GetDropRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[6]
+	mi := &file_sunreach_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +740,7 @@ func (x *GetDropRequest) String() string {
 func (*GetDropRequest) ProtoMessage() {}
 
 func (x *GetDropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[6]
+	mi := &file_sunreach_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +753,7 @@ func (x *GetDropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDropRequest.ProtoReflect.Descriptor instead.
 func (*GetDropRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetDropRequest) GetDropId() uint64 {
@@ -718,7 +791,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[7]
+	mi := &file_sunreach_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +803,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[7]
+	mi := &file_sunreach_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +816,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Drop) GetDropId() uint64 {
@@ -835,7 +908,7 @@ type ListDropsRequest struct {
 
 func (x *ListDropsRequest) Reset() {
 	*x = ListDropsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[8]
+	mi := &file_sunreach_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +920,7 @@ func (x *ListDropsRequest) String() string {
 func (*ListDropsRequest) ProtoMessage() {}
 
 func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[8]
+	mi := &file_sunreach_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +933,7 @@ func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsRequest.ProtoReflect.Descriptor instead.
 func (*ListDropsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListDropsRequest) GetPageSize() uint32 {
@@ -888,7 +961,7 @@ type DropPage struct {
 
 func (x *DropPage) Reset() {
 	*x = DropPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	mi := &file_sunreach_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +973,7 @@ func (x *DropPage) String() string {
 func (*DropPage) ProtoMessage() {}
 
 func (x *DropPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	mi := &file_sunreach_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +986,7 @@ func (x *DropPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPage.ProtoReflect.Descriptor instead.
 func (*DropPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DropPage) GetDrops() []*Drop {
@@ -947,7 +1020,7 @@ type DropBucket struct {
 
 func (x *DropBucket) Reset() {
 	*x = DropBucket{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	mi := &file_sunreach_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1032,7 @@ func (x *DropBucket) String() string {
 func (*DropBucket) ProtoMessage() {}
 
 func (x *DropBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	mi := &file_sunreach_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1045,7 @@ func (x *DropBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropBucket.ProtoReflect.Descriptor instead.
 func (*DropBucket) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DropBucket) GetRegion() string {
@@ -1037,7 +1110,7 @@ type GetRequestStatusRequest struct {
 
 func (x *GetRequestStatusRequest) Reset() {
 	*x = GetRequestStatusRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	mi := &file_sunreach_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1122,7 @@ func (x *GetRequestStatusRequest) String() string {
 func (*GetRequestStatusRequest) ProtoMessage() {}
 
 func (x *GetRequestStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	mi := &file_sunreach_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1135,7 @@ func (x *GetRequestStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRequestStatusRequest) GetPlayer() string {
@@ -1096,7 +1169,7 @@ type GetTradeRequest struct {
 
 func (x *GetTradeRequest) Reset() {
 	*x = GetTradeRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	mi := &file_sunreach_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1181,7 @@ func (x *GetTradeRequest) String() string {
 func (*GetTradeRequest) ProtoMessage() {}
 
 func (x *GetTradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	mi := &file_sunreach_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1194,7 @@ func (x *GetTradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTradeRequest.ProtoReflect.Descriptor instead.
 func (*GetTradeRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTradeRequest) GetTradeId() uint64 {
@@ -1146,7 +1219,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	mi := &file_sunreach_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1231,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	mi := &file_sunreach_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1244,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trade) GetTradeId() uint64 {
@@ -1221,7 +1294,7 @@ type TradeSide struct {
 
 func (x *TradeSide) Reset() {
 	*x = TradeSide{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	mi := &file_sunreach_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1306,7 @@ func (x *TradeSide) String() string {
 func (*TradeSide) ProtoMessage() {}
 
 func (x *TradeSide) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	mi := &file_sunreach_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1319,7 @@ func (x *TradeSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeSide.ProtoReflect.Descriptor instead.
 func (*TradeSide) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TradeSide) GetPlayer() string {
@@ -1282,7 +1355,7 @@ type ListPlayerListingsRequest struct {
 
 func (x *ListPlayerListingsRequest) Reset() {
 	*x = ListPlayerListingsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	mi := &file_sunreach_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1367,7 @@ func (x *ListPlayerListingsRequest) String() string {
 func (*ListPlayerListingsRequest) ProtoMessage() {}
 
 func (x *ListPlayerListingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	mi := &file_sunreach_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1380,7 @@ func (x *ListPlayerListingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlayerListingsRequest.ProtoReflect.Descriptor instead.
 func (*ListPlayerListingsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListPlayerListingsRequest) GetPlayer() string {
@@ -1348,7 +1421,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	mi := &file_sunreach_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1433,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	mi := &file_sunreach_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1446,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListingPage) GetListings() []*Listing {
@@ -1423,7 +1496,7 @@ type ListPlayerBidsRequest struct {
 
 func (x *ListPlayerBidsRequest) Reset() {
 	*x = ListPlayerBidsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[17]
+	mi := &file_sunreach_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1508,7 @@ func (x *ListPlayerBidsRequest) String() string {
 func (*ListPlayerBidsRequest) ProtoMessage() {}
 
 func (x *ListPlayerBidsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[17]
+	mi := &file_sunreach_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1521,7 @@ func (x *ListPlayerBidsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlayerBidsRequest.ProtoReflect.Descriptor instead.
 func (*ListPlayerBidsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPlayerBidsRequest) GetPlayer() string {
@@ -1483,7 +1556,7 @@ type BidPage struct {
 
 func (x *BidPage) Reset() {
 	*x = BidPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[18]
+	mi := &file_sunreach_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1568,7 @@ func (x *BidPage) String() string {
 func (*BidPage) ProtoMessage() {}
 
 func (x *BidPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[18]
+	mi := &file_sunreach_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1581,7 @@ func (x *BidPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidPage.ProtoReflect.Descriptor instead.
 func (*BidPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BidPage) GetBids() []*LeadingBid {
@@ -1536,7 +1609,7 @@ type LeadingBid struct {
 
 func (x *LeadingBid) Reset() {
 	*x = LeadingBid{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[19]
+	mi := &file_sunreach_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1621,7 @@ func (x *LeadingBid) String() string {
 func (*LeadingBid) ProtoMessage() {}
 
 func (x *LeadingBid) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[19]
+	mi := &file_sunreach_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1634,7 @@ func (x *LeadingBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadingBid.ProtoReflect.Descriptor instead.
 func (*LeadingBid) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeadingBid) GetListingId() uint64 {
@@ -1588,7 +1661,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x06assets\x18\x02 \x03(\tR\x06assets\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\xf2\x02\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"\x9f\x03\n" +
 	"\x06Player\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -1599,7 +1672,12 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12\x1f\n" +
 	"\vlease_epoch\x18\b \x01(\x04R\n" +
 	"leaseEpoch\x12&\n" +
-	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\"\xd6\x01\n" +
+	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\x12+\n" +
+	"\x06escrow\x18d \x03(\v2\x13.sunreach.v1.EscrowR\x06escrow\"p\n" +
+	"\x06Escrow\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1b\n" +
+	"\tobject_id\x18\x02 \x01(\x04R\bobjectId\x12-\n" +
+	"\aamounts\x18\x03 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\"\xd6\x01\n" +
 	"\x0ePendingRequest\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\x04R\btargetId\x12'\n" +
@@ -1735,56 +1813,59 @@ func file_sunreach_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sunreach_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_sunreach_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_sunreach_v1_state_proto_goTypes = []any{
 	(ListingState)(0),                 // 0: sunreach.v1.ListingState
 	(*GetPlayerRequest)(nil),          // 1: sunreach.v1.GetPlayerRequest
 	(*Player)(nil),                    // 2: sunreach.v1.Player
-	(*PendingRequest)(nil),            // 3: sunreach.v1.PendingRequest
-	(*GetListingRequest)(nil),         // 4: sunreach.v1.GetListingRequest
-	(*Listing)(nil),                   // 5: sunreach.v1.Listing
-	(*ListingEvent)(nil),              // 6: sunreach.v1.ListingEvent
-	(*GetDropRequest)(nil),            // 7: sunreach.v1.GetDropRequest
-	(*Drop)(nil),                      // 8: sunreach.v1.Drop
-	(*ListDropsRequest)(nil),          // 9: sunreach.v1.ListDropsRequest
-	(*DropPage)(nil),                  // 10: sunreach.v1.DropPage
-	(*DropBucket)(nil),                // 11: sunreach.v1.DropBucket
-	(*GetRequestStatusRequest)(nil),   // 12: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 13: sunreach.v1.GetTradeRequest
-	(*Trade)(nil),                     // 14: sunreach.v1.Trade
-	(*TradeSide)(nil),                 // 15: sunreach.v1.TradeSide
-	(*ListPlayerListingsRequest)(nil), // 16: sunreach.v1.ListPlayerListingsRequest
-	(*ListingPage)(nil),               // 17: sunreach.v1.ListingPage
-	(*ListPlayerBidsRequest)(nil),     // 18: sunreach.v1.ListPlayerBidsRequest
-	(*BidPage)(nil),                   // 19: sunreach.v1.BidPage
-	(*LeadingBid)(nil),                // 20: sunreach.v1.LeadingBid
-	(*Amount)(nil),                    // 21: sunreach.v1.Amount
-	(*AuctionTerms)(nil),              // 22: sunreach.v1.AuctionTerms
-	(*CreateDrop)(nil),                // 23: sunreach.v1.CreateDrop
+	(*Escrow)(nil),                    // 3: sunreach.v1.Escrow
+	(*PendingRequest)(nil),            // 4: sunreach.v1.PendingRequest
+	(*GetListingRequest)(nil),         // 5: sunreach.v1.GetListingRequest
+	(*Listing)(nil),                   // 6: sunreach.v1.Listing
+	(*ListingEvent)(nil),              // 7: sunreach.v1.ListingEvent
+	(*GetDropRequest)(nil),            // 8: sunreach.v1.GetDropRequest
+	(*Drop)(nil),                      // 9: sunreach.v1.Drop
+	(*ListDropsRequest)(nil),          // 10: sunreach.v1.ListDropsRequest
+	(*DropPage)(nil),                  // 11: sunreach.v1.DropPage
+	(*DropBucket)(nil),                // 12: sunreach.v1.DropBucket
+	(*GetRequestStatusRequest)(nil),   // 13: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),           // 14: sunreach.v1.GetTradeRequest
+	(*Trade)(nil),                     // 15: sunreach.v1.Trade
+	(*TradeSide)(nil),                 // 16: sunreach.v1.TradeSide
+	(*ListPlayerListingsRequest)(nil), // 17: sunreach.v1.ListPlayerListingsRequest
+	(*ListingPage)(nil),               // 18: sunreach.v1.ListingPage
+	(*ListPlayerBidsRequest)(nil),     // 19: sunreach.v1.ListPlayerBidsRequest
+	(*BidPage)(nil),                   // 20: sunreach.v1.BidPage
+	(*LeadingBid)(nil),                // 21: sunreach.v1.LeadingBid
+	(*Amount)(nil),                    // 22: sunreach.v1.Amount
+	(*AuctionTerms)(nil),              // 23: sunreach.v1.AuctionTerms
+	(*CreateDrop)(nil),                // 24: sunreach.v1.CreateDrop
 }
 var file_sunreach_v1_state_proto_depIdxs = []int32{
-	21, // 0: sunreach.v1.Player.available:type_name -> sunreach.v1.Amount
-	21, // 1: sunreach.v1.Player.held:type_name -> sunreach.v1.Amount
-	3,  // 2: sunreach.v1.Player.pending_requests:type_name -> sunreach.v1.PendingRequest
-	21, // 3: sunreach.v1.Player.claimable:type_name -> sunreach.v1.Amount
-	21, // 4: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
-	0,  // 5: sunreach.v1.Listing.state:type_name -> sunreach.v1.ListingState
-	21, // 6: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
-	22, // 7: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
-	6,  // 8: sunreach.v1.Listing.history:type_name -> sunreach.v1.ListingEvent
-	23, // 9: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
-	11, // 10: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
-	8,  // 11: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
-	15, // 12: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
-	21, // 13: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
-	5,  // 14: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
-	20, // 15: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
-	21, // 16: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 0: sunreach.v1.Player.available:type_name -> sunreach.v1.Amount
+	22, // 1: sunreach.v1.Player.held:type_name -> sunreach.v1.Amount
+	4,  // 2: sunreach.v1.Player.pending_requests:type_name -> sunreach.v1.PendingRequest
+	22, // 3: sunreach.v1.Player.claimable:type_name -> sunreach.v1.Amount
+	3,  // 4: sunreach.v1.Player.escrow:type_name -> sunreach.v1.Escrow
+	22, // 5: sunreach.v1.Escrow.amounts:type_name -> sunreach.v1.Amount
+	22, // 6: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
+	0,  // 7: sunreach.v1.Listing.state:type_name -> sunreach.v1.ListingState
+	22, // 8: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
+	23, // 9: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
+	7,  // 10: sunreach.v1.Listing.history:type_name -> sunreach.v1.ListingEvent
+	24, // 11: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
+	12, // 12: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
+	9,  // 13: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
+	16, // 14: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
+	22, // 15: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
+	6,  // 16: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
+	21, // 17: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
+	22, // 18: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_state_proto_init() }
@@ -1794,14 +1875,14 @@ func file_sunreach_v1_state_proto_init() {
 	}
 	file_sunreach_v1_common_proto_init()
 	file_sunreach_v1_write_proto_init()
-	file_sunreach_v1_state_proto_msgTypes[4].OneofWrappers = []any{}
+	file_sunreach_v1_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_state_proto_rawDesc), len(file_sunreach_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

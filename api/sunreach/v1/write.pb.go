@@ -172,6 +172,7 @@ type WriteRequest struct {
 	//	*WriteRequest_ConfirmTrade
 	//	*WriteRequest_CancelTrade
 	//	*WriteRequest_AbandonKey
+	//	*WriteRequest_DiscardDeliveries
 	//	*WriteRequest_CreateDrop
 	//	*WriteRequest_ControlDrop
 	//	*WriteRequest_FreezePlayer
@@ -409,6 +410,15 @@ func (x *WriteRequest) GetAbandonKey() *AbandonKey {
 	return nil
 }
 
+func (x *WriteRequest) GetDiscardDeliveries() *DiscardDeliveries {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_DiscardDeliveries); ok {
+			return x.DiscardDeliveries
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetCreateDrop() *CreateDrop {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_CreateDrop); ok {
@@ -544,6 +554,10 @@ type WriteRequest_AbandonKey struct {
 	AbandonKey *AbandonKey `protobuf:"bytes,22,opt,name=abandon_key,json=abandonKey,proto3,oneof"`
 }
 
+type WriteRequest_DiscardDeliveries struct {
+	DiscardDeliveries *DiscardDeliveries `protobuf:"bytes,100,opt,name=discard_deliveries,json=discardDeliveries,proto3,oneof"`
+}
+
 type WriteRequest_CreateDrop struct {
 	CreateDrop *CreateDrop `protobuf:"bytes,40,opt,name=create_drop,json=createDrop,proto3,oneof"`
 }
@@ -606,6 +620,8 @@ func (*WriteRequest_CancelTrade) isWriteRequest_Operation() {}
 
 func (*WriteRequest_AbandonKey) isWriteRequest_Operation() {}
 
+func (*WriteRequest_DiscardDeliveries) isWriteRequest_Operation() {}
+
 func (*WriteRequest_CreateDrop) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ControlDrop) isWriteRequest_Operation() {}
@@ -646,7 +662,7 @@ type WriteResponse struct {
 	ConsistencyToken string `protobuf:"bytes,9,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// The trade's offer version after offer_trade.
 	OfferVersion uint64 `protobuf:"varint,10,opt,name=offer_version,json=offerVersion,proto3" json:"offer_version,omitempty"`
-	// The deposit charged by create_listing.
+	// The deposit charged by create_listing, or refunded by cancel_listing.
 	Deposit int64 `protobuf:"varint,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// The player's own shard rejected the request, on a fact that the listing's or
 	// drop's sequencer had committed earlier.
@@ -1475,9 +1491,11 @@ func (x *BuyDrop) GetDropId() uint64 {
 	return 0
 }
 
-// ClaimDeliveries moves parked deliveries into the inventory, as far as they fit.
+// ClaimDeliveries moves claimable deliveries into the inventory.
 type ClaimDeliveries struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, all of these are claimed, or none. Otherwise as much as fits is.
+	Amounts       []*Amount `protobuf:"bytes,100,rep,name=amounts,proto3" json:"amounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1530,58 @@ func (*ClaimDeliveries) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
 }
 
+func (x *ClaimDeliveries) GetAmounts() []*Amount {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+// DiscardDeliveries sinks claimable deliveries, with the reason "discarded".
+type DiscardDeliveries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amounts       []*Amount              `protobuf:"bytes,1,rep,name=amounts,proto3" json:"amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardDeliveries) Reset() {
+	*x = DiscardDeliveries{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardDeliveries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardDeliveries) ProtoMessage() {}
+
+func (x *DiscardDeliveries) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardDeliveries.ProtoReflect.Descriptor instead.
+func (*DiscardDeliveries) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DiscardDeliveries) GetAmounts() []*Amount {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
 // AcquireLease increments the player's lease epoch, which fences the previous holder.
 type AcquireLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1521,7 +1591,7 @@ type AcquireLease struct {
 
 func (x *AcquireLease) Reset() {
 	*x = AcquireLease{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1603,7 @@ func (x *AcquireLease) String() string {
 func (*AcquireLease) ProtoMessage() {}
 
 func (x *AcquireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1616,7 @@ func (x *AcquireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLease.ProtoReflect.Descriptor instead.
 func (*AcquireLease) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
 }
 
 // OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -1562,7 +1632,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1644,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1657,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenTrade) GetCounterparty() string {
@@ -1612,7 +1682,7 @@ func (x *OpenTrade) GetDurationMs() uint64 {
 }
 
 // OfferTrade replaces the acting player's offer, increments the offer version
-// and clears both confirmations.
+// and clears both confirmations. The previous offer counts toward the new one.
 type OfferTrade struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TradeId       uint64                 `protobuf:"varint,1,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
@@ -1623,7 +1693,7 @@ type OfferTrade struct {
 
 func (x *OfferTrade) Reset() {
 	*x = OfferTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1705,7 @@ func (x *OfferTrade) String() string {
 func (*OfferTrade) ProtoMessage() {}
 
 func (x *OfferTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1718,7 @@ func (x *OfferTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTrade.ProtoReflect.Descriptor instead.
 func (*OfferTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OfferTrade) GetTradeId() uint64 {
@@ -1676,7 +1746,7 @@ type ConfirmTrade struct {
 
 func (x *ConfirmTrade) Reset() {
 	*x = ConfirmTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1758,7 @@ func (x *ConfirmTrade) String() string {
 func (*ConfirmTrade) ProtoMessage() {}
 
 func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1771,7 @@ func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTrade.ProtoReflect.Descriptor instead.
 func (*ConfirmTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmTrade) GetTradeId() uint64 {
@@ -1728,7 +1798,7 @@ type CancelTrade struct {
 
 func (x *CancelTrade) Reset() {
 	*x = CancelTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1810,7 @@ func (x *CancelTrade) String() string {
 func (*CancelTrade) ProtoMessage() {}
 
 func (x *CancelTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1823,7 @@ func (x *CancelTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTrade.ProtoReflect.Descriptor instead.
 func (*CancelTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelTrade) GetTradeId() uint64 {
@@ -1794,7 +1864,7 @@ type CreateDrop struct {
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1876,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1889,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -1917,7 +1987,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1999,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2012,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -1972,7 +2042,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2054,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2067,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -2021,7 +2091,8 @@ func (x *ControlDrop) GetOpensAt() int64 {
 	return 0
 }
 
-// FreezePlayer stops or allows the writes of the request's player.
+// FreezePlayer stops or allows the writes of the request's player, and the
+// settlement of that player's escrow on every shard.
 type FreezePlayer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Frozen        bool                   `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
@@ -2031,7 +2102,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2114,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2127,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -2076,7 +2147,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2159,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2172,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -2124,7 +2195,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2207,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2220,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -2189,7 +2260,7 @@ type Compensate struct {
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2272,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2285,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -2265,7 +2336,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2348,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2361,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -2311,7 +2382,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xed\f\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xbe\r\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -2339,7 +2410,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\rconfirm_trade\x18\x14 \x01(\v2\x19.sunreach.v1.ConfirmTradeH\x00R\fconfirmTrade\x12=\n" +
 	"\fcancel_trade\x18\x15 \x01(\v2\x18.sunreach.v1.CancelTradeH\x00R\vcancelTrade\x12:\n" +
 	"\vabandon_key\x18\x16 \x01(\v2\x17.sunreach.v1.AbandonKeyH\x00R\n" +
-	"abandonKey\x12:\n" +
+	"abandonKey\x12O\n" +
+	"\x12discard_deliveries\x18d \x01(\v2\x1e.sunreach.v1.DiscardDeliveriesH\x00R\x11discardDeliveries\x12:\n" +
 	"\vcreate_drop\x18( \x01(\v2\x17.sunreach.v1.CreateDropH\x00R\n" +
 	"createDrop\x12=\n" +
 	"\fcontrol_drop\x18) \x01(\v2\x18.sunreach.v1.ControlDropH\x00R\vcontrolDrop\x12@\n" +
@@ -2418,8 +2490,11 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\"\n" +
 	"\aBuyDrop\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\x11\n" +
-	"\x0fClaimDeliveries\"\x0e\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"@\n" +
+	"\x0fClaimDeliveries\x12-\n" +
+	"\aamounts\x18d \x03(\v2\x13.sunreach.v1.AmountR\aamounts\"B\n" +
+	"\x11DiscardDeliveries\x12-\n" +
+	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\"\x0e\n" +
 	"\fAcquireLease\"\x7f\n" +
 	"\tOpenTrade\x12\"\n" +
 	"\fcounterparty\x18\x01 \x01(\tR\fcounterparty\x12-\n" +
@@ -2506,41 +2581,42 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_sunreach_v1_write_proto_goTypes = []any{
-	(DropAction)(0),         // 0: sunreach.v1.DropAction
-	(Feature)(0),            // 1: sunreach.v1.Feature
-	(*WriteRequest)(nil),    // 2: sunreach.v1.WriteRequest
-	(*WriteResponse)(nil),   // 3: sunreach.v1.WriteResponse
-	(*AbandonKey)(nil),      // 4: sunreach.v1.AbandonKey
-	(*CreatePlayer)(nil),    // 5: sunreach.v1.CreatePlayer
-	(*Mint)(nil),            // 6: sunreach.v1.Mint
-	(*Sink)(nil),            // 7: sunreach.v1.Sink
-	(*Exchange)(nil),        // 8: sunreach.v1.Exchange
-	(*Transfer)(nil),        // 9: sunreach.v1.Transfer
-	(*CreateListing)(nil),   // 10: sunreach.v1.CreateListing
-	(*AuctionTerms)(nil),    // 11: sunreach.v1.AuctionTerms
-	(*CancelListing)(nil),   // 12: sunreach.v1.CancelListing
-	(*Buy)(nil),             // 13: sunreach.v1.Buy
-	(*Bid)(nil),             // 14: sunreach.v1.Bid
-	(*BuyDrop)(nil),         // 15: sunreach.v1.BuyDrop
-	(*ClaimDeliveries)(nil), // 16: sunreach.v1.ClaimDeliveries
-	(*AcquireLease)(nil),    // 17: sunreach.v1.AcquireLease
-	(*OpenTrade)(nil),       // 18: sunreach.v1.OpenTrade
-	(*OfferTrade)(nil),      // 19: sunreach.v1.OfferTrade
-	(*ConfirmTrade)(nil),    // 20: sunreach.v1.ConfirmTrade
-	(*CancelTrade)(nil),     // 21: sunreach.v1.CancelTrade
-	(*CreateDrop)(nil),      // 22: sunreach.v1.CreateDrop
-	(*RegionWeight)(nil),    // 23: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),     // 24: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),    // 25: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),   // 26: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),       // 27: sunreach.v1.SetSwitch
-	(*Compensate)(nil),      // 28: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),   // 29: sunreach.v1.UpdateCatalog
-	(Outcome)(0),            // 30: sunreach.v1.Outcome
-	(*Error)(nil),           // 31: sunreach.v1.Error
-	(*Amount)(nil),          // 32: sunreach.v1.Amount
+	(DropAction)(0),           // 0: sunreach.v1.DropAction
+	(Feature)(0),              // 1: sunreach.v1.Feature
+	(*WriteRequest)(nil),      // 2: sunreach.v1.WriteRequest
+	(*WriteResponse)(nil),     // 3: sunreach.v1.WriteResponse
+	(*AbandonKey)(nil),        // 4: sunreach.v1.AbandonKey
+	(*CreatePlayer)(nil),      // 5: sunreach.v1.CreatePlayer
+	(*Mint)(nil),              // 6: sunreach.v1.Mint
+	(*Sink)(nil),              // 7: sunreach.v1.Sink
+	(*Exchange)(nil),          // 8: sunreach.v1.Exchange
+	(*Transfer)(nil),          // 9: sunreach.v1.Transfer
+	(*CreateListing)(nil),     // 10: sunreach.v1.CreateListing
+	(*AuctionTerms)(nil),      // 11: sunreach.v1.AuctionTerms
+	(*CancelListing)(nil),     // 12: sunreach.v1.CancelListing
+	(*Buy)(nil),               // 13: sunreach.v1.Buy
+	(*Bid)(nil),               // 14: sunreach.v1.Bid
+	(*BuyDrop)(nil),           // 15: sunreach.v1.BuyDrop
+	(*ClaimDeliveries)(nil),   // 16: sunreach.v1.ClaimDeliveries
+	(*DiscardDeliveries)(nil), // 17: sunreach.v1.DiscardDeliveries
+	(*AcquireLease)(nil),      // 18: sunreach.v1.AcquireLease
+	(*OpenTrade)(nil),         // 19: sunreach.v1.OpenTrade
+	(*OfferTrade)(nil),        // 20: sunreach.v1.OfferTrade
+	(*ConfirmTrade)(nil),      // 21: sunreach.v1.ConfirmTrade
+	(*CancelTrade)(nil),       // 22: sunreach.v1.CancelTrade
+	(*CreateDrop)(nil),        // 23: sunreach.v1.CreateDrop
+	(*RegionWeight)(nil),      // 24: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),       // 25: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),      // 26: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),     // 27: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),         // 28: sunreach.v1.SetSwitch
+	(*Compensate)(nil),        // 29: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),     // 30: sunreach.v1.UpdateCatalog
+	(Outcome)(0),              // 31: sunreach.v1.Outcome
+	(*Error)(nil),             // 32: sunreach.v1.Error
+	(*Amount)(nil),            // 33: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
 	9,  // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
@@ -2554,41 +2630,44 @@ var file_sunreach_v1_write_proto_depIdxs = []int32{
 	15, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
 	5,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
 	16, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
-	17, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
-	18, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
-	19, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
-	20, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
-	21, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
+	18, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
+	19, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
+	20, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
+	21, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
+	22, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
 	4,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
-	22, // 17: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	24, // 18: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	25, // 19: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	26, // 20: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	27, // 21: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	28, // 22: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	29, // 23: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	30, // 24: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	31, // 25: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	32, // 26: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	32, // 27: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	32, // 28: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	32, // 29: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	32, // 30: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	32, // 31: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	11, // 32: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	32, // 33: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	32, // 34: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	23, // 35: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	11, // 36: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	0,  // 37: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	1,  // 38: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	32, // 39: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	32, // 40: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	17, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
+	23, // 18: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	25, // 19: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	26, // 20: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	27, // 21: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	28, // 22: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	29, // 23: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	30, // 24: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	31, // 25: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	32, // 26: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	33, // 27: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	33, // 28: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	33, // 29: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	33, // 30: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	33, // 31: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	33, // 32: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	11, // 33: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	33, // 34: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
+	33, // 35: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
+	33, // 36: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	33, // 37: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	24, // 38: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	11, // 39: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	0,  // 40: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	1,  // 41: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	33, // 42: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	33, // 43: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -2615,6 +2694,7 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_ConfirmTrade)(nil),
 		(*WriteRequest_CancelTrade)(nil),
 		(*WriteRequest_AbandonKey)(nil),
+		(*WriteRequest_DiscardDeliveries)(nil),
 		(*WriteRequest_CreateDrop)(nil),
 		(*WriteRequest_ControlDrop)(nil),
 		(*WriteRequest_FreezePlayer)(nil),
@@ -2629,7 +2709,7 @@ func file_sunreach_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

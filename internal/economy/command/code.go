@@ -83,6 +83,10 @@ const (
 	CodeKeyAbandoned
 	CodeKeyRedirect // internal: the engine repeats the command under the key in Reference and Value
 	CodeAlreadyCompensated
+	CodePartyFrozen
+	CodeEscrowChanged
+	CodeNotClaimable // Asset, Value: the claimable quantity
+	CodeInventoryFull
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -154,6 +158,10 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeCursorExpired:        {"cursor_expired", OutcomeError, "the ledger entries that follow the cursor are no longer retained"},
 	CodeAlreadyCompensated:   {"already_compensated", OutcomeRejected, "corrected_entry_id has a compensation; set additional to add to it"},
 	CodeEntryNotFound:        {"entry_not_found", OutcomeRejected, "corrected_entry_id is not in the player's ledger"},
+	CodePartyFrozen:          {"party_frozen", OutcomeRejected, "value in escrow belongs to a frozen player"},
+	CodeEscrowChanged:        {"escrow_changed", OutcomeRejected, "the leading bid or trade offer that the request adds to was replaced first"},
+	CodeNotClaimable:         {"not_claimable", OutcomeRejected, "the amount is not among the player's claimable deliveries"},
+	CodeInventoryFull:        {"inventory_full", OutcomeRejected, "the inventory has too few free slots"},
 	CodeIDRateLimited:        {"id_rate_limited", OutcomeRefused, "the shard was restored too recently to issue that many IDs"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }

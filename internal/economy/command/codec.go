@@ -22,6 +22,9 @@ const (
 	operatorMarker     = 0xfe
 )
 
+// tagDebits precedes fieldOptionalDebits.
+const tagDebits = 100
+
 // tagAdditional ends a compensation that has IsAdditional.
 const tagAdditional = 1
 
@@ -163,6 +166,9 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	if fields.contains(fieldAdditional) && c.IsAdditional {
 		buffer = append(buffer, tagAdditional)
 	}
+	if fields.contains(fieldOptionalDebits) && len(c.Debits) > 0 {
+		buffer = AppendAmounts(append(buffer, tagDebits), c.Debits)
+	}
 	if fields.contains(fieldText) {
 		buffer = wire.AppendBytes(buffer, c.Text)
 	}
@@ -228,6 +234,11 @@ func (c *Command) Decode(encoded []byte) error {
 		c.DropAction, c.Feature, c.IsEnabled = DropAction(decoder.ReadUint8()), Feature(decoder.ReadUint8()), decoder.ReadBool()
 	}
 	c.IsAdditional = fields.contains(fieldAdditional) && decoder.SkipTag(tagAdditional)
+	if fields.contains(fieldOptionalDebits) && decoder.SkipTag(tagDebits) {
+		if c.Debits = ReadAmounts(&decoder, c.Debits); len(c.Debits) == 0 {
+			decoder.Fail()
+		}
+	}
 	if fields.contains(fieldText) {
 		c.Text = decoder.ReadBytes()
 	}

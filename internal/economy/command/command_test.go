@@ -54,7 +54,8 @@ func TestEveryOperationRoundTrips(t *testing.T) {
 			t.Errorf("header = %+v, expected %+v", header, expected)
 		}
 		for length := range encoded {
-			if decoded.Decode(encoded[:length]) == nil {
+			isOptionalPartOmitted := operation == OperationClaimDeliveries && encoded[length] == tagDebits
+			if decoded.Decode(encoded[:length]) == nil && !isOptionalPartOmitted {
 				t.Errorf("%s truncated to %d bytes was accepted", operation, length)
 			}
 		}

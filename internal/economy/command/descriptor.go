@@ -8,30 +8,31 @@ type Operation uint8
 // The operations, each with the fields of Command that it uses. The codes are
 // part of the stored format, and their order has no meaning. They are below flagTimestampLead.
 const (
-	OperationTransfer        Operation = 1  // Counterparty, Debits
-	OperationExchange        Operation = 2  // Debits (sunk), Credits (minted), Reason
-	OperationMint            Operation = 3  // Credits, Reason
-	OperationSink            Operation = 4  // Debits, Reason
-	OperationCreateListing   Operation = 5  // Debits (one), Currency, Price or Auction, DurationMilliseconds
-	OperationCancelListing   Operation = 6  // Target
-	OperationBuy             Operation = 7  // Target, Currency, Price (maximum per unit), Quantity
-	OperationBid             Operation = 8  // Target, Currency, Price
-	OperationBuyDrop         Operation = 9  // Target
-	OperationCreatePlayer    Operation = 10 // no fields
-	OperationClaimDeliveries Operation = 11 // no fields
-	OperationAcquireLease    Operation = 12 // no fields
-	OperationOpenTrade       Operation = 13 // Counterparty, Debits, DurationMilliseconds
-	OperationOfferTrade      Operation = 14 // Target, Debits
-	OperationConfirmTrade    Operation = 15 // Target, OfferVersion
-	OperationCancelTrade     Operation = 16 // Target
-	OperationCreateDrop      Operation = 17 // Drop, DropOptions, Currency, Price, Auction, DurationMilliseconds (of the auctions)
-	OperationControlDrop     Operation = 18 // Target, DropAction, Drop.OpensAt
-	OperationFreezePlayer    Operation = 19 // IsEnabled (true freezes)
-	OperationRemoveListing   Operation = 20 // Target
-	OperationSetSwitch       Operation = 21 // Feature, Reason, IsEnabled
-	OperationCompensate      Operation = 22 // Target (the corrected ledger entry), Debits, Credits, Reason, IsAdditional
-	OperationUpdateCatalog   Operation = 23 // Text (from catalog.Catalog.Append)
-	OperationAbandonKey      Operation = 24 // no fields
+	OperationTransfer          Operation = 1  // Counterparty, Debits
+	OperationExchange          Operation = 2  // Debits (sunk), Credits (minted), Reason
+	OperationMint              Operation = 3  // Credits, Reason
+	OperationSink              Operation = 4  // Debits, Reason
+	OperationCreateListing     Operation = 5  // Debits (one), Currency, Price or Auction, DurationMilliseconds
+	OperationCancelListing     Operation = 6  // Target
+	OperationBuy               Operation = 7  // Target, Currency, Price (maximum per unit), Quantity
+	OperationBid               Operation = 8  // Target, Currency, Price
+	OperationBuyDrop           Operation = 9  // Target
+	OperationCreatePlayer      Operation = 10 // no fields
+	OperationClaimDeliveries   Operation = 11 // Debits (claimable), or none for all that fits
+	OperationAcquireLease      Operation = 12 // no fields
+	OperationOpenTrade         Operation = 13 // Counterparty, Debits, DurationMilliseconds
+	OperationOfferTrade        Operation = 14 // Target, Debits
+	OperationConfirmTrade      Operation = 15 // Target, OfferVersion
+	OperationCancelTrade       Operation = 16 // Target
+	OperationCreateDrop        Operation = 17 // Drop, DropOptions, Currency, Price, Auction, DurationMilliseconds (of the auctions)
+	OperationControlDrop       Operation = 18 // Target, DropAction, Drop.OpensAt
+	OperationFreezePlayer      Operation = 19 // IsEnabled (true freezes)
+	OperationRemoveListing     Operation = 20 // Target
+	OperationSetSwitch         Operation = 21 // Feature, Reason, IsEnabled
+	OperationCompensate        Operation = 22 // Target (the corrected ledger entry), Debits, Credits, Reason, IsAdditional
+	OperationUpdateCatalog     Operation = 23 // Text (from catalog.Catalog.Append)
+	OperationAbandonKey        Operation = 24 // no fields
+	OperationDiscardDeliveries Operation = 25 // Debits (claimable)
 )
 
 // Descriptor has everything that code outside an operation's module knows about it.
@@ -48,7 +49,9 @@ type Descriptor struct {
 	Player       PlayerRule
 	// IsUnrestricted says that neither a freeze nor a stale lease stops the operation.
 	IsUnrestricted bool
-	Target         TargetKind
+	// OnlyReturnsEscrow says that no value changes its owner, so a freeze stops only a player's token.
+	OnlyReturnsEscrow bool
+	Target            TargetKind
 	// HasPayment says that the operation holds funds for its target to decide on.
 	HasPayment bool
 	Result     ResultKind
@@ -133,6 +136,8 @@ const (
 	fieldText
 	fieldDropOptions
 	fieldAdditional
+	// fieldOptionalDebits is Debits, omitted if empty. format.Version1 has none.
+	fieldOptionalDebits
 )
 
 func (f field) contains(part field) bool { return f&part != 0 }
@@ -164,7 +169,7 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationCancelListing, Name: "cancel_listing", MinVersion: format.Version1, Roles: everyRole,
-		Target: TargetListing,
+		Target: TargetListing, Result: ResultListing,
 	},
 	{
 		Code: OperationBuy, Name: "buy", MinVersion: format.Version1, Roles: everyRole,
@@ -186,6 +191,11 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationClaimDeliveries, Name: "claim_deliveries", MinVersion: format.Version1, Roles: everyRole,
+		fields: fieldOptionalDebits,
+	},
+	{
+		Code: OperationDiscardDeliveries, Name: "discard_deliveries", MinVersion: format.Version2, Roles: everyRole,
+		fields: fieldDebits, isValid: func(c *Command) bool { return len(c.Debits) > 0 },
 	},
 	{
 		Code: OperationAcquireLease, Name: "acquire_lease", MinVersion: format.Version1, Roles: serviceRoles,
@@ -208,7 +218,7 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationCancelTrade, Name: "cancel_trade", MinVersion: format.Version1, Roles: everyRole,
-		Target: TargetTrade,
+		OnlyReturnsEscrow: true, Target: TargetTrade,
 	},
 	{
 		Code: OperationCreateDrop, Name: "create_drop", MinVersion: format.Version1, Roles: RoleOperator,

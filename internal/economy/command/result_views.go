@@ -17,7 +17,7 @@ const (
 	// ResultGoods is the serial that was bought or first minted, and the price
 	// that was charged. Both may be zero.
 	ResultGoods ResultKind = iota
-	// ResultListing is the ID of a new listing, and its deposit.
+	// ResultListing is the ID of a new listing and its deposit, or a refunded deposit.
 	ResultListing
 	// ResultObject is the ID of a new drop or trade.
 	ResultObject

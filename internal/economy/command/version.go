@@ -8,7 +8,8 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.HasCanonicalKey() || c.IsAdditional || len(c.OperatorRequest) > 0 {
+	hasOptionalDebits := c.Operation.GetDescriptor().fields.contains(fieldOptionalDebits) && len(c.Debits) > 0
+	if c.HasCanonicalKey() || c.IsAdditional || len(c.OperatorRequest) > 0 || hasOptionalDebits {
 		return format.Version2
 	}
 	if c.ReceivedAt != 0 || c.Operation == OperationCreateDrop && c.DropOptions != (DropOptions{}) {

@@ -17,9 +17,9 @@ func (h *Holdings) CheckDebits(owner *Player, debits []command.Amount, mustBeTra
 		case asset == nil || (asset.Kind == catalog.KindUnique) != (debit.Serial != 0):
 			return command.Result{Code: command.CodeUnknownAsset, Asset: debit.Asset}
 		case mustBeTradable && asset.IsSoulbound:
-			return command.Result{Code: command.CodeNotTradable, Asset: debit.Asset}
+			return newNotTradableResult(debit.Asset)
 		case debit.Serial != 0:
-			if !h.hasItem(owner, debit) || containsSerial(debits[:index], debit.Serial) {
+			if !h.hasItem(owner, debit, LocationAvailable) || containsSerial(debits[:index], debit.Serial) {
 				return command.NewMissingItemResult(debit)
 			}
 		default:
@@ -80,9 +80,9 @@ func sumQuantities(amounts []command.Amount, asset catalog.AssetID) (total int64
 	return total
 }
 
-func (h *Holdings) hasItem(owner *Player, amount *command.Amount) bool {
+func (h *Holdings) hasItem(owner *Player, amount *command.Amount, location Location) bool {
 	stored := h.items.Find(amount.Serial)
-	return stored != nil && stored.Value.location == LocationAvailable &&
+	return stored != nil && stored.Value.location == location &&
 		stored.Value.owner.Account == owner.Key && stored.Value.asset == amount.Asset
 }
 

@@ -21,6 +21,7 @@ const (
 	RecordPlayer = 'p'
 	recordItem   = 'i'
 	recordTotals = 't'
+	recordFreeze = 'z'
 )
 
 // Holdings is the players and value of one replica.
@@ -32,6 +33,8 @@ type Holdings struct {
 	players records.Table[PlayerRecord]
 	items   records.Table[item]
 	totals  records.Table[Totals]
+	// remoteFreezes has the frozen players of other shards.
+	remoteFreezes freezeSet
 	// totalsRows caches the rows of totals, which are never removed.
 	totalsRows flat.SparseArray[flat.Handle]
 	// held counts the value in the shard's records, by asset. Load recomputes it from them.
@@ -60,10 +63,11 @@ type Holdings struct {
 
 // New returns empty holdings, and registers their records.
 func New(context *apply.Context) *Holdings {
-	h := &Holdings{context: context}
+	h := &Holdings{context: context, remoteFreezes: freezeSet{}}
 	h.players.Register(&context.Records, RecordPlayer, records.Codec[PlayerRecord]{Append: h.appendPlayer, Load: h.loadPlayer, Prefetch: h.PrefetchPlayerRecord})
 	h.items.Register(&context.Records, recordItem, records.Codec[item]{Append: h.appendItem, Load: h.loadItem})
 	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})
+	context.Records.Register(recordFreeze, h.remoteFreezes)
 	return h
 }
 

@@ -91,15 +91,17 @@ func (h *Holdings) getHeadroom(owner *Player, asset *catalog.Asset, balance *pac
 }
 
 // HasFreeSlot reports whether another stack or unique item fits in the inventory.
-func (h *Holdings) HasFreeSlot(owner *Player) bool {
+func (h *Holdings) HasFreeSlot(owner *Player) bool { return h.hasFreeSlots(owner, 1) }
+
+func (h *Holdings) hasFreeSlots(owner *Player, slotCount int) bool {
 	currencies := h.context.Currencies
 	freeCount := h.context.Catalog.GetRules().InventoryCapacity - owner.Value.stacks.Len() - owner.Value.serials.Len()
-	for index := 0; freeCount <= 0 && index < len(currencies); index++ {
+	for index := 0; freeCount < slotCount && index < len(currencies); index++ {
 		if h.stacks.Get(owner.Value.stacks, currencies[index]) != nil {
 			freeCount++ // A currency is in stacks, but uses no slot.
 		}
 	}
-	return freeCount > 0
+	return freeCount >= slotCount
 }
 
 // changeBalance returns the new balance.
@@ -129,8 +131,13 @@ func (h *Holdings) VisitStacks(owner *Player, firstAsset catalog.AssetID, visit 
 
 // ClaimableStacks iterates over the claimable currencies and stackable items, by asset ID.
 func (h *Holdings) ClaimableStacks(owner *Player) iter.Seq2[catalog.AssetID, *Sum] {
+	return h.ClaimableStacksFrom(owner, 0)
+}
+
+// ClaimableStacksFrom is ClaimableStacks from firstAsset on.
+func (h *Holdings) ClaimableStacksFrom(owner *Player, firstAsset catalog.AssetID) iter.Seq2[catalog.AssetID, *Sum] {
 	return func(yield func(catalog.AssetID, *Sum) bool) {
-		h.visitSums(h.getExtension(owner).claimableStacks, yield)
+		h.visitSums(h.getExtension(owner).claimableStacks, firstAsset, yield)
 	}
 }
 

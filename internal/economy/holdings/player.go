@@ -38,6 +38,7 @@ const (
 	// scan thousands of leading bids.
 	IndexPendingHolds
 	IndexLeadingHolds
+	IndexTradeOffers
 	// IndexSerials has the available unique items. It is last, because it is not in the extension.
 	IndexSerials
 )
@@ -154,9 +155,9 @@ func (h *Holdings) visitIndex(owner *Player, index Index, firstID uint64, yield 
 	}
 }
 
-func (h *Holdings) visitSums(sums flat.Vector, yield func(catalog.AssetID, *Sum) bool) {
+func (h *Holdings) visitSums(sums flat.Vector, firstAsset catalog.AssetID, yield func(catalog.AssetID, *Sum) bool) {
 	if sums.Len() > 0 {
-		h.sums.All(sums)(yield)
+		h.sums.AllFrom(sums, firstAsset)(yield)
 	}
 }
 
@@ -170,7 +171,7 @@ func (h *Holdings) ChangeHeldFunds(owner *Player, currency catalog.AssetID, chan
 
 // HeldFunds iterates over the sums of ChangeHeldFunds, by currency ID.
 func (h *Holdings) HeldFunds(owner *Player) iter.Seq2[catalog.AssetID, *Sum] {
-	return func(yield func(catalog.AssetID, *Sum) bool) { h.visitSums(h.getExtension(owner).heldFunds, yield) }
+	return func(yield func(catalog.AssetID, *Sum) bool) { h.visitSums(h.getExtension(owner).heldFunds, 0, yield) }
 }
 
 // GetCount returns the counter of ChangeCount.

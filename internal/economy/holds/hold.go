@@ -68,6 +68,8 @@ type Table struct {
 	broadcasts records.Table[broadcast]
 	// pendingCounts has the number of pending holds of each target.
 	pendingCounts flat.Map[uint64, int32]
+	// leadingBids has the ID of each hold that is not pending.
+	leadingBids map[bidKey]uint64
 
 	// Completions has those of the current entry, in order.
 	Completions []Completion
@@ -79,7 +81,7 @@ type Table struct {
 
 // NewTable returns an empty table, and registers its records.
 func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
-	t := &Table{context: context, holdings: shardHoldings, messages: messages}
+	t := &Table{context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{}}
 	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: appendHold, Load: t.loadHold})
 	t.broadcasts.Register(&context.Records, recordBroadcast, records.Codec[broadcast]{Append: appendBroadcast, Load: t.loadBroadcast})
 	return t
@@ -160,7 +162,7 @@ func (t *Table) indexHold(owner *holdings.Player, hold *Hold) {
 		t.holdings.AddToIndex(owner, holdings.IndexPendingHolds, hold.Key)
 		t.changePendingCount(hold.Value.Target, 1)
 	} else {
-		t.holdings.AddToIndex(owner, holdings.IndexLeadingHolds, hold.Key)
+		t.indexLeadingBid(hold, owner)
 	}
 }
 

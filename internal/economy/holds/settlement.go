@@ -26,7 +26,7 @@ func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *mess
 	if value.IsPending {
 		t.completeRequest(hold, owner, &settlement.Result)
 	} else {
-		t.holdings.RemoveFromIndex(owner, holdings.IndexLeadingHolds, hold.Key)
+		t.unindexLeadingBid(hold, owner)
 	}
 	t.holdings.ChangeHeldFunds(owner, value.Currency, -value.Quantity)
 	t.rows.Remove(hold)
@@ -35,7 +35,7 @@ func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *mess
 // KeepLeadingBid completes the request, and keeps hold for a second settlement.
 func (t *Table) KeepLeadingBid(hold *Hold, owner *holdings.Player, settlement *message.Settlement) {
 	t.completeRequest(hold, owner, &settlement.Result)
-	t.holdings.AddToIndex(owner, holdings.IndexLeadingHolds, hold.Key)
+	t.indexLeadingBid(hold, owner)
 }
 
 func (t *Table) completeRequest(hold *Hold, owner *holdings.Player, decision *command.Result) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -17,16 +18,25 @@ func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player
 // exchangeAmounts sinks the debits and mints the credits. owner may be nil if
 // there are no debits. corrects is a ledger sequence number, or zero.
 func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player, corrects uint64) command.Result {
-	if result := r.Holdings.CheckDebits(owner, request.Debits, false); result.Code != 0 {
-		return result
+	debits, claimableDebits := request.Debits, []command.Amount(nil)
+	if result := r.Holdings.CheckDebits(owner, debits, false); result.Code != 0 {
+		if corrects == 0 || r.Version < format.Version2 {
+			return result
+		}
+		// An operator takes what is not available from the claimable deliveries.
+		debits, claimableDebits = r.Holdings.SplitDebits(owner, debits)
+		if r.Holdings.CheckDebits(owner, debits, false).Code != 0 || r.Holdings.CheckClaimable(owner, claimableDebits).Code != 0 {
+			return result
+		}
 	}
-	if result := r.Holdings.CheckMints(owner, request.Debits, request.Credits); result.Code != 0 {
+	if result := r.Holdings.CheckMints(owner, debits, request.Credits); result.Code != 0 {
 		return result
 	}
 	owner = r.Holdings.CreateOrChangePlayer(owner, request.Player.Account)
 	available, supply := holdings.InInventory(owner), holdings.InSupply(owner)
 	cause := holdings.Cause{Kind: ledger.KindSink, Reason: request.Reason, Corrects: corrects}
-	r.Holdings.MoveAll(available, supply, request.Debits, &cause)
+	r.Holdings.MoveAll(available, supply, debits, &cause)
+	r.Holdings.MoveAll(holdings.InClaimable(owner), supply, claimableDebits, &cause)
 
 	cause.Kind = ledger.KindMint
 	var firstSerial uint64

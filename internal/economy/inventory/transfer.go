@@ -37,11 +37,11 @@ func (r *Rules) sendTransfer(credit *message.Credit) {
 	r.Messages.SendCredit(lane, credit)
 }
 
-// ApplyCredit delivers value. Only a transfer can name an unknown recipient,
-// and its sender exists because players are never deleted.
+// ApplyCredit delivers value. It returns a transfer whose recipient is unknown, or
+// that has become soulbound. The sender exists, because players are never deleted.
 func (r *Rules) ApplyCredit(credit *message.Credit) {
 	recipient := r.Holdings.FindPlayer(credit.Recipient.Account)
-	if recipient == nil {
+	if recipient == nil || credit.LedgerKind == ledger.KindReceived && r.Holdings.CheckTradable(credit.Amounts...).Code != 0 {
 		r.sendTransfer(&message.Credit{
 			LedgerKind: ledger.KindReturned, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
 		})

@@ -20,16 +20,17 @@ import (
 const pausedAuctionExtension = time.Minute
 
 func (l *Listings) reserveBid(request *command.Command, bidder *holdings.Player) command.Result {
-	if result := l.Holdings.CheckPayment(request, bidder, request.Currency, request.Price); result.Code != 0 {
+	raised, result := l.checkBidPayment(request, bidder)
+	if result.Code != 0 {
 		return result
 	}
 	if !objectid.IsDropAuction(request.Target) {
-		return l.sendListingRequest(request, bidder, message.Arguments{})
+		return l.sendListingRequest(request, bidder, raised.encode())
 	}
 	if result := l.Drops.CheckBid(request.Target, bidder); result.Code != 0 {
 		return result
 	}
-	result := l.sendListingRequest(request, bidder, message.Arguments{})
+	result = l.sendListingRequest(request, bidder, raised.encode())
 	if result.Code == command.CodePending {
 		l.Drops.ChangeClaimCount(bidder, request.Target, 1)
 	}
@@ -59,9 +60,12 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 			return result
 		}
 	}
-	amount := request.Amounts[0].Quantity
+	amount := getBidAmount(request)
 	if minimum := target.Value.getMinimumBid(); uint64(amount) < minimum {
 		return command.Result{Code: command.CodeBidTooLow, Value: int64(min(minimum, math.MaxInt64))}
+	}
+	if result := l.takeRaisedBid(target, request); result.Code != 0 {
+		return result
 	}
 
 	value := l.rows.Edit(target)
@@ -90,6 +94,7 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 func (l *Listings) settleBid(hold *holds.Hold, settlement *message.Settlement) {
 	bidder, listingID := l.Holds.BeginSettlement(hold), hold.Value.Target
 	l.facts.learnFromSettlement(listingID, settlement)
+	l.mergeRaisedBid(hold, bidder, settlement)
 	switch hasWon, isDropAuction := settlement.Result.GetPrice() > 0, objectid.IsDropAuction(listingID); {
 	case hasWon && isDropAuction:
 		l.Drops.DeliverCopy(bidder, listingID, settlement)
@@ -121,7 +126,9 @@ func (l *Listings) expireListing(target *Row) {
 	case value.DropID != 0 && l.Drops.IsPaused(value.ID):
 		l.scheduleListing(value, l.Clock.Now.Add(pausedAuctionExtension))
 		l.publishListing(value, nil)
-	case value.HighestBid > 0 && value.HighestBid >= value.Auction.ReservePrice:
+	case l.isCloseRestricted(value):
+		l.endUnsoldListing(target, StateCancelled, true)
+	case value.hasWinningBid():
 		l.completeSale(target, &sale{value.HighestBidder, value.bidHoldID, value.Quantity, value.HighestBid, value.HighestBid, value.getBidPosition()})
 	default:
 		l.endUnsoldListing(target, StateExpired, false)

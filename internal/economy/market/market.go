@@ -193,8 +193,12 @@ func (l *Listings) executeCancel(request *command.Command, seller *holdings.Play
 	case target.Value.HighestBid > 0:
 		return command.NewResult(command.CodeListingHasBids)
 	}
-	l.endUnsoldListing(target, StateCancelled, false)
-	return command.Succeeded
+	var refundedDeposit int64
+	if l.checkSeller(&target.Value).Code != 0 { // Nobody can buy it.
+		refundedDeposit = target.Value.deposit
+	}
+	l.endUnsoldListing(target, StateCancelled, refundedDeposit > 0)
+	return command.NewListingResult(0, refundedDeposit)
 }
 
 func (l *Listings) reserveRemoval(request *command.Command, operator *holdings.Player) command.Result {

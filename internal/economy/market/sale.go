@@ -64,6 +64,9 @@ func (l *Listings) findListingForRequest(request *message.Request, needsAuction 
 	case target.Value.Currency != request.Amounts[0].Asset:
 		return nil, command.Result{Code: command.CodeCurrencyMismatch, Asset: target.Value.Currency}
 	}
+	if result := l.checkSeller(&target.Value); result.Code != 0 {
+		return nil, result
+	}
 	return target, command.Passed
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 )
 
@@ -82,4 +83,13 @@ func (r *Report) Decode(encoded []byte) error {
 	})
 	r.Listing, r.InitialQuantity = value.Listing, value.initialQuantity
 	return decoder.Err()
+}
+
+// ReadSellerEscrow returns the goods and the deposit of a player's open listing.
+func (l *Listings) ReadSellerEscrow(id uint64) (goods, deposit command.Amount) {
+	value := &l.rows.Find(id).Value
+	if value.Serial != 0 {
+		return l.Holdings.ReadItem(value.Serial, nil), value.getFunds(value.deposit)
+	}
+	return value.getGoods(value.Quantity), value.getFunds(value.deposit)
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
+// The tags of a request's optional fields.
+const requestTagDetails = 100
+
 func appendHead(buffer []byte, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
 	buffer = command.AppendPlayer(append(buffer, byte(ledgerKind)), player)
 	return binary.AppendUvarint(command.AppendPlayer(buffer, counterparty), objectID)
@@ -20,7 +23,7 @@ func appendTail(buffer []byte, operation command.Operation, holdID uint64, argum
 }
 
 func readTail(decoder *wire.Decoder) (operation command.Operation, holdID uint64, arguments Arguments) {
-	return command.Operation(decoder.ReadUint8()), decoder.ReadUvarint(), Arguments{decoder.ReadUvarint(), int64(decoder.ReadUvarint())}
+	return command.Operation(decoder.ReadUint8()), decoder.ReadUvarint(), Arguments{Unsigned: decoder.ReadUvarint(), Signed: int64(decoder.ReadUvarint())}
 }
 
 func (c *Credit) append(buffer []byte) []byte {
@@ -31,7 +34,10 @@ func (c *Credit) append(buffer []byte) []byte {
 func (r *Request) append(buffer []byte) []byte {
 	buffer = appendHead(r.Envelope.append(buffer, KindRequest), 0, r.Player, topology.PlayerID{}, r.Target)
 	buffer = appendTail(command.AppendAmounts(buffer, r.Amounts), r.Operation, r.HoldID, r.Arguments)
-	return wire.AppendBytes(buffer, r.Setting)
+	if buffer = wire.AppendBytes(buffer, r.Setting); len(r.Arguments.Details) > 0 {
+		buffer = wire.AppendBytes(append(buffer, requestTagDetails), r.Arguments.Details)
+	}
+	return buffer
 }
 
 func (s *Settlement) append(buffer []byte) []byte {
@@ -64,7 +70,9 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		r.Envelope, r.Source, r.Player, r.Target = envelope, source, player, objectID
 		r.Amounts = command.ReadAmounts(&decoder, r.Amounts[:0])
 		r.Operation, r.HoldID, r.Arguments = readTail(&decoder)
-		r.Setting = decoder.ReadBytes()
+		if r.Setting = decoder.ReadBytes(); decoder.SkipTag(requestTagDetails) {
+			r.Arguments.Details = decoder.ReadBytes()
+		}
 	case KindSettlement:
 		s := &m.Settlement
 		s.Envelope, s.RefundKind, s.Player, s.Seller = envelope, ledgerKind, player, counterparty

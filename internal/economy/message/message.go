@@ -42,6 +42,7 @@ const (
 	SettingCatalog SettingKind = iota + 1
 	SettingSwitch
 	SettingDrop
+	SettingFreeze
 	// SettingKindCount exceeds every kind.
 	SettingKindCount
 )
@@ -61,6 +62,8 @@ type Credit struct {
 type Arguments struct {
 	Unsigned uint64
 	Signed   int64
+	// Details is empty in a Notice, and in format.Version1.
+	Details []byte
 }
 
 // Request asks the owner of Target for a decision, on behalf of a hold of Player.

@@ -27,9 +27,9 @@ func FuzzDecodeMessage(f *testing.F) {
 		seed := Incoming{
 			Kind:       kind,
 			Credit:     Credit{Envelope: envelope, TradeID: 5, Amounts: amounts},
-			Request:    Request{Envelope: envelope, Target: 5, Amounts: amounts, HoldID: 6, Arguments: Arguments{1, -7}, Setting: []byte{8}},
+			Request:    Request{Envelope: envelope, Target: 5, Amounts: amounts, HoldID: 6, Arguments: Arguments{1, -7, []byte{9}}, Setting: []byte{8}},
 			Settlement: Settlement{Envelope: envelope, HoldID: 6, Result: command.Succeeded, Refund: amounts, Goods: amounts, BidFloor: 2, Setting: []byte{8}},
-			Notice:     Notice{Envelope: envelope, Kind: kind, Target: 5, HoldID: 6, Arguments: Arguments{1, -7}, Payload: []byte{8}},
+			Notice:     Notice{Envelope: envelope, Kind: kind, Target: 5, HoldID: 6, Arguments: Arguments{Unsigned: 1, Signed: -7}, Payload: []byte{8}},
 		}
 		if err := new(Incoming).Decode(0, seed.append(nil)); err != nil {
 			f.Fatalf("kind=%d: %v", kind, err)

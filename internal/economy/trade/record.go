@@ -5,6 +5,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/records"
@@ -37,7 +38,15 @@ func (s *Set) visitOffers(source *row, visit func(holdings.Holding)) {
 }
 
 func (s *Set) readOffer(party *side) []command.Amount {
-	return decodeOffer(s.offers.AppendContents(nil, party.offer))
+	return s.readAmounts(party.offer)
+}
+
+func (s *Set) readAmounts(blob flat.Handle) []command.Amount {
+	return decodeOffer(s.offers.AppendContents(nil, blob))
+}
+
+func (s *Set) storeAmounts(amounts []command.Amount) flat.Handle {
+	return s.offers.Store(command.AppendAmounts(nil, amounts))
 }
 
 func decodeOffer(encoded []byte) []command.Amount {

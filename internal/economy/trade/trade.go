@@ -5,6 +5,7 @@
 package trade
 
 import (
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/apply"
@@ -69,12 +70,16 @@ type Set struct {
 	module.Services
 	rows   records.Table[record]
 	offers records.Blobs
+	views  records.Table[offerView]
+	// acceptedViews has the key of each view whose offer is in escrow.
+	acceptedViews map[offerKey]uint64
 }
 
 // NewSet returns a set without trades, and registers its records.
 func NewSet(services module.Services) *Set {
-	s := &Set{Services: services}
+	s := &Set{Services: services, acceptedViews: map[offerKey]uint64{}}
 	s.rows.Register(&s.Records, recordTrade, records.Codec[record]{Append: s.appendTrade, Load: s.loadTrade})
+	s.views.Register(&s.Records, recordOfferView, records.Codec[offerView]{Append: s.appendView, Load: s.loadView})
 	return s
 }
 
@@ -83,7 +88,7 @@ func (s *Set) ListHandlers() module.Handlers {
 	return module.Handlers{
 		Operations: map[command.Operation]module.Operation{
 			command.OperationOpenTrade:    {Execute: s.executeOpen},
-			command.OperationOfferTrade:   {Reserve: s.reserveChange, Decide: s.decideOffer, Settle: s.Holds.Settle},
+			command.OperationOfferTrade:   {Reserve: s.reserveOffer, Decide: s.decideOffer, Settle: s.settleOffer},
 			command.OperationConfirmTrade: {Reserve: s.reserveConfirm, Decide: s.decideConfirm, Settle: s.Holds.Settle},
 			command.OperationCancelTrade:  {Reserve: s.reserveChange, Decide: s.decideCancel, Settle: s.Holds.Settle},
 		},
@@ -110,7 +115,8 @@ func (s *Set) executeOpen(request *command.Command, opener *holdings.Player) com
 	value.offerVersion, value.expiresAt = 1, apply.AddMilliseconds(s.Clock.Now, request.DurationMilliseconds)
 	cause := holdings.Cause{Kind: ledger.KindHeld, Reference: created.Key, HasCounterparty: true, Counterparty: request.Counterparty}
 	s.putOffer(created, &value.sides[0], holdings.InInventory(s.Holdings.ChangePlayer(opener)), request.Debits, &cause)
-	value.sides[1].offer = s.offers.Store(command.AppendAmounts(nil, nil))
+	value.sides[1].offer = s.storeAmounts(nil)
+	s.addOpeningView(opener, created.Key, request.Debits)
 	s.addTimer(created)
 	return command.NewObjectResult(created.Key)
 }
@@ -122,7 +128,7 @@ func (s *Set) addTimer(target *row) {
 // putOffer moves amounts into the escrow of party, who has no offer.
 func (s *Set) putOffer(target *row, party *side, from holdings.Position, amounts []command.Amount, cause *holdings.Cause) {
 	s.Holdings.MoveAll(from, party.getPosition(target.Key), amounts, cause)
-	party.offer = s.offers.Store(command.AppendAmounts(nil, amounts))
+	party.offer = s.storeAmounts(amounts)
 }
 
 // takeOffer moves the offer of party into a message for recipient, and returns it.
@@ -178,22 +184,6 @@ func (s *Set) findOpenTrade(request *message.Request) (target *row, party, other
 	return nil, nil, nil, command.NewResult(command.CodeNotTradeParty)
 }
 
-func (s *Set) decideOffer(request *message.Request) command.Result {
-	target, party, other, rejection := s.findOpenTrade(request)
-	if target == nil {
-		return rejection
-	}
-	value := s.rows.Edit(target)
-	previousOffer := s.takeOffer(target, party, party.player)
-	s.putOffer(target, party, holdings.InMessage(request.Player), request.Amounts, nil)
-	value.offerVersion = s.GetNextVersion(value.offerVersion)
-	party.isConfirmed, other.isConfirmed = false, false
-	s.Messages.SendSettlement(&message.Settlement{
-		Player: request.Player, HoldID: request.HoldID, Result: command.NewOfferResult(value.offerVersion), Refund: previousOffer,
-	})
-	return command.Passed
-}
-
 func (s *Set) decideConfirm(request *message.Request) command.Result {
 	target, party, other, rejection := s.findOpenTrade(request)
 	switch {
@@ -201,6 +191,11 @@ func (s *Set) decideConfirm(request *message.Request) command.Result {
 		return rejection
 	case decodeConfirmArguments(request.Arguments).offerVersion != target.Value.offerVersion:
 		return command.Result{Code: command.CodeOfferChanged, Value: int64(target.Value.offerVersion)}
+	}
+	for _, giver := range [...]*side{party, other} {
+		if result := s.Holdings.CheckHandover(giver.player, s.readOffer(giver)...); result.Code != 0 {
+			return result
+		}
 	}
 	s.rows.Edit(target)
 	if party.isConfirmed = true; other.isConfirmed {
@@ -226,13 +221,16 @@ func (s *Set) decideCancel(request *message.Request) command.Result {
 func (s *Set) closeTrade(target *row, state State) {
 	value := s.rows.Edit(target)
 	s.Records.ArchiveObject(target.Key, s.encodeReport(target, state))
+	// A party who has an offer gets a credit even without amounts, for ForgetOffer.
+	hasOffer := [2]bool{len(s.readOffer(&value.sides[0])) > 0, len(s.readOffer(&value.sides[1])) > 0}
 	for index := range value.sides {
 		party, other := &value.sides[index], &value.sides[1-index]
+		endsOffer := state == StateCommitted && hasOffer[1-index] && s.Version >= format.Version2
 		credit := message.Credit{LedgerKind: ledger.KindRefunded, TradeID: target.Key, Recipient: party.player, Counterparty: other.player}
 		if state == StateCommitted {
 			credit.LedgerKind, credit.Recipient, credit.Counterparty = ledger.KindTraded, other.player, party.player
 		}
-		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 {
+		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 || endsOffer {
 			s.Messages.SendCredit(outbox.LaneMarket, &credit)
 		}
 	}

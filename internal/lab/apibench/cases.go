@@ -28,6 +28,8 @@ type benchmarkCase struct {
 
 const (
 	oneGold       = `{asset: "gold" quantity: 1}`
+	allGems       = `{asset: "gems" quantity: 1000000000000000}`
+	mintGems      = `mint {reason: "seed" amounts ` + allGems + `}`
 	listingFields = `item {asset: "copper_ore" quantity: 1} currency: "gold" duration_ms: 3600000`
 	createListing = `create_listing {` + listingFields + ` unit_price: 100}`
 	otherAuction  = `player: "$other" create_listing {` + listingFields + ` auction {starting_bid: 100}}`
@@ -51,6 +53,7 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "bid", setup: otherAuction, text: own + `bid {listing_id: $id currency: "gold" amount: 100}`},
 		{name: "buy_drop", maxCount: operatorCount, setup: createDrop, isSetupShared: true, text: own + `buy_drop {drop_id: $id}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
+		{name: "discard_deliveries", isLarge: true, text: own + `discard_deliveries {amounts {asset: "gems" quantity: 1}}`},
 		{name: "abandon_key", text: own + `idempotency_key: "` + fundingKey + `" abandon_key {}`},
 		{name: "acquire_lease", text: own + `acquire_lease {}`},
 		{name: "open_trade", text: own + openTrade},
@@ -69,7 +72,7 @@ func listOtherWrites() []benchmarkCase {
 		{name: "freeze_player", text: own + `freeze_player {frozen: false}`},
 		{name: "remove_listing", setup: own + createListing, text: `remove_listing {listing_id: $id}`},
 		{name: "set_switch", maxCount: operatorCount, text: `set_switch {feature: FEATURE_TRADING enabled: true}`},
-		{name: "compensate", isLarge: true, text: own + `compensate {corrected_entry_id: $entry reason: "refund" mint ` + oneGold + `}`},
+		{name: "compensate", isLarge: true, text: own + `compensate {corrected_entry_id: $entry additional: true reason: "refund" mint ` + oneGold + `}`},
 		{name: "update_catalog", maxCount: 20, text: `update_catalog {catalog_toml: ` + strconv.QuoteToASCII(string(catalog.GetDefaultFile())) + `}`},
 	}
 }

@@ -49,6 +49,9 @@ func (w *world) seed(ctx context.Context, options Options) error {
 		isLarge bool
 	}{
 		{funding, playerCount, false}, {funding, 1, true},
+		// The transfer exceeds the balance limit, so the large player has claimable gems.
+		{own + mintGems, 1, true}, {`player: "$other" ` + mintGems, 1, true},
+		{`player: "$other" transfer {recipient: "$player" amounts ` + allGems + `}`, 1, true},
 		{items, options.InventorySize / command.MaxUniqueMintCount, true}, {own + createListing, options.ListingCount, false},
 	} {
 		if _, err := w.executeWrites(ctx, step.text, step.count, step.count, step.isLarge); err != nil {

@@ -57,6 +57,8 @@ type account struct {
 	existsSince hlc.Timestamp
 	// details replaces owned for an explained player. Its keys have no quantity.
 	details map[amount]int64
+	// possibleReturns has the change of owned for each transfer that a binding may have returned.
+	possibleReturns []uint64
 
 	isUndetermined, isInDump, hasRefusal, hasDeliveryInTransit bool
 }
@@ -199,6 +201,9 @@ func (c *checker) comparePlayer(actual *history.PlayerState, seeded []history.St
 		} else {
 			c.addToAccount(player, &difference, held.negate())
 		}
+	}
+	if difference.owned != 0 {
+		difference.applyPossibleReturns()
 	}
 	c.checkLimits(actual)
 	if actual.Version < difference.acknowledgedVersion {

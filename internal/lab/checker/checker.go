@@ -52,11 +52,15 @@ type checker struct {
 	offers       table[offerKey, []offer]
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
+	freezes      table[topology.PlayerID, []toggle]
+	// bindings is the listBindings of a previous pass.
+	bindings map[catalog.AssetID][]toggle
 
 	mutex sync.Mutex
 	controls
 	// rules has each set of rules that was in force during the run.
-	rules []catalog.Rules
+	rules          []catalog.Rules
+	catalogUpdates []catalogUpdate
 	// openTransfers wait until it is known whether their recipients existed.
 	openTransfers []transfer
 	// mismatches are the players whose final inventories are wrong.
@@ -105,10 +109,16 @@ func Check(recorded *history.History, workerCount int) (*Report, error) {
 	if err := c.runPasses(); err != nil {
 		return nil, err
 	}
+	if bindings := c.listBindings(); len(bindings) > 0 {
+		c = &checker{history: recorded, workerCount: workerCount, bindings: bindings}
+		if err := c.runPasses(); err != nil {
+			return nil, err
+		}
+	}
 	if len(c.mismatches) > 0 {
 		// A fingerprint shows that an inventory is wrong, but not how.
 		slices.SortFunc(c.mismatches, comparePlayers)
-		c = &checker{history: recorded, workerCount: workerCount, explained: c.mismatches[:min(len(c.mismatches), maxListedViolationsPerGuarantee)]}
+		c = &checker{history: recorded, workerCount: workerCount, bindings: c.bindings, explained: c.mismatches[:min(len(c.mismatches), maxListedViolationsPerGuarantee)]}
 		if err := c.runPasses(); err != nil {
 			return nil, err
 		}

@@ -162,7 +162,7 @@ func rankOutcome(response *sunreachv1.WriteResponse) int {
 		return 1
 	}
 	// The key was not recorded, and a delayed attempt has the same stale epoch.
-	if hasCode(response.GetError(), command.CodeStaleLease) {
+	if hasCode(response.GetError(), command.CodeStaleLease) || isBlockedReceipt(response) {
 		return 3
 	}
 	return 0
@@ -190,6 +190,8 @@ func (c *checker) mergeCalls(calls []history.Write) *history.Write {
 			}
 		case hasCode(call.Response.Error, command.CodeKeyConflict) && (isFinal(decisive.Response) || !hasOtherPayload):
 			c.addViolation(Idempotency, "key_conflict for the recorded payload: %s", describeWrite(call))
+		case isBlockedReceipt(decisive.Response) && call.Response.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN:
+			c.markUndetermined(c.parsePlayer(call.Request.Player)) // It may have arrived after the restriction had ended.
 		case isFinal(decisive.Response):
 			c.checkRepeatedResult(decisive, call)
 		}
@@ -203,6 +205,8 @@ func (c *checker) checkRepeatedResult(decisive, call *history.Write) {
 	switch response := call.Response; {
 	case isFinal(response) && !areResultsEqual(decisive.Response, response):
 		c.addViolation(Idempotency, "one key has two results: %s and %s", describeWrite(decisive), describeWrite(call))
+	case isLater && isBlockedReceipt(response):
+		c.addViolation(Idempotency, "a decided key was executed again: %s, then %s", describeWrite(decisive), describeWrite(call))
 	case isLater && response.Outcome == sunreachv1.Outcome_OUTCOME_PENDING:
 		c.addViolation(Idempotency, "a decided key is pending again: %s, then %s", describeWrite(decisive), describeWrite(call))
 	case isLater && hasCode(response.Error, command.CodeRegionUnreachable):

@@ -108,6 +108,9 @@ func (r *listingReplay) getMinimumBid(state listingState) uint64 {
 
 func (r *listingReplay) applyRequest(request listingRequest) {
 	state, guarantee := r.getState(), r.getGuarantee()
+	if r.drop == nil && request.kind <= requestBid {
+		r.checkHandover(request.Call, r.id, r.seller, r.item.asset, r.currency)
+	}
 	switch isSeller := r.drop == nil && request.player == r.seller; {
 	case state.phase != phaseOpen || r.deadline != 0 && request.cellTime >= r.deadline && request.kind <= requestBid && !r.mayBeBlocked():
 		r.addListingViolation(guarantee, "a request was accepted after the listing had ended", request)
@@ -125,7 +128,10 @@ func (r *listingReplay) applyRequest(request listingRequest) {
 		if request.kind == requestCancel && (!isSeller || state.highestBid > 0) {
 			r.addListingViolation(guarantee, "a cancellation after a bid or by another player was accepted", request)
 		}
-		state = r.endUnsold(state, phaseCancelled, request.kind == requestRemove)
+		if request.refundedDeposit != 0 && (request.refundedDeposit != r.deposit || !r.mayBeRestricted(state)) {
+			r.addListingViolation(Rules, "a cancellation refunded a wrong deposit", request)
+		}
+		state = r.endUnsold(state, phaseCancelled, request.kind == requestRemove || request.refundedDeposit != 0)
 	}
 	r.states = append(r.states, state)
 }
@@ -207,6 +213,8 @@ func (r *listingReplay) applyClose(final listingView) {
 		r.states = append(r.states, r.endUnsold(state, phaseCancelled, false))
 	case final.closesAt > r.final.Cut:
 		r.addListingViolation(OneWinner, "it ended before its closing time", final)
+	case final.phase == phaseCancelled && r.mayBeRestricted(state):
+		r.states = append(r.states, r.endUnsold(state, phaseCancelled, true))
 	case state.highestBid > 0 && state.highestBid >= r.auction.GetReservePrice():
 		r.states = append(r.states, r.sellUnits(state, listingRequest{player: state.highestBidder}, state.quantity, state.highestBid))
 	default:

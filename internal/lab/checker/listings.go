@@ -61,6 +61,7 @@ type listingRequest struct {
 	timestamp, cellTime hlc.Timestamp
 	// price is the bid or max_unit_price, and charged the response's price.
 	quantity, price, charged int64
+	refundedDeposit          int64
 	kind                     requestKind
 	code                     command.Code
 }
@@ -134,6 +135,7 @@ var explainedRejections = []command.Code{
 func (c *checker) addListingRequest(decided operation, id uint64, request listingRequest) {
 	request.Call, request.player = decided.Call, decided.player
 	request.timestamp, request.cellTime, request.charged = hlc.Timestamp(decided.Response.Timestamp), getCellTime(decided.Response), decided.Response.Price
+	request.refundedDeposit = decided.Response.Deposit
 	if !decided.isOK {
 		if request.code = protocol.FindCode(decided.Response.Error.GetCode()); !slices.Contains(explainedRejections, request.code) {
 			return

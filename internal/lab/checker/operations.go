@@ -44,6 +44,7 @@ func (c *checker) applyOperation(write *history.Write) {
 			c.addViolation(NoFork, "region_unreachable names no region: %s", describeWrite(write))
 		}
 	case sunreachv1.Outcome_OUTCOME_ERROR:
+		c.checkBlockedReceipt(write)
 	default:
 		c.addViolation(Delivery, "a request has no final result at the end of the run: %s", describeWrite(write))
 		c.markUndetermined(decided.player)
@@ -62,6 +63,8 @@ func (c *checker) listOwnChanges(decided operation) (changes []amount) {
 		credits = request.Mint.GetAmounts()
 	case *sunreachv1.WriteRequest_Sink:
 		debits = request.Sink.GetAmounts()
+	case *sunreachv1.WriteRequest_DiscardDeliveries:
+		debits = request.DiscardDeliveries.GetAmounts()
 	case *sunreachv1.WriteRequest_Exchange:
 		debits, credits = request.Exchange.GetSink(), request.Exchange.GetMint()
 	case *sunreachv1.WriteRequest_Compensate:
@@ -106,6 +109,7 @@ func (c *checker) applyToAccount(decided operation, changes []amount) {
 	}
 	atomic.AddInt64(&c.coverage.OKCount, 1)
 	if request := decided.Request.GetTransfer(); request != nil {
+		c.addPossibleReturn(decided.player, c.parsePlayer(request.Recipient), changes)
 		for _, debit := range changes {
 			c.addTransfer(transfer{decided.player, c.parsePlayer(request.Recipient), debit.negate(), decided.Call})
 		}
@@ -129,8 +133,8 @@ func (c *checker) applyToObjects(decided operation) {
 	case *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade, *sunreachv1.WriteRequest_CancelTrade:
 		c.addTradeWrite(decided)
 	case *sunreachv1.WriteRequest_UpdateCatalog:
-		if decided.isOK && c.addRules(catalog.Parse([]byte(request.UpdateCatalog.GetCatalogToml()))) != nil {
-			c.addViolation(Rules, "an invalid catalog was accepted: %s", describeWrite(decided.Write))
-		}
+		c.addCatalogUpdate(decided, request.UpdateCatalog.GetCatalogToml())
+	case *sunreachv1.WriteRequest_FreezePlayer:
+		c.addFreeze(decided, request.FreezePlayer.GetFrozen())
 	}
 }

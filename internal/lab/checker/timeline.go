@@ -45,6 +45,8 @@ type playerStep struct {
 	isChange bool
 	// debits and credits are those of a change.
 	debits, credits balances
+	// mayDebitClaimable says that what the balance lacks of a debit was claimable.
+	mayDebitClaimable bool
 	// observed has the balances that the answer showed.
 	observed balances
 	// inventory is the fingerprint of a complete read, or zero.
@@ -61,6 +63,8 @@ type controlStep struct {
 	usedEpoch, grantedEpoch uint64
 	// setsFreeze changes the freeze to isFrozen; showsFreeze observes it.
 	setsFreeze, showsFreeze, isFrozen bool
+	// isOrderUnknown says that a concurrent change of the freeze may have been the later one.
+	isOrderUnknown bool
 }
 
 func (c *checker) isSampled(player string) bool {
@@ -91,7 +95,7 @@ func (c *checker) addPlayerWrite(decided operation, changes []amount) {
 	}
 	step := playerStep{Call: decided.Call, version: int64(response.Version), observed: unknownBalances, expectedVersion: -1}
 	for _, change := range changes {
-		if index := c.findTrackedCurrency(change.asset); index >= 0 {
+		if index := c.findTrackedCurrency(change.asset); index >= 0 && request.GetDiscardDeliveries() == nil {
 			step.debits[index] += max(0, -change.quantity)
 			step.credits[index] += max(0, change.quantity)
 		}
@@ -105,7 +109,7 @@ func (c *checker) addPlayerWrite(decided operation, changes []amount) {
 		if step.isChange = true; request.ExpectedVersion != nil {
 			step.expectedVersion = int64(*request.ExpectedVersion)
 		}
-		if request.GetCompensate() == nil {
+		if step.mayDebitClaimable = request.GetCompensate() != nil; !step.mayDebitClaimable {
 			step.control = controlStep{usedEpoch: request.LeaseEpoch, showsFreeze: true}
 		}
 	case hasCode(failure, command.CodePlayerFrozen):
@@ -135,6 +139,9 @@ func (c *checker) addPlayerRead(query *sunreachv1.GetPlayerRequest, read history
 		if isWhole && asset.Kind == catalog.KindCurrency && (len(query.Assets) == 0 || slices.Contains(query.Assets, asset.Name)) {
 			step.observed[index] = 0
 		}
+	}
+	if isWhole && len(query.Assets) == 0 {
+		c.checkHeldFunds(view)
 	}
 	for _, available := range view.GetAvailable() {
 		parsed := c.parseAmount(available)
@@ -177,7 +184,7 @@ func (m playerModel) applyStep(step *playerStep) (next playerModel, failure stri
 	}
 	m.stepCount, m.leaseEpoch = m.stepCount+1, max(m.leaseEpoch, step.control.grantedEpoch)
 	if step.control.setsFreeze || step.control.showsFreeze {
-		m.isFreezeKnown, m.isFrozen = true, step.control.isFrozen
+		m.isFreezeKnown, m.isFrozen = !step.control.isOrderUnknown, step.control.isFrozen
 	}
 	if step.version > m.version {
 		if m.inventory = 0; !step.isChange || step.version > m.version+1 {
@@ -188,10 +195,10 @@ func (m playerModel) applyStep(step *playerStep) (next playerModel, failure stri
 	for index := range m.balances {
 		balance := &m.balances[index]
 		if step.isChange && *balance != unknownBalance {
-			if *balance < step.debits[index] {
+			if *balance < step.debits[index] && !step.mayDebitClaimable {
 				return m, "it spent more than the balance"
 			}
-			*balance += step.credits[index] - step.debits[index]
+			*balance += step.credits[index] - min(step.debits[index], *balance)
 		}
 		if observed := step.observed[index]; observed != unknownBalance {
 			if *balance != unknownBalance && *balance != observed {
@@ -222,6 +229,7 @@ func (c *checker) checkTimeline(player topology.PlayerID, target *timeline) {
 	if len(steps) < 2 {
 		return
 	}
+	c.relaxFreezes(steps)
 	observations := make([]observation, len(steps))
 	for index, step := range steps {
 		if observations[index] = (observation{step.Call, step.version, step.version}); step.isChange {

@@ -141,6 +141,11 @@ func (c *checker) applyTradeRequest(state *sunreachv1.Trade, request operation) 
 		if confirmation.OfferVersion != state.OfferVersion {
 			return false
 		}
+		for _, giver := range state.Sides {
+			for _, offered := range giver.Amounts {
+				c.checkHandover(request.Call, state.TradeId, c.parsePlayer(giver.Player), c.findAssetID(offered.Asset))
+			}
+		}
 		if side.Confirmed = true; otherSide.Confirmed {
 			state.State = "committed"
 		}

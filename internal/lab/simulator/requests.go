@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"strings"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -75,7 +76,14 @@ func (w *workload) issueTransfer(actor *player) {
 }
 
 func (w *workload) issueClaim(actor *player) {
-	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}}, nil)
+	claim := new(sunreachv1.ClaimDeliveries)
+	request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: claim}}
+	if len(actor.claimable) > 0 && w.world.GetClusterVersion() >= format.Version2 && w.random.drawBool(0.7) {
+		if claim.Amounts = []*sunreachv1.Amount{drawElement(w.random, actor.claimable)}; w.random.drawBool(0.4) {
+			request.Operation = &sunreachv1.WriteRequest_DiscardDeliveries{DiscardDeliveries: &sunreachv1.DiscardDeliveries{Amounts: claim.Amounts}}
+		}
+	}
+	w.issueWrite(actor, request, nil)
 }
 
 func (w *workload) drawAuctionTerms(startingBid int64) *sunreachv1.AuctionTerms {
@@ -118,7 +126,11 @@ func (w *workload) issueOffer(actor *player) {
 	target, request := drawRecent(w.random, w.listings), new(sunreachv1.WriteRequest)
 	price := max(1, *target.price-2+w.drawQuantity(6))
 	if target.isAuction {
-		*target.price = price
+		if leader := w.lastBidders[target.id]; leader != nil && w.random.drawBool(0.15) {
+			// The leader may need the previous bid to afford this one.
+			actor, price = leader, max(price, leader.balances[target.currency]+1)
+		}
+		*target.price, w.lastBidders[target.id] = price, actor
 		request.Operation = &sunreachv1.WriteRequest_Bid{Bid: &sunreachv1.Bid{ListingId: target.id, Currency: target.currency, Amount: price}}
 	} else {
 		request.Operation = &sunreachv1.WriteRequest_Buy{Buy: &sunreachv1.Buy{
@@ -203,7 +215,11 @@ func (w *workload) issueTradeStep(actor *player) {
 	party := drawElement(w.random, target.parties[:])
 	switch choice := w.random.IntN(10); {
 	case choice < 4:
-		request.Operation = &sunreachv1.WriteRequest_OfferTrade{OfferTrade: &sunreachv1.OfferTrade{TradeId: target.id, Amounts: []*sunreachv1.Amount{w.drawAmount(party)}}}
+		offer := &sunreachv1.OfferTrade{TradeId: target.id, Amounts: []*sunreachv1.Amount{w.drawAmount(party)}}
+		if w.random.drawBool(0.5) {
+			offer.Amounts = append(offer.Amounts, party.offers[target.id]...)
+		}
+		request.Operation = &sunreachv1.WriteRequest_OfferTrade{OfferTrade: offer}
 	case choice < 9:
 		request.Operation = &sunreachv1.WriteRequest_ConfirmTrade{ConfirmTrade: &sunreachv1.ConfirmTrade{TradeId: target.id, OfferVersion: target.offerVersion}}
 	default:
@@ -226,7 +242,7 @@ func (w *workload) issueLease(actor *player) {
 func (w *workload) issueToggle(actor *player, build func(isRestricted bool) *sunreachv1.WriteRequest) {
 	w.issueWrite(actor, build(true), func(*sunreachv1.WriteResponse) {
 		w.unfinishedCount++
-		w.scheduleAfter(w.random.drawDuration(0, 300*time.Millisecond), func() {
+		w.scheduleAfter(w.random.drawDuration(0, drawElement(w.random, []time.Duration{300 * time.Millisecond, 2 * time.Second})), func() {
 			w.unfinishedCount--
 			w.startWrite(write{request: w.newRequest(actor, build(false))})
 		})
@@ -255,10 +271,19 @@ func (w *workload) issueCompensation(actor *player) {
 	})
 }
 
+// drawBinding sometimes makes an item type of catalogFile soulbound, until the next update.
+func (w *workload) drawBinding(catalogFile string) string {
+	name := drawElement(w.random, []string{`"wood"`, `"sword"`, "", ""})
+	if name == "" {
+		return catalogFile
+	}
+	return strings.Replace(catalogFile, name, name+", soulbound = true", 1)
+}
+
 // issueSetting changes the catalog or a switch.
 func (w *workload) issueSetting(*player) {
 	if w.random.drawBool(0.3) {
-		update := &sunreachv1.UpdateCatalog{CatalogToml: w.drawCatalogFile(), ConfirmPruning: true}
+		update := &sunreachv1.UpdateCatalog{CatalogToml: w.drawBinding(w.drawCatalogFile()), ConfirmPruning: true}
 		w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}}, nil)
 		return
 	}

@@ -21,6 +21,8 @@ type workload struct {
 	listings []knownListing
 	drops    []uint64
 	trades   []*knownTrade
+	// lastBidders is keyed by listing ID.
+	lastBidders map[uint64]*player
 	// requests has every request so far, for replays.
 	requests []*sunreachv1.WriteRequest
 	keyCount int
@@ -29,12 +31,15 @@ type workload struct {
 type player struct {
 	id                  string
 	version, leaseEpoch uint64
-	// items are unique items that the player had when it was last read.
-	items []*sunreachv1.Amount
+	// The remaining fields are from the last read. items has the available unique
+	// items, and offers is keyed by trade ID.
+	items, claimable []*sunreachv1.Amount
+	balances         map[string]int64
+	offers           map[uint64][]*sunreachv1.Amount
 }
 
 func newWorkload(s *simulation) *workload {
-	w := &workload{simulation: s}
+	w := &workload{simulation: s, lastBidders: map[uint64]*player{}}
 	for region, description := range s.world.Regions {
 		for account := range uint64(4 * description.ShardCount) {
 			created := &player{id: s.world.Regions.FormatPlayer(topology.PlayerID{Region: topology.RegionID(region), Account: account + 1})}
@@ -155,13 +160,27 @@ func (w *workload) readPlayer(target *player) {
 	w.startRead(nil, request, func(response *sunreachv1.ReadResponse) {
 		if view := response.GetPlayer(); view != nil {
 			target.version, target.items = view.Version, nil
-			for _, available := range view.Available {
-				if available.Serial != 0 {
-					target.items = append(target.items, &sunreachv1.Amount{Asset: available.Asset, Quantity: 1, Serial: available.Serial})
+			target.claimable, target.balances, target.offers = removeAttributes(view.Claimable), map[string]int64{}, map[uint64][]*sunreachv1.Amount{}
+			for _, available := range removeAttributes(view.Available) {
+				if target.balances[available.Asset] = available.Quantity; available.Serial != 0 {
+					target.items = append(target.items, available)
+				}
+			}
+			for _, escrow := range view.Escrow {
+				if escrow.Location == "trade" {
+					target.offers[escrow.ObjectId] = removeAttributes(escrow.Amounts)
 				}
 			}
 		}
 	})
+}
+
+// removeAttributes returns copies of amounts that a request can debit.
+func removeAttributes(amounts []*sunreachv1.Amount) (copies []*sunreachv1.Amount) {
+	for _, amount := range amounts {
+		copies = append(copies, &sunreachv1.Amount{Asset: amount.Asset, Quantity: amount.Quantity, Serial: amount.Serial})
+	}
+	return copies
 }
 
 func (w *workload) readRequestStatus(request *sunreachv1.WriteRequest) {

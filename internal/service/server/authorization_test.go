@@ -43,7 +43,7 @@ var methodPermissions = map[string]string{
 }
 
 var operationPermissions = map[string]string{
-	"transfer": "OGP", "claim_deliveries": "OGP", "create_listing": "OGP", "cancel_listing": "OGP", "buy": "OGP", "bid": "OGP", "buy_drop": "OGP",
+	"transfer": "OGP", "discard_deliveries": "OGP", "claim_deliveries": "OGP", "create_listing": "OGP", "cancel_listing": "OGP", "buy": "OGP", "bid": "OGP", "buy_drop": "OGP",
 	"open_trade": "OGP", "offer_trade": "OGP", "confirm_trade": "OGP", "cancel_trade": "OGP",
 	"mint": "OG", "sink": "OG", "exchange": "OG", "create_player": "OG", "acquire_lease": "OG", "abandon_key": "OGP",
 	"create_drop": "O", "control_drop": "O", "freeze_player": "O", "remove_listing": "O", "set_switch": "O", "compensate": "O", "update_catalog": "O",

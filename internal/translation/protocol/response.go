@@ -14,6 +14,7 @@ import (
 var valueNames = [command.CodeCount]string{
 	command.CodeInsufficientFunds:    "available",
 	command.CodeInsufficientItems:    "available",
+	command.CodeNotClaimable:         "claimable",
 	command.CodeBalanceLimit:         "limit",
 	command.CodePriceTooHigh:         "unit_price",
 	command.CodeInsufficientQuantity: "remaining",
@@ -43,7 +44,7 @@ func BuildWriteResponse(result *command.Result, layout topology.Layout, assets *
 // FillWriteResponse overwrites response with the API form of result. The
 // response's Error may be shared, and must not be modified.
 func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Result, layout topology.Layout, assets *catalog.Catalog) {
-	outcome := result.Code.Outcome()
+	outcome := result.GetOutcome()
 	*response = sunreachv1.WriteResponse{
 		Outcome: sunreachv1.Outcome(outcome), Version: result.Version, Timestamp: int64(result.Timestamp), RejectedByFact: result.IsFromFact,
 		TimestampLead: int64(result.TimestampLead),

@@ -86,6 +86,10 @@ func (t *Translator) translateInventoryOperation(request *sunreachv1.WriteReques
 		t.beginOperation(command.OperationCreatePlayer)
 	case *sunreachv1.WriteRequest_ClaimDeliveries:
 		t.beginOperation(command.OperationClaimDeliveries)
+		t.addAmounts("amounts", operation.ClaimDeliveries.GetAmounts(), directionDebit, 0)
+	case *sunreachv1.WriteRequest_DiscardDeliveries:
+		t.beginOperation(command.OperationDiscardDeliveries)
+		t.addAmounts("amounts", operation.DiscardDeliveries.GetAmounts(), directionDebit, 1)
 	case *sunreachv1.WriteRequest_AcquireLease:
 		t.beginOperation(command.OperationAcquireLease)
 	case *sunreachv1.WriteRequest_AbandonKey:

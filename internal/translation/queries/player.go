@@ -1,7 +1,6 @@
 package queries
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -48,7 +47,7 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 	if failure != nil {
 		return failure
 	}
-	firstKey, failure := parsePageToken(request.GetPageToken())
+	cursor, failure := parsePlayerCursor(request.GetPageToken())
 	if failure != nil {
 		return failure
 	}
@@ -68,62 +67,14 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 		player   sunreachv1.Player
 	})
 	storage.response.Result, storage.result.Player = &storage.result, &storage.player
-	r.fillPlayer(&storage.player, owner, slices.Compact(filter), firstKey, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize)))
+	r.fillPlayer(&storage.player, owner, slices.Compact(filter), cursor, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize)))
 	return &storage.response
-}
-
-func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) {
-	value := &owner.Value
-	response.Player = r.Layout.FormatPlayer(r.GetPlayerID(owner.Key))
-	response.Version, response.Frozen, response.LeaseEpoch = value.Version, value.IsFrozen, value.LeaseEpoch
-	for currency, sum := range r.Holdings.HeldFunds(owner) {
-		response.Held = r.appendSum(response.Held, currency, sum, &pageBudget{math.MaxInt, math.MaxInt})
-	}
-	response.NextPageToken = r.encodeInventoryPage(owner, filter, firstKey, pageSize)
-	response.ProtoReflect().SetUnknown(bytes.Clone(r.encodedRows))
-	response.Claimable = r.buildClaimable(owner, newPageBudget(pageSize))
-	if len(filter) == 0 {
-		response.PendingRequests = r.buildPendingRequests(owner, min(pageSize, defaultPageSize))
-	}
-}
-
-func (r *Reader) buildClaimable(owner *holdings.Player, budget pageBudget) (amounts []*sunreachv1.Amount) {
-	for asset, sum := range r.Holdings.ClaimableStacks(owner) {
-		if amounts = r.appendSum(amounts, asset, sum, &budget); budget.isFull() {
-			return amounts
-		}
-	}
-	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexClaimableSerials, 0) {
-		if budget.isFull() {
-			break
-		}
-		amount := r.getFormatter().buildAmount(r.Holdings.ReadItem(serial, nil))
-		amounts = append(amounts, amount)
-		budget.addRow(getTextSize(amount))
-	}
-	return amounts
-}
-
-func (r *Reader) buildPendingRequests(owner *holdings.Player, maxCount int) []*sunreachv1.PendingRequest {
-	// One allocation backs all requests.
-	storage := make([]sunreachv1.PendingRequest, min(r.Holdings.CountIndexedIDs(owner, holdings.IndexPendingHolds), maxCount))
-	requests := make([]*sunreachv1.PendingRequest, 0, len(storage))
-	for holdID := range r.Holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
-		if len(requests) == len(storage) {
-			break
-		}
-		held, request := &r.Holds.Find(holdID).Value, &storage[len(requests)]
-		request.Operation, request.TargetId, request.Held = held.Operation.String(), held.Target, r.buildHeldAmount(held)
-		request.Timestamp, request.OwnerShard = int64(held.CreatedAt), uint32(held.Decider)
-		request.OwnerRegion, requests = r.Layout[held.Decider.Region()].Name, append(requests, request)
-	}
-	return requests
 }
 
 // encodeInventoryPage puts stacks by asset ID, and then unique items by serial, into encodedRows.
 // Both are one key space, because every serial exceeds every asset ID.
-func (r *Reader) encodeInventoryPage(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) (nextPageToken string) {
-	r.encodedRows = r.encodedRows[:0]
+func (r *Reader) encodeInventoryPage(owner *holdings.Player, filter []catalog.AssetID, firstKey uint64, pageSize int) (nextKey uint64) {
+	r.encodedRows, nextKey = r.encodedRows[:0], endKey
 	budget := newPageBudget(pageSize)
 	appendAmount := func(amount command.Amount) {
 		name := r.Catalog.GetAssetName(amount.Asset)
@@ -134,21 +85,21 @@ func (r *Reader) encodeInventoryPage(owner *holdings.Player, filter []catalog.As
 		switch {
 		case uint64(asset) < firstKey:
 		case budget.isFull():
-			nextPageToken = formatPageToken(uint64(asset))
+			nextKey = uint64(asset)
 		default:
 			appendAmount(command.Amount{Asset: asset, Quantity: quantity})
 		}
-		return nextPageToken == ""
+		return nextKey == endKey
 	})
 	isUnique := func(id catalog.AssetID) bool { return r.Catalog.GetAsset(id).Kind == catalog.KindUnique }
-	if nextPageToken != "" || r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials) == 0 || len(filter) > 0 && !slices.ContainsFunc(filter, isUnique) {
-		return nextPageToken
+	if nextKey != endKey || r.Holdings.CountIndexedIDs(owner, holdings.IndexSerials) == 0 || len(filter) > 0 && !slices.ContainsFunc(filter, isUnique) {
+		return nextKey
 	}
 	var attributes []byte
 	scanCount := 0
 	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexSerials, firstKey) {
 		if scanCount++; budget.isFull() || scanCount > maxScanCount {
-			return formatPageToken(serial)
+			return serial
 		}
 		if _, isSelected := slices.BinarySearch(filter, r.Holdings.GetItemAsset(serial)); isSelected || len(filter) == 0 {
 			item := r.Holdings.ReadItem(serial, attributes[:0])
@@ -158,7 +109,7 @@ func (r *Reader) encodeInventoryPage(owner *holdings.Player, filter []catalog.As
 			r.skippedRowCount++
 		}
 	}
-	return ""
+	return endKey
 }
 
 // visitStacks visits the stacks in filter or, if it is empty, those from firstAsset on, until visit returns false.
@@ -171,19 +122,6 @@ func (r *Reader) visitStacks(owner *holdings.Player, filter []catalog.AssetID, f
 			return
 		}
 	}
-}
-
-// appendSum appends positive amounts that add up to sum, until budget is full.
-func (r *Reader) appendSum(amounts []*sunreachv1.Amount, asset catalog.AssetID, sum *holdings.Sum, budget *pageBudget) []*sunreachv1.Amount {
-	for quantity := range sum.Portions {
-		if budget.isFull() {
-			break
-		}
-		amount := r.getFormatter().buildAmount(command.Amount{Asset: asset, Quantity: quantity})
-		amounts = append(amounts, amount)
-		budget.addRow(getTextSize(amount))
-	}
-	return amounts
 }
 
 func (r *Reader) buildHeldAmount(held *holds.Record) *sunreachv1.Amount {
@@ -212,11 +150,8 @@ func (r *Reader) scanPage(request pageRequest, index holdings.Index, visit func(
 		return "", failure
 	}
 	budget := newPageBudget(int(cmp.Or(request.GetPageSize(), defaultPageSize)))
-	for id := range r.Holdings.IndexedIDs(owner, index, firstKey) {
-		if budget.isFull() {
-			return formatPageToken(id), nil
-		}
-		budget.addRow(visit(id))
+	if nextKey := r.scanIndex(owner, index, firstKey, &budget, func(id uint64) { budget.addRow(visit(id)) }); nextKey != endKey {
+		return formatPageToken(nextKey), nil
 	}
 	return "", nil
 }

@@ -10,7 +10,7 @@ function createFreezePanel() {
   const fields = [createPlayerField(), createField("Action", "action", { options: ["Freeze", "Unfreeze"] })];
   return createControlPanel(
     "Freeze a player",
-    "A frozen player's writes are rejected. Deliveries still arrive.",
+    "A frozen player's writes are rejected, and listings, bids and trades do not settle. Deliveries still arrive.",
     fields,
     "Apply",
     ({ player, action }) => confirmWrite(`${action} ${player}`, { player, freeze_player: { frozen: action === "Freeze" } }),

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/state.proto.
  */
 export const file_sunreach_v1_state: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS9zdGF0ZS5wcm90bxILc3VucmVhY2gudjEiWQoQR2V0UGxheWVyUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSDgoGYXNzZXRzGAIgAygJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJIpECCgZQbGF5ZXISDgoGcGxheWVyGAEgASgJEg8KB3ZlcnNpb24YAiABKAQSJgoJYXZhaWxhYmxlGAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBGhlbGQYBCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSNQoQcGVuZGluZ19yZXF1ZXN0cxgFIAMoCzIbLnN1bnJlYWNoLnYxLlBlbmRpbmdSZXF1ZXN0EiYKCWNsYWltYWJsZRgGIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZmcm96ZW4YByABKAgSEwoLbGVhc2VfZXBvY2gYCCABKAQSFwoPbmV4dF9wYWdlX3Rva2VuGAkgASgJIpcBCg5QZW5kaW5nUmVxdWVzdBIRCglvcGVyYXRpb24YASABKAkSEQoJdGFyZ2V0X2lkGAIgASgEEiEKBGhlbGQYAyABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEQoJdGltZXN0YW1wGAQgASgDEhQKDG93bmVyX3JlZ2lvbhgFIAEoCRITCgtvd25lcl9zaGFyZBgGIAEoDSInChFHZXRMaXN0aW5nUmVxdWVzdBISCgpsaXN0aW5nX2lkGAEgASgEIrUDCgdMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQSDwoHdmVyc2lvbhgCIAEoBBIoCgVzdGF0ZRgDIAEoDjIZLnN1bnJlYWNoLnYxLkxpc3RpbmdTdGF0ZRIOCgZzZWxsZXIYBCABKAkSIQoEaXRlbRgFIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgGIAEoCRISCgp1bml0X3ByaWNlGAcgASgDEioKB2F1Y3Rpb24YCCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLaGlnaGVzdF9iaWQYCSABKAMSFgoOaGlnaGVzdF9iaWRkZXIYCiABKAkSEQoJY2xvc2VzX2F0GAsgASgDEg8KB2Ryb3BfaWQYDCABKAQSKgoHaGlzdG9yeRgNIAMoCzIZLnN1bnJlYWNoLnYxLkxpc3RpbmdFdmVudBITCgt1bnJlYWNoYWJsZRgOIAEoCBIZChFjb25zaXN0ZW5jeV90b2tlbhgUIAEoCRIZCgtyZXNlcnZlX21ldBjIASABKAhIAIgBAUIOCgxfcmVzZXJ2ZV9tZXQiYAoMTGlzdGluZ0V2ZW50EgwKBGtpbmQYASABKAkSEQoJdGltZXN0YW1wGAIgASgDEg4KBnBsYXllchgDIAEoCRIQCghxdWFudGl0eRgEIAEoAxINCgVwcmljZRgFIAEoAyIhCg5HZXREcm9wUmVxdWVzdBIPCgdkcm9wX2lkGAEgASgEIpMCCgREcm9wEg8KB2Ryb3BfaWQYASABKAQSDwoHdmVyc2lvbhgCIAEoBBINCgVzdGF0ZRgDIAEoCRImCgV0ZXJtcxgEIAEoCzIXLnN1bnJlYWNoLnYxLkNyZWF0ZURyb3ASFAoMZmlyc3Rfc2VyaWFsGAUgASgEEhIKCnNvbGRfY291bnQYBiABKA0SKAoHYnVja2V0cxgHIAMoCzIXLnN1bnJlYWNoLnYxLkRyb3BCdWNrZXQSGwoTYXVjdGlvbl9saXN0aW5nX2lkcxgIIAMoBBIUCgt1bmFubm91bmNlZBisAiABKAgSGwoSb3Blbl9hdWN0aW9uX2NvdW50GK0CIAEoDRIOCgVzdGFsZRiuAiABKAgiOQoQTGlzdERyb3BzUmVxdWVzdBIRCglwYWdlX3NpemUYASABKA0SEgoKcGFnZV90b2tlbhgCIAEoCSJFCghEcm9wUGFnZRIgCgVkcm9wcxgBIAMoCzIRLnN1bnJlYWNoLnYxLkRyb3ASFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJIpcBCgpEcm9wQnVja2V0Eg4KBnJlZ2lvbhgBIAEoCRINCgVzaGFyZBgCIAEoDRIXCg9hbGxvY2F0ZWRfY291bnQYAyABKA0SFwoPYXZhaWxhYmxlX2NvdW50GAQgASgNEhUKDXdhaXRpbmdfY291bnQYBSABKA0SEgoKc29sZF9jb3VudBgGIAEoDRINCgVzdGFsZRgHIAEoCCJhChdHZXRSZXF1ZXN0U3RhdHVzUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgDIAEoCCIjCg9HZXRUcmFkZVJlcXVlc3QSEAoIdHJhZGVfaWQYASABKAQiegoFVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBBINCgVzdGF0ZRgDIAEoCRIlCgVzaWRlcxgEIAMoCzIWLnN1bnJlYWNoLnYxLlRyYWRlU2lkZRISCgpleHBpcmVzX2F0GAUgASgDIlQKCVRyYWRlU2lkZRIOCgZwbGF5ZXIYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIRCgljb25maXJtZWQYAyABKAgiUgoZTGlzdFBsYXllckxpc3RpbmdzUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSEQoJcGFnZV9zaXplGAIgASgNEhIKCnBhZ2VfdG9rZW4YAyABKAkilgEKC0xpc3RpbmdQYWdlEiYKCGxpc3RpbmdzGAEgAygLMhQuc3VucmVhY2gudjEuTGlzdGluZxIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFwoPbWlzc2luZ19yZWdpb25zGAMgAygJEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAQgASgJEhIKCndhdGVybWFya3MYBSADKAMiTgoVTGlzdFBsYXllckJpZHNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSJJCgdCaWRQYWdlEiUKBGJpZHMYASADKAsyFy5zdW5yZWFjaC52MS5MZWFkaW5nQmlkEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCSJDCgpMZWFkaW5nQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSIQoEaGVsZBgCIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudCqVAQoMTGlzdGluZ1N0YXRlEh0KGUxJU1RJTkdfU1RBVEVfVU5TUEVDSUZJRUQQABIWChJMSVNUSU5HX1NUQVRFX09QRU4QARIWChJMSVNUSU5HX1NUQVRFX1NPTEQQAhIbChdMSVNUSU5HX1NUQVRFX0NBTkNFTExFRBADEhkKFUxJU1RJTkdfU1RBVEVfRVhQSVJFRBAEQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common, file_sunreach_v1_write]);
+  fileDesc("ChdzdW5yZWFjaC92MS9zdGF0ZS5wcm90bxILc3VucmVhY2gudjEiWQoQR2V0UGxheWVyUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSDgoGYXNzZXRzGAIgAygJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJIrYCCgZQbGF5ZXISDgoGcGxheWVyGAEgASgJEg8KB3ZlcnNpb24YAiABKAQSJgoJYXZhaWxhYmxlGAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBGhlbGQYBCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSNQoQcGVuZGluZ19yZXF1ZXN0cxgFIAMoCzIbLnN1bnJlYWNoLnYxLlBlbmRpbmdSZXF1ZXN0EiYKCWNsYWltYWJsZRgGIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZmcm96ZW4YByABKAgSEwoLbGVhc2VfZXBvY2gYCCABKAQSFwoPbmV4dF9wYWdlX3Rva2VuGAkgASgJEiMKBmVzY3JvdxhkIAMoCzITLnN1bnJlYWNoLnYxLkVzY3JvdyJTCgZFc2Nyb3cSEAoIbG9jYXRpb24YASABKAkSEQoJb2JqZWN0X2lkGAIgASgEEiQKB2Ftb3VudHMYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQilwEKDlBlbmRpbmdSZXF1ZXN0EhEKCW9wZXJhdGlvbhgBIAEoCRIRCgl0YXJnZXRfaWQYAiABKAQSIQoEaGVsZBgDIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIRCgl0aW1lc3RhbXAYBCABKAMSFAoMb3duZXJfcmVnaW9uGAUgASgJEhMKC293bmVyX3NoYXJkGAYgASgNIicKEUdldExpc3RpbmdSZXF1ZXN0EhIKCmxpc3RpbmdfaWQYASABKAQitQMKB0xpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEigKBXN0YXRlGAMgASgOMhkuc3VucmVhY2gudjEuTGlzdGluZ1N0YXRlEg4KBnNlbGxlchgEIAEoCRIhCgRpdGVtGAUgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAYgASgJEhIKCnVuaXRfcHJpY2UYByABKAMSKgoHYXVjdGlvbhgIIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtoaWdoZXN0X2JpZBgJIAEoAxIWCg5oaWdoZXN0X2JpZGRlchgKIAEoCRIRCgljbG9zZXNfYXQYCyABKAMSDwoHZHJvcF9pZBgMIAEoBBIqCgdoaXN0b3J5GA0gAygLMhkuc3VucmVhY2gudjEuTGlzdGluZ0V2ZW50EhMKC3VucmVhY2hhYmxlGA4gASgIEhkKEWNvbnNpc3RlbmN5X3Rva2VuGBQgASgJEhkKC3Jlc2VydmVfbWV0GMgBIAEoCEgAiAEBQg4KDF9yZXNlcnZlX21ldCJgCgxMaXN0aW5nRXZlbnQSDAoEa2luZBgBIAEoCRIRCgl0aW1lc3RhbXAYAiABKAMSDgoGcGxheWVyGAMgASgJEhAKCHF1YW50aXR5GAQgASgDEg0KBXByaWNlGAUgASgDIiEKDkdldERyb3BSZXF1ZXN0Eg8KB2Ryb3BfaWQYASABKAQikwIKBERyb3ASDwoHZHJvcF9pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiYKBXRlcm1zGAQgASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcBIUCgxmaXJzdF9zZXJpYWwYBSABKAQSEgoKc29sZF9jb3VudBgGIAEoDRIoCgdidWNrZXRzGAcgAygLMhcuc3VucmVhY2gudjEuRHJvcEJ1Y2tldBIbChNhdWN0aW9uX2xpc3RpbmdfaWRzGAggAygEEhQKC3VuYW5ub3VuY2VkGKwCIAEoCBIbChJvcGVuX2F1Y3Rpb25fY291bnQYrQIgASgNEg4KBXN0YWxlGK4CIAEoCCI5ChBMaXN0RHJvcHNSZXF1ZXN0EhEKCXBhZ2Vfc2l6ZRgBIAEoDRISCgpwYWdlX3Rva2VuGAIgASgJIkUKCERyb3BQYWdlEiAKBWRyb3BzGAEgAygLMhEuc3VucmVhY2gudjEuRHJvcBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkilwEKCkRyb3BCdWNrZXQSDgoGcmVnaW9uGAEgASgJEg0KBXNoYXJkGAIgASgNEhcKD2FsbG9jYXRlZF9jb3VudBgDIAEoDRIXCg9hdmFpbGFibGVfY291bnQYBCABKA0SFQoNd2FpdGluZ19jb3VudBgFIAEoDRISCgpzb2xkX2NvdW50GAYgASgNEg0KBXN0YWxlGAcgASgIImEKF0dldFJlcXVlc3RTdGF0dXNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIXCg9pZGVtcG90ZW5jeV9rZXkYAiABKAkSHQoVaW5jbHVkZV9wbGF5ZXJfd3JpdGVzGAMgASgIIiMKD0dldFRyYWRlUmVxdWVzdBIQCgh0cmFkZV9pZBgBIAEoBCJ6CgVUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIVCg1vZmZlcl92ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiUKBXNpZGVzGAQgAygLMhYuc3VucmVhY2gudjEuVHJhZGVTaWRlEhIKCmV4cGlyZXNfYXQYBSABKAMiVAoJVHJhZGVTaWRlEg4KBnBsYXllchgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhEKCWNvbmZpcm1lZBgDIAEoCCJSChlMaXN0UGxheWVyTGlzdGluZ3NSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSKWAQoLTGlzdGluZ1BhZ2USJgoIbGlzdGluZ3MYASADKAsyFC5zdW5yZWFjaC52MS5MaXN0aW5nEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYAyADKAkSGQoRY29uc2lzdGVuY3lfdG9rZW4YBCABKAkSEgoKd2F0ZXJtYXJrcxgFIAMoAyJOChVMaXN0UGxheWVyQmlkc1JlcXVlc3QSDgoGcGxheWVyGAEgASgJEhEKCXBhZ2Vfc2l6ZRgCIAEoDRISCgpwYWdlX3Rva2VuGAMgASgJIkkKB0JpZFBhZ2USJQoEYmlkcxgBIAMoCzIXLnN1bnJlYWNoLnYxLkxlYWRpbmdCaWQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJIkMKCkxlYWRpbmdCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIhCgRoZWxkGAIgASgLMhMuc3VucmVhY2gudjEuQW1vdW50KpUBCgxMaXN0aW5nU3RhdGUSHQoZTElTVElOR19TVEFURV9VTlNQRUNJRklFRBAAEhYKEkxJU1RJTkdfU1RBVEVfT1BFThABEhYKEkxJU1RJTkdfU1RBVEVfU09MRBACEhsKF0xJU1RJTkdfU1RBVEVfQ0FOQ0VMTEVEEAMSGQoVTElTVElOR19TVEFURV9FWFBJUkVEEARCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common, file_sunreach_v1_write]);
 
 /**
  * GetPlayerRequest reads a player's assets.
@@ -28,14 +28,14 @@ export type GetPlayerRequest = Message<"sunreach.v1.GetPlayerRequest"> & {
   player: string;
 
   /**
-   * If set, available lists only these assets, and pending_requests is left out.
+   * If set, available lists only these assets, and pending_requests and escrow are left out.
    *
    * @generated from field: repeated string assets = 2;
    */
   assets: string[];
 
   /**
-   * The most entries of available to return. The default is 1000.
+   * The most entries of each list to return. The default is 1000.
    *
    * @generated from field: uint32 page_size = 3;
    */
@@ -55,7 +55,7 @@ export const GetPlayerRequestSchema: GenMessage<GetPlayerRequest> = /*@__PURE__*
   messageDesc(file_sunreach_v1_state, 0);
 
 /**
- * Player is the state of one player.
+ * Player is the state of one player. Each page continues all of its lists.
  *
  * @generated from message sunreach.v1.Player
  */
@@ -80,14 +80,14 @@ export type Player = Message<"sunreach.v1.Player"> & {
   available: Amount[];
 
   /**
-   * Funds behind pending requests and leading bids.
+   * Funds behind pending requests and leading bids, by currency. Only the first page has them.
    *
    * @generated from field: repeated sunreach.v1.Amount held = 4;
    */
   held: Amount[];
 
   /**
-   * The oldest ones, at most page_size and at most 100.
+   * Oldest first, at most 100 on a page.
    *
    * @generated from field: repeated sunreach.v1.PendingRequest pending_requests = 5;
    */
@@ -111,9 +111,18 @@ export type Player = Message<"sunreach.v1.Player"> & {
   leaseEpoch: bigint;
 
   /**
+   * Set while any of the lists has more entries.
+   *
    * @generated from field: string next_page_token = 9;
    */
   nextPageToken: string;
+
+  /**
+   * The player's value in listings, auctions and trades, at most 100 entries on a page.
+   *
+   * @generated from field: repeated sunreach.v1.Escrow escrow = 100;
+   */
+  escrow: Escrow[];
 };
 
 /**
@@ -122,6 +131,39 @@ export type Player = Message<"sunreach.v1.Player"> & {
  */
 export const PlayerSchema: GenMessage<Player> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_state, 1);
+
+/**
+ * Escrow is value that has left a player's inventory and not yet changed its owner.
+ *
+ * @generated from message sunreach.v1.Escrow
+ */
+export type Escrow = Message<"sunreach.v1.Escrow"> & {
+  /**
+   * "listed", "deposit", "bid", "trade", or "in_transit" for a pending offer_trade.
+   *
+   * @generated from field: string location = 1;
+   */
+  location: string;
+
+  /**
+   * The listing or trade.
+   *
+   * @generated from field: uint64 object_id = 2;
+   */
+  objectId: bigint;
+
+  /**
+   * @generated from field: repeated sunreach.v1.Amount amounts = 3;
+   */
+  amounts: Amount[];
+};
+
+/**
+ * Describes the message sunreach.v1.Escrow.
+ * Use `create(EscrowSchema)` to create a new message.
+ */
+export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 2);
 
 /**
  * PendingRequest is a request whose owner's decision has not come back.
@@ -171,7 +213,7 @@ export type PendingRequest = Message<"sunreach.v1.PendingRequest"> & {
  * Use `create(PendingRequestSchema)` to create a new message.
  */
 export const PendingRequestSchema: GenMessage<PendingRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 2);
+  messageDesc(file_sunreach_v1_state, 3);
 
 /**
  * GetListingRequest reads a listing from its owner.
@@ -190,7 +232,7 @@ export type GetListingRequest = Message<"sunreach.v1.GetListingRequest"> & {
  * Use `create(GetListingRequestSchema)` to create a new message.
  */
 export const GetListingRequestSchema: GenMessage<GetListingRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 3);
+  messageDesc(file_sunreach_v1_state, 4);
 
 /**
  * Listing is a fixed-price offer or an auction.
@@ -298,7 +340,7 @@ export type Listing = Message<"sunreach.v1.Listing"> & {
  * Use `create(ListingSchema)` to create a new message.
  */
 export const ListingSchema: GenMessage<Listing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 4);
+  messageDesc(file_sunreach_v1_state, 5);
 
 /**
  * ListingEvent is one change to a listing.
@@ -339,7 +381,7 @@ export type ListingEvent = Message<"sunreach.v1.ListingEvent"> & {
  * Use `create(ListingEventSchema)` to create a new message.
  */
 export const ListingEventSchema: GenMessage<ListingEvent> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 5);
+  messageDesc(file_sunreach_v1_state, 6);
 
 /**
  * GetDropRequest reads a drop from its owner.
@@ -358,7 +400,7 @@ export type GetDropRequest = Message<"sunreach.v1.GetDropRequest"> & {
  * Use `create(GetDropRequestSchema)` to create a new message.
  */
 export const GetDropRequestSchema: GenMessage<GetDropRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 6);
+  messageDesc(file_sunreach_v1_state, 7);
 
 /**
  * Drop is the definition and progress of a limited drop.
@@ -442,7 +484,7 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 7);
+  messageDesc(file_sunreach_v1_state, 8);
 
 /**
  * ListDropsRequest reads the drops of the world, unannounced ones too, by descending ID.
@@ -468,7 +510,7 @@ export type ListDropsRequest = Message<"sunreach.v1.ListDropsRequest"> & {
  * Use `create(ListDropsRequestSchema)` to create a new message.
  */
 export const ListDropsRequestSchema: GenMessage<ListDropsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 8);
+  messageDesc(file_sunreach_v1_state, 9);
 
 /**
  * DropPage is one page of drops.
@@ -492,7 +534,7 @@ export type DropPage = Message<"sunreach.v1.DropPage"> & {
  * Use `create(DropPageSchema)` to create a new message.
  */
 export const DropPageSchema: GenMessage<DropPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 9);
+  messageDesc(file_sunreach_v1_state, 10);
 
 /**
  * DropBucket is the latest report of one escrow bucket.
@@ -543,7 +585,7 @@ export type DropBucket = Message<"sunreach.v1.DropBucket"> & {
  * Use `create(DropBucketSchema)` to create a new message.
  */
 export const DropBucketSchema: GenMessage<DropBucket> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 10);
+  messageDesc(file_sunreach_v1_state, 11);
 
 /**
  * GetRequestStatusRequest reads the recorded result of an idempotency key.
@@ -574,7 +616,7 @@ export type GetRequestStatusRequest = Message<"sunreach.v1.GetRequestStatusReque
  * Use `create(GetRequestStatusRequestSchema)` to create a new message.
  */
 export const GetRequestStatusRequestSchema: GenMessage<GetRequestStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 11);
+  messageDesc(file_sunreach_v1_state, 12);
 
 /**
  * GetTradeRequest reads a trade from the shard that decides it.
@@ -593,7 +635,7 @@ export type GetTradeRequest = Message<"sunreach.v1.GetTradeRequest"> & {
  * Use `create(GetTradeRequestSchema)` to create a new message.
  */
 export const GetTradeRequestSchema: GenMessage<GetTradeRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 12);
+  messageDesc(file_sunreach_v1_state, 13);
 
 /**
  * Trade is a two-party trade.
@@ -634,7 +676,7 @@ export type Trade = Message<"sunreach.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 13);
+  messageDesc(file_sunreach_v1_state, 14);
 
 /**
  * TradeSide is one player's offer.
@@ -663,7 +705,7 @@ export type TradeSide = Message<"sunreach.v1.TradeSide"> & {
  * Use `create(TradeSideSchema)` to create a new message.
  */
 export const TradeSideSchema: GenMessage<TradeSide> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 14);
+  messageDesc(file_sunreach_v1_state, 15);
 
 /**
  * ListPlayerListingsRequest reads a player's open listings.
@@ -692,7 +734,7 @@ export type ListPlayerListingsRequest = Message<"sunreach.v1.ListPlayerListingsR
  * Use `create(ListPlayerListingsRequestSchema)` to create a new message.
  */
 export const ListPlayerListingsRequestSchema: GenMessage<ListPlayerListingsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 15);
+  messageDesc(file_sunreach_v1_state, 16);
 
 /**
  * ListingPage is one page of listings.
@@ -736,7 +778,7 @@ export type ListingPage = Message<"sunreach.v1.ListingPage"> & {
  * Use `create(ListingPageSchema)` to create a new message.
  */
 export const ListingPageSchema: GenMessage<ListingPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 16);
+  messageDesc(file_sunreach_v1_state, 17);
 
 /**
  * ListPlayerBidsRequest reads the auctions that a player leads.
@@ -765,7 +807,7 @@ export type ListPlayerBidsRequest = Message<"sunreach.v1.ListPlayerBidsRequest">
  * Use `create(ListPlayerBidsRequestSchema)` to create a new message.
  */
 export const ListPlayerBidsRequestSchema: GenMessage<ListPlayerBidsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 17);
+  messageDesc(file_sunreach_v1_state, 18);
 
 /**
  * BidPage is one page of a player's leading bids.
@@ -789,7 +831,7 @@ export type BidPage = Message<"sunreach.v1.BidPage"> & {
  * Use `create(BidPageSchema)` to create a new message.
  */
 export const BidPageSchema: GenMessage<BidPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 18);
+  messageDesc(file_sunreach_v1_state, 19);
 
 /**
  * LeadingBid is an accepted bid that has been neither refunded nor settled.
@@ -813,7 +855,7 @@ export type LeadingBid = Message<"sunreach.v1.LeadingBid"> & {
  * Use `create(LeadingBidSchema)` to create a new message.
  */
 export const LeadingBidSchema: GenMessage<LeadingBid> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 19);
+  messageDesc(file_sunreach_v1_state, 20);
 
 /**
  * ListingState is a listing's position in its life cycle.

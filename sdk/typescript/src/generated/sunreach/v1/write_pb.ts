@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEimAoKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEi4KC2NyZWF0ZV9kcm9wGCggASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcEgAEjAKDGNvbnRyb2xfZHJvcBgpIAEoCzIYLnN1bnJlYWNoLnYxLkNvbnRyb2xEcm9wSAASMgoNZnJlZXplX3BsYXllchgqIAEoCzIZLnN1bnJlYWNoLnYxLkZyZWV6ZVBsYXllckgAEjQKDnJlbW92ZV9saXN0aW5nGCsgASgLMhouc3VucmVhY2gudjEuUmVtb3ZlTGlzdGluZ0gAEiwKCnNldF9zd2l0Y2gYLCABKAsyFi5zdW5yZWFjaC52MS5TZXRTd2l0Y2hIABItCgpjb21wZW5zYXRlGC0gASgLMhcuc3VucmVhY2gudjEuQ29tcGVuc2F0ZUgAEjQKDnVwZGF0ZV9jYXRhbG9nGC4gASgLMhouc3VucmVhY2gudjEuVXBkYXRlQ2F0YWxvZ0gAQgsKCW9wZXJhdGlvbkITChFfZXhwZWN0ZWRfdmVyc2lvbkIKCghfd2FpdF9tcyLQAgoNV3JpdGVSZXNwb25zZRIlCgdvdXRjb21lGAEgASgOMhQuc3VucmVhY2gudjEuT3V0Y29tZRIhCgVlcnJvchgCIAEoCzISLnN1bnJlYWNoLnYxLkVycm9yEg8KB3ZlcnNpb24YAyABKAQSEQoJdGltZXN0YW1wGAQgASgDEhYKDnRpbWVzdGFtcF9sZWFkGEYgASgDEgoKAmlkGAUgASgEEg4KBnNlcmlhbBgGIAEoBBINCgVwcmljZRgHIAEoAxITCgtsZWFzZV9lcG9jaBgIIAEoBBIZChFjb25zaXN0ZW5jeV90b2tlbhgJIAEoCRIVCg1vZmZlcl92ZXJzaW9uGAogASgEEg8KB2RlcG9zaXQYCyABKAMSGAoQcmVqZWN0ZWRfYnlfZmFjdBgMIAEoCBIcChN1bmNvbmZpcm1lZF9yZWdpb25zGMgBIAMoCSIMCgpBYmFuZG9uS2V5Ig4KDENyZWF0ZVBsYXllciI8CgRNaW50EiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJIjwKBFNpbmsSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiYAoIRXhjaGFuZ2USIQoEc2luaxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIhCgRtaW50GAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgDIAEoCSJDCghUcmFuc2ZlchIRCglyZWNpcGllbnQYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCKZAQoNQ3JlYXRlTGlzdGluZxIhCgRpdGVtGAEgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAIgASgJEhIKCnVuaXRfcHJpY2UYAyABKAMSKgoHYXVjdGlvbhgEIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtkdXJhdGlvbl9tcxgFIAEoBCKYAQoMQXVjdGlvblRlcm1zEhQKDHN0YXJ0aW5nX2JpZBgBIAEoAxIVCg1taW5faW5jcmVtZW50GAIgASgDEhQKDGJ1eW91dF9wcmljZRgDIAEoAxIVCg1yZXNlcnZlX3ByaWNlGAQgASgDEhQKDGV4dGVuc2lvbl9tcxgFIAEoBBIYChBtYXhfZXh0ZW5zaW9uX21zGAYgASgEIiMKDUNhbmNlbExpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJVCgNCdXkSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghxdWFudGl0eRgCIAEoAxIQCghjdXJyZW5jeRgDIAEoCRIWCg5tYXhfdW5pdF9wcmljZRgEIAEoAyI7CgNCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIQCghjdXJyZW5jeRgCIAEoCRIOCgZhbW91bnQYAyABKAMiGgoHQnV5RHJvcBIPCgdkcm9wX2lkGAEgASgEIhEKD0NsYWltRGVsaXZlcmllcyIOCgxBY3F1aXJlTGVhc2UiXAoJT3BlblRyYWRlEhQKDGNvdW50ZXJwYXJ0eRgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhMKC2R1cmF0aW9uX21zGAMgASgEIkQKCk9mZmVyVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI3CgxDb25maXJtVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBCIfCgtDYW5jZWxUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBCK+AgoKQ3JlYXRlRHJvcBIMCgRpdGVtGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEg0KBXByaWNlGAMgASgDEhMKC3N0b2NrX2NvdW50GAQgASgNEhQKDHBsYXllcl9saW1pdBgFIAEoDRIQCghvcGVuc19hdBgGIAEoAxIxCg5yZWdpb25fd2VpZ2h0cxgHIAMoCzIZLnN1bnJlYWNoLnYxLlJlZ2lvbldlaWdodBIaChJidWNrZXRzX3Blcl9yZWdpb24YCCABKA0SFQoNYXVjdGlvbl9jb3VudBgJIAEoDRIqCgdhdWN0aW9uGAogASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhsKE2F1Y3Rpb25fZHVyYXRpb25fbXMYCyABKAQSFQoMYW5ub3VuY2VzX2F0GKwCIAEoAyIuCgxSZWdpb25XZWlnaHQSDgoGcmVnaW9uGAEgASgJEg4KBndlaWdodBgCIAEoDSJZCgtDb250cm9sRHJvcBIPCgdkcm9wX2lkGAEgASgEEicKBmFjdGlvbhgCIAEoDjIXLnN1bnJlYWNoLnYxLkRyb3BBY3Rpb24SEAoIb3BlbnNfYXQYAyABKAMiHgoMRnJlZXplUGxheWVyEg4KBmZyb3plbhgBIAEoCCIjCg1SZW1vdmVMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiUwoJU2V0U3dpdGNoEiUKB2ZlYXR1cmUYASABKA4yFC5zdW5yZWFjaC52MS5GZWF0dXJlEg4KBnJlYXNvbhgCIAEoCRIPCgdlbmFibGVkGAMgASgIIpMBCgpDb21wZW5zYXRlEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgBIAEoBBIhCgRzaW5rGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAQgASgJEhMKCmFkZGl0aW9uYWwYyAEgASgIIj4KDVVwZGF0ZUNhdGFsb2cSFAoMY2F0YWxvZ190b21sGAEgASgJEhcKD2NvbmZpcm1fcHJ1bmluZxgCIAEoCCqjAQoKRHJvcEFjdGlvbhIbChdEUk9QX0FDVElPTl9VTlNQRUNJRklFRBAAEhUKEURST1BfQUNUSU9OX1BBVVNFEAESFgoSRFJPUF9BQ1RJT05fUkVTVU1FEAISGgoWRFJPUF9BQ1RJT05fUkVTQ0hFRFVMRRADEhUKEURST1BfQUNUSU9OX0NMT1NFEAQSFgoSRFJPUF9BQ1RJT05fQ0FOQ0VMEAUqZwoHRmVhdHVyZRIXChNGRUFUVVJFX1VOU1BFQ0lGSUVEEAASEwoPRkVBVFVSRV9UUkFESU5HEAESFQoRRkVBVFVSRV9UUkFOU0ZFUlMQAhIXChNGRUFUVVJFX01JTlRfUkVBU09OEANCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi1goKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLgoLY3JlYXRlX2Ryb3AYKCABKAsyFy5zdW5yZWFjaC52MS5DcmVhdGVEcm9wSAASMAoMY29udHJvbF9kcm9wGCkgASgLMhguc3VucmVhY2gudjEuQ29udHJvbERyb3BIABIyCg1mcmVlemVfcGxheWVyGCogASgLMhkuc3VucmVhY2gudjEuRnJlZXplUGxheWVySAASNAoOcmVtb3ZlX2xpc3RpbmcYKyABKAsyGi5zdW5yZWFjaC52MS5SZW1vdmVMaXN0aW5nSAASLAoKc2V0X3N3aXRjaBgsIAEoCzIWLnN1bnJlYWNoLnYxLlNldFN3aXRjaEgAEi0KCmNvbXBlbnNhdGUYLSABKAsyFy5zdW5yZWFjaC52MS5Db21wZW5zYXRlSAASNAoOdXBkYXRlX2NhdGFsb2cYLiABKAsyGi5zdW5yZWFjaC52MS5VcGRhdGVDYXRhbG9nSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zItACCg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJIgwKCkFiYW5kb25LZXkiDgoMQ3JlYXRlUGxheWVyIjwKBE1pbnQSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiPAoEU2luaxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSJgCghFeGNoYW5nZRIhCgRzaW5rGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJIkMKCFRyYW5zZmVyEhEKCXJlY2lwaWVudBgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IpkBCg1DcmVhdGVMaXN0aW5nEiEKBGl0ZW0YASABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEAoIY3VycmVuY3kYAiABKAkSEgoKdW5pdF9wcmljZRgDIAEoAxIqCgdhdWN0aW9uGAQgASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhMKC2R1cmF0aW9uX21zGAUgASgEIpgBCgxBdWN0aW9uVGVybXMSFAoMc3RhcnRpbmdfYmlkGAEgASgDEhUKDW1pbl9pbmNyZW1lbnQYAiABKAMSFAoMYnV5b3V0X3ByaWNlGAMgASgDEhUKDXJlc2VydmVfcHJpY2UYBCABKAMSFAoMZXh0ZW5zaW9uX21zGAUgASgEEhgKEG1heF9leHRlbnNpb25fbXMYBiABKAQiIwoNQ2FuY2VsTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlUKA0J1eRISCgpsaXN0aW5nX2lkGAEgASgEEhAKCHF1YW50aXR5GAIgASgDEhAKCGN1cnJlbmN5GAMgASgJEhYKDm1heF91bml0X3ByaWNlGAQgASgDIjsKA0JpZBISCgpsaXN0aW5nX2lkGAEgASgEEhAKCGN1cnJlbmN5GAIgASgJEg4KBmFtb3VudBgDIAEoAyIaCgdCdXlEcm9wEg8KB2Ryb3BfaWQYASABKAQiNwoPQ2xhaW1EZWxpdmVyaWVzEiQKB2Ftb3VudHMYZCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiOQoRRGlzY2FyZERlbGl2ZXJpZXMSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCIOCgxBY3F1aXJlTGVhc2UiXAoJT3BlblRyYWRlEhQKDGNvdW50ZXJwYXJ0eRgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhMKC2R1cmF0aW9uX21zGAMgASgEIkQKCk9mZmVyVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI3CgxDb25maXJtVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBCIfCgtDYW5jZWxUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBCK+AgoKQ3JlYXRlRHJvcBIMCgRpdGVtGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEg0KBXByaWNlGAMgASgDEhMKC3N0b2NrX2NvdW50GAQgASgNEhQKDHBsYXllcl9saW1pdBgFIAEoDRIQCghvcGVuc19hdBgGIAEoAxIxCg5yZWdpb25fd2VpZ2h0cxgHIAMoCzIZLnN1bnJlYWNoLnYxLlJlZ2lvbldlaWdodBIaChJidWNrZXRzX3Blcl9yZWdpb24YCCABKA0SFQoNYXVjdGlvbl9jb3VudBgJIAEoDRIqCgdhdWN0aW9uGAogASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhsKE2F1Y3Rpb25fZHVyYXRpb25fbXMYCyABKAQSFQoMYW5ub3VuY2VzX2F0GKwCIAEoAyIuCgxSZWdpb25XZWlnaHQSDgoGcmVnaW9uGAEgASgJEg4KBndlaWdodBgCIAEoDSJZCgtDb250cm9sRHJvcBIPCgdkcm9wX2lkGAEgASgEEicKBmFjdGlvbhgCIAEoDjIXLnN1bnJlYWNoLnYxLkRyb3BBY3Rpb24SEAoIb3BlbnNfYXQYAyABKAMiHgoMRnJlZXplUGxheWVyEg4KBmZyb3plbhgBIAEoCCIjCg1SZW1vdmVMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiUwoJU2V0U3dpdGNoEiUKB2ZlYXR1cmUYASABKA4yFC5zdW5yZWFjaC52MS5GZWF0dXJlEg4KBnJlYXNvbhgCIAEoCRIPCgdlbmFibGVkGAMgASgIIpMBCgpDb21wZW5zYXRlEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgBIAEoBBIhCgRzaW5rGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAQgASgJEhMKCmFkZGl0aW9uYWwYyAEgASgIIj4KDVVwZGF0ZUNhdGFsb2cSFAoMY2F0YWxvZ190b21sGAEgASgJEhcKD2NvbmZpcm1fcHJ1bmluZxgCIAEoCCqjAQoKRHJvcEFjdGlvbhIbChdEUk9QX0FDVElPTl9VTlNQRUNJRklFRBAAEhUKEURST1BfQUNUSU9OX1BBVVNFEAESFgoSRFJPUF9BQ1RJT05fUkVTVU1FEAISGgoWRFJPUF9BQ1RJT05fUkVTQ0hFRFVMRRADEhUKEURST1BfQUNUSU9OX0NMT1NFEAQSFgoSRFJPUF9BQ1RJT05fQ0FOQ0VMEAUqZwoHRmVhdHVyZRIXChNGRUFUVVJFX1VOU1BFQ0lGSUVEEAASEwoPRkVBVFVSRV9UUkFESU5HEAESFQoRRkVBVFVSRV9UUkFOU0ZFUlMQAhIXChNGRUFUVVJFX01JTlRfUkVBU09OEANCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -167,6 +167,12 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
     case: "abandonKey";
   } | {
     /**
+     * @generated from field: sunreach.v1.DiscardDeliveries discard_deliveries = 100;
+     */
+    value: DiscardDeliveries;
+    case: "discardDeliveries";
+  } | {
+    /**
      * @generated from field: sunreach.v1.CreateDrop create_drop = 40;
      */
     value: CreateDrop;
@@ -300,7 +306,7 @@ export type WriteResponse = Message<"sunreach.v1.WriteResponse"> & {
   offerVersion: bigint;
 
   /**
-   * The deposit charged by create_listing.
+   * The deposit charged by create_listing, or refunded by cancel_listing.
    *
    * @generated from field: int64 deposit = 11;
    */
@@ -666,11 +672,17 @@ export const BuyDropSchema: GenMessage<BuyDrop> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 13);
 
 /**
- * ClaimDeliveries moves parked deliveries into the inventory, as far as they fit.
+ * ClaimDeliveries moves claimable deliveries into the inventory.
  *
  * @generated from message sunreach.v1.ClaimDeliveries
  */
 export type ClaimDeliveries = Message<"sunreach.v1.ClaimDeliveries"> & {
+  /**
+   * If set, all of these are claimed, or none. Otherwise as much as fits is.
+   *
+   * @generated from field: repeated sunreach.v1.Amount amounts = 100;
+   */
+  amounts: Amount[];
 };
 
 /**
@@ -679,6 +691,25 @@ export type ClaimDeliveries = Message<"sunreach.v1.ClaimDeliveries"> & {
  */
 export const ClaimDeliveriesSchema: GenMessage<ClaimDeliveries> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 14);
+
+/**
+ * DiscardDeliveries sinks claimable deliveries, with the reason "discarded".
+ *
+ * @generated from message sunreach.v1.DiscardDeliveries
+ */
+export type DiscardDeliveries = Message<"sunreach.v1.DiscardDeliveries"> & {
+  /**
+   * @generated from field: repeated sunreach.v1.Amount amounts = 1;
+   */
+  amounts: Amount[];
+};
+
+/**
+ * Describes the message sunreach.v1.DiscardDeliveries.
+ * Use `create(DiscardDeliveriesSchema)` to create a new message.
+ */
+export const DiscardDeliveriesSchema: GenMessage<DiscardDeliveries> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 15);
 
 /**
  * AcquireLease increments the player's lease epoch, which fences the previous holder.
@@ -693,7 +724,7 @@ export type AcquireLease = Message<"sunreach.v1.AcquireLease"> & {
  * Use `create(AcquireLeaseSchema)` to create a new message.
  */
 export const AcquireLeaseSchema: GenMessage<AcquireLease> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 15);
+  messageDesc(file_sunreach_v1_write, 16);
 
 /**
  * OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -724,11 +755,11 @@ export type OpenTrade = Message<"sunreach.v1.OpenTrade"> & {
  * Use `create(OpenTradeSchema)` to create a new message.
  */
 export const OpenTradeSchema: GenMessage<OpenTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 16);
+  messageDesc(file_sunreach_v1_write, 17);
 
 /**
  * OfferTrade replaces the acting player's offer, increments the offer version
- * and clears both confirmations.
+ * and clears both confirmations. The previous offer counts toward the new one.
  *
  * @generated from message sunreach.v1.OfferTrade
  */
@@ -749,7 +780,7 @@ export type OfferTrade = Message<"sunreach.v1.OfferTrade"> & {
  * Use `create(OfferTradeSchema)` to create a new message.
  */
 export const OfferTradeSchema: GenMessage<OfferTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 17);
+  messageDesc(file_sunreach_v1_write, 18);
 
 /**
  * ConfirmTrade accepts one version of both offers. The second confirmation commits.
@@ -773,7 +804,7 @@ export type ConfirmTrade = Message<"sunreach.v1.ConfirmTrade"> & {
  * Use `create(ConfirmTradeSchema)` to create a new message.
  */
 export const ConfirmTradeSchema: GenMessage<ConfirmTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 18);
+  messageDesc(file_sunreach_v1_write, 19);
 
 /**
  * CancelTrade returns both offers.
@@ -792,7 +823,7 @@ export type CancelTrade = Message<"sunreach.v1.CancelTrade"> & {
  * Use `create(CancelTradeSchema)` to create a new message.
  */
 export const CancelTradeSchema: GenMessage<CancelTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 19);
+  messageDesc(file_sunreach_v1_write, 20);
 
 /**
  * CreateDrop offers a limited number of copies of a unique item type in every
@@ -884,7 +915,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 20);
+  messageDesc(file_sunreach_v1_write, 21);
 
 /**
  * RegionWeight is a region's relative share.
@@ -908,7 +939,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 21);
+  messageDesc(file_sunreach_v1_write, 22);
 
 /**
  * ControlDrop changes a drop.
@@ -939,10 +970,11 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 22);
+  messageDesc(file_sunreach_v1_write, 23);
 
 /**
- * FreezePlayer stops or allows the writes of the request's player.
+ * FreezePlayer stops or allows the writes of the request's player, and the
+ * settlement of that player's escrow on every shard.
  *
  * @generated from message sunreach.v1.FreezePlayer
  */
@@ -958,7 +990,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 23);
+  messageDesc(file_sunreach_v1_write, 24);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -977,7 +1009,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 24);
+  messageDesc(file_sunreach_v1_write, 25);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -1008,7 +1040,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 26);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -1051,7 +1083,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 27);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1079,7 +1111,7 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 27);
+  messageDesc(file_sunreach_v1_write, 28);
 
 /**
  * DropAction is an operator's change to a drop.

@@ -1,0 +1,70 @@
+package inventory
+
+import (
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+)
+
+// maxClaimCount bounds the stacks, and the unique items, that one claim moves.
+const maxClaimCount = 1000
+
+// reasonDiscarded is the ledger reason of a discarded delivery.
+var reasonDiscarded = []byte("discarded")
+
+func (r *Rules) executeDiscardDeliveries(request *command.Command, owner *holdings.Player) command.Result {
+	if result := r.Holdings.CheckClaimable(owner, request.Debits); result.Code != 0 {
+		return result
+	}
+	cause := holdings.Cause{Kind: ledger.KindSink, Reason: reasonDiscarded}
+	r.Holdings.MoveAll(holdings.InClaimable(r.Holdings.ChangePlayer(owner)), holdings.InSupply(owner), request.Debits, &cause)
+	return command.Succeeded
+}
+
+func (r *Rules) executeClaimDeliveries(request *command.Command, owner *holdings.Player) command.Result {
+	if len(request.Debits) == 0 {
+		return r.claimWhatFits(owner)
+	}
+	if result := r.Holdings.CheckClaimable(owner, request.Debits); result.Code != 0 {
+		return result
+	}
+	if result := r.Holdings.CheckRoom(owner, request.Debits); result.Code != 0 {
+		return result
+	}
+	cause := holdings.Cause{Kind: ledger.KindClaimed}
+	r.Holdings.MoveAll(holdings.InClaimable(r.Holdings.ChangePlayer(owner)), holdings.InInventory(owner), request.Debits, &cause)
+	return command.Succeeded
+}
+
+// claimWhatFits moves as much as fits: stacks by asset ID, then unique items by serial.
+func (r *Rules) claimWhatFits(owner *holdings.Player) command.Result {
+	cause := holdings.Cause{Kind: ledger.KindClaimed}
+	for _, amount := range r.listClaimCandidates(r.Holdings.ChangePlayer(owner)) {
+		if amount.Serial == 0 {
+			amount.Quantity = max(0, min(amount.Quantity, r.Holdings.GetHeadroom(owner, amount.Asset)))
+		} else if !r.Holdings.HasFreeSlot(owner) {
+			break
+		}
+		r.Holdings.Move(holdings.InClaimable(owner), holdings.InInventory(owner), &amount, &cause)
+	}
+	return command.Succeeded
+}
+
+func (r *Rules) listClaimCandidates(owner *holdings.Player) (candidates []command.Amount) {
+	for asset, sum := range r.Holdings.ClaimableStacks(owner) {
+		if r.Holdings.GetHeadroom(owner, asset) <= 0 {
+			continue
+		}
+		if candidates = append(candidates, command.Amount{Asset: asset, Quantity: sum.GetPortion()}); len(candidates) == maxClaimCount {
+			break
+		}
+	}
+	stackCount := len(candidates)
+	for serial := range r.Holdings.IndexedIDs(owner, holdings.IndexClaimableSerials, 0) {
+		amount := command.Amount{Asset: r.Holdings.GetItemAsset(serial), Quantity: 1, Serial: serial}
+		if candidates = append(candidates, amount); len(candidates) == stackCount+maxClaimCount {
+			break
+		}
+	}
+	return candidates
+}

@@ -1,0 +1,183 @@
+package checker
+
+import (
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// maxReturnSumCount bounds the combinations of returned transfers that are tried for one player.
+const maxReturnSumCount = 1 << 16
+
+// toggle is a successful write that imposes or lifts a freeze or a binding.
+type toggle struct {
+	history.Call
+	// isConfirmed says that every region had applied it when it completed.
+	isImposed, isConfirmed bool
+}
+
+// catalogUpdate is a toggle of the binding of every asset.
+type catalogUpdate struct {
+	toggle
+	catalog *catalog.Catalog
+}
+
+func newToggle(decided operation, isImposed bool) toggle {
+	return toggle{decided.Call, isImposed, len(decided.Response.UnconfirmedRegions) == 0}
+}
+
+func (c *checker) addFreeze(decided operation, isFrozen bool) {
+	if decided.isOK {
+		c.freezes.update(decided.player, func(toggles *[]toggle) { *toggles = append(*toggles, newToggle(decided, isFrozen)) })
+	}
+}
+
+func (c *checker) addCatalogUpdate(decided operation, text string) {
+	if !decided.isOK {
+		return
+	}
+	parsed, err := catalog.Parse([]byte(text))
+	if c.addRules(parsed, err) != nil {
+		c.addViolation(Rules, "an invalid catalog was accepted: %s", describeWrite(decided.Write))
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.catalogUpdates = append(c.catalogUpdates, catalogUpdate{newToggle(decided, false), parsed})
+}
+
+// listBindings returns the toggles of each asset that an update has made soulbound.
+func (c *checker) listBindings() map[catalog.AssetID][]toggle {
+	bindings := map[catalog.AssetID][]toggle{}
+	initial, _ := catalog.Parse(c.history.Setup.Catalog)
+	for _, asset := range c.catalog.ListAssets() {
+		isBound := func(source *catalog.Catalog) bool {
+			return source != nil && source.GetAsset(asset.ID) != nil && source.GetAsset(asset.ID).IsSoulbound
+		}
+		if slices.ContainsFunc(c.catalogUpdates, func(update catalogUpdate) bool { return isBound(update.catalog) != isBound(initial) }) {
+			for _, update := range c.catalogUpdates {
+				bindings[asset.ID] = append(bindings[asset.ID], toggle{update.Call, isBound(update.catalog), update.isConfirmed})
+			}
+		}
+	}
+	return bindings
+}
+
+func (c *checker) listFreezes(player topology.PlayerID) []toggle {
+	if toggles := c.freezes.find(player); toggles != nil {
+		return *toggles
+	}
+	return nil
+}
+
+// isImposedThroughout reports whether a restriction was in force on every shard for the whole of call.
+func (c *checker) isImposedThroughout(toggles []toggle, call history.Call) bool {
+	return c.hasOnlyVersion2() && slices.ContainsFunc(toggles, func(imposing toggle) bool {
+		return imposing.isImposed && imposing.isConfirmed && c.isBefore(imposing.Call, call) && !slices.ContainsFunc(toggles, func(lifting toggle) bool {
+			return !lifting.isImposed && !c.isBefore(lifting.Call, imposing.Call) && !c.isBefore(call, lifting.Call)
+		})
+	})
+}
+
+// checkHandover checks an accepted request that lets assets of giver leave escrow for another player.
+func (c *checker) checkHandover(call history.Call, objectID uint64, giver topology.PlayerID, assets ...catalog.AssetID) {
+	if len(assets) > 0 && c.isImposedThroughout(c.listFreezes(giver), call) {
+		c.addViolation(Rules, "object=%d accepted a request invoked=%d for the escrow of frozen player=%s", objectID, call.Invoked, c.formatPlayer(giver))
+	}
+	for _, asset := range assets {
+		if c.isImposedThroughout(c.bindings[asset], call) {
+			c.addViolation(Rules, "object=%d accepted a request invoked=%d for soulbound asset=%s", objectID, call.Invoked, c.catalog.GetAssetName(asset))
+		}
+	}
+}
+
+// mayBeRestricted reports whether a freeze or a binding may have ended the listing in state.
+func (r *listingReplay) mayBeRestricted(state listingState) bool {
+	return state.highestBid > 0 && len(r.listFreezes(state.highestBidder)) > 0 ||
+		r.drop == nil && len(r.listFreezes(r.seller))+len(r.bindings[r.item.asset])+len(r.bindings[r.currency]) > 0
+}
+
+// addPossibleReturn notes that a transfer returns if one of its amounts is soulbound when it arrives.
+func (c *checker) addPossibleReturn(sender, recipient topology.PlayerID, debits []amount) {
+	if slices.ContainsFunc(debits, func(debit amount) bool { return len(c.bindings[debit.asset]) > 0 }) {
+		var change uint64
+		for _, debit := range debits {
+			change += debit.getFingerprint()
+		}
+		c.accounts.update(recipient, func(target *account) { target.possibleReturns = append(target.possibleReturns, change) })
+		c.accounts.update(sender, func(target *account) { target.possibleReturns = append(target.possibleReturns, -change) })
+	}
+}
+
+// applyPossibleReturns clears owned if some of the possible returns explain it.
+func (a *account) applyPossibleReturns() {
+	sums := map[uint64]bool{a.owned: true}
+	for _, change := range a.possibleReturns {
+		if sums[0] {
+			break
+		}
+		if len(sums) > maxReturnSumCount {
+			a.isUndetermined = true
+			return
+		}
+		next := make(map[uint64]bool, 2*len(sums))
+		for sum := range sums {
+			next[sum], next[sum+change] = true, true
+		}
+		sums = next
+	}
+	if sums[0] {
+		a.owned = 0
+	}
+}
+
+// isBlockedReceipt reports whether a restriction has stopped a write without consuming its key.
+func isBlockedReceipt(response *sunreachv1.WriteResponse) bool {
+	return response.GetOutcome() == sunreachv1.Outcome_OUTCOME_ERROR && protocol.FindCode(response.Error.GetCode()).IsTemporary()
+}
+
+func (c *checker) checkBlockedReceipt(write *history.Write) {
+	request := write.Request
+	isMint := request.GetMint() != nil || len(request.GetExchange().GetMint()) > 0 || request.GetCreatePlayer() != nil
+	if isBlockedReceipt(write.Response) && (!isMint || command.NewKeyID(c.parsePlayer(request.Player), request.IdempotencyKey).IsTimed()) {
+		c.addViolation(Idempotency, "a rejection did not consume its key: %s", describeWrite(write))
+	}
+}
+
+// relaxFreezes forgets what the steps that overlap a freeze say about it, because
+// a freeze is in force on its player's shard before it gets its version.
+func (c *checker) relaxFreezes(steps []playerStep) {
+	for index := range steps {
+		freeze := &steps[index]
+		for otherIndex := 0; freeze.control.setsFreeze && otherIndex < len(steps); otherIndex++ {
+			if other := &steps[otherIndex]; other.version < freeze.version && !c.isBefore(other.Call, freeze.Call) {
+				other.control.showsFreeze = false
+				freeze.control.isOrderUnknown = freeze.control.isOrderUnknown || other.control.setsFreeze
+			}
+		}
+	}
+}
+
+// checkHeldFunds checks that held is the sum of the pending requests and bids of a read that has all of them.
+func (c *checker) checkHeldFunds(view *sunreachv1.Player) {
+	var difference uint64
+	for _, held := range view.Held {
+		difference += c.parseAmount(held).getFingerprint()
+	}
+	for _, pending := range view.PendingRequests {
+		difference -= c.parseAmount(pending.Held).getFingerprint()
+	}
+	for _, escrow := range view.Escrow {
+		if escrow.Location == "bid" {
+			difference -= c.parseAmount(escrow.Amounts[0]).getFingerprint()
+		}
+	}
+	if difference != 0 && c.hasOnlyVersion2() {
+		c.addViolation(Rules, "held is not the sum of the pending requests and the bids in escrow: {%v}", view)
+	}
+}

@@ -1,0 +1,173 @@
+package queries
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+	"strings"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+)
+
+// playerCursor has the first key of a page in each list of a Player. It is zero on the first page.
+type playerCursor [cursorCount]uint64
+
+const (
+	cursorAvailable = iota
+	cursorClaimable
+	// cursorPortion counts the entries of the first claimable asset that earlier
+	// pages had. A sum above the greatest int64 has several.
+	cursorPortion
+	cursorPending
+	cursorListings
+	cursorBids
+	cursorOffers
+	cursorCount
+
+	// endKey follows the keys of every list.
+	endKey = math.MaxUint64
+)
+
+// parsePlayerCursor reads a value written by formatToken.
+func parsePlayerCursor(token string) (cursor playerCursor, failure *sunreachv1.ReadResponse) {
+	if token == "" {
+		return cursor, nil
+	}
+	rest := token
+	for index := range cursor {
+		var field string
+		var err error
+		if field, rest, _ = strings.Cut(rest, "."); field == "" {
+			cursor[index] = endKey
+		} else if cursor[index], err = strconv.ParseUint(field, 10, 64); err != nil {
+			return cursor, buildPageTokenError(token)
+		}
+	}
+	if rest != "" {
+		return cursor, buildPageTokenError(token)
+	}
+	return cursor, nil
+}
+
+// formatToken joins the keys with periods, and omits those of complete lists.
+func (c *playerCursor) formatToken() string {
+	token := make([]byte, 0, 32)
+	for _, key := range c {
+		if key != endKey {
+			token = strconv.AppendUint(token, key, 10)
+		}
+		token = append(token, '.')
+	}
+	return string(bytes.TrimRight(token, "."))
+}
+
+func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, cursor playerCursor, pageSize int) {
+	value := &owner.Value
+	response.Player = r.Layout.FormatPlayer(r.GetPlayerID(owner.Key))
+	response.Version, response.Frozen, response.LeaseEpoch = value.Version, value.IsFrozen, value.LeaseEpoch
+	if cursor == (playerCursor{}) {
+		for currency, sum := range r.Holdings.HeldFunds(owner) {
+			for quantity := range sum.Portions {
+				response.Held = append(response.Held, r.getFormatter().buildAmount(command.Amount{Asset: currency, Quantity: quantity}))
+			}
+		}
+	}
+	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey}
+	next[cursorAvailable] = r.encodeInventoryPage(owner, filter, cursor[cursorAvailable], pageSize)
+	response.ProtoReflect().SetUnknown(bytes.Clone(r.encodedRows))
+	response.Claimable = r.buildClaimable(owner, &cursor, &next, newPageBudget(pageSize))
+	if len(filter) == 0 {
+		budget := newPageBudget(min(pageSize, defaultPageSize))
+		response.PendingRequests, next[cursorPending] = r.buildPendingRequests(owner, cursor[cursorPending], budget)
+		response.Escrow = r.buildEscrow(owner, &cursor, &next, budget)
+	}
+	response.NextPageToken = next.formatToken()
+}
+
+// scanIndex calls visit for the IDs from firstKey on, until budget is full. It returns the next ID, or endKey.
+func (r *Reader) scanIndex(owner *holdings.Player, index holdings.Index, firstKey uint64, budget *pageBudget, visit func(id uint64)) uint64 {
+	for id := range r.Holdings.IndexedIDs(owner, index, firstKey) {
+		if budget.isFull() {
+			return id
+		}
+		visit(id)
+	}
+	return endKey
+}
+
+// buildClaimable has the order and the keys of encodeInventoryPage.
+func (r *Reader) buildClaimable(owner *holdings.Player, cursor, next *playerCursor, budget pageBudget) (amounts []*sunreachv1.Amount) {
+	appendAmount := func(source command.Amount) {
+		amounts = append(amounts, r.getFormatter().buildAmount(source))
+		budget.addRow(getTextSize(amounts[len(amounts)-1]))
+	}
+	firstKey := cursor[cursorClaimable]
+	for asset, sum := range r.Holdings.ClaimableStacksFrom(owner, catalog.AssetID(min(firstKey, math.MaxUint32))) {
+		var portionIndex uint64
+		for quantity := range sum.Portions {
+			switch {
+			case uint64(asset) < firstKey || uint64(asset) == firstKey && portionIndex < cursor[cursorPortion]:
+			case budget.isFull():
+				next[cursorClaimable], next[cursorPortion] = uint64(asset), portionIndex
+				return amounts
+			default:
+				appendAmount(command.Amount{Asset: asset, Quantity: quantity})
+			}
+			portionIndex++
+		}
+	}
+	next[cursorClaimable] = r.scanIndex(owner, holdings.IndexClaimableSerials, firstKey, &budget, func(serial uint64) {
+		appendAmount(r.Holdings.ReadItem(serial, nil))
+	})
+	return amounts
+}
+
+func (r *Reader) buildPendingRequests(owner *holdings.Player, firstKey uint64, budget pageBudget) ([]*sunreachv1.PendingRequest, uint64) {
+	// One allocation backs all requests.
+	storage := make([]sunreachv1.PendingRequest, min(r.Holdings.CountIndexedIDs(owner, holdings.IndexPendingHolds), budget.rowCount))
+	requests := make([]*sunreachv1.PendingRequest, 0, len(storage))
+	nextKey := r.scanIndex(owner, holdings.IndexPendingHolds, firstKey, &budget, func(holdID uint64) {
+		held, request := &r.Holds.Find(holdID).Value, &storage[len(requests)]
+		request.Operation, request.TargetId, request.Held = held.Operation.String(), held.Target, r.buildHeldAmount(held)
+		request.Timestamp, request.OwnerShard = int64(held.CreatedAt), uint32(held.Decider)
+		request.OwnerRegion, requests = r.Layout[held.Decider.Region()].Name, append(requests, request)
+		budget.addRow(0)
+	})
+	return requests, nextKey
+}
+
+// buildEscrow counts the goods and the deposit of one listing as one row.
+func (r *Reader) buildEscrow(owner *holdings.Player, cursor, next *playerCursor, budget pageBudget) (entries []*sunreachv1.Escrow) {
+	appendEntry := func(location holdings.Location, objectID uint64, amounts ...command.Amount) (sizeBytes int) {
+		if len(amounts) == 0 || amounts[0].Quantity == 0 {
+			return 0
+		}
+		entry := &sunreachv1.Escrow{Location: location.String(), ObjectId: objectID, Amounts: make([]*sunreachv1.Amount, len(amounts))}
+		for index, amount := range amounts {
+			entry.Amounts[index] = r.getFormatter().buildAmount(amount)
+			sizeBytes += rowOverheadBytes + getTextSize(entry.Amounts[index])
+		}
+		entries = append(entries, entry)
+		return sizeBytes
+	}
+	next[cursorListings] = r.scanIndex(owner, holdings.IndexListings, cursor[cursorListings], &budget, func(id uint64) {
+		goods, deposit := r.Listings.ReadSellerEscrow(id)
+		budget.addRow(appendEntry(holdings.LocationListing, id, goods) + appendEntry(holdings.LocationDeposit, id, deposit))
+	})
+	next[cursorBids] = r.scanIndex(owner, holdings.IndexLeadingHolds, cursor[cursorBids], &budget, func(id uint64) {
+		held := &r.Holds.Find(id).Value
+		budget.addRow(appendEntry(holdings.LocationBid, held.Target, command.Amount{Asset: held.Currency, Quantity: held.Quantity}))
+	})
+	next[cursorOffers] = r.scanIndex(owner, holdings.IndexTradeOffers, cursor[cursorOffers], &budget, func(id uint64) {
+		location := holdings.LocationTrade
+		tradeID, amounts, isPending := r.Trades.ReadOfferView(id)
+		if isPending {
+			location = holdings.LocationMessage
+		}
+		budget.addRow(appendEntry(location, tradeID, amounts...))
+	})
+	return entries
+}
