@@ -15,6 +15,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/history"
@@ -79,10 +80,12 @@ func parsePlayerState(words []string, assets *catalog.Catalog) *history.PlayerSt
 // checkText checks a history in the format of testdata/history.txt. Further
 // kinds of line are "initial", which precedes a player or object line, "audit
 // MESSAGE", "in_transit PLAYER GOLD", "clock_step DURATION" and "bystander_p99_ms VALUE".
-func checkText(text string) *Report {
+func checkText(text string) *Report { return checkTextAtVersion(format.Version1, text) }
+
+func checkTextAtVersion(version format.Version, text string) *Report {
 	var output bytes.Buffer
 	recorder, assets := history.NewRecorder(&output), must(catalog.Parse([]byte(testCatalog)))
-	recorder.RecordSetup(history.Setup{Layout: testLayout, Catalog: []byte(testCatalog), Population: history.Population{
+	recorder.RecordSetup(history.Setup{Layout: testLayout, ClusterVersion: version, Catalog: []byte(testCatalog), Population: history.Population{
 		PlayerCounts: []uint64{2, 1}, Balances: []history.Stack{{Asset: 1, Quantity: 1000}},
 	}})
 	writer, dump := recorder.NewWriter(), history.Dump{Phase: history.PhaseFinal, Cut: 9_000_000, Catalog: assets.Append(nil)}
