@@ -79,7 +79,7 @@ func parsePlayerState(words []string, assets *catalog.Catalog) *history.PlayerSt
 
 // checkText checks a history in the format of testdata/history.txt. Further
 // kinds of line are "initial", which precedes a player or object line, "audit
-// MESSAGE", "in_transit PLAYER GOLD", "clock_step DURATION" and "bystander_p99_ms VALUE".
+// MESSAGE", "in_transit PLAYER GOLD", "operator_action", "clock_step DURATION" and "bystander_p99_ms VALUE".
 func checkText(text string) *Report { return checkTextAtVersion(format.Version1, text) }
 
 func checkTextAtVersion(version format.Version, text string) *Report {
@@ -115,6 +115,8 @@ func checkTextAtVersion(version format.Version, text string) *Report {
 		case "in_transit":
 			stack := history.Stack{Asset: 1, Quantity: parseInteger(words[2])}
 			dump.InTransit = append(dump.InTransit, history.Delivery{Player: must(testLayout.ParsePlayer(words[1])), Stack: stack, IsTransfer: true})
+		case "operator_action":
+			dump.OperatorActionCount++
 		case "clock_step":
 			recorder.RecordClockStep(must(time.ParseDuration(words[1])))
 		case "bystander_p99_ms":

@@ -13,6 +13,7 @@ const restrictedTrade = `write 1000 1010 | player:"east:1" idempotency_key:"a" o
 write 1020 1030 | player:"east:1" idempotency_key:"b" confirm_trade{trade_id:7 offer_version:1} | outcome:OUTCOME_OK version:4 timestamp:1025
 write 1040 1050 | player:"east:1" idempotency_key:"c" %s | outcome:OUTCOME_OK version:6 timestamp:1045 %s
 write 1060 1070 | player:"west:1" idempotency_key:"d" confirm_trade{trade_id:7 offer_version:1} | outcome:OUTCOME_OK version:3 timestamp:1065
+operator_action
 object | trade{trade_id:7 offer_version:1 state:"committed"}
 player east:1 7 gold=900
 player east:2 1 gold=1000
