@@ -27,7 +27,7 @@ for directory in "$world"/world/nodes/*; do
 done
 
 start_at=$(($(date +%s) + 35))
-signal_router_at() { sleep $((start_at + $1 - $(date +%s))) && kill "-$2" "$router_pid"; }
+signal_router_at() { sleep "$(awk "BEGIN { print $((start_at + $1)) - $(date +%s.%N) }")" && kill "-$2" "$router_pid"; }
 {
 	signal_router_at -5 USR2
 	if [[ $scenario == backlog ]]; then signal_router_at 10 USR1 && signal_router_at 50 USR1; fi

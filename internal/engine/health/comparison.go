@@ -29,7 +29,8 @@ const (
 	// retransmission or a pause. A path's stalls are summed, and the sum loses
 	// 1/stallDecayDivisor in each window, which halves it in 8 s.
 	minStall          = 100 * time.Millisecond
-	maxStallSum       = 600 * time.Millisecond
+	maxStall          = 600 * time.Millisecond
+	maxStallSum       = 3 * time.Second
 	stallDecayDivisor = 48
 	// A node stalls if its sum is at least stallLimit and stallFactor times a peer's,
 	// for stallWindowCount windows, in which a stall of the whole cell is reported.
@@ -37,6 +38,8 @@ const (
 	stallLimit       = 350 * time.Millisecond
 	stallFactor      = 3
 	stallWindowCount = 3
+	// stallTimeout ends the condition although the sum is still high.
+	stallTimeout = 5 * time.Second
 
 	// Without its leaderships a node has less work, and may measure as healthy at once.
 	// The backoff doubles if a fault returns within maxBackoff of the previous one's end.
@@ -116,7 +119,7 @@ func (p *path) measureWindow(now time.Duration) {
 	// A clock step or a new constant delay moves the minimum on one side too.
 	stall := max(p.earlier[1].maxDelay-max(p.earlier[0].minDelay, p.current.minDelay), p.earlier[1].pause)
 	if stall >= minStall && p.earlier[0].frameCount > 0 {
-		p.inboundStalls = min(p.inboundStalls+stall, maxStallSum)
+		p.inboundStalls = min(p.inboundStalls+min(stall, maxStall), maxStallSum)
 	}
 	p.earlier = [2]window{p.earlier[1], p.current}
 	if p.reportedAt != 0 && now-p.reportedAt < reportTimeout {
@@ -131,6 +134,8 @@ type Comparison struct {
 	// The results of the last window.
 	quorumRoundTrip, quorumStalls, excess time.Duration
 	slowCount, stallCount                 int
+	// stalledAt is when quorumStalls last rose.
+	stalledAt time.Duration
 
 	isDisconnected bool
 	condition      Condition
@@ -212,7 +217,10 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 		c.paths[index].measureWindow(now)
 	}
 	c.quorumRoundTrip = c.findQuorumValue(func(p *path) time.Duration { return p.roundTrip })
-	c.quorumStalls = c.findQuorumValue((*path).getStalls)
+	previousStalls := c.quorumStalls
+	if c.quorumStalls = c.findQuorumValue((*path).getStalls); c.quorumStalls > previousStalls {
+		c.stalledAt = now
+	}
 	c.compareWithPeers()
 	c.updateCondition(now)
 	for index := range c.paths {
@@ -270,7 +278,7 @@ func (c *Comparison) updateCondition(now time.Duration) {
 	switch {
 	case c.isDisconnected:
 		c.condition = Disconnected
-	case c.stallCount >= stallWindowCount:
+	case c.stallCount >= stallWindowCount && now-c.stalledAt < stallTimeout:
 		c.condition = Stalling
 	case c.slowCount >= slowWindowCount:
 		c.condition = Slow

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -48,7 +49,7 @@ func (h *Host) tickComparison() {
 		h.getPeer(node).sendLater(delayReport(report))
 	})
 	if condition := h.comparison.GetCondition(); condition.IsImpaired() && !previous.IsImpaired() {
-		h.logger.Warn("this node is less fit than its peers, and gives up its leaderships", "condition", condition.String(), "paths", h.comparison.ListPaths())
+		h.logger.Warn("this node is less fit than its peers, and gives up its leaderships", "condition", condition.String(), "paths", fmt.Sprintf("%+v", h.comparison.ListPaths()))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/lab/measure"
 	"github.com/sulvane/sunreach/internal/lab/scenario"
 )
 
@@ -30,7 +31,11 @@ func (f *faultRunner) observeFault(ctx context.Context, declared scenario.Fault)
 		return err
 	}
 	start := fault.At.Duration
-	if fault.Kind.IsNodeFault() {
+	if fault.Kind.IsPartial() { // The node keeps answering, so the declared time counts.
+		f.clock.SleepUntil(ctx, start)
+		f.timeline.AddNodeFault(measure.NodeFault{Start: start, Node: fault.nodes[0].ID, IsPartial: true})
+		f.clock.SleepUntil(ctx, fault.end)
+	} else if fault.Kind.IsNodeFault() {
 		start = f.observeNodes(ctx, fault)
 		f.clock.SleepUntil(ctx, fault.end)
 	} else {

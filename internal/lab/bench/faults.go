@@ -58,8 +58,8 @@ func newFaultRunner(r *run) (*faultRunner, error) {
 	case len(injectedKinds) == 0:
 	case r.Part.Count > 1 || r.target.injector == nil:
 		return nil, fmt.Errorf("faults %v cannot be injected into this world; inject them yourself and set external=true", injectedKinds)
-	case r.target.cluster == nil && slices.Contains(injectedKinds, scenario.FaultDegrade):
-		return nil, fmt.Errorf("a fault of kind %q needs a world that the benchmark starts", scenario.FaultDegrade)
+	case r.target.cluster == nil && (slices.Contains(injectedKinds, scenario.FaultDegrade) || slices.Contains(injectedKinds, scenario.FaultSlowNode)):
+		return nil, fmt.Errorf("a fault of kind %q or %q needs a world that the benchmark starts", scenario.FaultDegrade, scenario.FaultSlowNode)
 	}
 	return &faultRunner{run: r, random: rand.New(rand.NewPCG(r.Seed, 1<<63)), busyCounts: map[string]int{}}, nil
 }
@@ -94,7 +94,9 @@ func (f *faultRunner) executeFault(ctx context.Context, fault *activeFault) erro
 	start := f.clock.Now()
 	f.printf("%6.1fs  fault: %s %s until %.1fs", start.Seconds(), fault.Kind, fault.targetName, fault.end.Seconds())
 	inject := f.injectLinkFault
-	if fault.Kind.IsNodeFault() {
+	if fault.Kind.IsPartial() {
+		inject = f.injectPartialFault
+	} else if fault.Kind.IsNodeFault() {
 		inject = f.injectNodeFault
 	}
 	if err := inject(ctx, fault); err != nil {
@@ -172,6 +174,7 @@ func (f *faultRunner) drawFault(random *rand.Rand, kind scenario.FaultKind, at t
 			Jitter: drawDuration(0, 100*time.Millisecond), LossShare: 0.05 * random.Float64(), BandwidthMbit: 10 + 90*random.Float64(),
 		},
 	}
+	fault.Pause.Duration = fault.Period.Duration / 4
 	if !kind.IsNodeFault() {
 		regions := f.target.world.Regions
 		order := random.Perm(len(regions))

@@ -77,6 +77,13 @@ func (f figures) addThroughput() {
 	f.report.ReadsPerSecond = roundTo(float64(f.SumCounts(measure.AnsweredReads, f.measured))/seconds, 0)
 	f.report.EventsPerSecond = roundTo(float64(f.SumCounts(measure.StreamedEvents, f.measured))/seconds, 0)
 	f.report.NodeCores, f.report.PeakRSSBytes = roundTo(cpuSeconds/seconds, 2), f.monitor.sumPeakRSS()
+	first, last := f.monitor.getSample(f.measured.Start).interRegionBytes, f.monitor.getSample(f.measured.End).interRegionBytes
+	if first != last && writeCount > 0 {
+		f.report.InterRegionBytesPerWrite = map[string]float64{}
+		for index, traffic := range [...]string{"live", "backlog", "index"} {
+			f.report.InterRegionBytesPerWrite[traffic] = roundTo(float64(last[index]-first[index])/writeCount, 1)
+		}
+	}
 	if cpuSeconds > 0 {
 		f.report.WritesPerCPUSecond = roundTo(writeCount/cpuSeconds, 0)
 	}

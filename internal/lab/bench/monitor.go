@@ -20,12 +20,17 @@ type statusSample struct {
 	// cpuSeconds has each node's total over all of its runs.
 	cpuSeconds map[topology.NodeID]float64
 	rssBytes   uint64
+	// interRegionBytes is the total over all nodes and their runs.
+	interRegionBytes trafficBytes
 	// queuedCount is the number of messages in all outboxes.
 	queuedCount uint64
 	links       []admin.LinkReport
 	// stealSeconds is the total time that the generator's machine has waited for its hypervisor.
 	stealSeconds float64
 }
+
+// trafficBytes has the bytes of live traffic, of the backlog and of the index.
+type trafficBytes [3]uint64
 
 // nodeUsage follows one node's resource use across restarts.
 type nodeUsage struct {
@@ -41,10 +46,12 @@ type monitor struct {
 	mutex   sync.Mutex
 	samples []statusSample
 	usages  map[topology.NodeID]nodeUsage
+	// reportedBytes has each node's latest counters.
+	reportedBytes map[topology.NodeID]trafficBytes
 }
 
 func newMonitor(world *target, clock measure.Clock) *monitor {
-	return &monitor{target: world, clock: clock, usages: map[topology.NodeID]nodeUsage{}}
+	return &monitor{target: world, clock: clock, usages: map[topology.NodeID]nodeUsage{}, reportedBytes: map[topology.NodeID]trafficBytes{}}
 }
 
 func (m *monitor) start(ctx context.Context) (stop func()) {
@@ -67,6 +74,9 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	sample := statusSample{cpuSeconds: map[topology.NodeID]float64{}, links: status.Links, stealSeconds: readStealSeconds()}
+	if len(m.samples) > 0 {
+		sample.interRegionBytes = m.samples[len(m.samples)-1].interRegionBytes
+	}
 	for _, node := range status.Nodes {
 		if node.Status == nil {
 			continue
@@ -84,6 +94,7 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 			totalCPUSeconds:    usage.totalCPUSeconds + node.Status.CpuSeconds - usage.reportedCPUSeconds,
 			peakRSSBytes:       max(usage.peakRSSBytes, node.Status.PeakRssBytes, node.Status.RssBytes),
 		}
+		m.addInterRegionBytes(&sample.interRegionBytes, node)
 		sample.rssBytes += node.Status.RssBytes
 	}
 	for id, usage := range m.usages {
@@ -91,6 +102,21 @@ func (m *monitor) addSample(status *admin.WorldStatus) {
 	}
 	sample.queuedCount = countQueuedMessages(status)
 	m.samples = append(m.samples, sample)
+}
+
+// addInterRegionBytes adds what node has sent since its previous sample to total.
+func (m *monitor) addInterRegionBytes(total *trafficBytes, node admin.NodeReport) {
+	var reported trafficBytes
+	for _, link := range node.Status.Links {
+		reported = trafficBytes{reported[0] + link.LiveSentBytes, reported[1] + link.BacklogSentBytes, reported[2] + link.IndexSentBytes}
+	}
+	previous, isKnown := m.reportedBytes[node.ID]
+	for index, sentBytes := range reported {
+		if isKnown && sentBytes >= previous[index] { // A restart loses one second.
+			total[index] += sentBytes - previous[index]
+		}
+	}
+	m.reportedBytes[node.ID] = reported
 }
 
 // readStealSeconds returns zero on a system without /proc.

@@ -40,14 +40,16 @@ type Report struct {
 	// Coverage says how much the checker saw.
 	Coverage checker.Coverage `json:"checked"`
 
-	WritesPerSecond    float64  `json:"writes_per_second"`
-	ReadsPerSecond     float64  `json:"reads_per_second"`
-	EventsPerSecond    float64  `json:"events_per_second,omitempty"`
-	WritesPerCPUSecond float64  `json:"writes_per_cpu_second"`
-	NodeCores          float64  `json:"node_cores"`
-	PeakRSSBytes       uint64   `json:"peak_rss_bytes"`
-	WriteP50           *float64 `json:"write_p50_ms,omitempty"`
-	WriteP99           *float64 `json:"write_p99_ms,omitempty"`
+	WritesPerSecond    float64 `json:"writes_per_second"`
+	ReadsPerSecond     float64 `json:"reads_per_second"`
+	EventsPerSecond    float64 `json:"events_per_second,omitempty"`
+	WritesPerCPUSecond float64 `json:"writes_per_cpu_second"`
+	NodeCores          float64 `json:"node_cores"`
+	PeakRSSBytes       uint64  `json:"peak_rss_bytes"`
+	// InterRegionBytesPerWrite has the TCP payload between regions, by kind of traffic.
+	InterRegionBytesPerWrite map[string]float64 `json:"inter_region_bytes_per_write,omitempty"`
+	WriteP50                 *float64           `json:"write_p50_ms,omitempty"`
+	WriteP99                 *float64           `json:"write_p99_ms,omitempty"`
 
 	BaselineP99  *float64 `json:"baseline_p99_ms,omitempty"`
 	BystanderP99 *float64 `json:"bystander_p99_ms,omitempty"`

@@ -59,6 +59,10 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	addRow("Throughput", "%s writes/s and %s reads/s", formatCount(r.WritesPerSecond), formatCount(r.ReadsPerSecond))
 	addRow("Cost", "%.1f cores, %s writes per CPU-second, peak RSS %s",
 		r.NodeCores, formatCount(r.WritesPerCPUSecond), humanize.IBytes(r.PeakRSSBytes))
+	if sizes := r.InterRegionBytesPerWrite; sizes != nil {
+		addRow("Between regions", "%.0f bytes per write: live %.0f, backlog %.0f, index %.0f",
+			sizes["live"]+sizes["backlog"]+sizes["index"], sizes["live"], sizes["backlog"], sizes["index"])
+	}
 	addRow("Local writes", "%s", formatFigures(figure{"p50", r.WriteP50}, figure{"p99", r.WriteP99}))
 	if r.BystanderP99 != nil {
 		addRow("Bystander p99", "%s (%s)", formatFigures(figure{"baseline", r.BaselineP99}, figure{"worst", r.BystanderP99}), r.BystanderWorst)

@@ -96,7 +96,7 @@ func (r *run) newClusterConfig(worldCatalog *catalog.Catalog) cluster.Config {
 	}
 	config.GetConditions = func(first, second string) wan.Conditions { return getLinkConditions(world, first, second) }
 	config.EmulateOwnRegion = config.EmulateOwnRegion || slices.ContainsFunc(r.scenario.ListFaultKinds(), func(kind scenario.FaultKind) bool {
-		return kind == scenario.FaultIsolateNode || kind == scenario.FaultCutPeer || kind == scenario.FaultMuteNode
+		return kind == scenario.FaultIsolateNode || kind == scenario.FaultCutPeer || kind == scenario.FaultMuteNode || kind == scenario.FaultSlowNode
 	})
 	return config
 }

@@ -39,6 +39,8 @@ type Fault struct {
 	Peer string `json:"peer,omitempty"`
 	// IsOneWay limits a cut or heal to the traffic from Target to Peer.
 	IsOneWay bool `json:"one_way,omitempty"`
+	// IsInterRegionOnly limits a node's cut or heal to the nodes of other regions.
+	IsInterRegionOnly bool `json:"inter_region_only,omitempty"`
 }
 
 // FaultInjector is a Cluster in this process or, through a FaultClient, in another.
@@ -99,6 +101,9 @@ func (c *Cluster) changeNodeLinks(world *topology.World, fault Fault) error {
 	}
 	var peers []topology.NodeID
 	for _, candidate := range world.ListNodes() {
+		if _, candidateCell := world.FindNode(candidate.ID); fault.IsInterRegionOnly && candidateCell.Region == cell.Region {
+			continue
+		}
 		if candidate.ID != target.ID && (fault.Peer == "" || candidate.Name == fault.Peer) {
 			peers = append(peers, candidate.ID)
 		}

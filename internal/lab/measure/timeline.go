@@ -11,6 +11,8 @@ import (
 const (
 	// exemptionDuration is how long after a node fault its requests are exempt.
 	exemptionDuration = time.Second
+	// partialExemptionDuration is how long after a partial fault all requests are exempt.
+	partialExemptionDuration = 3 * time.Second
 	// healedDuration is how long after its heal a link counts as recently healed.
 	healedDuration = 10 * time.Second
 )
@@ -20,6 +22,8 @@ type NodeFault struct {
 	Start  time.Duration
 	Node   topology.NodeID
 	Shards []topology.ShardID
+	// IsPartial is set if the node keeps answering.
+	IsPartial bool
 }
 
 // Outage is an interval in which a link was cut or degraded. End is Infinite until it ends.
@@ -127,12 +131,19 @@ func (t *Timeline) GetLinkState(first, second topology.RegionID, scheduled, comp
 // GetCountedStart returns the time from which a request's latency counts. That
 // is scheduled, unless the request was sent to a failed node or needs a shard
 // that the node led: then it is the end of the exemption, which may be after completed.
+// A partial fault exempts every request.
 func (t *Timeline) GetCountedStart(route Route, scheduled, completed time.Duration) time.Duration {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, fault := range slices.Backward(t.nodeFaults) {
-		if fault.Start+exemptionDuration <= scheduled {
+		if fault.Start+partialExemptionDuration <= scheduled {
 			break
+		}
+		if fault.IsPartial && fault.Start <= completed {
+			return fault.Start + partialExemptionDuration
+		}
+		if fault.Start+exemptionDuration <= scheduled {
+			continue
 		}
 		needsShard := !route.IsDerived &&
 			(slices.Contains(fault.Shards, route.HomeShard) || slices.Contains(fault.Shards, route.OwnerShard))

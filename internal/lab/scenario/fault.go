@@ -30,6 +30,16 @@ const (
 	FaultMuteNode FaultKind = "mute_node"
 )
 
+// Partial faults of one node, which keeps answering.
+const (
+	// FaultSlowNode adds the fault's Conditions to all traffic between the node and other nodes.
+	FaultSlowNode FaultKind = "slow_node"
+	// FaultStallNode pauses the node for Pause at the start of every Period.
+	FaultStallNode FaultKind = "stall_node"
+	// FaultDisconnectNode drops the traffic between the node and all other regions.
+	FaultDisconnectNode FaultKind = "disconnect_node"
+)
+
 // Faults of several nodes.
 const (
 	// FaultKillCell is FaultKill for every node of the target node's cell.
@@ -56,12 +66,18 @@ var (
 	nodeFaultKinds = []FaultKind{
 		FaultKill, FaultTerminate, FaultPause, FaultWipe, FaultRollback, FaultCorrupt, FaultTruncate,
 		FaultIsolateNode, FaultCutPeer, FaultMuteNode, FaultKillCell, FaultKillWorld,
+		FaultSlowNode, FaultStallNode, FaultDisconnectNode,
 	}
 	linkFaultKinds = []FaultKind{FaultCut, FaultCutOneWay, FaultFlap, FaultDegrade, FaultIsolateRegion}
 )
 
 // IsNodeFault reports whether the kind targets nodes rather than links.
 func (k FaultKind) IsNodeFault() bool { return slices.Contains(nodeFaultKinds, k) }
+
+// IsPartial reports whether the kind impairs a node that keeps answering.
+func (k FaultKind) IsPartial() bool {
+	return k == FaultSlowNode || k == FaultStallNode || k == FaultDisconnectNode
+}
 
 // IsCut reports whether the kind disconnects regions for its whole duration.
 func (k FaultKind) IsCut() bool {
@@ -91,6 +107,7 @@ type Fault struct {
 	Region   string   `toml:"region"`
 	Link     []string `toml:"link,omitempty"`
 	Period   Duration `toml:"period"`
+	Pause    Duration `toml:"pause"`
 	Conditions
 	// IsExternal declares a fault that another program injects and undoes.
 	IsExternal bool `toml:"external"`

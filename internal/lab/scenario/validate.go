@@ -362,8 +362,14 @@ func (v *validator) checkFault(prefix string, fault Fault) {
 	case slices.Contains(linkFaultKinds, fault.Kind):
 		v.checkLink(prefix+"link", fault.Link)
 	}
-	if fault.Kind == FaultFlap {
+	if fault.Kind == FaultFlap || fault.Kind == FaultStallNode {
 		checkRange(v, prefix+"period", fault.Period.Duration, 10*time.Millisecond, maxDuration)
+	}
+	if fault.Kind == FaultStallNode {
+		checkRange(v, prefix+"pause", fault.Pause.Duration, time.Millisecond, fault.Period.Duration)
+	}
+	if fault.Kind == FaultDisconnectNode && len(v.scenario.World.Regions) < 2 {
+		v.addError("%skind=%q needs two regions", prefix, fault.Kind)
 	}
 }
 
@@ -393,7 +399,7 @@ func (v *validator) checkChaos() {
 	}
 	for _, kind := range chaos.Kinds {
 		v.checkFaultKind("chaos.kinds", kind)
-		if slices.Contains(linkFaultKinds, kind) && len(v.scenario.World.Regions) < 2 {
+		if (slices.Contains(linkFaultKinds, kind) || kind == FaultDisconnectNode) && len(v.scenario.World.Regions) < 2 {
 			v.addError("chaos.kinds includes %q, which needs two regions", kind)
 		}
 	}

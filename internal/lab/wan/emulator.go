@@ -53,6 +53,8 @@ func GetDefaultRoundTrip(first, second string) time.Duration {
 type endpoint struct {
 	node   topology.NodeID
 	region topology.RegionID
+	// The node's own links, which all of its traffic passes.
+	outbound, inbound *link
 }
 
 // Emulator is a set of proxies and the links between them. It is safe for concurrent use.
@@ -60,6 +62,7 @@ type Emulator struct {
 	context    context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	seed       uint64
 	links      [topology.MaxRegionCount][topology.MaxRegionCount]link
 	// heldBytes counts bytes that were due for delivery during a cut.
 	heldBytes atomic.Uint64
@@ -76,12 +79,13 @@ type Emulator struct {
 // New returns an Emulator with perfect links. The seed determines jitter and loss.
 func New(seed uint64) *Emulator {
 	e := &Emulator{
-		destinations: map[string]endpoint{}, cutsChanged: make(chan struct{}),
+		seed: seed, destinations: map[string]endpoint{}, cutsChanged: make(chan struct{}),
 		regionCuts: map[[2]topology.RegionID]bool{}, nodeCuts: map[[2]topology.NodeID]bool{},
 	}
 	e.context, e.cancel = context.WithCancel(context.Background())
 	for from := range e.links {
 		for to := range e.links[from] {
+			e.links[from][to].recoveryDelay = lossDetectionDelay
 			e.links[from][to].random = rand.New(rand.NewPCG(seed, uint64(from*topology.MaxRegionCount+to)))
 		}
 	}
@@ -95,7 +99,10 @@ func (e *Emulator) AddNode(node topology.Node, region topology.RegionID, listenA
 	if err != nil {
 		return "", fmt.Errorf("start the proxy of node %s: %w", node.Name, err)
 	}
-	source := endpoint{node: node.ID, region: region}
+	newLink := func(direction uint64) *link {
+		return &link{random: rand.New(rand.NewPCG(e.seed, 1<<63|uint64(node.ID)<<1|direction)), recoveryDelay: minRetransmissionTimeout}
+	}
+	source := endpoint{node: node.ID, region: region, outbound: newLink(0), inbound: newLink(1)}
 	e.mutex.Lock()
 	e.destinations[node.PeerAddress] = source
 	e.mutex.Unlock()
@@ -111,6 +118,19 @@ func (e *Emulator) AddNode(node topology.Node, region topology.RegionID, listenA
 func (e *Emulator) SetConditions(first, second topology.RegionID, conditions Conditions) {
 	e.links[first][second].setConditions(conditions)
 	e.links[second][first].setConditions(conditions)
+}
+
+// SetNodeConditions adds conditions to all of a node's traffic, for existing connections
+// too. Inside a region it affects only nodes that use their proxy there.
+func (e *Emulator) SetNodeConditions(node topology.NodeID, conditions Conditions) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	for _, destination := range e.destinations {
+		if destination.node == node {
+			destination.outbound.setConditions(conditions)
+			destination.inbound.setConditions(conditions)
+		}
+	}
 }
 
 // GetConditions returns the conditions of a link.

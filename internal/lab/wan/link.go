@@ -9,16 +9,20 @@ import (
 
 const (
 	packetSizeBytes = 1448
-	// lossDetectionDelay is added to one round trip for each retransmission.
+	// lossDetectionDelay is the recoveryDelay of a link between regions.
 	lossDetectionDelay     = 10 * time.Millisecond
 	maxRetransmissionCount = 15
+	// minRetransmissionTimeout replaces lossDetectionDelay at a node, as for a connection with few packets in flight.
+	minRetransmissionTimeout = 200 * time.Millisecond
 )
 
-// link is one direction between two regions.
+// link is one direction between two regions, or of one node.
 type link struct {
 	mutex      sync.Mutex
 	conditions Conditions
 	random     *rand.Rand
+	// recoveryDelay is added to one round trip for each retransmission.
+	recoveryDelay time.Duration
 	// busyUntil is when the bytes scheduled so far have passed the bandwidth cap.
 	busyUntil time.Time
 }
@@ -50,7 +54,7 @@ func (l *link) scheduleTransmission(now time.Time, sizeBytes int) (departure, ar
 	if conditions.LossRatio > 0 {
 		probability := 1 - math.Pow(1-conditions.LossRatio, float64(sizeBytes/packetSizeBytes+1))
 		for count := 0; count < maxRetransmissionCount && l.random.Float64() < probability; count++ {
-			delay += conditions.RoundTrip + lossDetectionDelay
+			delay += conditions.RoundTrip + l.recoveryDelay
 			probability = conditions.LossRatio
 		}
 	}

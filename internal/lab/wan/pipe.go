@@ -60,7 +60,12 @@ func (p *pipe) readChunks(ctx context.Context, source net.Conn) {
 	buffer := make([]byte, chunkSizeBytes)
 	for ctx.Err() == nil {
 		length, _ := source.Read(buffer) // A TCP read returns data or an error, never both.
-		departure, arrival := path.scheduleTransmission(time.Now(), length)
+		now := time.Now()
+		departure, arrival := now, now
+		for _, hop := range [...]*link{p.from.outbound, path, p.to.inbound} {
+			hopDeparture, hopArrival := hop.scheduleTransmission(now, length)
+			departure, arrival = departure.Add(hopDeparture.Sub(now)), arrival.Add(hopArrival.Sub(now))
+		}
 		if length == 0 {
 			p.appendChunk(chunk{arrival: arrival})
 			return

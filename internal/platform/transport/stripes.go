@@ -22,7 +22,9 @@ const (
 	// A header is the stripe's number, zero for none, and the content's size, as
 	// 2 little-endian bytes each. A size of zero closes the stripe.
 	chunkHeaderSizeBytes = 4
-	maxChunkSizeBytes    = recordSizeBytes - chunkHeaderSizeBytes
+	// flagCompressed is added to the size of compressed content.
+	flagCompressed    = 1 << 15
+	maxChunkSizeBytes = recordSizeBytes - chunkHeaderSizeBytes
 
 	// stripeCount connections carry 1.7 MB/s at 1% loss and 250 ms with CUBIC.
 	stripeCount = 24
@@ -79,6 +81,8 @@ type chunkedStream struct {
 	source      *connection
 	unreadBytes int
 	header      [chunkHeaderSizeBytes]byte
+	// decompressed is the unread part of decompressionBuffer.
+	decompressed, decompressionBuffer []byte
 }
 
 // startChunks makes the rest of primary's bytes chunks, in both directions.
@@ -114,11 +118,20 @@ func (p *peer) attachStripe(stripe *connection, address stripeAddress) error {
 func (s *chunkedStream) hasStripes() bool { return s.isStriping.Load() || s.inboundCount.Load() > 0 }
 
 func (s *chunkedStream) Read(buffer []byte) (int, error) {
-	for s.unreadBytes == 0 {
-		if err := s.readHeader(); err != nil {
+	for s.unreadBytes == 0 && len(s.decompressed) == 0 {
+		if err := s.beginChunk(); err != nil {
 			return 0, err
 		}
 	}
+	if len(s.decompressed) == 0 {
+		return s.readContent(buffer)
+	}
+	length := copy(buffer, s.decompressed)
+	s.decompressed = s.decompressed[length:]
+	return length, nil
+}
+
+func (s *chunkedStream) readContent(buffer []byte) (int, error) {
 	if deadline := s.readDeadline.Load(); deadline != nil && s.source != s.primary {
 		if err := s.source.SetReadDeadline(*deadline); err != nil {
 			return 0, err
@@ -129,22 +142,40 @@ func (s *chunkedStream) Read(buffer []byte) (int, error) {
 	return length, err
 }
 
-func (s *chunkedStream) readHeader() error {
+// beginChunk reads a header, and the content too if that is compressed.
+func (s *chunkedStream) beginChunk() error {
 	if _, err := io.ReadFull(s.primary.Conn, s.header[:]); err != nil {
 		return err
 	}
-	number, sizeBytes := binary.LittleEndian.Uint16(s.header[:]), binary.LittleEndian.Uint16(s.header[2:])
+	number, size := binary.LittleEndian.Uint16(s.header[:]), binary.LittleEndian.Uint16(s.header[2:])
+	if s.unreadBytes = int(size &^ flagCompressed); s.unreadBytes > maxChunkSizeBytes {
+		return fmt.Errorf("chunk size %d exceeds the limit of %d bytes", s.unreadBytes, maxChunkSizeBytes)
+	}
 	if s.source = s.primary; number != 0 {
 		stripe, exists := s.inbound.Load(number)
 		if !exists {
 			return fmt.Errorf("chunk has stripe=%d, which is not open", number)
 		}
-		if s.source = stripe.(*connection); sizeBytes == 0 {
+		if s.source = stripe.(*connection); size == 0 {
 			s.source.abort()
 		}
 	}
-	s.unreadBytes = int(sizeBytes)
-	return nil
+	if size&flagCompressed == 0 {
+		return nil
+	}
+	buffer := chunkBufferPool.Get().(*[recordSizeBytes]byte)
+	defer chunkBufferPool.Put(buffer)
+	compressed := buffer[:s.unreadBytes]
+	var err error
+	for s.unreadBytes > 0 && err == nil {
+		_, err = s.readContent(compressed[len(compressed)-s.unreadBytes:])
+	}
+	if s.unreadBytes > 0 {
+		return err
+	}
+	s.decompressionBuffer, err = decompressContent(s.decompressionBuffer, compressed)
+	s.decompressed = s.decompressionBuffer
+	return err
 }
 
 var chunkBufferPool = sync.Pool{New: func() any { return new([recordSizeBytes]byte) }}
@@ -183,35 +214,38 @@ func (s *chunkedStream) detectLoss() bool {
 }
 
 func (s *chunkedStream) writeChunk(content []byte) error {
+	buffer := chunkBufferPool.Get().(*[recordSizeBytes]byte)
+	chunk, isCompressed := appendContent(buffer[:chunkHeaderSizeBytes], content, s.class)
+	size := uint16(len(chunk) - chunkHeaderSizeBytes)
+	if isCompressed {
+		size |= flagCompressed
+	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.openCount == 0 {
-		return s.writeHeader(0, len(content), content)
+		defer chunkBufferPool.Put(buffer)
+		appendChunkHeader(chunk[:0], 0, size)
+		_, err := s.primary.Conn.Write(chunk)
+		return err
 	}
 	stripe, err := s.takeIdleStripe()
 	if err != nil {
 		return err
 	}
-	s.stripedBytes += len(content)
-	buffer := chunkBufferPool.Get().(*[recordSizeBytes]byte)
-	sizeBytes := copy(buffer[:], content)
+	s.stripedBytes += len(chunk)
 	go func() {
 		defer chunkBufferPool.Put(buffer)
-		if _, err := stripe.Write(buffer[:sizeBytes]); err != nil {
+		if _, err := stripe.Write(chunk[chunkHeaderSizeBytes:]); err != nil {
 			s.primary.abort()
 		}
 		s.idle <- stripe
 	}()
-	return s.writeHeader(stripe.number, sizeBytes, nil)
+	_, err = s.primary.Conn.Write(appendChunkHeader(nil, stripe.number, size))
+	return err
 }
 
-// writeHeader writes a header and content as one TLS record.
-func (s *chunkedStream) writeHeader(number uint16, sizeBytes int, content []byte) error {
-	buffer := chunkBufferPool.Get().(*[recordSizeBytes]byte)
-	defer chunkBufferPool.Put(buffer)
-	header := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buffer[:0], number), uint16(sizeBytes))
-	_, err := s.primary.Conn.Write(append(header, content...))
-	return err
+func appendChunkHeader(buffer []byte, number, size uint16) []byte {
+	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buffer, number), size)
 }
 
 func (s *chunkedStream) takeIdleStripe() (*outboundStripe, error) {
@@ -293,7 +327,7 @@ func (s *chunkedStream) closeStripes() error {
 			return err
 		}
 		stripe.isRetired.Store(true)
-		if err := s.writeHeader(stripe.number, 0, nil); err != nil {
+		if _, err := s.primary.Conn.Write(appendChunkHeader(nil, stripe.number, 0)); err != nil {
 			return err
 		}
 	}

@@ -114,3 +114,17 @@ func TestAcceptorOfAStreamOpensStripesAndClosesThemWithIt(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogIsCompressedAndLiveTrafficIsNot(t *testing.T) {
+	t.Parallel()
+	first, second := newNetwork(t).startEndpoints(t)
+	frame := bytes.Repeat([]byte("transfer 1 gold to oceania "), 4000)
+	for _, class := range []transport.Class{transport.ClassLive, transport.ClassBulk} {
+		if first.Send(2, class, frame); !bytes.Equal(second.receiveFrame(t).data, frame) {
+			t.Fatalf("the frame of class %d has changed", class)
+		}
+	}
+	if sent := first.GetStatistics().InterRegionBytes[1]; sent.Live < uint64(len(frame)) || sent.Bulk > uint64(len(frame)/10) {
+		t.Errorf("a frame of %d bytes took %+v; expected all of it live, and under a tenth as bulk", len(frame), sent)
+	}
+}
