@@ -106,7 +106,9 @@ func routePackets(devices []*os.File, source int) {
 	for {
 		data := make([]byte, 1500)
 		length, err := devices[source].Read(data)
-		requireNoError(err)
+		if err != nil { // The namespace has been deleted.
+			return
+		}
 		switch isIPv4, destination := data[0]>>4 == 4, int(data[18]); {
 		case !isIPv4 || destination >= len(devices):
 		case source == 0 || destination == 0:
