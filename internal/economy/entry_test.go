@@ -80,3 +80,28 @@ func TestEveryKindOfMessageHasItsShardsVersionAndEpoch(t *testing.T) {
 	}
 	requireEqual(t, "has a credit, request, settlement and notice", seen, [4]bool{true, true, true, true})
 }
+
+func TestRestoredShardReusesNoLedgerEntryOrHoldID(t *testing.T) {
+	w := newWorld(t, testLayout, 1)
+	ana := w.addPlayer(0, 100_000)
+	listingID := w.listOre(w.addPlayer(westShard, 1000), 1, "unit_price: 20")
+	restore := w.backUp()
+	var lastEntryID, lastHoldID uint64
+	for range 3 {
+		restore()
+		w.isolateRegion(1, false)
+		const buyCount = 50
+		for range buyCount {
+			w.requireWrite("pending", ana, buyFormat, listingID, 1, 20)
+		}
+		entries := w.sendQuery("list_ledger_entries {player: %q page_size: %d}", ana, buyCount).GetLedgerEntryPage().GetEntries()
+		requireEqual(t, "the oldest new entry's ID is new", entries[buyCount-1].GetId() > lastEntryID, true)
+		lastEntryID = entries[0].GetId()
+		for _, encoded := range w.shards[0].leader.state.Outbox().Messages(westShard, outbox.LaneMarket) {
+			var decoded message.Incoming
+			requireNoError(t, decoded.Decode(0, encoded))
+			requireEqual(t, "the hold's ID is new", decoded.Request.HoldID > lastHoldID, true)
+			lastHoldID = decoded.Request.HoldID
+		}
+	}
+}
