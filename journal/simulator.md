@@ -119,4 +119,5 @@ For the quarantine that is the job of the model checker.
 - With five regions, an auction of a drop from the fifth was reported missing, because its ID was decoded with 14 of 16 bits. Cluster version 2 fixes that,
   so worlds that start at version 1 have at most four regions.
 - Twice, two clock steps of under 500 ms in one cell, less than 1.5 s apart, moved the cell's time, because peers still had the first clock's samples. Another
-  region's timestamps then led its deadlines, which is permitted, but the history checker computed `closes_at` from the timestamp. Such steps are now 2 s apart.
+  region's timestamps then led its deadlines, which is permitted, but the history checker computed `closes_at` from the timestamp. It now subtracts
+  the result's `timestamp_lead`, and 200 seeds with only such steps raise no alarm.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -68,9 +67,8 @@ type faultInjector struct {
 	// heals has the function that ends each fault, or nil once it has run.
 	heals                   []func()
 	isStopped, isOverriding bool
-	// The arrays are indexed by region.
+	// damaged, wrongClocks and replacements are indexed by region.
 	damaged, wrongClocks [topology.MaxRegionCount]*machine
-	nextFollowedStepAt   [topology.MaxRegionCount]time.Duration
 	// replacements are the machines that replaced others since the last damage.
 	replacements [topology.MaxRegionCount][]*machine
 	// oldDisks has copies that were taken earlier in the run.
@@ -338,20 +336,13 @@ func (f *faultInjector) stepClock(target *machine) func() {
 
 // stepClockBy returns an idempotent function that corrects the clock, or nil.
 func (f *faultInjector) stepClockBy(target *machine, step time.Duration) func() {
-	// Peers use a clock's samples for up to 1.5 s after its correction. Two small steps
-	// within that time move the cell's time, and the history checker computes
-	// deadlines from timestamps, which then differ from it.
-	const sampleTimeout = 2 * time.Second
-	isFollowed := step.Abs() <= hlc.MaxFollowedStep
-	if f.wrongClocks[target.region] != nil || isFollowed && f.now < f.nextFollowedStepAt[target.region] {
+	if f.wrongClocks[target.region] != nil {
 		return nil
 	}
 	f.wrongClocks[target.region] = target
 	target.clockOffset += step
 	return sync.OnceFunc(func() {
-		if f.wrongClocks[target.region] = nil; isFollowed {
-			f.nextFollowedStepAt[target.region] = f.now + sampleTimeout
-		}
+		f.wrongClocks[target.region] = nil
 		target.clockOffset -= step
 	})
 }
