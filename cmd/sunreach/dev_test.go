@@ -180,6 +180,10 @@ func TestEconomyCommands(t *testing.T) {
 	sunreach.runCommand("player freeze europe:7")
 	sunreach.waitForOutput("player show europe:7", `"frozen": true`)
 	sunreach.runCommand("player unfreeze europe:7")
+	sunreach.runCommand("player claim europe:7")
+	sunreach.waitForOutput("player claim europe:7 copper_ore=1", "not_claimable")
+	sunreach.waitForOutput("player discard europe:7 copper_ore=1", "not_claimable")
+	sunreach.waitForOutput("player cancel-trade europe:7 1", "trade_not_found")
 	sunreach.runCommand("switch mint-reason off --reason exploit")
 	sunreach.waitForOutput("player grant europe:8 gold=1 --reason exploit", "OUTCOME_REJECTED")
 

@@ -9,8 +9,10 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/measure"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
@@ -251,9 +253,10 @@ func (w *worker) completeWrite(c *call, now time.Duration) {
 	w.recordWrite(c, now)
 	outcome := response.GetOutcome()
 	// Lease epochs only rise, so no attempt of a fenced write can take effect any more.
+	// A receipt that a restriction has stopped is given up.
 	// After an unknown attempt the outcome stays unknown, and a repetition resolves it.
 	isFinal := outcome == sunreachv1.Outcome_OUTCOME_OK || outcome == sunreachv1.Outcome_OUTCOME_REJECTED ||
-		outcome == sunreachv1.Outcome_OUTCOME_ERROR && response.GetError().GetCode() == "stale_lease"
+		outcome == sunreachv1.Outcome_OUTCOME_ERROR && isExpectedError(response.GetError())
 	canLoseResponse := isFinal && c.role == roleFirst && r.class < classSetup && !w.isCrashing
 	if canLoseResponse && w.drawChance(w.scenario.Client.LostResponseShare) {
 		w.addTimer(c.invoked+c.AttemptTimeout, func() { w.sendCall(r, roleRetry) })
@@ -328,4 +331,11 @@ func getResultCode(response *sunreachv1.WriteResponse) string {
 		}
 		return "outcome_" + strconv.Itoa(int(outcome))
 	}
+}
+
+// isExpectedError reports whether other traffic can cause failure, which ends a
+// write without consuming its key: a new lease, or a restriction of a receipt.
+func isExpectedError(failure *sunreachv1.Error) bool {
+	code := protocol.FindCode(failure.GetCode())
+	return code == command.CodeStaleLease || code.IsTemporary()
 }

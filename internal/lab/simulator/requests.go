@@ -273,11 +273,8 @@ func (w *workload) issueCompensation(actor *player) {
 
 // drawBinding sometimes makes an item type of catalogFile soulbound, until the next update.
 func (w *workload) drawBinding(catalogFile string) string {
-	name := drawElement(w.random, []string{`"wood"`, `"sword"`, "", ""})
-	if name == "" {
-		return catalogFile
-	}
-	return strings.Replace(catalogFile, name, name+", soulbound = true", 1)
+	name := drawElement(w.random, []string{`"wood"`, `"sword"`, "none", "none"})
+	return strings.Replace(catalogFile, name+", soulbound = false", name+", soulbound = true", 1)
 }
 
 // issueSetting changes the catalog or a switch.

@@ -202,8 +202,8 @@ const catalogFormat = `assets = [
   { id = 1, name = "gold", kind = "currency" },
   { id = 2, name = "gems", kind = "currency", balance_limit = 300 },
   { id = 10, name = "ore", kind = "stackable" },
-  { id = 11, name = "wood", kind = "stackable", balance_limit = 60 },
-  { id = 20, name = "sword", kind = "unique" },
+  { id = 11, name = "wood", soulbound = false, kind = "stackable", balance_limit = 60 },
+  { id = 20, name = "sword", soulbound = false, kind = "unique" },
   { id = 21, name = "mount", kind = "unique" },
 ]
 [market]
