@@ -12,6 +12,8 @@ http:
     - {selector: sunreach.v1.EconomyService.GetListing, get: "/v1/listings/{listing_id}"}
     - {selector: sunreach.v1.EconomyService.GetDrop, get: "/v1/drops/{drop_id}"}
     - {selector: sunreach.v1.EconomyService.ListDrops, get: /v1/drops}
+    - {selector: sunreach.v1.EconomyService.ListDrawEntries, get: "/v1/drops/{drop_id}/entries"}
+    - {selector: sunreach.v1.EconomyService.ListDropWinners, get: "/v1/drops/{drop_id}/winners"}
     - {selector: sunreach.v1.EconomyService.GetTrade, get: "/v1/trades/{trade_id}"}
     - {selector: sunreach.v1.EconomyService.GetSwitches, get: /v1/switches}
     - {selector: sunreach.v1.EconomyService.ListOperatorActions, get: /v1/operator-actions}

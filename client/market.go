@@ -103,12 +103,12 @@ func (s *Session) WatchListing(ctx context.Context, listingID uint64) iter.Seq2[
 	})
 }
 
-// WatchDrop is WatchListing for a drop. It ends once the drop is sold out or cancelled.
+// WatchDrop is WatchListing for a drop. It ends once the drop is sold out or cancelled, or its draw is over.
 func (s *Session) WatchDrop(ctx context.Context, dropID uint64) iter.Seq2[*sunreachv1.Drop, error] {
 	return watchVersions(dropID, func(request *sunreachv1.WatchRequest) (*sunreachv1.Drop, bool, error) {
 		response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
 		state := response.GetDrop().GetState()
-		return response.GetDrop(), state == "sold_out" || state == "cancelled", err
+		return response.GetDrop(), state == "sold_out" || state == "cancelled" || state == "closed" && response.GetDrop().GetDraw() != nil, err
 	})
 }
 

@@ -14,13 +14,15 @@ import (
 	"github.com/alecthomas/kong"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 type dropCommand struct {
 	Create     dropCreateCommand     `cmd:"" help:"Offer a limited number of copies of a unique item in every region."`
 	List       dropListCommand       `cmd:"" help:"Print every drop, one a line."`
 	Show       dropShowCommand       `cmd:"" help:"Print a drop's definition and progress."`
+	Winners    dropWinnersCommand    `cmd:"" help:"Print the demand by region, and who has received each copy."`
+	Verify     dropVerifyCommand     `cmd:"" help:"Compute a draw's winners from its published seed and entries, and compare them."`
+	Reverse    dropReverseCommand    `cmd:"" help:"Cancel a drop, take back and refund the copies that their buyers still have, and list the others. Repeat it to resume."`
 	Pause      dropControlCommand    `cmd:"" help:"Stop admission until resume."`
 	Resume     dropControlCommand    `cmd:"" help:"Continue a paused drop."`
 	Reschedule dropRescheduleCommand `cmd:"" help:"Change the opening time."`
@@ -37,6 +39,10 @@ type dropCreateCommand struct {
 	PlayerLimit      uint32            `default:"1" help:"Copies per player."`
 	OpensAt          time.Time         `placeholder:"TIME" help:"Opening time, such as 2030-01-02T18:00:00Z (default: now)."`
 	AnnouncesAt      string            `placeholder:"TIME" help:"When players may first see the drop: a time, now, or opening. Required with --opens-at."`
+	Draw             time.Duration     `placeholder:"DURATION" help:"Take entries for this long, and draw the winners (default: first come, first served)."`
+	EligibilityAsset string            `placeholder:"ASSET" help:"Admit only players who have this soulbound asset."`
+	Regions          []string          `name:"only-region" placeholder:"REGION" help:"Admit only players of these regions."`
+	LimitGroup       string            `placeholder:"NAME" help:"Apply --player-limit to all drops with this name together."`
 	Weights          map[string]uint32 `name:"weight" mapsep:"," placeholder:"REGION=N" help:"Every region's share of the stock (default: equal)."`
 	BucketsPerRegion uint32            `default:"1" hidden:"" help:"Escrow buckets in each region, until the upgrade from version 1 is finalized."`
 	Auctions         uint32            `placeholder:"N" help:"Further copies that are auctioned."`
@@ -48,6 +54,10 @@ func (c *dropCreateCommand) Run(ctx context.Context) error {
 	drop := &sunreachv1.CreateDrop{
 		Item: c.Item, Currency: c.Currency, Price: c.Price, StockCount: c.Stock, PlayerLimit: c.PlayerLimit,
 		BucketsPerRegion: c.BucketsPerRegion, AuctionCount: c.Auctions,
+		EligibilityAsset: c.EligibilityAsset, Regions: c.Regions, LimitGroup: c.LimitGroup,
+	}
+	if c.Draw != 0 {
+		drop.Mode, drop.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, uint64(max(c.Draw.Milliseconds(), 0))
 	}
 	if !c.OpensAt.IsZero() {
 		drop.OpensAt = c.OpensAt.UnixMicro()
@@ -88,7 +98,7 @@ type dropListCommand struct {
 }
 
 func (c *dropListCommand) Run(ctx context.Context) error {
-	economy, err := c.connectOwner(ctx, func(topology.Layout) (topology.ShardID, bool) { return 0, false })
+	economy, err := c.connectClient(ctx, "")
 	if err != nil {
 		return err
 	}

@@ -69,3 +69,50 @@ func (s *shell) readDrop(game *fixtureClient, commandLine string) *sunreachv1.Dr
 	requireNoError(s.t, err)
 	return response.(*sunreachv1.ReadResponse).GetDrop()
 }
+
+func TestOperatorVerifiesAndReversesADraw(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe --region oceania")
+	game := connectFixtureClient(sunreach, defaultWorldDirectory)
+	drop := sunreach.readDrop(game, "drop create sunblade --stock 4 --price 7 --draw 1h --eligibility-asset raid_token --only-region europe,oceania --limit-group winter")
+	id := fmt.Sprint(drop.GetDropId())
+	for _, player := range []string{"europe:901", "europe:902", "europe:903", "oceania:904", "oceania:905"} {
+		sunreach.runCommand("player grant " + player + " gold=7")
+		game.requireWrite("not_eligible", player, "enter_draw {drop_id: %s}", id)
+		sunreach.runCommand("player grant " + player + " raid_token=1")
+		game.requireWrite("", player, "enter_draw {drop_id: %s}", id)
+	}
+	sunreach.expectFailure("drop verify "+id, "draw_not_decided")
+	sunreach.runCommand("drop close " + id)
+	sunreach.waitForOutput("drop show "+id, "sold_out")
+	sunreach.waitForOutput("drop verify "+id, "The 4 winners have the lowest tickets of 5 entries")
+
+	var winners []*sunreachv1.DropWinner
+	for token := ""; len(winners) == 0 || token != ""; {
+		response, err := game.sendCall("read", fmt.Sprintf("list_drop_winners {drop_id: %s page_size: 3 page_token: %q}", id, token))
+		requireNoError(t, err)
+		page := response.(*sunreachv1.ReadResponse).GetDropWinnerPage()
+		winners, token = append(winners, page.GetWinners()...), page.GetNextPageToken()
+	}
+	listed := strings.Join(strings.Fields(sunreach.runCommand("drop winners "+id)), " ")
+	if len(winners) != 4 || !strings.Contains(listed, "europe 3 ") || !strings.Contains(listed, fmt.Sprint(drop.GetFirstSerial()+3, " ", winners[3].GetPlayer(), " 7 false")) {
+		t.Fatalf("the pages have the winners %v, and drop winners printed %q", winners, listed)
+	}
+
+	seller := winners[0].GetPlayer()
+	sunreach.runCommand("player grant " + seller + " gold=100")
+	listing := game.requireWrite("", seller, "create_listing {item {asset: 'sunblade' serial: %d} currency: 'gold' unit_price: 99 duration_ms: 600000}", winners[0].GetSerial())
+	output := sunreach.runCommand("drop reverse " + id)
+	if !strings.Contains(output, "Not reversed: "+seller) || !strings.Contains(output, "3 were reversed now and 0 earlier; 1 buyers") {
+		t.Errorf("drop reverse printed %q", output)
+	}
+	sunreach.runCommand(fmt.Sprint("listing remove ", listing.GetId()))
+	if output = sunreach.runCommand("drop reverse " + id); !strings.Contains(output, "1 were reversed now and 3 earlier; 0 buyers") {
+		t.Errorf("the second drop reverse printed %q", output)
+	}
+	if output = sunreach.runCommand("player show " + winners[1].GetPlayer()); strings.Contains(output, "sunblade") || !strings.Contains(output, `"7"`) {
+		t.Errorf("a winner has %s after the reversal, expected 7 gold and no sunblade", output)
+	}
+	sunreach.runCommand("audit")
+}

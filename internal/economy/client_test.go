@@ -74,6 +74,7 @@ func (w *world) translateWrite(player, key, text string) (*command.Command, *pro
 		request.Player = ""
 	}
 	translator := protocol.Translator{Layout: w.layout, Catalog: w.shards[0].leader.state.GetCatalog()}
+	translator.FillSeed = func(seed []byte) { copy(seed, key) }
 	return translator.TranslateWrite(request)
 }
 

@@ -47,7 +47,11 @@ var restrictions = map[restriction]func(*pathRun){
 	dropPause:       func(r *pathRun) { r.requireWrite("ok", operator, controlDropFormat, r.dropID, "PAUSE") },
 	// A bid below the reserve price counts toward the limit, and returns at the close.
 	playerLimit: func(r *pathRun) {
-		r.queueWrite(r.giver, r.newKey(), bidFormat, r.getDrop(r.dropID).GetAuctionListingIds()[1], 10)
+		auctions := r.getDrop(r.dropID).GetAuctionListingIds()
+		if len(auctions) == 0 {
+			auctions = r.getDrop(r.createDrop("limit_group: 'week' auction_count: 2 auction {starting_bid: 10 reserve_price: 40} auction_duration_ms: 60000")).GetAuctionListingIds()
+		}
+		r.queueWrite(r.giver, r.newKey(), bidFormat, auctions[1], 10)
 		r.runUntilIdle()
 	},
 }
@@ -297,6 +301,12 @@ func listValuePaths() map[string]valuePath {
 	addSink("drop_waitlist", "gold", func(r *pathRun) []pathStep {
 		return []pathStep{r.newWriteStep(r.openDrop("south"), r.giver, buyDropFormat, &r.dropID), r.newTimeStep(time.Second)}
 	})
+	// An entry commits a purchase too, because the published entries must give the winners.
+	addSink("draw", "gold", func(r *pathRun) []pathStep {
+		r.dropID = r.createDrop("stock_count: 1 limit_group: 'week' " + drawTerms)
+		stoppedBy := r.getMarketStops(r.giver, stops{dropPause: "drop_paused", playerLimit: "player_limit"})
+		return []pathStep{r.newWriteStep(stoppedBy, r.giver, enterDrawFormat, &r.dropID), r.newTimeStep(time.Minute, dropPause, tradingSwitch)}
+	})
 	addSink("drop_auction", "gold", func(r *pathRun) []pathStep {
 		stoppedBy := r.openDrop("south")
 		return []pathStep{
@@ -327,6 +337,15 @@ func listValuePaths() map[string]valuePath {
 		r.mintAsset(r.receiver, "ore", 5)
 		id := r.requireWrite("ok", r.receiver, openTradeFormat, r.giver, "amounts "+fiveOre).Reference
 		return r.newWriteStep(nil, r.giver, "cancel_trade {trade_id: %d}", id)
+	})
+	addDelivery("cancelled_draw", "gold", func(r *pathRun) pathStep {
+		id := r.createDrop("stock_count: 1 " + drawTerms)
+		r.requireWrite("ok", r.receiver, enterDrawFormat, id)
+		return r.newWriteStep(nil, operator, controlDropFormat, id, "CANCEL")
+	})
+	addDelivery("reversed_drop_sale", "gold", func(r *pathRun) pathStep {
+		r.openDrop("east")
+		return r.newWriteStep(nil, r.receiver, reversalFormat, r.dropID, r.requireWrite("ok", r.receiver, buyDropFormat, r.dropID).Reference)
 	})
 	addDelivery("cancelled_drop", "gold", func(r *pathRun) pathStep {
 		r.openDrop("south")

@@ -643,7 +643,7 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\vPlayerToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xd2\b\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt2\xfb\t\n" +
 	"\x0eEconomyService\x12B\n" +
 	"\x05Batch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse(\x010\x01\x12D\n" +
 	"\tSendBatch\x12\x19.sunreach.v1.BatchRequest\x1a\x1a.sunreach.v1.BatchResponse0\x01\x12>\n" +
@@ -652,7 +652,9 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\n" +
 	"GetListing\x12\x1e.sunreach.v1.GetListingRequest\x1a\x14.sunreach.v1.Listing\x129\n" +
 	"\aGetDrop\x12\x1b.sunreach.v1.GetDropRequest\x1a\x11.sunreach.v1.Drop\x12A\n" +
-	"\tListDrops\x12\x1d.sunreach.v1.ListDropsRequest\x1a\x15.sunreach.v1.DropPage\x12T\n" +
+	"\tListDrops\x12\x1d.sunreach.v1.ListDropsRequest\x1a\x15.sunreach.v1.DropPage\x12R\n" +
+	"\x0fListDrawEntries\x12#.sunreach.v1.ListDrawEntriesRequest\x1a\x1a.sunreach.v1.DrawEntryPage\x12S\n" +
+	"\x0fListDropWinners\x12#.sunreach.v1.ListDropWinnersRequest\x1a\x1b.sunreach.v1.DropWinnerPage\x12T\n" +
 	"\x10GetRequestStatus\x12$.sunreach.v1.GetRequestStatusRequest\x1a\x1a.sunreach.v1.WriteResponse\x12<\n" +
 	"\bGetTrade\x12\x1c.sunreach.v1.GetTradeRequest\x1a\x12.sunreach.v1.Trade\x12V\n" +
 	"\x12ListPlayerListings\x12&.sunreach.v1.ListPlayerListingsRequest\x1a\x18.sunreach.v1.ListingPage\x12J\n" +
@@ -693,21 +695,25 @@ var file_sunreach_v1_economy_service_proto_goTypes = []any{
 	(*GetListingRequest)(nil),          // 14: sunreach.v1.GetListingRequest
 	(*GetDropRequest)(nil),             // 15: sunreach.v1.GetDropRequest
 	(*ListDropsRequest)(nil),           // 16: sunreach.v1.ListDropsRequest
-	(*GetRequestStatusRequest)(nil),    // 17: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),            // 18: sunreach.v1.GetTradeRequest
-	(*ListPlayerListingsRequest)(nil),  // 19: sunreach.v1.ListPlayerListingsRequest
-	(*ListPlayerBidsRequest)(nil),      // 20: sunreach.v1.ListPlayerBidsRequest
-	(*GetSwitchesRequest)(nil),         // 21: sunreach.v1.GetSwitchesRequest
-	(*ListOperatorActionsRequest)(nil), // 22: sunreach.v1.ListOperatorActionsRequest
-	(*Player)(nil),                     // 23: sunreach.v1.Player
-	(*Listing)(nil),                    // 24: sunreach.v1.Listing
-	(*Drop)(nil),                       // 25: sunreach.v1.Drop
-	(*DropPage)(nil),                   // 26: sunreach.v1.DropPage
-	(*Trade)(nil),                      // 27: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 28: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 29: sunreach.v1.BidPage
-	(*Switches)(nil),                   // 30: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 31: sunreach.v1.OperatorActionPage
+	(*ListDrawEntriesRequest)(nil),     // 17: sunreach.v1.ListDrawEntriesRequest
+	(*ListDropWinnersRequest)(nil),     // 18: sunreach.v1.ListDropWinnersRequest
+	(*GetRequestStatusRequest)(nil),    // 19: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),            // 20: sunreach.v1.GetTradeRequest
+	(*ListPlayerListingsRequest)(nil),  // 21: sunreach.v1.ListPlayerListingsRequest
+	(*ListPlayerBidsRequest)(nil),      // 22: sunreach.v1.ListPlayerBidsRequest
+	(*GetSwitchesRequest)(nil),         // 23: sunreach.v1.GetSwitchesRequest
+	(*ListOperatorActionsRequest)(nil), // 24: sunreach.v1.ListOperatorActionsRequest
+	(*Player)(nil),                     // 25: sunreach.v1.Player
+	(*Listing)(nil),                    // 26: sunreach.v1.Listing
+	(*Drop)(nil),                       // 27: sunreach.v1.Drop
+	(*DropPage)(nil),                   // 28: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),              // 29: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),             // 30: sunreach.v1.DropWinnerPage
+	(*Trade)(nil),                      // 31: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 32: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 33: sunreach.v1.BidPage
+	(*Switches)(nil),                   // 34: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 35: sunreach.v1.OperatorActionPage
 }
 var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	9,  // 0: sunreach.v1.BatchRequest.writes:type_name -> sunreach.v1.WriteRequest
@@ -725,31 +731,35 @@ var file_sunreach_v1_economy_service_proto_depIdxs = []int32{
 	14, // 12: sunreach.v1.EconomyService.GetListing:input_type -> sunreach.v1.GetListingRequest
 	15, // 13: sunreach.v1.EconomyService.GetDrop:input_type -> sunreach.v1.GetDropRequest
 	16, // 14: sunreach.v1.EconomyService.ListDrops:input_type -> sunreach.v1.ListDropsRequest
-	17, // 15: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
-	18, // 16: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
-	19, // 17: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
-	20, // 18: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
-	21, // 19: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
-	22, // 20: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
-	2,  // 21: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
-	7,  // 22: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
-	1,  // 23: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
-	1,  // 24: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
-	11, // 25: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
-	23, // 26: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
-	24, // 27: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
-	25, // 28: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
-	26, // 29: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
-	11, // 30: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
-	27, // 31: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
-	28, // 32: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
-	29, // 33: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
-	30, // 34: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
-	31, // 35: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
-	3,  // 36: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
-	8,  // 37: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
-	23, // [23:38] is the sub-list for method output_type
-	8,  // [8:23] is the sub-list for method input_type
+	17, // 15: sunreach.v1.EconomyService.ListDrawEntries:input_type -> sunreach.v1.ListDrawEntriesRequest
+	18, // 16: sunreach.v1.EconomyService.ListDropWinners:input_type -> sunreach.v1.ListDropWinnersRequest
+	19, // 17: sunreach.v1.EconomyService.GetRequestStatus:input_type -> sunreach.v1.GetRequestStatusRequest
+	20, // 18: sunreach.v1.EconomyService.GetTrade:input_type -> sunreach.v1.GetTradeRequest
+	21, // 19: sunreach.v1.EconomyService.ListPlayerListings:input_type -> sunreach.v1.ListPlayerListingsRequest
+	22, // 20: sunreach.v1.EconomyService.ListPlayerBids:input_type -> sunreach.v1.ListPlayerBidsRequest
+	23, // 21: sunreach.v1.EconomyService.GetSwitches:input_type -> sunreach.v1.GetSwitchesRequest
+	24, // 22: sunreach.v1.EconomyService.ListOperatorActions:input_type -> sunreach.v1.ListOperatorActionsRequest
+	2,  // 23: sunreach.v1.EconomyService.GetRoutes:input_type -> sunreach.v1.GetRoutesRequest
+	7,  // 24: sunreach.v1.EconomyService.IssuePlayerToken:input_type -> sunreach.v1.IssuePlayerTokenRequest
+	1,  // 25: sunreach.v1.EconomyService.Batch:output_type -> sunreach.v1.BatchResponse
+	1,  // 26: sunreach.v1.EconomyService.SendBatch:output_type -> sunreach.v1.BatchResponse
+	11, // 27: sunreach.v1.EconomyService.Write:output_type -> sunreach.v1.WriteResponse
+	25, // 28: sunreach.v1.EconomyService.GetPlayer:output_type -> sunreach.v1.Player
+	26, // 29: sunreach.v1.EconomyService.GetListing:output_type -> sunreach.v1.Listing
+	27, // 30: sunreach.v1.EconomyService.GetDrop:output_type -> sunreach.v1.Drop
+	28, // 31: sunreach.v1.EconomyService.ListDrops:output_type -> sunreach.v1.DropPage
+	29, // 32: sunreach.v1.EconomyService.ListDrawEntries:output_type -> sunreach.v1.DrawEntryPage
+	30, // 33: sunreach.v1.EconomyService.ListDropWinners:output_type -> sunreach.v1.DropWinnerPage
+	11, // 34: sunreach.v1.EconomyService.GetRequestStatus:output_type -> sunreach.v1.WriteResponse
+	31, // 35: sunreach.v1.EconomyService.GetTrade:output_type -> sunreach.v1.Trade
+	32, // 36: sunreach.v1.EconomyService.ListPlayerListings:output_type -> sunreach.v1.ListingPage
+	33, // 37: sunreach.v1.EconomyService.ListPlayerBids:output_type -> sunreach.v1.BidPage
+	34, // 38: sunreach.v1.EconomyService.GetSwitches:output_type -> sunreach.v1.Switches
+	35, // 39: sunreach.v1.EconomyService.ListOperatorActions:output_type -> sunreach.v1.OperatorActionPage
+	3,  // 40: sunreach.v1.EconomyService.GetRoutes:output_type -> sunreach.v1.Routes
+	8,  // 41: sunreach.v1.EconomyService.IssuePlayerToken:output_type -> sunreach.v1.PlayerToken
+	25, // [25:42] is the sub-list for method output_type
+	8,  // [8:25] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

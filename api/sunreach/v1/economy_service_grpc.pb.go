@@ -26,6 +26,8 @@ const (
 	EconomyService_GetListing_FullMethodName          = "/sunreach.v1.EconomyService/GetListing"
 	EconomyService_GetDrop_FullMethodName             = "/sunreach.v1.EconomyService/GetDrop"
 	EconomyService_ListDrops_FullMethodName           = "/sunreach.v1.EconomyService/ListDrops"
+	EconomyService_ListDrawEntries_FullMethodName     = "/sunreach.v1.EconomyService/ListDrawEntries"
+	EconomyService_ListDropWinners_FullMethodName     = "/sunreach.v1.EconomyService/ListDropWinners"
 	EconomyService_GetRequestStatus_FullMethodName    = "/sunreach.v1.EconomyService/GetRequestStatus"
 	EconomyService_GetTrade_FullMethodName            = "/sunreach.v1.EconomyService/GetTrade"
 	EconomyService_ListPlayerListings_FullMethodName  = "/sunreach.v1.EconomyService/ListPlayerListings"
@@ -58,6 +60,10 @@ type EconomyServiceClient interface {
 	GetDrop(ctx context.Context, in *GetDropRequest, opts ...grpc.CallOption) (*Drop, error)
 	// ListDrops returns the drops of the world.
 	ListDrops(ctx context.Context, in *ListDropsRequest, opts ...grpc.CallOption) (*DropPage, error)
+	// ListDrawEntries returns the entries of a finished draw, from which anyone can verify its winners.
+	ListDrawEntries(ctx context.Context, in *ListDrawEntriesRequest, opts ...grpc.CallOption) (*DrawEntryPage, error)
+	// ListDropWinners returns who has received a drop's copies, and the demand by region.
+	ListDropWinners(ctx context.Context, in *ListDropWinnersRequest, opts ...grpc.CallOption) (*DropWinnerPage, error)
 	// GetRequestStatus returns the recorded result of an idempotency key.
 	GetRequestStatus(ctx context.Context, in *GetRequestStatusRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// GetTrade returns a two-party trade.
@@ -166,6 +172,26 @@ func (c *economyServiceClient) ListDrops(ctx context.Context, in *ListDropsReque
 	return out, nil
 }
 
+func (c *economyServiceClient) ListDrawEntries(ctx context.Context, in *ListDrawEntriesRequest, opts ...grpc.CallOption) (*DrawEntryPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrawEntryPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListDrawEntries_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *economyServiceClient) ListDropWinners(ctx context.Context, in *ListDropWinnersRequest, opts ...grpc.CallOption) (*DropWinnerPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropWinnerPage)
+	err := c.cc.Invoke(ctx, EconomyService_ListDropWinners_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *economyServiceClient) GetRequestStatus(ctx context.Context, in *GetRequestStatusRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -268,6 +294,10 @@ type EconomyServiceServer interface {
 	GetDrop(context.Context, *GetDropRequest) (*Drop, error)
 	// ListDrops returns the drops of the world.
 	ListDrops(context.Context, *ListDropsRequest) (*DropPage, error)
+	// ListDrawEntries returns the entries of a finished draw, from which anyone can verify its winners.
+	ListDrawEntries(context.Context, *ListDrawEntriesRequest) (*DrawEntryPage, error)
+	// ListDropWinners returns who has received a drop's copies, and the demand by region.
+	ListDropWinners(context.Context, *ListDropWinnersRequest) (*DropWinnerPage, error)
 	// GetRequestStatus returns the recorded result of an idempotency key.
 	GetRequestStatus(context.Context, *GetRequestStatusRequest) (*WriteResponse, error)
 	// GetTrade returns a two-party trade.
@@ -314,6 +344,12 @@ func (UnimplementedEconomyServiceServer) GetDrop(context.Context, *GetDropReques
 }
 func (UnimplementedEconomyServiceServer) ListDrops(context.Context, *ListDropsRequest) (*DropPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDrops not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListDrawEntries(context.Context, *ListDrawEntriesRequest) (*DrawEntryPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDrawEntries not implemented")
+}
+func (UnimplementedEconomyServiceServer) ListDropWinners(context.Context, *ListDropWinnersRequest) (*DropWinnerPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDropWinners not implemented")
 }
 func (UnimplementedEconomyServiceServer) GetRequestStatus(context.Context, *GetRequestStatusRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRequestStatus not implemented")
@@ -464,6 +500,42 @@ func _EconomyService_ListDrops_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(EconomyServiceServer).ListDrops(ctx, req.(*ListDropsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EconomyService_ListDrawEntries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDrawEntriesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListDrawEntries(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListDrawEntries_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListDrawEntries(ctx, req.(*ListDrawEntriesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EconomyService_ListDropWinners_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDropWinnersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EconomyServiceServer).ListDropWinners(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EconomyService_ListDropWinners_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EconomyServiceServer).ListDropWinners(ctx, req.(*ListDropWinnersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -638,6 +710,14 @@ var EconomyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListDrops",
 			Handler:    _EconomyService_ListDrops_Handler,
+		},
+		{
+			MethodName: "ListDrawEntries",
+			Handler:    _EconomyService_ListDrawEntries_Handler,
+		},
+		{
+			MethodName: "ListDropWinners",
+			Handler:    _EconomyService_ListDropWinners_Handler,
 		},
 		{
 			MethodName: "GetRequestStatus",

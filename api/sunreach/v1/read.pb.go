@@ -45,6 +45,8 @@ type ReadRequest struct {
 	//	*ReadRequest_GetSwitches
 	//	*ReadRequest_ListOperatorActions
 	//	*ReadRequest_ListDrops
+	//	*ReadRequest_ListDrawEntries
+	//	*ReadRequest_ListDropWinners
 	Query         isReadRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -258,6 +260,24 @@ func (x *ReadRequest) GetListDrops() *ListDropsRequest {
 	return nil
 }
 
+func (x *ReadRequest) GetListDrawEntries() *ListDrawEntriesRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListDrawEntries); ok {
+			return x.ListDrawEntries
+		}
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetListDropWinners() *ListDropWinnersRequest {
+	if x != nil {
+		if x, ok := x.Query.(*ReadRequest_ListDropWinners); ok {
+			return x.ListDropWinners
+		}
+	}
+	return nil
+}
+
 type isReadRequest_Query interface {
 	isReadRequest_Query()
 }
@@ -338,6 +358,14 @@ type ReadRequest_ListDrops struct {
 	ListDrops *ListDropsRequest `protobuf:"bytes,300,opt,name=list_drops,json=listDrops,proto3,oneof"`
 }
 
+type ReadRequest_ListDrawEntries struct {
+	ListDrawEntries *ListDrawEntriesRequest `protobuf:"bytes,301,opt,name=list_draw_entries,json=listDrawEntries,proto3,oneof"`
+}
+
+type ReadRequest_ListDropWinners struct {
+	ListDropWinners *ListDropWinnersRequest `protobuf:"bytes,302,opt,name=list_drop_winners,json=listDropWinners,proto3,oneof"`
+}
+
 func (*ReadRequest_GetPlayer) isReadRequest_Query() {}
 
 func (*ReadRequest_GetListing) isReadRequest_Query() {}
@@ -376,6 +404,10 @@ func (*ReadRequest_ListOperatorActions) isReadRequest_Query() {}
 
 func (*ReadRequest_ListDrops) isReadRequest_Query() {}
 
+func (*ReadRequest_ListDrawEntries) isReadRequest_Query() {}
+
+func (*ReadRequest_ListDropWinners) isReadRequest_Query() {}
+
 // ReadResponse has either an error or the result that matches the query.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -400,6 +432,8 @@ type ReadResponse struct {
 	//	*ReadResponse_Switches
 	//	*ReadResponse_OperatorActionPage
 	//	*ReadResponse_DropPage
+	//	*ReadResponse_DrawEntryPage
+	//	*ReadResponse_DropWinnerPage
 	Result isReadResponse_Result `protobuf_oneof:"result"`
 	// The node has no complete search index, and another node answered for it.
 	// Later queries on derived data are faster on another node.
@@ -603,6 +637,24 @@ func (x *ReadResponse) GetDropPage() *DropPage {
 	return nil
 }
 
+func (x *ReadResponse) GetDrawEntryPage() *DrawEntryPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_DrawEntryPage); ok {
+			return x.DrawEntryPage
+		}
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetDropWinnerPage() *DropWinnerPage {
+	if x != nil {
+		if x, ok := x.Result.(*ReadResponse_DropWinnerPage); ok {
+			return x.DropWinnerPage
+		}
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
@@ -678,6 +730,14 @@ type ReadResponse_DropPage struct {
 	DropPage *DropPage `protobuf:"bytes,300,opt,name=drop_page,json=dropPage,proto3,oneof"`
 }
 
+type ReadResponse_DrawEntryPage struct {
+	DrawEntryPage *DrawEntryPage `protobuf:"bytes,301,opt,name=draw_entry_page,json=drawEntryPage,proto3,oneof"`
+}
+
+type ReadResponse_DropWinnerPage struct {
+	DropWinnerPage *DropWinnerPage `protobuf:"bytes,302,opt,name=drop_winner_page,json=dropWinnerPage,proto3,oneof"`
+}
+
 func (*ReadResponse_Player) isReadResponse_Result() {}
 
 func (*ReadResponse_Listing) isReadResponse_Result() {}
@@ -709,6 +769,10 @@ func (*ReadResponse_Switches) isReadResponse_Result() {}
 func (*ReadResponse_OperatorActionPage) isReadResponse_Result() {}
 
 func (*ReadResponse_DropPage) isReadResponse_Result() {}
+
+func (*ReadResponse_DrawEntryPage) isReadResponse_Result() {}
+
+func (*ReadResponse_DropWinnerPage) isReadResponse_Result() {}
 
 // ReadCatalogRequest is the query with which a node that has no shard gets the
 // catalog. Clients cannot send it.
@@ -831,7 +895,7 @@ var File_sunreach_v1_read_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xab\v\n" +
+	"\x16sunreach/v1/read.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x1asunreach/v1/controls.proto\x1a\x19sunreach/v1/history.proto\x1a\x18sunreach/v1/search.proto\x1a\x17sunreach/v1/state.proto\x1a\x17sunreach/v1/write.proto\"\xd3\f\n" +
 	"\vReadRequest\x12>\n" +
 	"\n" +
 	"get_player\x18\x01 \x01(\v2\x1d.sunreach.v1.GetPlayerRequestH\x00R\tgetPlayer\x12A\n" +
@@ -856,8 +920,10 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\fget_switches\x18\xc8\x01 \x01(\v2\x1f.sunreach.v1.GetSwitchesRequestH\x00R\vgetSwitches\x12^\n" +
 	"\x15list_operator_actions\x18\xc9\x01 \x01(\v2'.sunreach.v1.ListOperatorActionsRequestH\x00R\x13listOperatorActions\x12?\n" +
 	"\n" +
-	"list_drops\x18\xac\x02 \x01(\v2\x1d.sunreach.v1.ListDropsRequestH\x00R\tlistDropsB\a\n" +
-	"\x05query\"\xc2\b\n" +
+	"list_drops\x18\xac\x02 \x01(\v2\x1d.sunreach.v1.ListDropsRequestH\x00R\tlistDrops\x12R\n" +
+	"\x11list_draw_entries\x18\xad\x02 \x01(\v2#.sunreach.v1.ListDrawEntriesRequestH\x00R\x0flistDrawEntries\x12R\n" +
+	"\x11list_drop_winners\x18\xae\x02 \x01(\v2#.sunreach.v1.ListDropWinnersRequestH\x00R\x0flistDropWinnersB\a\n" +
+	"\x05query\"\xd3\t\n" +
 	"\fReadResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12-\n" +
@@ -876,7 +942,9 @@ const file_sunreach_v1_read_proto_rawDesc = "" +
 	"\vleaderboard\x18\x15 \x01(\v2\x18.sunreach.v1.LeaderboardH\x00R\vleaderboard\x124\n" +
 	"\bswitches\x18\xc8\x01 \x01(\v2\x15.sunreach.v1.SwitchesH\x00R\bswitches\x12T\n" +
 	"\x14operator_action_page\x18\xc9\x01 \x01(\v2\x1f.sunreach.v1.OperatorActionPageH\x00R\x12operatorActionPage\x125\n" +
-	"\tdrop_page\x18\xac\x02 \x01(\v2\x15.sunreach.v1.DropPageH\x00R\bdropPage\x12\x18\n" +
+	"\tdrop_page\x18\xac\x02 \x01(\v2\x15.sunreach.v1.DropPageH\x00R\bdropPage\x12E\n" +
+	"\x0fdraw_entry_page\x18\xad\x02 \x01(\v2\x1a.sunreach.v1.DrawEntryPageH\x00R\rdrawEntryPage\x12H\n" +
+	"\x10drop_winner_page\x18\xae\x02 \x01(\v2\x1b.sunreach.v1.DropWinnerPageH\x00R\x0edropWinnerPage\x12\x18\n" +
 	"\arelayed\x18\x16 \x01(\bR\arelayedB\b\n" +
 	"\x06result\"S\n" +
 	"\x12ReadCatalogRequest\x12%\n" +
@@ -923,22 +991,26 @@ var file_sunreach_v1_read_proto_goTypes = []any{
 	(*GetSwitchesRequest)(nil),         // 18: sunreach.v1.GetSwitchesRequest
 	(*ListOperatorActionsRequest)(nil), // 19: sunreach.v1.ListOperatorActionsRequest
 	(*ListDropsRequest)(nil),           // 20: sunreach.v1.ListDropsRequest
-	(*Error)(nil),                      // 21: sunreach.v1.Error
-	(*Player)(nil),                     // 22: sunreach.v1.Player
-	(*Listing)(nil),                    // 23: sunreach.v1.Listing
-	(*Drop)(nil),                       // 24: sunreach.v1.Drop
-	(*WriteResponse)(nil),              // 25: sunreach.v1.WriteResponse
-	(*Trade)(nil),                      // 26: sunreach.v1.Trade
-	(*ListingPage)(nil),                // 27: sunreach.v1.ListingPage
-	(*BidPage)(nil),                    // 28: sunreach.v1.BidPage
-	(*LedgerEntryPage)(nil),            // 29: sunreach.v1.LedgerEntryPage
-	(*ItemHistory)(nil),                // 30: sunreach.v1.ItemHistory
-	(*ShardLedger)(nil),                // 31: sunreach.v1.ShardLedger
-	(*PriceHistory)(nil),               // 32: sunreach.v1.PriceHistory
-	(*Leaderboard)(nil),                // 33: sunreach.v1.Leaderboard
-	(*Switches)(nil),                   // 34: sunreach.v1.Switches
-	(*OperatorActionPage)(nil),         // 35: sunreach.v1.OperatorActionPage
-	(*DropPage)(nil),                   // 36: sunreach.v1.DropPage
+	(*ListDrawEntriesRequest)(nil),     // 21: sunreach.v1.ListDrawEntriesRequest
+	(*ListDropWinnersRequest)(nil),     // 22: sunreach.v1.ListDropWinnersRequest
+	(*Error)(nil),                      // 23: sunreach.v1.Error
+	(*Player)(nil),                     // 24: sunreach.v1.Player
+	(*Listing)(nil),                    // 25: sunreach.v1.Listing
+	(*Drop)(nil),                       // 26: sunreach.v1.Drop
+	(*WriteResponse)(nil),              // 27: sunreach.v1.WriteResponse
+	(*Trade)(nil),                      // 28: sunreach.v1.Trade
+	(*ListingPage)(nil),                // 29: sunreach.v1.ListingPage
+	(*BidPage)(nil),                    // 30: sunreach.v1.BidPage
+	(*LedgerEntryPage)(nil),            // 31: sunreach.v1.LedgerEntryPage
+	(*ItemHistory)(nil),                // 32: sunreach.v1.ItemHistory
+	(*ShardLedger)(nil),                // 33: sunreach.v1.ShardLedger
+	(*PriceHistory)(nil),               // 34: sunreach.v1.PriceHistory
+	(*Leaderboard)(nil),                // 35: sunreach.v1.Leaderboard
+	(*Switches)(nil),                   // 36: sunreach.v1.Switches
+	(*OperatorActionPage)(nil),         // 37: sunreach.v1.OperatorActionPage
+	(*DropPage)(nil),                   // 38: sunreach.v1.DropPage
+	(*DrawEntryPage)(nil),              // 39: sunreach.v1.DrawEntryPage
+	(*DropWinnerPage)(nil),             // 40: sunreach.v1.DropWinnerPage
 }
 var file_sunreach_v1_read_proto_depIdxs = []int32{
 	4,  // 0: sunreach.v1.ReadRequest.get_player:type_name -> sunreach.v1.GetPlayerRequest
@@ -960,28 +1032,32 @@ var file_sunreach_v1_read_proto_depIdxs = []int32{
 	18, // 16: sunreach.v1.ReadRequest.get_switches:type_name -> sunreach.v1.GetSwitchesRequest
 	19, // 17: sunreach.v1.ReadRequest.list_operator_actions:type_name -> sunreach.v1.ListOperatorActionsRequest
 	20, // 18: sunreach.v1.ReadRequest.list_drops:type_name -> sunreach.v1.ListDropsRequest
-	21, // 19: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
-	22, // 20: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
-	23, // 21: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
-	24, // 22: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
-	25, // 23: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
-	26, // 24: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
-	27, // 25: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
-	28, // 26: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
-	29, // 27: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
-	30, // 28: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
-	31, // 29: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
-	3,  // 30: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
-	32, // 31: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
-	33, // 32: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
-	34, // 33: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
-	35, // 34: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
-	36, // 35: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 19: sunreach.v1.ReadRequest.list_draw_entries:type_name -> sunreach.v1.ListDrawEntriesRequest
+	22, // 20: sunreach.v1.ReadRequest.list_drop_winners:type_name -> sunreach.v1.ListDropWinnersRequest
+	23, // 21: sunreach.v1.ReadResponse.error:type_name -> sunreach.v1.Error
+	24, // 22: sunreach.v1.ReadResponse.player:type_name -> sunreach.v1.Player
+	25, // 23: sunreach.v1.ReadResponse.listing:type_name -> sunreach.v1.Listing
+	26, // 24: sunreach.v1.ReadResponse.drop:type_name -> sunreach.v1.Drop
+	27, // 25: sunreach.v1.ReadResponse.request_status:type_name -> sunreach.v1.WriteResponse
+	28, // 26: sunreach.v1.ReadResponse.trade:type_name -> sunreach.v1.Trade
+	29, // 27: sunreach.v1.ReadResponse.listing_page:type_name -> sunreach.v1.ListingPage
+	30, // 28: sunreach.v1.ReadResponse.bid_page:type_name -> sunreach.v1.BidPage
+	31, // 29: sunreach.v1.ReadResponse.ledger_entry_page:type_name -> sunreach.v1.LedgerEntryPage
+	32, // 30: sunreach.v1.ReadResponse.item_history:type_name -> sunreach.v1.ItemHistory
+	33, // 31: sunreach.v1.ReadResponse.shard_ledger:type_name -> sunreach.v1.ShardLedger
+	3,  // 32: sunreach.v1.ReadResponse.catalog_part:type_name -> sunreach.v1.CatalogPart
+	34, // 33: sunreach.v1.ReadResponse.price_history:type_name -> sunreach.v1.PriceHistory
+	35, // 34: sunreach.v1.ReadResponse.leaderboard:type_name -> sunreach.v1.Leaderboard
+	36, // 35: sunreach.v1.ReadResponse.switches:type_name -> sunreach.v1.Switches
+	37, // 36: sunreach.v1.ReadResponse.operator_action_page:type_name -> sunreach.v1.OperatorActionPage
+	38, // 37: sunreach.v1.ReadResponse.drop_page:type_name -> sunreach.v1.DropPage
+	39, // 38: sunreach.v1.ReadResponse.draw_entry_page:type_name -> sunreach.v1.DrawEntryPage
+	40, // 39: sunreach.v1.ReadResponse.drop_winner_page:type_name -> sunreach.v1.DropWinnerPage
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_read_proto_init() }
@@ -1015,6 +1091,8 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadRequest_GetSwitches)(nil),
 		(*ReadRequest_ListOperatorActions)(nil),
 		(*ReadRequest_ListDrops)(nil),
+		(*ReadRequest_ListDrawEntries)(nil),
+		(*ReadRequest_ListDropWinners)(nil),
 	}
 	file_sunreach_v1_read_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReadResponse_Player)(nil),
@@ -1033,6 +1111,8 @@ func file_sunreach_v1_read_proto_init() {
 		(*ReadResponse_Switches)(nil),
 		(*ReadResponse_OperatorActionPage)(nil),
 		(*ReadResponse_DropPage)(nil),
+		(*ReadResponse_DrawEntryPage)(nil),
+		(*ReadResponse_DropWinnerPage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -156,7 +156,7 @@ type Player struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Spendable currencies, stacks and unique items.
 	Available []*Amount `protobuf:"bytes,3,rep,name=available,proto3" json:"available,omitempty"`
-	// Funds behind pending requests and leading bids, by currency. Only the first page has them.
+	// Funds behind pending requests, leading bids and entries of draws, by currency. Only the first page has them.
 	Held []*Amount `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	// Oldest first, at most 100 on a page.
 	PendingRequests []*PendingRequest `protobuf:"bytes,5,rep,name=pending_requests,json=pendingRequests,proto3" json:"pending_requests,omitempty"`
@@ -166,7 +166,7 @@ type Player struct {
 	LeaseEpoch uint64    `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// Set while any of the lists has more entries.
 	NextPageToken string `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The player's value in listings, auctions and trades, at most 100 entries on a page.
+	// The player's value in listings, auctions, trades and draws, at most 100 entries on a page.
 	Escrow        []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -275,9 +275,9 @@ func (x *Player) GetEscrow() []*Escrow {
 // Escrow is value that has left a player's inventory and not yet changed its owner.
 type Escrow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "listed", "deposit", "bid", "trade", or "in_transit" for a pending offer_trade.
+	// "listed", "deposit", "bid", "trade", "draw", or "in_transit" for a pending offer_trade.
 	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	// The listing or trade.
+	// The listing, trade or drop.
 	ObjectId      uint64    `protobuf:"varint,2,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
 	Amounts       []*Amount `protobuf:"bytes,3,rep,name=amounts,proto3" json:"amounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -769,7 +769,7 @@ type Drop struct {
 	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
 	// Increases when the drop is changed or opens, and when a buyer is admitted or served.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// "scheduled", "open", "paused", "closed", "sold_out" or "cancelled". It is
+	// "scheduled", "open", "paused", "drawing", "closed", "sold_out" or "cancelled". It is
 	// "sold_out" once every copy is sold, the auctioned ones too.
 	State string      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Terms *CreateDrop `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -784,9 +784,13 @@ type Drop struct {
 	// Auctions that have not been reported as ended.
 	OpenAuctionCount uint32 `protobuf:"varint,301,opt,name=open_auction_count,json=openAuctionCount,proto3" json:"open_auction_count,omitempty"`
 	// In list_drops: the drop's creator did not answer, so this may be out of date.
-	Stale         bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stale bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Set for DROP_MODE_DRAW.
+	Draw *Draw `protobuf:"bytes,303,opt,name=draw,proto3" json:"draw,omitempty"`
+	// Auctions that have been reported as sold.
+	SoldAuctionCount uint32 `protobuf:"varint,304,opt,name=sold_auction_count,json=soldAuctionCount,proto3" json:"sold_auction_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
@@ -896,6 +900,536 @@ func (x *Drop) GetStale() bool {
 	return false
 }
 
+func (x *Drop) GetDraw() *Draw {
+	if x != nil {
+		return x.Draw
+	}
+	return nil
+}
+
+func (x *Drop) GetSoldAuctionCount() uint32 {
+	if x != nil {
+		return x.SoldAuctionCount
+	}
+	return 0
+}
+
+// Draw is the progress of a draw. An entry's ticket is the SHA-256 of seed
+// followed by the player's ID, and the lowest stock_count tickets win.
+type Draw struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of seed.
+	SeedHash []byte `protobuf:"bytes,1,opt,name=seed_hash,json=seedHash,proto3" json:"seed_hash,omitempty"`
+	// Empty until the winners are decided.
+	Seed []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// When entries close, including the time for which they have been blocked.
+	ClosesAt int64 `protobuf:"varint,3,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`
+	// The entries of the shards that have reported. It is final once seed is set.
+	EntryCount uint64 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// While the state is "drawing": the regions that have yet to report their entries.
+	AwaitedRegions []string `protobuf:"bytes,5,rep,name=awaited_regions,json=awaitedRegions,proto3" json:"awaited_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Draw) Reset() {
+	*x = Draw{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Draw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Draw) ProtoMessage() {}
+
+func (x *Draw) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Draw.ProtoReflect.Descriptor instead.
+func (*Draw) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Draw) GetSeedHash() []byte {
+	if x != nil {
+		return x.SeedHash
+	}
+	return nil
+}
+
+func (x *Draw) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Draw) GetClosesAt() int64 {
+	if x != nil {
+		return x.ClosesAt
+	}
+	return 0
+}
+
+func (x *Draw) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *Draw) GetAwaitedRegions() []string {
+	if x != nil {
+		return x.AwaitedRegions
+	}
+	return nil
+}
+
+// ListDrawEntriesRequest reads the entries of a draw whose seed is published, for 30 days.
+type ListDrawEntriesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	// The default and the limit are 1000.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDrawEntriesRequest) Reset() {
+	*x = ListDrawEntriesRequest{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDrawEntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDrawEntriesRequest) ProtoMessage() {}
+
+func (x *ListDrawEntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDrawEntriesRequest.ProtoReflect.Descriptor instead.
+func (*ListDrawEntriesRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListDrawEntriesRequest) GetDropId() uint64 {
+	if x != nil {
+		return x.DropId
+	}
+	return 0
+}
+
+func (x *ListDrawEntriesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListDrawEntriesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+// DrawEntryPage has entries of one shard, so any page may be short or empty.
+type DrawEntryPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*DrawEntry           `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawEntryPage) Reset() {
+	*x = DrawEntryPage{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawEntryPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawEntryPage) ProtoMessage() {}
+
+func (x *DrawEntryPage) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawEntryPage.ProtoReflect.Descriptor instead.
+func (*DrawEntryPage) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DrawEntryPage) GetEntries() []*DrawEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *DrawEntryPage) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// DrawEntry is one player's entry.
+type DrawEntry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
+	// The copy that it won, or zero.
+	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawEntry) Reset() {
+	*x = DrawEntry{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawEntry) ProtoMessage() {}
+
+func (x *DrawEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawEntry.ProtoReflect.Descriptor instead.
+func (*DrawEntry) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DrawEntry) GetPlayer() string {
+	if x != nil {
+		return x.Player
+	}
+	return ""
+}
+
+func (x *DrawEntry) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// ListDropWinnersRequest reads who has received a drop's copies, by serial.
+type ListDropWinnersRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	// The default and the limit are 1000.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDropWinnersRequest) Reset() {
+	*x = ListDropWinnersRequest{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDropWinnersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDropWinnersRequest) ProtoMessage() {}
+
+func (x *ListDropWinnersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDropWinnersRequest.ProtoReflect.Descriptor instead.
+func (*ListDropWinnersRequest) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListDropWinnersRequest) GetDropId() uint64 {
+	if x != nil {
+		return x.DropId
+	}
+	return 0
+}
+
+func (x *ListDropWinnersRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListDropWinnersRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+// DropWinnerPage is one page of winners, with the totals of the whole drop.
+type DropWinnerPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Winners       []*DropWinner          `protobuf:"bytes,1,rep,name=winners,proto3" json:"winners,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Demand        []*RegionDemand        `protobuf:"bytes,3,rep,name=demand,proto3" json:"demand,omitempty"`
+	// Regions of which a shard did not answer, so that winners and demand are incomplete.
+	MissingRegions []string `protobuf:"bytes,4,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DropWinnerPage) Reset() {
+	*x = DropWinnerPage{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropWinnerPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropWinnerPage) ProtoMessage() {}
+
+func (x *DropWinnerPage) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropWinnerPage.ProtoReflect.Descriptor instead.
+func (*DropWinnerPage) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DropWinnerPage) GetWinners() []*DropWinner {
+	if x != nil {
+		return x.Winners
+	}
+	return nil
+}
+
+func (x *DropWinnerPage) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *DropWinnerPage) GetDemand() []*RegionDemand {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
+func (x *DropWinnerPage) GetMissingRegions() []string {
+	if x != nil {
+		return x.MissingRegions
+	}
+	return nil
+}
+
+// DropWinner is one delivered copy.
+type DropWinner struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Player string                 `protobuf:"bytes,1,opt,name=player,proto3" json:"player,omitempty"`
+	Serial uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Price  int64                  `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
+	// An operator has taken the copy back and refunded its price.
+	Reversed      bool `protobuf:"varint,4,opt,name=reversed,proto3" json:"reversed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropWinner) Reset() {
+	*x = DropWinner{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropWinner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropWinner) ProtoMessage() {}
+
+func (x *DropWinner) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropWinner.ProtoReflect.Descriptor instead.
+func (*DropWinner) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DropWinner) GetPlayer() string {
+	if x != nil {
+		return x.Player
+	}
+	return ""
+}
+
+func (x *DropWinner) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *DropWinner) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *DropWinner) GetReversed() bool {
+	if x != nil {
+		return x.Reversed
+	}
+	return false
+}
+
+// RegionDemand is the part of one region's players in a drop.
+type RegionDemand struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// Purchases, bids and entries that were funded, eligible and within the player's limit, while the drop was open.
+	RequestCount  uint64 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	SoldCount     uint32 `protobuf:"varint,3,opt,name=sold_count,json=soldCount,proto3" json:"sold_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionDemand) Reset() {
+	*x = RegionDemand{}
+	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionDemand) ProtoMessage() {}
+
+func (x *RegionDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionDemand.ProtoReflect.Descriptor instead.
+func (*RegionDemand) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RegionDemand) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RegionDemand) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *RegionDemand) GetSoldCount() uint32 {
+	if x != nil {
+		return x.SoldCount
+	}
+	return 0
+}
+
 // ListDropsRequest reads the drops of the world, unannounced ones too, by descending ID.
 type ListDropsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +1442,7 @@ type ListDropsRequest struct {
 
 func (x *ListDropsRequest) Reset() {
 	*x = ListDropsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	mi := &file_sunreach_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1454,7 @@ func (x *ListDropsRequest) String() string {
 func (*ListDropsRequest) ProtoMessage() {}
 
 func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[9]
+	mi := &file_sunreach_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1467,7 @@ func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsRequest.ProtoReflect.Descriptor instead.
 func (*ListDropsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListDropsRequest) GetPageSize() uint32 {
@@ -961,7 +1495,7 @@ type DropPage struct {
 
 func (x *DropPage) Reset() {
 	*x = DropPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	mi := &file_sunreach_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1507,7 @@ func (x *DropPage) String() string {
 func (*DropPage) ProtoMessage() {}
 
 func (x *DropPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[10]
+	mi := &file_sunreach_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1520,7 @@ func (x *DropPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPage.ProtoReflect.Descriptor instead.
 func (*DropPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropPage) GetDrops() []*Drop {
@@ -1020,7 +1554,7 @@ type DropBucket struct {
 
 func (x *DropBucket) Reset() {
 	*x = DropBucket{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	mi := &file_sunreach_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1566,7 @@ func (x *DropBucket) String() string {
 func (*DropBucket) ProtoMessage() {}
 
 func (x *DropBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[11]
+	mi := &file_sunreach_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1579,7 @@ func (x *DropBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropBucket.ProtoReflect.Descriptor instead.
 func (*DropBucket) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropBucket) GetRegion() string {
@@ -1110,7 +1644,7 @@ type GetRequestStatusRequest struct {
 
 func (x *GetRequestStatusRequest) Reset() {
 	*x = GetRequestStatusRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	mi := &file_sunreach_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1656,7 @@ func (x *GetRequestStatusRequest) String() string {
 func (*GetRequestStatusRequest) ProtoMessage() {}
 
 func (x *GetRequestStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[12]
+	mi := &file_sunreach_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1669,7 @@ func (x *GetRequestStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRequestStatusRequest) GetPlayer() string {
@@ -1169,7 +1703,7 @@ type GetTradeRequest struct {
 
 func (x *GetTradeRequest) Reset() {
 	*x = GetTradeRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	mi := &file_sunreach_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1715,7 @@ func (x *GetTradeRequest) String() string {
 func (*GetTradeRequest) ProtoMessage() {}
 
 func (x *GetTradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[13]
+	mi := &file_sunreach_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1728,7 @@ func (x *GetTradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTradeRequest.ProtoReflect.Descriptor instead.
 func (*GetTradeRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTradeRequest) GetTradeId() uint64 {
@@ -1219,7 +1753,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	mi := &file_sunreach_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1765,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[14]
+	mi := &file_sunreach_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1778,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Trade) GetTradeId() uint64 {
@@ -1294,7 +1828,7 @@ type TradeSide struct {
 
 func (x *TradeSide) Reset() {
 	*x = TradeSide{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	mi := &file_sunreach_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1840,7 @@ func (x *TradeSide) String() string {
 func (*TradeSide) ProtoMessage() {}
 
 func (x *TradeSide) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[15]
+	mi := &file_sunreach_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1853,7 @@ func (x *TradeSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeSide.ProtoReflect.Descriptor instead.
 func (*TradeSide) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TradeSide) GetPlayer() string {
@@ -1355,7 +1889,7 @@ type ListPlayerListingsRequest struct {
 
 func (x *ListPlayerListingsRequest) Reset() {
 	*x = ListPlayerListingsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	mi := &file_sunreach_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1901,7 @@ func (x *ListPlayerListingsRequest) String() string {
 func (*ListPlayerListingsRequest) ProtoMessage() {}
 
 func (x *ListPlayerListingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[16]
+	mi := &file_sunreach_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1914,7 @@ func (x *ListPlayerListingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlayerListingsRequest.ProtoReflect.Descriptor instead.
 func (*ListPlayerListingsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPlayerListingsRequest) GetPlayer() string {
@@ -1421,7 +1955,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[17]
+	mi := &file_sunreach_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1967,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[17]
+	mi := &file_sunreach_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1980,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListingPage) GetListings() []*Listing {
@@ -1496,7 +2030,7 @@ type ListPlayerBidsRequest struct {
 
 func (x *ListPlayerBidsRequest) Reset() {
 	*x = ListPlayerBidsRequest{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[18]
+	mi := &file_sunreach_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +2042,7 @@ func (x *ListPlayerBidsRequest) String() string {
 func (*ListPlayerBidsRequest) ProtoMessage() {}
 
 func (x *ListPlayerBidsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[18]
+	mi := &file_sunreach_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +2055,7 @@ func (x *ListPlayerBidsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlayerBidsRequest.ProtoReflect.Descriptor instead.
 func (*ListPlayerBidsRequest) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPlayerBidsRequest) GetPlayer() string {
@@ -1556,7 +2090,7 @@ type BidPage struct {
 
 func (x *BidPage) Reset() {
 	*x = BidPage{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[19]
+	mi := &file_sunreach_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +2102,7 @@ func (x *BidPage) String() string {
 func (*BidPage) ProtoMessage() {}
 
 func (x *BidPage) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[19]
+	mi := &file_sunreach_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +2115,7 @@ func (x *BidPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidPage.ProtoReflect.Descriptor instead.
 func (*BidPage) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BidPage) GetBids() []*LeadingBid {
@@ -1609,7 +2143,7 @@ type LeadingBid struct {
 
 func (x *LeadingBid) Reset() {
 	*x = LeadingBid{}
-	mi := &file_sunreach_v1_state_proto_msgTypes[20]
+	mi := &file_sunreach_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +2155,7 @@ func (x *LeadingBid) String() string {
 func (*LeadingBid) ProtoMessage() {}
 
 func (x *LeadingBid) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_state_proto_msgTypes[20]
+	mi := &file_sunreach_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +2168,7 @@ func (x *LeadingBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadingBid.ProtoReflect.Descriptor instead.
 func (*LeadingBid) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeadingBid) GetListingId() uint64 {
@@ -1719,7 +2253,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\x8c\x03\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xe3\x03\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -1732,7 +2266,48 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x13auction_listing_ids\x18\b \x03(\x04R\x11auctionListingIds\x12!\n" +
 	"\vunannounced\x18\xac\x02 \x01(\bR\vunannounced\x12-\n" +
 	"\x12open_auction_count\x18\xad\x02 \x01(\rR\x10openAuctionCount\x12\x15\n" +
-	"\x05stale\x18\xae\x02 \x01(\bR\x05stale\"N\n" +
+	"\x05stale\x18\xae\x02 \x01(\bR\x05stale\x12&\n" +
+	"\x04draw\x18\xaf\x02 \x01(\v2\x11.sunreach.v1.DrawR\x04draw\x12-\n" +
+	"\x12sold_auction_count\x18\xb0\x02 \x01(\rR\x10soldAuctionCount\"\x9e\x01\n" +
+	"\x04Draw\x12\x1b\n" +
+	"\tseed_hash\x18\x01 \x01(\fR\bseedHash\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1b\n" +
+	"\tcloses_at\x18\x03 \x01(\x03R\bclosesAt\x12\x1f\n" +
+	"\ventry_count\x18\x04 \x01(\x04R\n" +
+	"entryCount\x12'\n" +
+	"\x0fawaited_regions\x18\x05 \x03(\tR\x0eawaitedRegions\"m\n" +
+	"\x16ListDrawEntriesRequest\x12\x17\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"i\n" +
+	"\rDrawEntryPage\x120\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.sunreach.v1.DrawEntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\";\n" +
+	"\tDrawEntry\x12\x16\n" +
+	"\x06player\x18\x01 \x01(\tR\x06player\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"m\n" +
+	"\x16ListDropWinnersRequest\x12\x17\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xc7\x01\n" +
+	"\x0eDropWinnerPage\x121\n" +
+	"\awinners\x18\x01 \x03(\v2\x17.sunreach.v1.DropWinnerR\awinners\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x121\n" +
+	"\x06demand\x18\x03 \x03(\v2\x19.sunreach.v1.RegionDemandR\x06demand\x12'\n" +
+	"\x0fmissing_regions\x18\x04 \x03(\tR\x0emissingRegions\"n\n" +
+	"\n" +
+	"DropWinner\x12\x16\n" +
+	"\x06player\x18\x01 \x01(\tR\x06player\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05price\x18\x03 \x01(\x03R\x05price\x12\x1a\n" +
+	"\breversed\x18\x04 \x01(\bR\breversed\"j\n" +
+	"\fRegionDemand\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12\x1d\n" +
+	"\n" +
+	"sold_count\x18\x03 \x01(\rR\tsoldCount\"N\n" +
 	"\x10ListDropsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1813,7 +2388,7 @@ func file_sunreach_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_sunreach_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sunreach_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_sunreach_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_sunreach_v1_state_proto_goTypes = []any{
 	(ListingState)(0),                 // 0: sunreach.v1.ListingState
 	(*GetPlayerRequest)(nil),          // 1: sunreach.v1.GetPlayerRequest
@@ -1825,47 +2400,59 @@ var file_sunreach_v1_state_proto_goTypes = []any{
 	(*ListingEvent)(nil),              // 7: sunreach.v1.ListingEvent
 	(*GetDropRequest)(nil),            // 8: sunreach.v1.GetDropRequest
 	(*Drop)(nil),                      // 9: sunreach.v1.Drop
-	(*ListDropsRequest)(nil),          // 10: sunreach.v1.ListDropsRequest
-	(*DropPage)(nil),                  // 11: sunreach.v1.DropPage
-	(*DropBucket)(nil),                // 12: sunreach.v1.DropBucket
-	(*GetRequestStatusRequest)(nil),   // 13: sunreach.v1.GetRequestStatusRequest
-	(*GetTradeRequest)(nil),           // 14: sunreach.v1.GetTradeRequest
-	(*Trade)(nil),                     // 15: sunreach.v1.Trade
-	(*TradeSide)(nil),                 // 16: sunreach.v1.TradeSide
-	(*ListPlayerListingsRequest)(nil), // 17: sunreach.v1.ListPlayerListingsRequest
-	(*ListingPage)(nil),               // 18: sunreach.v1.ListingPage
-	(*ListPlayerBidsRequest)(nil),     // 19: sunreach.v1.ListPlayerBidsRequest
-	(*BidPage)(nil),                   // 20: sunreach.v1.BidPage
-	(*LeadingBid)(nil),                // 21: sunreach.v1.LeadingBid
-	(*Amount)(nil),                    // 22: sunreach.v1.Amount
-	(*AuctionTerms)(nil),              // 23: sunreach.v1.AuctionTerms
-	(*CreateDrop)(nil),                // 24: sunreach.v1.CreateDrop
+	(*Draw)(nil),                      // 10: sunreach.v1.Draw
+	(*ListDrawEntriesRequest)(nil),    // 11: sunreach.v1.ListDrawEntriesRequest
+	(*DrawEntryPage)(nil),             // 12: sunreach.v1.DrawEntryPage
+	(*DrawEntry)(nil),                 // 13: sunreach.v1.DrawEntry
+	(*ListDropWinnersRequest)(nil),    // 14: sunreach.v1.ListDropWinnersRequest
+	(*DropWinnerPage)(nil),            // 15: sunreach.v1.DropWinnerPage
+	(*DropWinner)(nil),                // 16: sunreach.v1.DropWinner
+	(*RegionDemand)(nil),              // 17: sunreach.v1.RegionDemand
+	(*ListDropsRequest)(nil),          // 18: sunreach.v1.ListDropsRequest
+	(*DropPage)(nil),                  // 19: sunreach.v1.DropPage
+	(*DropBucket)(nil),                // 20: sunreach.v1.DropBucket
+	(*GetRequestStatusRequest)(nil),   // 21: sunreach.v1.GetRequestStatusRequest
+	(*GetTradeRequest)(nil),           // 22: sunreach.v1.GetTradeRequest
+	(*Trade)(nil),                     // 23: sunreach.v1.Trade
+	(*TradeSide)(nil),                 // 24: sunreach.v1.TradeSide
+	(*ListPlayerListingsRequest)(nil), // 25: sunreach.v1.ListPlayerListingsRequest
+	(*ListingPage)(nil),               // 26: sunreach.v1.ListingPage
+	(*ListPlayerBidsRequest)(nil),     // 27: sunreach.v1.ListPlayerBidsRequest
+	(*BidPage)(nil),                   // 28: sunreach.v1.BidPage
+	(*LeadingBid)(nil),                // 29: sunreach.v1.LeadingBid
+	(*Amount)(nil),                    // 30: sunreach.v1.Amount
+	(*AuctionTerms)(nil),              // 31: sunreach.v1.AuctionTerms
+	(*CreateDrop)(nil),                // 32: sunreach.v1.CreateDrop
 }
 var file_sunreach_v1_state_proto_depIdxs = []int32{
-	22, // 0: sunreach.v1.Player.available:type_name -> sunreach.v1.Amount
-	22, // 1: sunreach.v1.Player.held:type_name -> sunreach.v1.Amount
+	30, // 0: sunreach.v1.Player.available:type_name -> sunreach.v1.Amount
+	30, // 1: sunreach.v1.Player.held:type_name -> sunreach.v1.Amount
 	4,  // 2: sunreach.v1.Player.pending_requests:type_name -> sunreach.v1.PendingRequest
-	22, // 3: sunreach.v1.Player.claimable:type_name -> sunreach.v1.Amount
+	30, // 3: sunreach.v1.Player.claimable:type_name -> sunreach.v1.Amount
 	3,  // 4: sunreach.v1.Player.escrow:type_name -> sunreach.v1.Escrow
-	22, // 5: sunreach.v1.Escrow.amounts:type_name -> sunreach.v1.Amount
-	22, // 6: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
+	30, // 5: sunreach.v1.Escrow.amounts:type_name -> sunreach.v1.Amount
+	30, // 6: sunreach.v1.PendingRequest.held:type_name -> sunreach.v1.Amount
 	0,  // 7: sunreach.v1.Listing.state:type_name -> sunreach.v1.ListingState
-	22, // 8: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
-	23, // 9: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
+	30, // 8: sunreach.v1.Listing.item:type_name -> sunreach.v1.Amount
+	31, // 9: sunreach.v1.Listing.auction:type_name -> sunreach.v1.AuctionTerms
 	7,  // 10: sunreach.v1.Listing.history:type_name -> sunreach.v1.ListingEvent
-	24, // 11: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
-	12, // 12: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
-	9,  // 13: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
-	16, // 14: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
-	22, // 15: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
-	6,  // 16: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
-	21, // 17: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
-	22, // 18: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	32, // 11: sunreach.v1.Drop.terms:type_name -> sunreach.v1.CreateDrop
+	20, // 12: sunreach.v1.Drop.buckets:type_name -> sunreach.v1.DropBucket
+	10, // 13: sunreach.v1.Drop.draw:type_name -> sunreach.v1.Draw
+	13, // 14: sunreach.v1.DrawEntryPage.entries:type_name -> sunreach.v1.DrawEntry
+	16, // 15: sunreach.v1.DropWinnerPage.winners:type_name -> sunreach.v1.DropWinner
+	17, // 16: sunreach.v1.DropWinnerPage.demand:type_name -> sunreach.v1.RegionDemand
+	9,  // 17: sunreach.v1.DropPage.drops:type_name -> sunreach.v1.Drop
+	24, // 18: sunreach.v1.Trade.sides:type_name -> sunreach.v1.TradeSide
+	30, // 19: sunreach.v1.TradeSide.amounts:type_name -> sunreach.v1.Amount
+	6,  // 20: sunreach.v1.ListingPage.listings:type_name -> sunreach.v1.Listing
+	29, // 21: sunreach.v1.BidPage.bids:type_name -> sunreach.v1.LeadingBid
+	30, // 22: sunreach.v1.LeadingBid.held:type_name -> sunreach.v1.Amount
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_state_proto_init() }
@@ -1882,7 +2469,7 @@ func file_sunreach_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_state_proto_rawDesc), len(file_sunreach_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DropMode says who gets a drop's fixed-price copies.
+type DropMode int32
+
+const (
+	// The same as DROP_MODE_FIRST_COME.
+	DropMode_DROP_MODE_UNSPECIFIED DropMode = 0
+	// In each region, the first requests of buy_drop to reach a node.
+	DropMode_DROP_MODE_FIRST_COME DropMode = 1
+	// The entries of enter_draw with the lowest tickets in the world. A draw has no auctions or weights.
+	DropMode_DROP_MODE_DRAW DropMode = 2
+)
+
+// Enum value maps for DropMode.
+var (
+	DropMode_name = map[int32]string{
+		0: "DROP_MODE_UNSPECIFIED",
+		1: "DROP_MODE_FIRST_COME",
+		2: "DROP_MODE_DRAW",
+	}
+	DropMode_value = map[string]int32{
+		"DROP_MODE_UNSPECIFIED": 0,
+		"DROP_MODE_FIRST_COME":  1,
+		"DROP_MODE_DRAW":        2,
+	}
+)
+
+func (x DropMode) Enum() *DropMode {
+	p := new(DropMode)
+	*p = x
+	return p
+}
+
+func (x DropMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DropMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_sunreach_v1_write_proto_enumTypes[0].Descriptor()
+}
+
+func (DropMode) Type() protoreflect.EnumType {
+	return &file_sunreach_v1_write_proto_enumTypes[0]
+}
+
+func (x DropMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DropMode.Descriptor instead.
+func (DropMode) EnumDescriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{0}
+}
+
 // DropAction is an operator's change to a drop.
 type DropAction int32
 
@@ -66,11 +119,11 @@ func (x DropAction) String() string {
 }
 
 func (DropAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[0].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[1].Descriptor()
 }
 
 func (DropAction) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[0]
+	return &file_sunreach_v1_write_proto_enumTypes[1]
 }
 
 func (x DropAction) Number() protoreflect.EnumNumber {
@@ -79,7 +132,7 @@ func (x DropAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DropAction.Descriptor instead.
 func (DropAction) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{0}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{1}
 }
 
 // Feature is something that an operator can switch off.
@@ -119,11 +172,11 @@ func (x Feature) String() string {
 }
 
 func (Feature) Descriptor() protoreflect.EnumDescriptor {
-	return file_sunreach_v1_write_proto_enumTypes[1].Descriptor()
+	return file_sunreach_v1_write_proto_enumTypes[2].Descriptor()
 }
 
 func (Feature) Type() protoreflect.EnumType {
-	return &file_sunreach_v1_write_proto_enumTypes[1]
+	return &file_sunreach_v1_write_proto_enumTypes[2]
 }
 
 func (x Feature) Number() protoreflect.EnumNumber {
@@ -132,7 +185,7 @@ func (x Feature) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Feature.Descriptor instead.
 func (Feature) EnumDescriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{1}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
 }
 
 // WriteRequest is one operation, executed at most once for each
@@ -173,6 +226,7 @@ type WriteRequest struct {
 	//	*WriteRequest_CancelTrade
 	//	*WriteRequest_AbandonKey
 	//	*WriteRequest_DiscardDeliveries
+	//	*WriteRequest_EnterDraw
 	//	*WriteRequest_CreateDrop
 	//	*WriteRequest_ControlDrop
 	//	*WriteRequest_FreezePlayer
@@ -180,6 +234,7 @@ type WriteRequest struct {
 	//	*WriteRequest_SetSwitch
 	//	*WriteRequest_Compensate
 	//	*WriteRequest_UpdateCatalog
+	//	*WriteRequest_ReverseDropSale
 	Operation     isWriteRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,6 +474,15 @@ func (x *WriteRequest) GetDiscardDeliveries() *DiscardDeliveries {
 	return nil
 }
 
+func (x *WriteRequest) GetEnterDraw() *EnterDraw {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_EnterDraw); ok {
+			return x.EnterDraw
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetCreateDrop() *CreateDrop {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_CreateDrop); ok {
@@ -477,6 +541,15 @@ func (x *WriteRequest) GetUpdateCatalog() *UpdateCatalog {
 	if x != nil {
 		if x, ok := x.Operation.(*WriteRequest_UpdateCatalog); ok {
 			return x.UpdateCatalog
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetReverseDropSale() *ReverseDropSale {
+	if x != nil {
+		if x, ok := x.Operation.(*WriteRequest_ReverseDropSale); ok {
+			return x.ReverseDropSale
 		}
 	}
 	return nil
@@ -558,6 +631,10 @@ type WriteRequest_DiscardDeliveries struct {
 	DiscardDeliveries *DiscardDeliveries `protobuf:"bytes,100,opt,name=discard_deliveries,json=discardDeliveries,proto3,oneof"`
 }
 
+type WriteRequest_EnterDraw struct {
+	EnterDraw *EnterDraw `protobuf:"bytes,300,opt,name=enter_draw,json=enterDraw,proto3,oneof"`
+}
+
 type WriteRequest_CreateDrop struct {
 	CreateDrop *CreateDrop `protobuf:"bytes,40,opt,name=create_drop,json=createDrop,proto3,oneof"`
 }
@@ -584,6 +661,10 @@ type WriteRequest_Compensate struct {
 
 type WriteRequest_UpdateCatalog struct {
 	UpdateCatalog *UpdateCatalog `protobuf:"bytes,46,opt,name=update_catalog,json=updateCatalog,proto3,oneof"`
+}
+
+type WriteRequest_ReverseDropSale struct {
+	ReverseDropSale *ReverseDropSale `protobuf:"bytes,301,opt,name=reverse_drop_sale,json=reverseDropSale,proto3,oneof"`
 }
 
 func (*WriteRequest_Transfer) isWriteRequest_Operation() {}
@@ -622,6 +703,8 @@ func (*WriteRequest_AbandonKey) isWriteRequest_Operation() {}
 
 func (*WriteRequest_DiscardDeliveries) isWriteRequest_Operation() {}
 
+func (*WriteRequest_EnterDraw) isWriteRequest_Operation() {}
+
 func (*WriteRequest_CreateDrop) isWriteRequest_Operation() {}
 
 func (*WriteRequest_ControlDrop) isWriteRequest_Operation() {}
@@ -635,6 +718,8 @@ func (*WriteRequest_SetSwitch) isWriteRequest_Operation() {}
 func (*WriteRequest_Compensate) isWriteRequest_Operation() {}
 
 func (*WriteRequest_UpdateCatalog) isWriteRequest_Operation() {}
+
+func (*WriteRequest_ReverseDropSale) isWriteRequest_Operation() {}
 
 // WriteResponse is the result of one attempt. A retry of a decided key returns
 // the same response.
@@ -1491,6 +1576,52 @@ func (x *BuyDrop) GetDropId() uint64 {
 	return 0
 }
 
+// EnterDraw holds a drop's price, and enters the player in its draw. OUTCOME_OK
+// means that the entry takes part. After the draw, the player gets a copy or a refund.
+type EnterDraw struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DropId        uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnterDraw) Reset() {
+	*x = EnterDraw{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnterDraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnterDraw) ProtoMessage() {}
+
+func (x *EnterDraw) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnterDraw.ProtoReflect.Descriptor instead.
+func (*EnterDraw) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EnterDraw) GetDropId() uint64 {
+	if x != nil {
+		return x.DropId
+	}
+	return 0
+}
+
 // ClaimDeliveries moves claimable deliveries into the inventory.
 type ClaimDeliveries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1502,7 +1633,7 @@ type ClaimDeliveries struct {
 
 func (x *ClaimDeliveries) Reset() {
 	*x = ClaimDeliveries{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1645,7 @@ func (x *ClaimDeliveries) String() string {
 func (*ClaimDeliveries) ProtoMessage() {}
 
 func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[14]
+	mi := &file_sunreach_v1_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1658,7 @@ func (x *ClaimDeliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimDeliveries.ProtoReflect.Descriptor instead.
 func (*ClaimDeliveries) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{14}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClaimDeliveries) GetAmounts() []*Amount {
@@ -1547,7 +1678,7 @@ type DiscardDeliveries struct {
 
 func (x *DiscardDeliveries) Reset() {
 	*x = DiscardDeliveries{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1690,7 @@ func (x *DiscardDeliveries) String() string {
 func (*DiscardDeliveries) ProtoMessage() {}
 
 func (x *DiscardDeliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[15]
+	mi := &file_sunreach_v1_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1703,7 @@ func (x *DiscardDeliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardDeliveries.ProtoReflect.Descriptor instead.
 func (*DiscardDeliveries) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{15}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiscardDeliveries) GetAmounts() []*Amount {
@@ -1591,7 +1722,7 @@ type AcquireLease struct {
 
 func (x *AcquireLease) Reset() {
 	*x = AcquireLease{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1734,7 @@ func (x *AcquireLease) String() string {
 func (*AcquireLease) ProtoMessage() {}
 
 func (x *AcquireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[16]
+	mi := &file_sunreach_v1_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1747,7 @@ func (x *AcquireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLease.ProtoReflect.Descriptor instead.
 func (*AcquireLease) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{16}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
 }
 
 // OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -1632,7 +1763,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1775,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[17]
+	mi := &file_sunreach_v1_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1788,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{17}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenTrade) GetCounterparty() string {
@@ -1693,7 +1824,7 @@ type OfferTrade struct {
 
 func (x *OfferTrade) Reset() {
 	*x = OfferTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1836,7 @@ func (x *OfferTrade) String() string {
 func (*OfferTrade) ProtoMessage() {}
 
 func (x *OfferTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[18]
+	mi := &file_sunreach_v1_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1849,7 @@ func (x *OfferTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTrade.ProtoReflect.Descriptor instead.
 func (*OfferTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{18}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OfferTrade) GetTradeId() uint64 {
@@ -1746,7 +1877,7 @@ type ConfirmTrade struct {
 
 func (x *ConfirmTrade) Reset() {
 	*x = ConfirmTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1889,7 @@ func (x *ConfirmTrade) String() string {
 func (*ConfirmTrade) ProtoMessage() {}
 
 func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[19]
+	mi := &file_sunreach_v1_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1902,7 @@ func (x *ConfirmTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTrade.ProtoReflect.Descriptor instead.
 func (*ConfirmTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{19}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmTrade) GetTradeId() uint64 {
@@ -1798,7 +1929,7 @@ type CancelTrade struct {
 
 func (x *CancelTrade) Reset() {
 	*x = CancelTrade{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1941,7 @@ func (x *CancelTrade) String() string {
 func (*CancelTrade) ProtoMessage() {}
 
 func (x *CancelTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[20]
+	mi := &file_sunreach_v1_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1954,7 @@ func (x *CancelTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTrade.ProtoReflect.Descriptor instead.
 func (*CancelTrade) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{20}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CancelTrade) GetTradeId() uint64 {
@@ -1846,7 +1977,7 @@ type CreateDrop struct {
 	PlayerLimit uint32 `protobuf:"varint,5,opt,name=player_limit,json=playerLimit,proto3" json:"player_limit,omitempty"`
 	// Microseconds since the Unix epoch, at most a minute ago. The default is now.
 	OpensAt int64 `protobuf:"varint,6,opt,name=opens_at,json=opensAt,proto3" json:"opens_at,omitempty"`
-	// Each region's share of stock_count. If set, it names every region. The default is equal shares.
+	// Each region's share of stock_count. If set, it names every region that takes part. The default is equal shares.
 	RegionWeights []*RegionWeight `protobuf:"bytes,7,rep,name=region_weights,json=regionWeights,proto3" json:"region_weights,omitempty"`
 	// From cluster version 2 this is ignored: each region has one escrow bucket.
 	BucketsPerRegion uint32 `protobuf:"varint,8,opt,name=buckets_per_region,json=bucketsPerRegion,proto3" json:"buckets_per_region,omitempty"`
@@ -1857,14 +1988,24 @@ type CreateDrop struct {
 	AuctionDurationMs uint64 `protobuf:"varint,11,opt,name=auction_duration_ms,json=auctionDurationMs,proto3" json:"auction_duration_ms,omitempty"`
 	// Until this time, at most opens_at, players cannot tell the drop or its
 	// auctions from ones that do not exist. The default is now.
-	AnnouncesAt   int64 `protobuf:"varint,300,opt,name=announces_at,json=announcesAt,proto3" json:"announces_at,omitempty"`
+	AnnouncesAt int64    `protobuf:"varint,300,opt,name=announces_at,json=announcesAt,proto3" json:"announces_at,omitempty"`
+	Mode        DropMode `protobuf:"varint,301,opt,name=mode,proto3,enum=sunreach.v1.DropMode" json:"mode,omitempty"`
+	// For DROP_MODE_DRAW: the time from opens_at until entries close.
+	EntryDurationMs uint64 `protobuf:"varint,302,opt,name=entry_duration_ms,json=entryDurationMs,proto3" json:"entry_duration_ms,omitempty"`
+	// If set, only players who have this soulbound currency or stackable item take
+	// part. A game server grants it with a mint. It is not consumed.
+	EligibilityAsset string `protobuf:"bytes,303,opt,name=eligibility_asset,json=eligibilityAsset,proto3" json:"eligibility_asset,omitempty"`
+	// If set, only players of these regions take part.
+	Regions []string `protobuf:"bytes,304,rep,name=regions,proto3" json:"regions,omitempty"`
+	// If set, player_limit counts the player's copies of all drops with this name.
+	LimitGroup    string `protobuf:"bytes,305,opt,name=limit_group,json=limitGroup,proto3" json:"limit_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateDrop) Reset() {
 	*x = CreateDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2017,7 @@ func (x *CreateDrop) String() string {
 func (*CreateDrop) ProtoMessage() {}
 
 func (x *CreateDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[21]
+	mi := &file_sunreach_v1_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2030,7 @@ func (x *CreateDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDrop.ProtoReflect.Descriptor instead.
 func (*CreateDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{21}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateDrop) GetItem() string {
@@ -1976,6 +2117,95 @@ func (x *CreateDrop) GetAnnouncesAt() int64 {
 	return 0
 }
 
+func (x *CreateDrop) GetMode() DropMode {
+	if x != nil {
+		return x.Mode
+	}
+	return DropMode_DROP_MODE_UNSPECIFIED
+}
+
+func (x *CreateDrop) GetEntryDurationMs() uint64 {
+	if x != nil {
+		return x.EntryDurationMs
+	}
+	return 0
+}
+
+func (x *CreateDrop) GetEligibilityAsset() string {
+	if x != nil {
+		return x.EligibilityAsset
+	}
+	return ""
+}
+
+func (x *CreateDrop) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *CreateDrop) GetLimitGroup() string {
+	if x != nil {
+		return x.LimitGroup
+	}
+	return ""
+}
+
+// ReverseDropSale takes a copy back from the request's player, who got it from
+// the drop and still has it, and refunds its price.
+type ReverseDropSale struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DropId        uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReverseDropSale) Reset() {
+	*x = ReverseDropSale{}
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReverseDropSale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReverseDropSale) ProtoMessage() {}
+
+func (x *ReverseDropSale) ProtoReflect() protoreflect.Message {
+	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReverseDropSale.ProtoReflect.Descriptor instead.
+func (*ReverseDropSale) Descriptor() ([]byte, []int) {
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReverseDropSale) GetDropId() uint64 {
+	if x != nil {
+		return x.DropId
+	}
+	return 0
+}
+
+func (x *ReverseDropSale) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 // RegionWeight is a region's relative share.
 type RegionWeight struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1987,7 +2217,7 @@ type RegionWeight struct {
 
 func (x *RegionWeight) Reset() {
 	*x = RegionWeight{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2229,7 @@ func (x *RegionWeight) String() string {
 func (*RegionWeight) ProtoMessage() {}
 
 func (x *RegionWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[22]
+	mi := &file_sunreach_v1_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2242,7 @@ func (x *RegionWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionWeight.ProtoReflect.Descriptor instead.
 func (*RegionWeight) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{22}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RegionWeight) GetRegion() string {
@@ -2042,7 +2272,7 @@ type ControlDrop struct {
 
 func (x *ControlDrop) Reset() {
 	*x = ControlDrop{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2284,7 @@ func (x *ControlDrop) String() string {
 func (*ControlDrop) ProtoMessage() {}
 
 func (x *ControlDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[23]
+	mi := &file_sunreach_v1_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2297,7 @@ func (x *ControlDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDrop.ProtoReflect.Descriptor instead.
 func (*ControlDrop) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{23}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ControlDrop) GetDropId() uint64 {
@@ -2102,7 +2332,7 @@ type FreezePlayer struct {
 
 func (x *FreezePlayer) Reset() {
 	*x = FreezePlayer{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2344,7 @@ func (x *FreezePlayer) String() string {
 func (*FreezePlayer) ProtoMessage() {}
 
 func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[24]
+	mi := &file_sunreach_v1_write_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2357,7 @@ func (x *FreezePlayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezePlayer.ProtoReflect.Descriptor instead.
 func (*FreezePlayer) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{24}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FreezePlayer) GetFrozen() bool {
@@ -2147,7 +2377,7 @@ type RemoveListing struct {
 
 func (x *RemoveListing) Reset() {
 	*x = RemoveListing{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2389,7 @@ func (x *RemoveListing) String() string {
 func (*RemoveListing) ProtoMessage() {}
 
 func (x *RemoveListing) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[25]
+	mi := &file_sunreach_v1_write_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2402,7 @@ func (x *RemoveListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveListing.ProtoReflect.Descriptor instead.
 func (*RemoveListing) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{25}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveListing) GetListingId() uint64 {
@@ -2195,7 +2425,7 @@ type SetSwitch struct {
 
 func (x *SetSwitch) Reset() {
 	*x = SetSwitch{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2437,7 @@ func (x *SetSwitch) String() string {
 func (*SetSwitch) ProtoMessage() {}
 
 func (x *SetSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[26]
+	mi := &file_sunreach_v1_write_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2450,7 @@ func (x *SetSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwitch.ProtoReflect.Descriptor instead.
 func (*SetSwitch) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{26}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetSwitch) GetFeature() Feature {
@@ -2260,7 +2490,7 @@ type Compensate struct {
 
 func (x *Compensate) Reset() {
 	*x = Compensate{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2502,7 @@ func (x *Compensate) String() string {
 func (*Compensate) ProtoMessage() {}
 
 func (x *Compensate) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[27]
+	mi := &file_sunreach_v1_write_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2515,7 @@ func (x *Compensate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compensate.ProtoReflect.Descriptor instead.
 func (*Compensate) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{27}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Compensate) GetCorrectedEntryId() uint64 {
@@ -2336,7 +2566,7 @@ type UpdateCatalog struct {
 
 func (x *UpdateCatalog) Reset() {
 	*x = UpdateCatalog{}
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2578,7 @@ func (x *UpdateCatalog) String() string {
 func (*UpdateCatalog) ProtoMessage() {}
 
 func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_sunreach_v1_write_proto_msgTypes[28]
+	mi := &file_sunreach_v1_write_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2591,7 @@ func (x *UpdateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCatalog.ProtoReflect.Descriptor instead.
 func (*UpdateCatalog) Descriptor() ([]byte, []int) {
-	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{28}
+	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateCatalog) GetCatalogToml() string {
@@ -2382,7 +2612,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xbe\r\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xc5\x0e\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -2411,7 +2641,9 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\fcancel_trade\x18\x15 \x01(\v2\x18.sunreach.v1.CancelTradeH\x00R\vcancelTrade\x12:\n" +
 	"\vabandon_key\x18\x16 \x01(\v2\x17.sunreach.v1.AbandonKeyH\x00R\n" +
 	"abandonKey\x12O\n" +
-	"\x12discard_deliveries\x18d \x01(\v2\x1e.sunreach.v1.DiscardDeliveriesH\x00R\x11discardDeliveries\x12:\n" +
+	"\x12discard_deliveries\x18d \x01(\v2\x1e.sunreach.v1.DiscardDeliveriesH\x00R\x11discardDeliveries\x128\n" +
+	"\n" +
+	"enter_draw\x18\xac\x02 \x01(\v2\x16.sunreach.v1.EnterDrawH\x00R\tenterDraw\x12:\n" +
 	"\vcreate_drop\x18( \x01(\v2\x17.sunreach.v1.CreateDropH\x00R\n" +
 	"createDrop\x12=\n" +
 	"\fcontrol_drop\x18) \x01(\v2\x18.sunreach.v1.ControlDropH\x00R\vcontrolDrop\x12@\n" +
@@ -2422,7 +2654,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
 	"compensate\x18- \x01(\v2\x17.sunreach.v1.CompensateH\x00R\n" +
 	"compensate\x12C\n" +
-	"\x0eupdate_catalog\x18. \x01(\v2\x1a.sunreach.v1.UpdateCatalogH\x00R\rupdateCatalogB\v\n" +
+	"\x0eupdate_catalog\x18. \x01(\v2\x1a.sunreach.v1.UpdateCatalogH\x00R\rupdateCatalog\x12K\n" +
+	"\x11reverse_drop_sale\x18\xad\x02 \x01(\v2\x1c.sunreach.v1.ReverseDropSaleH\x00R\x0freverseDropSaleB\v\n" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
@@ -2490,6 +2723,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\"\n" +
 	"\aBuyDrop\x12\x17\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"$\n" +
+	"\tEnterDraw\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"@\n" +
 	"\x0fClaimDeliveries\x12-\n" +
 	"\aamounts\x18d \x03(\v2\x13.sunreach.v1.AmountR\aamounts\"B\n" +
@@ -2509,7 +2744,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\btrade_id\x18\x01 \x01(\x04R\atradeId\x12#\n" +
 	"\roffer_version\x18\x02 \x01(\x04R\fofferVersion\"(\n" +
 	"\vCancelTrade\x12\x19\n" +
-	"\btrade_id\x18\x01 \x01(\x04R\atradeId\"\xcf\x03\n" +
+	"\btrade_id\x18\x01 \x01(\x04R\atradeId\"\x93\x05\n" +
 	"\n" +
 	"CreateDrop\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\tR\x04item\x12\x1a\n" +
@@ -2525,7 +2760,16 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\aauction\x18\n" +
 	" \x01(\v2\x19.sunreach.v1.AuctionTermsR\aauction\x12.\n" +
 	"\x13auction_duration_ms\x18\v \x01(\x04R\x11auctionDurationMs\x12\"\n" +
-	"\fannounces_at\x18\xac\x02 \x01(\x03R\vannouncesAt\">\n" +
+	"\fannounces_at\x18\xac\x02 \x01(\x03R\vannouncesAt\x12*\n" +
+	"\x04mode\x18\xad\x02 \x01(\x0e2\x15.sunreach.v1.DropModeR\x04mode\x12+\n" +
+	"\x11entry_duration_ms\x18\xae\x02 \x01(\x04R\x0fentryDurationMs\x12,\n" +
+	"\x11eligibility_asset\x18\xaf\x02 \x01(\tR\x10eligibilityAsset\x12\x19\n" +
+	"\aregions\x18\xb0\x02 \x03(\tR\aregions\x12 \n" +
+	"\vlimit_group\x18\xb1\x02 \x01(\tR\n" +
+	"limitGroup\"B\n" +
+	"\x0fReverseDropSale\x12\x17\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\">\n" +
 	"\fRegionWeight\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\"r\n" +
@@ -2553,7 +2797,11 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"additional\"[\n" +
 	"\rUpdateCatalog\x12!\n" +
 	"\fcatalog_toml\x18\x01 \x01(\tR\vcatalogToml\x12'\n" +
-	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning*\xa3\x01\n" +
+	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning*S\n" +
+	"\bDropMode\x12\x19\n" +
+	"\x15DROP_MODE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14DROP_MODE_FIRST_COME\x10\x01\x12\x12\n" +
+	"\x0eDROP_MODE_DRAW\x10\x02*\xa3\x01\n" +
 	"\n" +
 	"DropAction\x12\x1b\n" +
 	"\x17DROP_ACTION_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -2580,94 +2828,100 @@ func file_sunreach_v1_write_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_write_proto_rawDescData
 }
 
-var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_sunreach_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_sunreach_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_sunreach_v1_write_proto_goTypes = []any{
-	(DropAction)(0),           // 0: sunreach.v1.DropAction
-	(Feature)(0),              // 1: sunreach.v1.Feature
-	(*WriteRequest)(nil),      // 2: sunreach.v1.WriteRequest
-	(*WriteResponse)(nil),     // 3: sunreach.v1.WriteResponse
-	(*AbandonKey)(nil),        // 4: sunreach.v1.AbandonKey
-	(*CreatePlayer)(nil),      // 5: sunreach.v1.CreatePlayer
-	(*Mint)(nil),              // 6: sunreach.v1.Mint
-	(*Sink)(nil),              // 7: sunreach.v1.Sink
-	(*Exchange)(nil),          // 8: sunreach.v1.Exchange
-	(*Transfer)(nil),          // 9: sunreach.v1.Transfer
-	(*CreateListing)(nil),     // 10: sunreach.v1.CreateListing
-	(*AuctionTerms)(nil),      // 11: sunreach.v1.AuctionTerms
-	(*CancelListing)(nil),     // 12: sunreach.v1.CancelListing
-	(*Buy)(nil),               // 13: sunreach.v1.Buy
-	(*Bid)(nil),               // 14: sunreach.v1.Bid
-	(*BuyDrop)(nil),           // 15: sunreach.v1.BuyDrop
-	(*ClaimDeliveries)(nil),   // 16: sunreach.v1.ClaimDeliveries
-	(*DiscardDeliveries)(nil), // 17: sunreach.v1.DiscardDeliveries
-	(*AcquireLease)(nil),      // 18: sunreach.v1.AcquireLease
-	(*OpenTrade)(nil),         // 19: sunreach.v1.OpenTrade
-	(*OfferTrade)(nil),        // 20: sunreach.v1.OfferTrade
-	(*ConfirmTrade)(nil),      // 21: sunreach.v1.ConfirmTrade
-	(*CancelTrade)(nil),       // 22: sunreach.v1.CancelTrade
-	(*CreateDrop)(nil),        // 23: sunreach.v1.CreateDrop
-	(*RegionWeight)(nil),      // 24: sunreach.v1.RegionWeight
-	(*ControlDrop)(nil),       // 25: sunreach.v1.ControlDrop
-	(*FreezePlayer)(nil),      // 26: sunreach.v1.FreezePlayer
-	(*RemoveListing)(nil),     // 27: sunreach.v1.RemoveListing
-	(*SetSwitch)(nil),         // 28: sunreach.v1.SetSwitch
-	(*Compensate)(nil),        // 29: sunreach.v1.Compensate
-	(*UpdateCatalog)(nil),     // 30: sunreach.v1.UpdateCatalog
-	(Outcome)(0),              // 31: sunreach.v1.Outcome
-	(*Error)(nil),             // 32: sunreach.v1.Error
-	(*Amount)(nil),            // 33: sunreach.v1.Amount
+	(DropMode)(0),             // 0: sunreach.v1.DropMode
+	(DropAction)(0),           // 1: sunreach.v1.DropAction
+	(Feature)(0),              // 2: sunreach.v1.Feature
+	(*WriteRequest)(nil),      // 3: sunreach.v1.WriteRequest
+	(*WriteResponse)(nil),     // 4: sunreach.v1.WriteResponse
+	(*AbandonKey)(nil),        // 5: sunreach.v1.AbandonKey
+	(*CreatePlayer)(nil),      // 6: sunreach.v1.CreatePlayer
+	(*Mint)(nil),              // 7: sunreach.v1.Mint
+	(*Sink)(nil),              // 8: sunreach.v1.Sink
+	(*Exchange)(nil),          // 9: sunreach.v1.Exchange
+	(*Transfer)(nil),          // 10: sunreach.v1.Transfer
+	(*CreateListing)(nil),     // 11: sunreach.v1.CreateListing
+	(*AuctionTerms)(nil),      // 12: sunreach.v1.AuctionTerms
+	(*CancelListing)(nil),     // 13: sunreach.v1.CancelListing
+	(*Buy)(nil),               // 14: sunreach.v1.Buy
+	(*Bid)(nil),               // 15: sunreach.v1.Bid
+	(*BuyDrop)(nil),           // 16: sunreach.v1.BuyDrop
+	(*EnterDraw)(nil),         // 17: sunreach.v1.EnterDraw
+	(*ClaimDeliveries)(nil),   // 18: sunreach.v1.ClaimDeliveries
+	(*DiscardDeliveries)(nil), // 19: sunreach.v1.DiscardDeliveries
+	(*AcquireLease)(nil),      // 20: sunreach.v1.AcquireLease
+	(*OpenTrade)(nil),         // 21: sunreach.v1.OpenTrade
+	(*OfferTrade)(nil),        // 22: sunreach.v1.OfferTrade
+	(*ConfirmTrade)(nil),      // 23: sunreach.v1.ConfirmTrade
+	(*CancelTrade)(nil),       // 24: sunreach.v1.CancelTrade
+	(*CreateDrop)(nil),        // 25: sunreach.v1.CreateDrop
+	(*ReverseDropSale)(nil),   // 26: sunreach.v1.ReverseDropSale
+	(*RegionWeight)(nil),      // 27: sunreach.v1.RegionWeight
+	(*ControlDrop)(nil),       // 28: sunreach.v1.ControlDrop
+	(*FreezePlayer)(nil),      // 29: sunreach.v1.FreezePlayer
+	(*RemoveListing)(nil),     // 30: sunreach.v1.RemoveListing
+	(*SetSwitch)(nil),         // 31: sunreach.v1.SetSwitch
+	(*Compensate)(nil),        // 32: sunreach.v1.Compensate
+	(*UpdateCatalog)(nil),     // 33: sunreach.v1.UpdateCatalog
+	(Outcome)(0),              // 34: sunreach.v1.Outcome
+	(*Error)(nil),             // 35: sunreach.v1.Error
+	(*Amount)(nil),            // 36: sunreach.v1.Amount
 }
 var file_sunreach_v1_write_proto_depIdxs = []int32{
-	9,  // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
-	8,  // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
-	6,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
-	7,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
-	10, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
-	12, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
-	13, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
-	14, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
-	15, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
-	5,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
-	16, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
-	18, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
-	19, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
-	20, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
-	21, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
-	22, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
-	4,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
-	17, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
-	23, // 18: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
-	25, // 19: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
-	26, // 20: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
-	27, // 21: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
-	28, // 22: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
-	29, // 23: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
-	30, // 24: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
-	31, // 25: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
-	32, // 26: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
-	33, // 27: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
-	33, // 28: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
-	33, // 29: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
-	33, // 30: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
-	33, // 31: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
-	33, // 32: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
-	11, // 33: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
-	33, // 34: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
-	33, // 35: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
-	33, // 36: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
-	33, // 37: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
-	24, // 38: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
-	11, // 39: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
-	0,  // 40: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
-	1,  // 41: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
-	33, // 42: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
-	33, // 43: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	10, // 0: sunreach.v1.WriteRequest.transfer:type_name -> sunreach.v1.Transfer
+	9,  // 1: sunreach.v1.WriteRequest.exchange:type_name -> sunreach.v1.Exchange
+	7,  // 2: sunreach.v1.WriteRequest.mint:type_name -> sunreach.v1.Mint
+	8,  // 3: sunreach.v1.WriteRequest.sink:type_name -> sunreach.v1.Sink
+	11, // 4: sunreach.v1.WriteRequest.create_listing:type_name -> sunreach.v1.CreateListing
+	13, // 5: sunreach.v1.WriteRequest.cancel_listing:type_name -> sunreach.v1.CancelListing
+	14, // 6: sunreach.v1.WriteRequest.buy:type_name -> sunreach.v1.Buy
+	15, // 7: sunreach.v1.WriteRequest.bid:type_name -> sunreach.v1.Bid
+	16, // 8: sunreach.v1.WriteRequest.buy_drop:type_name -> sunreach.v1.BuyDrop
+	6,  // 9: sunreach.v1.WriteRequest.create_player:type_name -> sunreach.v1.CreatePlayer
+	18, // 10: sunreach.v1.WriteRequest.claim_deliveries:type_name -> sunreach.v1.ClaimDeliveries
+	20, // 11: sunreach.v1.WriteRequest.acquire_lease:type_name -> sunreach.v1.AcquireLease
+	21, // 12: sunreach.v1.WriteRequest.open_trade:type_name -> sunreach.v1.OpenTrade
+	22, // 13: sunreach.v1.WriteRequest.offer_trade:type_name -> sunreach.v1.OfferTrade
+	23, // 14: sunreach.v1.WriteRequest.confirm_trade:type_name -> sunreach.v1.ConfirmTrade
+	24, // 15: sunreach.v1.WriteRequest.cancel_trade:type_name -> sunreach.v1.CancelTrade
+	5,  // 16: sunreach.v1.WriteRequest.abandon_key:type_name -> sunreach.v1.AbandonKey
+	19, // 17: sunreach.v1.WriteRequest.discard_deliveries:type_name -> sunreach.v1.DiscardDeliveries
+	17, // 18: sunreach.v1.WriteRequest.enter_draw:type_name -> sunreach.v1.EnterDraw
+	25, // 19: sunreach.v1.WriteRequest.create_drop:type_name -> sunreach.v1.CreateDrop
+	28, // 20: sunreach.v1.WriteRequest.control_drop:type_name -> sunreach.v1.ControlDrop
+	29, // 21: sunreach.v1.WriteRequest.freeze_player:type_name -> sunreach.v1.FreezePlayer
+	30, // 22: sunreach.v1.WriteRequest.remove_listing:type_name -> sunreach.v1.RemoveListing
+	31, // 23: sunreach.v1.WriteRequest.set_switch:type_name -> sunreach.v1.SetSwitch
+	32, // 24: sunreach.v1.WriteRequest.compensate:type_name -> sunreach.v1.Compensate
+	33, // 25: sunreach.v1.WriteRequest.update_catalog:type_name -> sunreach.v1.UpdateCatalog
+	26, // 26: sunreach.v1.WriteRequest.reverse_drop_sale:type_name -> sunreach.v1.ReverseDropSale
+	34, // 27: sunreach.v1.WriteResponse.outcome:type_name -> sunreach.v1.Outcome
+	35, // 28: sunreach.v1.WriteResponse.error:type_name -> sunreach.v1.Error
+	36, // 29: sunreach.v1.Mint.amounts:type_name -> sunreach.v1.Amount
+	36, // 30: sunreach.v1.Sink.amounts:type_name -> sunreach.v1.Amount
+	36, // 31: sunreach.v1.Exchange.sink:type_name -> sunreach.v1.Amount
+	36, // 32: sunreach.v1.Exchange.mint:type_name -> sunreach.v1.Amount
+	36, // 33: sunreach.v1.Transfer.amounts:type_name -> sunreach.v1.Amount
+	36, // 34: sunreach.v1.CreateListing.item:type_name -> sunreach.v1.Amount
+	12, // 35: sunreach.v1.CreateListing.auction:type_name -> sunreach.v1.AuctionTerms
+	36, // 36: sunreach.v1.ClaimDeliveries.amounts:type_name -> sunreach.v1.Amount
+	36, // 37: sunreach.v1.DiscardDeliveries.amounts:type_name -> sunreach.v1.Amount
+	36, // 38: sunreach.v1.OpenTrade.amounts:type_name -> sunreach.v1.Amount
+	36, // 39: sunreach.v1.OfferTrade.amounts:type_name -> sunreach.v1.Amount
+	27, // 40: sunreach.v1.CreateDrop.region_weights:type_name -> sunreach.v1.RegionWeight
+	12, // 41: sunreach.v1.CreateDrop.auction:type_name -> sunreach.v1.AuctionTerms
+	0,  // 42: sunreach.v1.CreateDrop.mode:type_name -> sunreach.v1.DropMode
+	1,  // 43: sunreach.v1.ControlDrop.action:type_name -> sunreach.v1.DropAction
+	2,  // 44: sunreach.v1.SetSwitch.feature:type_name -> sunreach.v1.Feature
+	36, // 45: sunreach.v1.Compensate.sink:type_name -> sunreach.v1.Amount
+	36, // 46: sunreach.v1.Compensate.mint:type_name -> sunreach.v1.Amount
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_write_proto_init() }
@@ -2695,6 +2949,7 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_CancelTrade)(nil),
 		(*WriteRequest_AbandonKey)(nil),
 		(*WriteRequest_DiscardDeliveries)(nil),
+		(*WriteRequest_EnterDraw)(nil),
 		(*WriteRequest_CreateDrop)(nil),
 		(*WriteRequest_ControlDrop)(nil),
 		(*WriteRequest_FreezePlayer)(nil),
@@ -2702,14 +2957,15 @@ func file_sunreach_v1_write_proto_init() {
 		(*WriteRequest_SetSwitch)(nil),
 		(*WriteRequest_Compensate)(nil),
 		(*WriteRequest_UpdateCatalog)(nil),
+		(*WriteRequest_ReverseDropSale)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_write_proto_rawDesc), len(file_sunreach_v1_write_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   29,
+			NumEnums:      3,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,8 @@
 package routing
 
 import (
+	"strconv"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -40,6 +42,14 @@ func GetReadKey(request *sunreachv1.ReadRequest) Key {
 		return Key{Field: "listing_id", ObjectID: query.GetListing.GetListingId()}
 	case *sunreachv1.ReadRequest_GetDrop:
 		return Key{Field: "drop_id", ObjectID: query.GetDrop.GetDropId()}
+	case *sunreachv1.ReadRequest_ListDropWinners:
+		return Key{Field: "drop_id", ObjectID: query.ListDropWinners.GetDropId()}
+	case *sunreachv1.ReadRequest_ListDrawEntries:
+		// A page token is an ID on the shard that has the page. The creator answers a malformed one.
+		if position, err := strconv.ParseUint(query.ListDrawEntries.GetPageToken(), 10, 64); err == nil {
+			return Key{Field: "page_token", ObjectID: position}
+		}
+		return Key{Field: "drop_id", ObjectID: query.ListDrawEntries.GetDropId()}
 	case *sunreachv1.ReadRequest_GetTrade:
 		return Key{Field: "trade_id", ObjectID: query.GetTrade.GetTradeId()}
 	default:

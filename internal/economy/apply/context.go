@@ -22,6 +22,7 @@ const (
 	TimerDrop
 	TimerBroadcast
 	TimerDropAnnouncement
+	TimerDraw
 	TimerAuctionSweep
 )
 

@@ -11,13 +11,15 @@ const (
 	RuleOpeningIsPast ArgumentRule = iota + 1
 	RuleAnnouncementIsPast
 	RuleAnnouncementIsLate
+	RuleEligibilityIsTradable
 )
 
 // ruleFormats have one verb, for the field's value.
 var ruleFormats = map[ArgumentRule]string{
-	RuleOpeningIsPast:      "opens_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
-	RuleAnnouncementIsPast: "announces_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
-	RuleAnnouncementIsLate: "announces_at=%d is after opens_at",
+	RuleOpeningIsPast:         "opens_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
+	RuleAnnouncementIsPast:    "announces_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
+	RuleAnnouncementIsLate:    "announces_at=%d is after opens_at",
+	RuleEligibilityIsTradable: "eligibility_asset with id=%d must be soulbound, or players could pass it on",
 }
 
 // NewArgumentResult returns CodeInvalidArgument for a value that breaks rule.

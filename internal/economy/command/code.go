@@ -87,6 +87,10 @@ const (
 	CodeEscrowChanged
 	CodeNotClaimable // Asset, Value: the claimable quantity
 	CodeInventoryFull
+	CodeWrongDropMode
+	CodeNotEligible // Asset: the eligibility asset, unless the region is excluded
+	CodeSaleNotFound
+	CodeDrawNotDecided
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -163,6 +167,10 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeNotClaimable:         {"not_claimable", OutcomeRejected, "the amount is not among the player's claimable deliveries"},
 	CodeInventoryFull:        {"inventory_full", OutcomeRejected, "the inventory has too few free slots"},
 	CodeIDRateLimited:        {"id_rate_limited", OutcomeRefused, "the shard was restored too recently to issue that many IDs"},
+	CodeWrongDropMode:        {"wrong_drop_mode", OutcomeRejected, "buy_drop needs a first-come drop, and enter_draw needs a draw"},
+	CodeNotEligible:          {"not_eligible", OutcomeRejected, "the drop excludes the player's region, or the player lacks its eligibility asset"},
+	CodeSaleNotFound:         {"sale_not_found", OutcomeRejected, "the player did not get that copy from the drop, or its sale is already reversed"},
+	CodeDrawNotDecided:       {"draw_not_decided", OutcomeError, "the drop is not a draw whose winners have been decided"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

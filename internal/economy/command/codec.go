@@ -49,8 +49,15 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 	return append(AppendKeyID(nil, key), encoded[len(encoded)-decoder.Len():]...)
 }
 
-// tagReceivedAt is that of an optional field that follows the fingerprinted part.
-const tagReceivedAt = 48
+// The tags of the optional fields that follow the fingerprinted part.
+const (
+	tagDrawSeed   = 47
+	tagReceivedAt = 48
+)
+
+func (c *Command) hasDrawSeed() bool {
+	return c.Operation == OperationCreateDrop && c.DropOptions.IsDraw()
+}
 
 // Header is what routing and admission need to know about a command.
 type Header struct {
@@ -116,6 +123,9 @@ func (c *Command) Append(buffer []byte) []byte {
 		buffer = wire.AppendBool(buffer, c.IsPruningConfirmed)
 	}
 	buffer = c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller))
+	if c.hasDrawSeed() {
+		buffer = append(append(buffer, tagDrawSeed), c.DrawSeed[:]...)
+	}
 	return wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt))
 }
 
@@ -171,6 +181,9 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	}
 	if fields.contains(fieldText) {
 		buffer = wire.AppendBytes(buffer, c.Text)
+	}
+	if fields.contains(fieldSerial) {
+		buffer = binary.AppendUvarint(buffer, c.Serial)
 	}
 	if fields.contains(fieldDropOptions) {
 		buffer = c.DropOptions.Append(buffer)
@@ -242,10 +255,19 @@ func (c *Command) Decode(encoded []byte) error {
 	if fields.contains(fieldText) {
 		c.Text = decoder.ReadBytes()
 	}
+	if fields.contains(fieldSerial) {
+		c.Serial = decoder.ReadUvarint()
+	}
 	if fields.contains(fieldDropOptions) {
 		c.DropOptions.Decode(&decoder)
 	}
 	c.Fingerprint = xxhash.Sum64(payload[:len(payload)-decoder.Len()])
+	if c.hasDrawSeed() {
+		if !decoder.SkipTag(tagDrawSeed) {
+			decoder.Fail()
+		}
+		copy(c.DrawSeed[:], decoder.ReadFixed(len(c.DrawSeed)))
+	}
 	if c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt)); decoder.Len() != 0 {
 		decoder.Fail()
 	}

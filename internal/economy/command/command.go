@@ -116,6 +116,8 @@ type Command struct {
 	// ReceivedAt is the cell time at which this attempt of a buy_drop reached a node, or zero.
 	// It is outside the fingerprint too.
 	ReceivedAt hlc.Timestamp
+	// DrawSeed is the node's random choice for this attempt to create a draw, and outside the fingerprint.
+	DrawSeed DrawSeed
 	// LeaseEpoch is zero for a write that is not fenced.
 	LeaseEpoch         uint64
 	HasExpectedVersion bool
@@ -134,12 +136,14 @@ type Command struct {
 	Auction              AuctionTerms
 	OfferVersion         uint64
 	Drop                 DropTerms
-	DropOptions          DropOptions
-	DropAction           DropAction
-	Feature              Feature
-	IsEnabled            bool
-	Text                 []byte
-	IsAdditional         bool
+	// Serial is a copy of the drop Target.
+	Serial       uint64
+	DropOptions  DropOptions
+	DropAction   DropAction
+	Feature      Feature
+	IsEnabled    bool
+	Text         []byte
+	IsAdditional bool
 
 	// The next three fields are outside the fingerprint, so that a retry is the same
 	// request before and after format.Version2, which has them.

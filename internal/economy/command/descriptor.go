@@ -33,6 +33,8 @@ const (
 	OperationUpdateCatalog     Operation = 23 // Text (from catalog.Catalog.Append)
 	OperationAbandonKey        Operation = 24 // no fields
 	OperationDiscardDeliveries Operation = 25 // Debits (claimable)
+	OperationEnterDraw         Operation = 35 // Target
+	OperationReverseDropSale   Operation = 36 // Target, Serial
 )
 
 // Descriptor has everything that code outside an operation's module knows about it.
@@ -135,6 +137,7 @@ const (
 	fieldControl // DropAction, Feature and IsEnabled
 	fieldText
 	fieldDropOptions
+	fieldSerial
 	fieldAdditional
 	// fieldOptionalDebits is Debits, omitted if empty. format.Version1 has none.
 	fieldOptionalDebits
@@ -257,6 +260,15 @@ var descriptors = []Descriptor{
 	{
 		Code: OperationAbandonKey, Name: "abandon_key", MinVersion: format.Version2, Roles: everyRole,
 		Player: PlayerIsCreated, IsUnrestricted: true,
+	},
+	{
+		Code: OperationEnterDraw, Name: "enter_draw", MinVersion: format.Version2, Roles: everyRole,
+		Feature: FeatureTrading, RateLimitKey: RateLimitDrop, Target: TargetDrop, HasPayment: true,
+	},
+	{
+		Code: OperationReverseDropSale, Name: "reverse_drop_sale", MinVersion: format.Version2, Roles: RoleOperator,
+		IsUnrestricted: true, Target: TargetDrop,
+		fields: fieldSerial,
 	},
 }
 

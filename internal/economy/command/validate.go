@@ -15,6 +15,7 @@ func (c *Command) IsValid(layout topology.Layout) bool {
 		fields.contains(fieldCounterparty) && int(c.Counterparty.Region) >= len(layout),
 		fields.contains(fieldDuration) && c.DurationMilliseconds > MaxDurationMilliseconds,
 		fields.contains(fieldAuction) && !c.Auction.isValid(),
+		fields.contains(fieldDropOptions) && !c.DropOptions.IsValid(&c.Drop, len(layout)),
 		fields.contains(fieldDrop) && (c.Drop.OpensAt < 0 || c.Drop.OpensAt > MaxOpensAt):
 		return false
 	}
@@ -26,7 +27,7 @@ func isValidListing(c *Command) bool {
 }
 
 func isValidDrop(c *Command) bool {
-	return c.Drop.IsValid() && c.DropOptions.isValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
+	return c.Drop.IsValid() && c.Price >= 0 && (c.Drop.StockCount == 0 || c.Price > 0) &&
 		(c.Drop.AuctionCount == 0 || c.Auction.StartingBid > 0 && c.DurationMilliseconds > 0)
 }
 

@@ -1,7 +1,6 @@
 package drop
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -9,12 +8,7 @@ import (
 
 // updateAuctions applies the change from previous to the drop's auctions on this shard.
 func (s *Set) updateAuctions(target *Drop, previous *Definition, isNew bool) {
-	opensAt := target.Terms.OpensAt
-	if s.Version >= format.Version2 && !isNew {
-		// An earlier opening that arrives late has not opened these auctions, which keep their whole duration.
-		opensAt = max(opensAt, min(s.Clock.Now, previous.Terms.OpensAt))
-	}
-	closesAt := apply.AddMilliseconds(opensAt, target.AuctionDurationMilliseconds)
+	closesAt := apply.AddMilliseconds(s.getLocalOpening(target, previous), target.AuctionDurationMilliseconds)
 	target.visitAuctions(s.Shard, s.Layout, func(copyIndex int, id uint64) {
 		if isNew {
 			s.listings.OpenDropAuction(&market.Listing{

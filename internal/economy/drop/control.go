@@ -6,6 +6,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
@@ -27,13 +28,20 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 	if result := s.CheckListingDuration(request.DurationMilliseconds, &request.Auction); result.Code != 0 && s.Version >= format.Version2 {
 		return result
 	}
+	if result := s.checkEligibilityAsset(request.DropOptions.EligibilityAsset); result.Code != 0 {
+		return result
+	}
 	for kind, count := range [...]uint32{objectid.Serial: terms.StockCount + terms.AuctionCount, objectid.Drop: 1, objectid.DropAuction: terms.AuctionCount} {
 		if result := s.CheckIDs(objectid.Kind(kind), uint64(count)); result.Code != 0 {
 			return result
 		}
 	}
 	if weights := terms.RegionWeights[:len(s.Layout)]; slices.Max(weights) == 0 {
-		copy(weights, slices.Repeat([]uint32{1}, len(weights)))
+		for index := range weights {
+			if request.DropOptions.IncludesRegion(topology.RegionID(index)) {
+				weights[index] = 1
+			}
+		}
 	}
 	terms.OpensAt = max(terms.OpensAt, s.Clock.Now)
 	definition := Definition{
@@ -45,6 +53,9 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 	if s.Version >= format.Version2 {
 		definition.Terms.BucketsPerRegion = 1 // One queue orders all of a region's buyers.
 		definition.layout, definition.Options, definition.createdAt = s.Layout, request.DropOptions, s.Clock.Now
+		if definition.Options.IsDraw() {
+			definition.seed = request.DrawSeed
+		}
 	}
 	return s.Holds.Broadcast(request, operator, definition.ID, "", definition.appendSetting(nil))
 }

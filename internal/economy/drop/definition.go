@@ -53,6 +53,8 @@ type Definition struct {
 
 	Options   command.DropOptions
 	createdAt hlc.Timestamp
+	// seed is that of a draw. No read may show it before Draw.IsDecided.
+	seed command.DrawSeed
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -98,11 +100,17 @@ func (d *Definition) getBucketShard(worldLayout topology.Layout, shard topology.
 	return topology.NewShardID(shard.Region(), (shard.Index()%d.countBuckets(region)+d.getRotation())%region.ShardCount)
 }
 
-// GetAuctionListingID spreads the auctioned copies over regions, then over shards.
+// GetAuctionListingID spreads the auctioned copies over the regions that take part, then over shards.
 func (d *Definition) GetAuctionListingID(worldLayout topology.Layout, copyIndex int) uint64 {
 	layout := d.getLayout(worldLayout)
-	region := copyIndex % len(layout)
-	shard := topology.NewShardID(topology.RegionID(region), (copyIndex/len(layout)+d.getRotation()+1)%layout[region].ShardCount)
+	regions := make([]topology.RegionID, 0, topology.MaxRegionCount)
+	for region := range topology.RegionID(len(layout)) {
+		if d.Options.IncludesRegion(region) {
+			regions = append(regions, region)
+		}
+	}
+	region := regions[copyIndex%len(regions)]
+	shard := topology.NewShardID(region, (copyIndex/len(regions)+d.getRotation()+1)%layout[region].ShardCount)
 	return objectid.NewDropAuction(shard, topology.GetObjectCreator(d.ID), d.firstAuctionSequence+uint64(copyIndex))
 }
 
@@ -139,7 +147,10 @@ func (d *Definition) append(buffer []byte) []byte {
 	for _, region := range d.layout {
 		buffer = records.AppendIntegers(buffer, uint64(region.ShardCount))
 	}
-	return wire.AppendBytes(records.AppendIntegers(buffer, uint64(d.createdAt)), d.Options.Append(nil))
+	if buffer = wire.AppendBytes(records.AppendIntegers(buffer, uint64(d.createdAt)), d.Options.Append(nil)); d.Options.IsDraw() {
+		buffer = append(buffer, d.seed[:]...)
+	}
+	return buffer
 }
 
 // readDefinition fails decoder unless insertDrop can use the result.
@@ -159,8 +170,11 @@ func readDefinition(decoder *wire.Decoder, worldLayout topology.Layout) *Definit
 		definition.Phase, definition.layout = definition.Phase&^layoutFlag, readLayout(decoder, worldLayout)
 		records.ReadInteger(decoder, &definition.createdAt)
 		options := wire.NewDecoder(decoder.ReadBytes())
-		if definition.Options.Decode(&options); options.Err() != nil || options.Len() != 0 {
+		if definition.Options.Decode(&options); options.Err() != nil || options.Len() != 0 || !definition.Options.IsValid(&definition.Terms, len(definition.layout)) {
 			decoder.Fail()
+		}
+		if definition.Options.IsDraw() {
+			copy(definition.seed[:], decoder.ReadFixed(len(definition.seed)))
 		}
 	}
 	if !definition.Terms.IsValid() || slices.Max(definition.Terms.RegionWeights[:len(definition.getLayout(worldLayout))]) == 0 {

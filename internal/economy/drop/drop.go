@@ -3,7 +3,7 @@
 //
 // Every shard has a copy of each drop's Definition. A purchase reserves funds on
 // the buyer's shard, is decided by that shard's bucket, and settles on the
-// buyer's shard, which mints the copy.
+// buyer's shard, which mints the copy. A draw has no buckets; see Draw.
 package drop
 
 import (
@@ -26,7 +26,11 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
-const recordDrop = 'd'
+const (
+	recordDrop    = 'd'
+	recordEntries = 'n'
+	recordSale    = 's'
+)
 
 // The tags of a drop record's optional fields.
 const (
@@ -62,6 +66,11 @@ type Drop struct {
 	// isHidden is set until this shard announces the drop, which is final.
 	isHidden          bool
 	announcementTimer flat.Handle
+	// Draw is nil unless the drop is a draw.
+	Draw *Draw
+	// RequestCount is the demand of this shard's players. soldSerials has the keys of their sales, in order.
+	RequestCount uint32
+	soldSerials  []uint64
 	// PhaseChangeCount counts the changes that Version does not.
 	PhaseChangeCount uint32
 	// Only the creator counts the auctions that have ended, and those of them that sold.
@@ -81,6 +90,8 @@ type Set struct {
 	listings          *market.Listings
 	byID, byListingID map[uint64]*Drop
 	dirty, changed    []*Drop
+	entries           records.Table[entryChunk]
+	sales             records.Table[Sale]
 	settingBuffer     []byte
 }
 
@@ -88,6 +99,8 @@ type Set struct {
 func NewSet(services module.Services, listings *market.Listings) *Set {
 	s := &Set{Services: services, listings: listings, byID: map[uint64]*Drop{}, byListingID: map[uint64]*Drop{}}
 	s.Records.Register(recordDrop, s)
+	s.entries.Register(&s.Records, recordEntries, records.Codec[entryChunk]{Append: appendEntryChunk, Load: s.loadEntryChunk})
+	s.sales.Register(&s.Records, recordSale, records.Codec[Sale]{Append: appendSale, Load: s.loadSale})
 	listings.Drops, s.Holds.EncodeTargetSetting = s, s.encodeTargetSetting
 	return s
 }
@@ -96,17 +109,21 @@ func NewSet(services module.Services, listings *market.Listings) *Set {
 func (s *Set) ListHandlers() module.Handlers {
 	return module.Handlers{
 		Operations: map[command.Operation]module.Operation{
-			command.OperationCreateDrop:  {Reserve: s.reserveCreate, Settle: s.settleCreate},
-			command.OperationControlDrop: {Reserve: s.reserveControl, Decide: s.decideControl, Settle: s.Holds.SettleBroadcast},
-			command.OperationBuyDrop:     {Reserve: s.reserveBuy, Decide: s.decideBuy, Settle: s.settleBuy},
+			command.OperationCreateDrop:      {Reserve: s.reserveCreate, Settle: s.settleCreate},
+			command.OperationControlDrop:     {Reserve: s.reserveControl, Decide: s.decideControl, Settle: s.Holds.SettleBroadcast},
+			command.OperationBuyDrop:         {Reserve: s.reserveBuy, Decide: s.decideBuy, Settle: s.settleBuy},
+			command.OperationEnterDraw:       {Execute: s.executeEntry},
+			command.OperationReverseDropSale: {Execute: s.executeReversal},
 		},
 		Notices: map[message.Kind]func(*message.Notice) error{
 			message.KindBucketReport: s.applyBucketReport, message.KindDropHint: s.applyHint,
 			message.KindDropAuctionEnd: s.applyAuctionEnd,
+			message.KindDrawReport:     s.applyDrawReport, message.KindDrawOutcome: s.applyDrawOutcome, message.KindDrawSettled: s.applyDrawSettled,
 		},
 		Settings: map[message.SettingKind]func([]byte) error{message.SettingDrop: s.applyDefinition},
 		Timers: map[uint8]func(uint64){
 			apply.TimerDrop: s.fireTimer, apply.TimerDropAnnouncement: func(id uint64) { s.announceIfDue(s.byID[id]) },
+			apply.TimerDraw: s.fireDrawTimer,
 		},
 	}
 }
@@ -151,6 +168,10 @@ func (s *Set) insertDrop(definition *Definition) *Drop {
 	var allocations []uint32
 	layout := definition.getLayout(s.Layout)
 	for regionIndex, regionCount := range escrow.Allocate(definition.Terms.StockCount, definition.Terms.RegionWeights[:len(layout)]) {
+		if definition.Options.IsDraw() {
+			created.Draw = &Draw{}
+			break
+		}
 		equalWeights := slices.Repeat([]uint32{1}, definition.countBuckets(layout[regionIndex]))
 		for index, count := range escrow.Allocate(regionCount, equalWeights) {
 			shard := definition.getBucketShard(s.Layout, topology.NewShardID(topology.RegionID(regionIndex), index))
@@ -191,6 +212,9 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
+	if target.Draw != nil && !isNew {
+		s.updateEntryWindow(target)
+	}
 	previous := target.Definition
 	if target.Definition = merged; merged.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
@@ -200,6 +224,9 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	s.updateAuctions(target, &previous, isNew)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
+	if target.Draw != nil {
+		s.updateDraw(target, &previous, isNew)
+	}
 	s.scheduleAnnouncement(target)
 	s.markDirty(target)
 	s.serveWaitlist(target)
@@ -211,6 +238,9 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	if buffer = records.AppendIntegers(buffer, uint64(d.rebalanceAt)); !d.IsOfVersion1() {
 		buffer = d.queue.append(records.AppendIntegers(buffer, uint64(d.activeSince)))
 	}
+	if d.Draw != nil {
+		buffer = d.Draw.append(buffer)
+	}
 	if d.isHidden {
 		buffer = append(buffer, tagHidden)
 	}
@@ -221,7 +251,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 }
 
 func (d *Drop) listOptionalCounts() []*uint32 {
-	return []*uint32{&d.EndedAuctionCount, &d.SoldAuctionCount, &d.PhaseChangeCount}
+	return []*uint32{&d.EndedAuctionCount, &d.SoldAuctionCount, &d.PhaseChangeCount, &d.RequestCount}
 }
 
 // LoadRecord implements records.Set.
@@ -237,6 +267,9 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	if !loaded.IsOfVersion1() {
 		records.ReadInteger(decoder, &loaded.activeSince)
 		loaded.queue.decode(decoder)
+	}
+	if loaded.Draw != nil {
+		s.loadDraw(loaded, decoder)
 	}
 	loaded.visitWaitlist(s.Holdings.LoadEscrow)
 	loaded.isHidden = decoder.SkipTag(tagHidden)

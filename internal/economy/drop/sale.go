@@ -29,24 +29,6 @@ func (s *Set) checkDropOpen(target *Drop) command.Result {
 	return command.Passed
 }
 
-// ChangeClaimCount maintains what the per-player limit counts. Under a drop's ID
-// is the number of copies that the player has, awaits or bids on. Under an
-// auctioned copy's listing ID is the number of the player's bids on it, so that
-// raising a bid counts once.
-func (s *Set) ChangeClaimCount(owner *holdings.Player, target uint64, change int32) {
-	parent := s.findByTarget(target)
-	if previous, current := s.Holdings.ChangeCount(owner, target, change); target != parent.ID && (previous == 0 || current == 0) {
-		s.Holdings.ChangeCount(owner, parent.ID, change)
-	}
-}
-
-func (s *Set) checkPlayerLimit(target *Drop, owner *holdings.Player) command.Result {
-	if s.Holdings.GetCount(owner, target.ID) >= target.Terms.PlayerLimit {
-		return command.Result{Code: command.CodePlayerLimit, Value: int64(target.Terms.PlayerLimit)}
-	}
-	return command.Passed
-}
-
 // HasAuction implements market.Drops.
 func (s *Set) HasAuction(listingID uint64) bool { return s.byListingID[listingID] != nil }
 
@@ -54,6 +36,9 @@ func (s *Set) HasAuction(listingID uint64) bool { return s.byListingID[listingID
 func (s *Set) CheckOpen(listingID uint64) command.Result {
 	return s.checkDropOpen(s.byListingID[listingID])
 }
+
+// CountBid implements market.Drops.
+func (s *Set) CountBid(listingID uint64) { s.countRequest(s.byListingID[listingID]) }
 
 // IsPaused implements market.Drops.
 func (s *Set) IsPaused(listingID uint64) bool { return s.byListingID[listingID].Phase == PhasePaused }
@@ -72,22 +57,45 @@ func (s *Set) CheckBid(listingID uint64, bidder *holdings.Player) command.Result
 	if !s.IsAnnounced(target) {
 		return command.NewResult(command.CodeListingNotFound)
 	}
-	if result := s.checkDropOpen(target); result.Code != 0 || s.Holdings.GetCount(bidder, listingID) > 0 {
+	result := s.checkDropOpen(target)
+	if result.Code == 0 {
+		result = s.checkEligibility(target, bidder)
+	}
+	if result.Code == 0 && s.Holdings.GetCount(bidder, listingID) == 0 {
+		result = s.checkPlayerLimit(target, bidder)
+	}
+	return result
+}
+
+// findOpenDrop returns the drop of a purchase or an entry, or the rejection.
+func (s *Set) findOpenDrop(id uint64, needsDraw bool) (*Drop, command.Result) {
+	switch target := s.byID[id]; {
+	case target == nil:
+		return nil, s.RejectUnknown(id, command.CodeDropNotFound)
+	case !s.IsAnnounced(target):
+		return nil, command.NewResult(command.CodeDropNotFound)
+	case target.Options.IsDraw() != needsDraw:
+		return nil, command.NewResult(command.CodeWrongDropMode)
+	default:
+		return target, s.checkDropOpen(target)
+	}
+}
+
+// checkBuyer sets request.Debits to the price, and passes if buyer may claim a copy.
+func (s *Set) checkBuyer(target *Drop, request *command.Command, buyer *holdings.Player) command.Result {
+	if result := s.checkEligibility(target, buyer); result.Code != 0 {
 		return result
 	}
-	return s.checkPlayerLimit(target, bidder)
+	if result := s.Holdings.CheckPayment(request, buyer, target.Currency, target.Price); result.Code != 0 {
+		return result
+	}
+	return s.checkPlayerLimit(target, buyer)
 }
 
 // reserveBuy ends nearly all requests of a drop, without a hold or a message.
 func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) command.Result {
-	target := s.byID[request.Target]
-	if target == nil {
-		return s.RejectUnknown(request.Target, command.CodeDropNotFound)
-	}
-	if !s.IsAnnounced(target) {
-		return command.NewResult(command.CodeDropNotFound)
-	}
-	if result := s.checkDropOpen(target); result.Code != 0 {
+	target, result := s.findOpenDrop(request.Target, false)
+	if result.Code != 0 {
 		return result
 	}
 	receivedAt := min(request.ReceivedAt, s.Clock.Now)
@@ -98,20 +106,21 @@ func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) comma
 	if opensAt := target.Terms.OpensAt; receivedAt != 0 && receivedAt < opensAt && opensAt > target.createdAt {
 		return command.Result{Code: command.CodeDropNotOpen, Value: int64(opensAt)}
 	}
-	if result := s.Holdings.CheckPayment(request, buyer, target.Currency, target.Price); result.Code != 0 {
-		return result
-	}
-	if result := s.checkPlayerLimit(target, buyer); result.Code != 0 {
+	if result := s.checkBuyer(target, request, buyer); result.Code != 0 {
 		return result
 	}
 	if result := s.checkStock(target, cmp.Or(receivedAt, s.Clock.Now)); result.Code != 0 {
+		if result.Code == command.CodeSoldOut {
+			s.countRequest(target)
+		}
 		return result
 	}
 	decider := target.getBucketShard(s.Layout, s.Shard)
 	if result := s.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
 		return result
 	}
-	result := s.Holds.SendRequest(request, buyer, decider, message.Arguments{Signed: int64(receivedAt)})
+	s.countRequest(target)
+	result = s.Holds.SendRequest(request, buyer, decider, message.Arguments{Signed: int64(receivedAt)})
 	s.ChangeClaimCount(buyer, request.Target, 1)
 	return result
 }
@@ -209,14 +218,18 @@ func (s *Set) settleBuy(hold *holds.Hold, settlement *message.Settlement) {
 // DeliverCopy sinks the price out of the settlement's refund and mints the copy,
 // on the buyer's shard, so that both are in the buyer's ledger.
 func (s *Set) DeliverCopy(buyer *holdings.Player, target uint64, settlement *message.Settlement) {
+	settlement.Refund[0].Quantity -= settlement.Result.GetPrice()
+	s.sellCopy(buyer, target, holdings.InMessage(settlement.Player), settlement.Result.GetSerial(), settlement.Result.GetPrice())
+}
+
+// sellCopy sinks price out of payment, and mints a copy. target is the drop or its auction.
+func (s *Set) sellCopy(buyer *holdings.Player, target uint64, payment holdings.Position, serial uint64, price int64) {
 	parent := s.findByTarget(target)
-	price := command.Amount{Asset: parent.Currency, Quantity: settlement.Result.GetPrice()}
-	settlement.Refund[0].Quantity -= price.Quantity
 	cause := holdings.Cause{Kind: ledger.KindSink, Reference: target, Reason: reasonDrop}
-	s.Holdings.Move(holdings.InMessage(settlement.Player), holdings.InSupply(buyer), &price, &cause)
+	s.Holdings.Move(payment, holdings.InSupply(buyer), &command.Amount{Asset: parent.Currency, Quantity: price}, &cause)
 	cause.Kind = ledger.KindMint
-	minted := command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: settlement.Result.GetSerial()}
-	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &minted, &cause)
+	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: serial}, &cause)
+	s.recordSale(parent, serial, Sale{Account: buyer.Key, Price: price})
 }
 
 func (d *Drop) getWaitlistPosition(waiter topology.PlayerID) holdings.Position {
@@ -242,5 +255,8 @@ func (d *Drop) visitWaitlist(visit func(holdings.Holding)) {
 func (s *Set) VisitEscrow(visit func(holdings.Holding)) {
 	for _, known := range s.byID {
 		known.visitWaitlist(visit)
+	}
+	for chunk := range s.entries.All {
+		s.visitUnsettledEntries(chunk, func(parent *Drop, account uint64) { visit(s.getEntryPayment(parent, account)) })
 	}
 }

@@ -27,6 +27,15 @@ func (s *Set) checkTimes(opensAt, announcesAt hlc.Timestamp) command.Result {
 	return command.Passed
 }
 
+// getLocalOpening returns the time from which the durations of target count on this shard.
+// An earlier opening that arrives late has opened nothing here, so it shortens no duration.
+func (s *Set) getLocalOpening(target *Drop, previous *Definition) hlc.Timestamp {
+	if s.Version < format.Version2 {
+		return target.Terms.OpensAt
+	}
+	return max(target.Terms.OpensAt, min(s.Clock.Now, previous.Terms.OpensAt))
+}
+
 // IsAnnounced reports whether players may know of target. A drop that ends first is never announced.
 func (s *Set) IsAnnounced(target *Drop) bool {
 	return !target.isHidden || target.Phase < PhaseClosed && s.Clock.Now >= target.Options.AnnouncesAt

@@ -39,6 +39,8 @@ const (
 	IndexPendingHolds
 	IndexLeadingHolds
 	IndexTradeOffers
+	// IndexDrawEntries has the drops in which the player has an unsettled entry.
+	IndexDrawEntries
 	// IndexSerials has the available unique items. It is last, because it is not in the extension.
 	IndexSerials
 )

@@ -29,13 +29,15 @@ const (
 	LocationTrade
 	// LocationMessage is a message that is queued or being applied.
 	LocationMessage
+	// LocationDraw is the payment of an entry in a draw.
+	LocationDraw
 	// locationSupply is where mints come from and sinks go. It holds nothing.
 	locationSupply
 )
 
 var locationNames = [...]string{
 	LocationAvailable: "available", LocationClaimable: "claimable", LocationListing: "listed", LocationDeposit: "deposit",
-	LocationBid: "bid", LocationWaitlist: "waitlist", LocationTrade: "trade", LocationMessage: "in_transit",
+	LocationBid: "bid", LocationWaitlist: "waitlist", LocationTrade: "trade", LocationMessage: "in_transit", LocationDraw: "draw",
 }
 
 // String returns the location's name.

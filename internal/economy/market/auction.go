@@ -31,6 +31,9 @@ func (l *Listings) reserveBid(request *command.Command, bidder *holdings.Player)
 		return result
 	}
 	result = l.sendListingRequest(request, bidder, raised.encode())
+	if result.Code.Outcome() != command.OutcomeRefused {
+		l.Drops.CountBid(request.Target)
+	}
 	if result.Code == command.CodePending {
 		l.Drops.ChangeClaimCount(bidder, request.Target, 1)
 	}

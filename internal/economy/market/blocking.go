@@ -157,3 +157,6 @@ func (l *Listings) addBlockedTime(target *Row) {
 		l.publishListing(value, nil)
 	}
 }
+
+// GetOutageDuration returns the total time for which trading has been switched off on the shard.
+func (l *Listings) GetOutageDuration() hlc.Timestamp { return l.outages.getDuration(l.Clock.Now) }

@@ -51,6 +51,8 @@ type Drops interface {
 	// ReportAuctionEnd runs on the listing's shard when the auction ends.
 	ReportAuctionEnd(listingID uint64, isSold bool)
 	GetOpensAt(listingID uint64) hlc.Timestamp
+	// CountBid counts a bid that CheckBid has passed, and that is not refused, as demand.
+	CountBid(listingID uint64)
 	// ChangeClaimCount counts a bid, or its loss, for the drop's per-player limit.
 	ChangeClaimCount(bidder *holdings.Player, listingID uint64, change int32)
 	// DeliverCopy takes the price out of the settlement's refund, and mints the copy.

@@ -28,6 +28,11 @@ const (
 	KindDropHint
 	// KindDropAuctionEnd tells a drop's creator that one of its auctions has ended.
 	KindDropAuctionEnd
+	// KindDrawReport gives a draw's creator a shard's lowest tickets, KindDrawOutcome gives the
+	// shard its winners, and KindDrawSettled says that the shard has settled every entry.
+	KindDrawReport
+	KindDrawOutcome
+	KindDrawSettled
 	// KindCount exceeds every kind.
 	KindCount
 )

@@ -20,6 +20,10 @@ type benchmarkCase struct {
 	// their values: once for each, or once for all if isSetupShared.
 	setup         string
 	isSetupShared bool
+	// purchase is a write that follows each setup, and replaces its $serial.
+	purchase string
+	// isAwaited says that a read fails until its setup has run its course.
+	isAwaited bool
 	// isLarge makes $player the player with the large inventory.
 	isLarge bool
 	// maxCount, if positive, limits the requests of an operation that is slow by design.
@@ -35,6 +39,7 @@ const (
 	otherAuction  = `player: "$other" create_listing {` + listingFields + ` auction {starting_bid: 100}}`
 	openTrade     = `open_trade {counterparty: "$other" duration_ms: 3600000 amounts ` + oneGold + `}`
 	createDrop    = `create_drop {item: "phoenix_mount" currency: "gold" price: 1 stock_count: $count player_limit: $count}`
+	createDraw    = `create_drop {item: "phoenix_mount" currency: "gold" price: 1 stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 3600000}`
 	mintUnique    = `mint {reason: "loot" amounts {asset: "sunblade" quantity: 1 attributes: "level=7"}}`
 	own           = `player: "$player" `
 	operatorCount = 200
@@ -52,6 +57,7 @@ func listPlayerWrites() []benchmarkCase {
 		{name: "buy", setup: `player: "$other" ` + createListing, text: own + `buy {listing_id: $id quantity: 1 currency: "gold" max_unit_price: 100}`},
 		{name: "bid", setup: otherAuction, text: own + `bid {listing_id: $id currency: "gold" amount: 100}`},
 		{name: "buy_drop", maxCount: operatorCount, setup: createDrop, isSetupShared: true, text: own + `buy_drop {drop_id: $id}`},
+		{name: "enter_draw", maxCount: operatorCount, setup: createDraw, text: own + `enter_draw {drop_id: $id}`},
 		{name: "claim_deliveries", text: own + `claim_deliveries {}`},
 		{name: "discard_deliveries", isLarge: true, text: own + `discard_deliveries {amounts {asset: "gems" quantity: 1}}`},
 		{name: "abandon_key", text: own + `idempotency_key: "` + fundingKey + `" abandon_key {}`},
@@ -69,6 +75,10 @@ func listOtherWrites() []benchmarkCase {
 		{name: "create_player", text: `player: "$new" create_player {}`},
 		{name: "create_drop", maxCount: operatorCount, text: createDrop},
 		{name: "control_drop", maxCount: operatorCount, setup: createDrop, text: `control_drop {drop_id: $id action: DROP_ACTION_CANCEL}`},
+		{
+			name: "reverse_drop_sale", maxCount: 20, setup: createDrop, purchase: own + `buy_drop {drop_id: $id}`,
+			text: own + `reverse_drop_sale {drop_id: $id serial: $serial}`,
+		},
 		{name: "freeze_player", text: own + `freeze_player {frozen: false}`},
 		{name: "remove_listing", setup: own + createListing, text: `remove_listing {listing_id: $id}`},
 		{name: "set_switch", maxCount: operatorCount, text: `set_switch {feature: FEATURE_TRADING enabled: true}`},
@@ -87,6 +97,8 @@ func listReads() []benchmarkCase {
 		{name: "get_listing", setup: own + createListing, isSetupShared: true, text: `get_listing {listing_id: $id}`},
 		{name: "get_drop", setup: createDrop, isSetupShared: true, text: `get_drop {drop_id: $id}`},
 		{name: "list_drops", maxCount: 200, text: `list_drops {}`},
+		{name: "list_drop_winners", maxCount: 200, setup: createDrop, isSetupShared: true, text: `list_drop_winners {drop_id: $id}`},
+		{name: "list_draw_entries", maxCount: 200, setup: strings.Replace(createDraw, "3600000", "1", 1), isSetupShared: true, isAwaited: true, text: `list_draw_entries {drop_id: $id}`},
 		{name: "get_trade", setup: own + openTrade, isSetupShared: true, text: `get_trade {trade_id: $id}`},
 		{name: "list_player_listings", text: `list_player_listings {player: "$player" page_size: 20}`},
 		{name: "list_player_bids", text: `list_player_bids {player: "$player" page_size: 20}`},

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/prototext"
@@ -13,6 +14,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
@@ -111,6 +113,21 @@ func (w *world) executeWrites(ctx context.Context, text string, writeCount, coun
 	return responses, group.Wait()
 }
 
+func (w *world) executePurchases(ctx context.Context, operation benchmarkCase, setups []*sunreachv1.WriteResponse) error {
+	for index, setup := range setups {
+		request := &sunreachv1.WriteRequest{}
+		if err := w.parseRequest(request, operation.purchase, index, len(setups), operation.isLarge, setup); err != nil {
+			return err
+		}
+		response, err := w.client.Write(ctx, request)
+		if err != nil {
+			return err
+		}
+		setup.Serial = response.GetSerial()
+	}
+	return nil
+}
+
 // buildRequests runs the setup of a case, and returns count requests that must succeed.
 func (w *world) buildRequests(ctx context.Context, operation benchmarkCase, keyKind string, count int) ([]proto.Message, error) {
 	setups := []*sunreachv1.WriteResponse{nil}
@@ -122,6 +139,11 @@ func (w *world) buildRequests(ctx context.Context, operation benchmarkCase, keyK
 		var err error
 		if setups, err = w.executeWrites(ctx, operation.setup, setupCount, count, operation.isLarge); err != nil {
 			return nil, fmt.Errorf("setup: %w", err)
+		}
+	}
+	if operation.purchase != "" {
+		if err := w.executePurchases(ctx, operation, setups); err != nil {
+			return nil, fmt.Errorf("purchase: %w", err)
 		}
 	}
 	requests := make([]proto.Message, count)
@@ -137,6 +159,14 @@ func (w *world) buildRequests(ctx context.Context, operation benchmarkCase, keyK
 				write.IdempotencyKey = "receipt-" + strconv.Itoa(w.requestCount)
 			}
 		}
+	}
+	if operation.isAwaited {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		return requests, admin.PollUntil(ctx, func() error {
+			_, err := w.client.Read(ctx, requests[0].(*sunreachv1.ReadRequest))
+			return err
+		})
 	}
 	return requests, nil
 }

@@ -161,17 +161,23 @@ func (f figures) addDrops() {
 	report := &DropReport{
 		DropRequestCount: results.GetCount(), DropRegions: map[string]DropRegionReport{},
 		DropResultP99: roundMilliseconds(results.GetP99()), DropResultMax: roundMilliseconds(results.GetQuantile(1)),
+		DrawResultMax: getOptionalMilliseconds(f.SumLatencies(measure.DrawResult, measure.AllWindows).GetQuantile(1)),
 	}
 	weightedStocks := map[string]float64{}
 	for _, drop := range f.scenario.Drops {
 		report.DropStockCount += uint64(drop.StockCount + drop.AuctionCount)
 		weights := load.GetStockWeights(f.scenario.World, drop)
+		if drop.IsDraw { // A region's expected share is that of its entries.
+			for index, region := range f.target.world.Regions {
+				weights[region.Name] = uint32(f.GetSeries(measure.DropResult, index).Sum(measure.AllWindows).GetCount())
+			}
+		}
 		var totalWeight float64
 		for _, weight := range weights {
 			totalWeight += float64(weight)
 		}
 		for name, weight := range weights {
-			weightedStocks[name] += float64(drop.StockCount) * float64(weight) / totalWeight
+			weightedStocks[name] += float64(drop.StockCount) * float64(weight) / max(totalWeight, 1)
 		}
 	}
 	for index, region := range f.target.world.Regions {

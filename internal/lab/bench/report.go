@@ -105,6 +105,7 @@ type DropReport struct {
 	DropSoldCount    uint64                      `json:"drop_sold_count"`
 	DropResultP99    float64                     `json:"drop_result_p99_ms"`
 	DropResultMax    float64                     `json:"drop_result_max_ms"`
+	DrawResultMax    *float64                    `json:"draw_result_max_ms,omitempty"`
 	DropRegions      map[string]DropRegionReport `json:"drop_regions"`
 }
 

@@ -83,7 +83,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	addRow("Observers, p99", "%s", formatFigures(figure{"drop polls", r.DropPollP99}, figure{"event lag", r.EventLagP99}, figure{"monitoring", r.MonitoringP99}))
 	if r.DropReport != nil {
 		addRow("Drop", "%d of %d copies sold to %s requests; %s", r.DropSoldCount, r.DropStockCount, formatCount(r.DropRequestCount),
-			formatFigures(figure{"result p99", &r.DropResultP99}, figure{"max", &r.DropResultMax}))
+			formatFigures(figure{"result p99", &r.DropResultP99}, figure{"max", &r.DropResultMax}, figure{"draw settled after", r.DrawResultMax}))
 		for _, name := range slices.Sorted(maps.Keys(r.DropRegions)) {
 			region := r.DropRegions[name]
 			addRow("  "+name, "%d bought (weight %g), %d won at auction, %s requests, p99 %s", region.WinCount,

@@ -53,6 +53,10 @@ type checker struct {
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
 	freezes      table[topology.PlayerID, []toggle]
+	// grants has the players who have been minted each soulbound asset.
+	grants table[grant, struct{}]
+	// groupCounts has the copies that each player keeps of each limit_group.
+	groupCounts table[groupMember, groupCount]
 	// bindings is the listBindings of a previous pass.
 	bindings map[catalog.AssetID][]toggle
 
@@ -218,6 +222,10 @@ func (c *checker) scanReads() error {
 			c.addDropRead(query.GetDrop.GetDropId(), read)
 		case *sunreachv1.ReadRequest_WatchDrop:
 			c.addDropRead(query.WatchDrop.GetId(), read)
+		case *sunreachv1.ReadRequest_ListDropWinners:
+			c.addListedWinners(query.ListDropWinners.GetDropId(), read)
+		case *sunreachv1.ReadRequest_ListDrawEntries:
+			c.addListedWinners(query.ListDrawEntries.GetDropId(), read)
 		case *sunreachv1.ReadRequest_ListLedgerEntries:
 			c.checkLedgerPage(query.ListLedgerEntries, read.Response.GetLedgerEntryPage())
 		case *sunreachv1.ReadRequest_ListPlayerListings:
@@ -255,6 +263,7 @@ func (c *checker) settleObjects() error {
 	c.drops.visitAll(1, c.defineDropAuctions)
 	c.listings.visitAll(c.workerCount, c.settleListing)
 	c.drops.visitAll(c.workerCount, c.settleDrop)
+	c.groupCounts.visitAll(1, c.checkGroupLimit)
 	c.trades.visitAll(c.workerCount, c.settleTrade)
 	c.settleTransfers()
 	return err

@@ -22,7 +22,11 @@ type drop struct {
 	initialSoldCount int
 	isInitial        bool
 	purchases        []operation
-	auctionWinners   []topology.PlayerID
+	reversals        []operation
+	draw             drawRecord
+	// listedWinners has the copies that reads have attributed to players.
+	listedWinners  []soldCopy
+	auctionWinners []topology.PlayerID
 	// claims has the invocation times of the requests that may have been
 	// admitted to a bucket with their funds.
 	claims []hlc.Timestamp
@@ -86,6 +90,7 @@ func (c *checker) addDropRead(id uint64, read history.Read) {
 		c.drops.update(id, func(target *drop) { target.versions = append(target.versions, observation{read.Call, -1, -1}) })
 	} else if view := read.Response.GetDrop(); view != nil {
 		c.drops.update(id, func(target *drop) {
+			target.draw.addView(view.GetDraw(), read.Call)
 			target.soldCounts = append(target.soldCounts, observation{read.Call, int64(view.SoldCount), int64(view.SoldCount)})
 			target.versions = append(target.versions, observation{read.Call, int64(view.Version), int64(view.Version)})
 		})
@@ -128,7 +133,18 @@ func (c *checker) settleDrop(id uint64, target *drop) {
 		c.addViolation(Durability, "drop=%d is not in the final state", id)
 		return
 	}
-	stockCount, soldCount := int(target.terms.StockCount), target.initialSoldCount+len(target.purchases)
+	copies, isDetermined := c.settlePurchases(id, target), true
+	if target.terms.Mode == sunreachv1.DropMode_DROP_MODE_DRAW {
+		copies, isDetermined = c.settleDraw(id, target)
+	} else if len(target.draw.entries) > 0 {
+		c.addViolation(Rules, "drop=%d accepted an entry, but is not a draw", id)
+	}
+	c.settleReversals(id, target, copies, isDetermined)
+	if !isDetermined {
+		return
+	}
+	c.checkBuyers(id, target, copies)
+	stockCount, soldCount := int(target.terms.StockCount), target.initialSoldCount+len(copies)
 	if !target.isInitial {
 		atomic.AddInt64(&c.coverage.DropStockCount, int64(stockCount)+int64(target.terms.AuctionCount))
 		atomic.AddInt64(&c.coverage.DropSoldCount, int64(soldCount+len(target.auctionWinners)))
@@ -136,7 +152,6 @@ func (c *checker) settleDrop(id uint64, target *drop) {
 	if soldCount > stockCount || int(target.final.SoldCount) > soldCount {
 		c.addViolation(ExactStock, "drop=%d has stock_count=%d, %d purchases and final sold_count=%d", id, stockCount, soldCount, target.final.SoldCount)
 	}
-	c.settlePurchases(id, target)
 	if rejection := target.firstSoldOut; rejection != nil {
 		claimCount := target.initialSoldCount
 		for _, invoked := range target.claims {
@@ -157,23 +172,28 @@ func (c *checker) settleDrop(id uint64, target *drop) {
 	c.checkOrder("version of drop", id, append(target.versions, observation{target.creation, 0, -1}))
 }
 
-func (c *checker) settlePurchases(id uint64, target *drop) {
-	terms, buyers, serials := target.terms, slices.Clone(target.auctionWinners), map[uint64]bool{}
+// soldCopy is a fixed-price copy and its buyer.
+type soldCopy struct {
+	player topology.PlayerID
+	serial uint64
+}
+
+func (c *checker) deliverCopy(terms *sunreachv1.CreateDrop, sold soldCopy) {
+	c.creditPlayer(sold.player, amount{c.findAssetID(terms.Item), sold.serial, 1}, amount{asset: c.findAssetID(terms.Currency), quantity: -terms.Price})
+}
+
+func (c *checker) settlePurchases(id uint64, target *drop) (copies []soldCopy) {
+	terms, serials := target.terms, map[uint64]bool{}
 	for _, purchase := range target.purchases {
 		response := purchase.Response
 		if response.Serial-target.final.FirstSerial >= uint64(terms.StockCount) || serials[response.Serial] {
 			c.addViolation(ExactStock, "drop=%d sold a serial twice or one outside its stock: %s", id, describeWrite(purchase.Write))
 		}
-		if response.Price != terms.Price || !target.isRescheduled && int64(getCellTime(response)) < terms.OpensAt {
+		if response.Price != terms.Price || !target.isRescheduled && int64(getCellTime(response)) < terms.OpensAt || terms.Mode == sunreachv1.DropMode_DROP_MODE_DRAW {
 			c.addViolation(Rules, "drop=%d with price=%d and opens_at=%d broke its terms: %s", id, terms.Price, terms.OpensAt, describeWrite(purchase.Write))
 		}
-		serials[response.Serial], buyers = true, append(buyers, purchase.player)
-		c.creditPlayer(purchase.player, amount{c.findAssetID(terms.Item), response.Serial, 1}, amount{asset: c.findAssetID(terms.Currency), quantity: -terms.Price})
+		serials[response.Serial], copies = true, append(copies, soldCopy{purchase.player, response.Serial})
+		c.deliverCopy(terms, copies[len(copies)-1])
 	}
-	copyCounts, limit := map[topology.PlayerID]uint32{}, max(1, terms.PlayerLimit)
-	for _, buyer := range buyers {
-		if copyCounts[buyer]++; copyCounts[buyer] == limit+1 {
-			c.addViolation(ExactStock, "drop=%d sold player=%s more than player_limit=%d copies", id, c.formatPlayer(buyer), limit)
-		}
-	}
+	return copies
 }

@@ -7,6 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/operator/audit"
@@ -51,6 +52,12 @@ func recordPlayers(writer *history.Writer, state *economy.State, phase history.P
 	for hold := range state.Holds() {
 		holds[hold.Player.Account] = append(holds[hold.Player.Account], hold)
 	}
+	// An entry of a draw has no result yet, like a pending request.
+	state.GetView().Drops.VisitEscrow(func(holding economy.Holding) {
+		if holding.Location == holdings.LocationDraw {
+			holds[holding.Player.Account] = append(holds[holding.Player.Account], economy.HoldSummary{IsPending: true})
+		}
+	})
 	recorded := make(map[uint64]bool, state.GetCounts().Players)
 	var current history.PlayerState
 	recordPlayer := func() {

@@ -102,6 +102,7 @@ func (c *checker) applyToAccount(decided operation, changes []amount) {
 		}
 		if decided.isOK {
 			c.addToAccount(decided.player, target, changes...)
+			c.addGrants(decided.player, changes)
 		}
 	})
 	if !decided.isOK {
@@ -130,6 +131,8 @@ func (c *checker) applyToObjects(decided operation) {
 		c.addListingRequest(decided, request.RemoveListing.GetListingId(), listingRequest{kind: requestRemove})
 	case *sunreachv1.WriteRequest_CreateDrop, *sunreachv1.WriteRequest_BuyDrop, *sunreachv1.WriteRequest_ControlDrop:
 		c.addDropWrite(decided)
+	case *sunreachv1.WriteRequest_EnterDraw, *sunreachv1.WriteRequest_ReverseDropSale:
+		c.addEntryOrReversal(decided)
 	case *sunreachv1.WriteRequest_OpenTrade, *sunreachv1.WriteRequest_OfferTrade, *sunreachv1.WriteRequest_ConfirmTrade, *sunreachv1.WriteRequest_CancelTrade:
 		c.addTradeWrite(decided)
 	case *sunreachv1.WriteRequest_UpdateCatalog:

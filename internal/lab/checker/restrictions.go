@@ -163,7 +163,7 @@ func (c *checker) relaxFreezes(steps []playerStep) {
 	}
 }
 
-// checkHeldFunds checks that held is the sum of the pending requests and bids of a read that has all of them.
+// checkHeldFunds checks that held is the sum of the pending requests, bids and entries of a read that has all of them.
 func (c *checker) checkHeldFunds(view *sunreachv1.Player) {
 	var difference uint64
 	for _, held := range view.Held {
@@ -173,7 +173,7 @@ func (c *checker) checkHeldFunds(view *sunreachv1.Player) {
 		difference -= c.parseAmount(pending.Held).getFingerprint()
 	}
 	for _, escrow := range view.Escrow {
-		if escrow.Location == "bid" {
+		if escrow.Location == "bid" || escrow.Location == "draw" {
 			difference -= c.parseAmount(escrow.Amounts[0]).getFingerprint()
 		}
 	}

@@ -21,10 +21,11 @@ const (
 	// dropOpeningLead opens a drop just before its first participant, so that a
 	// small clock difference causes no drop_not_open.
 	dropOpeningLead = 50 * time.Millisecond
-	// dropAuctionGrace is how long a drop's auctions stay open after its last participant.
+	// dropAuctionGrace is how long a drop's auctions, or its entries, stay open after its last participant.
 	dropAuctionGrace = time.Second
 	// auctionPollInterval is the time between the reads of a drop's auction that is due to close.
 	auctionPollInterval = 200 * time.Millisecond
+	drawPollInterval    = 50 * time.Millisecond
 	// dropBidSpread is the range of a bid above a floor that rises by 1 each millisecond.
 	dropBidSpread = 20_000
 	// repeatInterval is the time between a participant's repeated requests.
@@ -97,6 +98,12 @@ func (p *plan) planDrop(index int, drop scenario.Drop) error {
 		})
 	}
 	p.planViewers(index, drop)
+	if drop.IsDraw {
+		closesAt := drop.At.Duration + getDropAuctionDuration(drop)
+		p.addLoad(home.id, newCountedSchedule(closesAt, drawPollInterval, 1), func(w *worker, _ int, _ time.Duration) {
+			w.pollDraw(w.fixtures.HotObjects[index], closesAt)
+		})
+	}
 	closes := newCountedSchedule(drop.At.Duration+getDropAuctionDuration(drop), auctionPollInterval, drop.AuctionCount)
 	p.addLoad(home.id, closes, func(w *worker, copyIndex int, _ time.Duration) {
 		w.pollAuctionWinner(w.fixtures.DropAuctions[index][copyIndex])
@@ -123,6 +130,34 @@ func (w *worker) pollAuctionWinner(listingID uint64) {
 	}})
 }
 
+// pollDraw reads a draw until every entry is settled, and then counts its winners.
+func (w *worker) pollDraw(id uint64, closesAt time.Duration) {
+	w.sendFirstCall(&request{class: classPoll, read: newGetDrop(id), onRead: func(response *sunreachv1.ReadResponse) {
+		if state := response.GetDrop().GetState(); state != "sold_out" && state != "closed" {
+			w.lastFailure = fmt.Sprintf("{%v} for draw %d, expected it to be settled", response, id)
+			w.addTimer(w.lastCompleted+drawPollInterval, func() { w.pollDraw(id, closesAt) })
+			return
+		}
+		w.measurements.RecordLatency(measure.DrawResult, 0, closesAt, w.lastCompleted-closesAt)
+		w.countDrawWinners(id)
+	}})
+}
+
+func (w *worker) countDrawWinners(id uint64) {
+	query := &sunreachv1.ReadRequest_ListDropWinners{ListDropWinners: &sunreachv1.ListDropWinnersRequest{DropId: id}}
+	w.sendFirstCall(&request{class: classPoll, read: &sunreachv1.ReadRequest{Query: query}, onRead: func(response *sunreachv1.ReadResponse) {
+		page := response.GetDropWinnerPage()
+		if page == nil || len(page.GetMissingRegions()) > 0 {
+			w.lastFailure = fmt.Sprintf("{%v} for the winners of draw %d", response.GetError(), id)
+			w.addTimer(w.lastCompleted+drawPollInterval, func() { w.countDrawWinners(id) })
+			return
+		}
+		for region, demand := range page.GetDemand() {
+			w.measurements.AddCount(measure.DropWins, region, w.lastCompleted, int(demand.GetSoldCount()))
+		}
+	}})
+}
+
 func (w *worker) newCreateDrop(drop scenario.Drop) *sunreachv1.WriteRequest {
 	terms := &sunreachv1.CreateDrop{
 		Item: drop.Item, Currency: currency, Price: drop.Price,
@@ -132,6 +167,10 @@ func (w *worker) newCreateDrop(drop scenario.Drop) *sunreachv1.WriteRequest {
 	stockWeights := GetStockWeights(w.scenario.World, drop)
 	for _, name := range slices.Sorted(maps.Keys(stockWeights)) {
 		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: name, Weight: stockWeights[name]})
+	}
+	if drop.IsDraw {
+		terms.Mode, terms.RegionWeights = sunreachv1.DropMode_DROP_MODE_DRAW, nil
+		terms.EntryDurationMs = uint64((dropOpeningLead + getDropAuctionDuration(drop)).Milliseconds())
 	}
 	if drop.AuctionCount > 0 {
 		terms.AuctionCount, terms.Auction = uint32(drop.AuctionCount), &sunreachv1.AuctionTerms{StartingBid: drop.Price}
@@ -145,10 +184,14 @@ func (w *worker) sendParticipant(dropIndex int, drop *scenario.Drop, player topo
 	copyIndex := w.random.IntN(drop.StockCount + drop.AuctionCount)
 	send := func(at time.Duration) {
 		r := &request{class: classDrop, scheduled: at, player: player}
-		if copyIndex < drop.AuctionCount {
+		switch {
+		case drop.IsDraw:
+			entry := &sunreachv1.EnterDraw{DropId: w.fixtures.HotObjects[dropIndex]}
+			r.operation, r.write = "drop_entry", &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_EnterDraw{EnterDraw: entry}}
+		case copyIndex < drop.AuctionCount:
 			r.operation, r.target = "drop_bid", w.fixtures.DropAuctions[dropIndex][copyIndex]
 			r.write = newBid(r.target, drop.Price+(at-drop.At.Duration).Milliseconds()+w.random.Int64N(dropBidSpread))
-		} else {
+		default:
 			r.operation, r.write = "drop_buy", newBuyDrop(w.fixtures.HotObjects[dropIndex])
 			r.onDecided = func(response *sunreachv1.WriteResponse) {
 				if isOK(response) {

@@ -13,6 +13,8 @@ import (
 const (
 	// viewerInterval is the time between a viewer's reads, and before it restarts a watch that failed.
 	viewerInterval = time.Second
+	// drawViewingTime is how long after the close of a draw its viewers stay for the result.
+	drawViewingTime = 3 * time.Second
 	// watchWaitMilliseconds is the length of each long poll of client.Session.WatchDrop.
 	watchWaitMilliseconds = 5000
 )
@@ -27,6 +29,9 @@ func (p *plan) planViewers(dropIndex int, drop scenario.Drop) {
 		participantWeights = append(participantWeights, float64(count))
 	}
 	start, end := drop.At.Duration-drop.ViewerLead.Duration, drop.At.Duration+scenario.GetCurveDuration(drop.Curve)
+	if drop.IsDraw {
+		end += dropAuctionGrace + drawViewingTime
+	}
 	for regionIndex, viewerCount := range participantWeights.divide(drop.ViewerCount) {
 		region, seed, watcherCount := p.regions[regionIndex], p.seeds.Uint64(), roundShare(viewerCount, drop.WatcherShare)
 		pollerCount := viewerCount - watcherCount

@@ -50,6 +50,8 @@ const (
 	EventLag
 	// Monitoring is a scrape or a health probe.
 	Monitoring
+	// DrawResult is the time from the close of a draw until a read shows that every entry is settled.
+	DrawResult
 	latencyKindCount
 )
 

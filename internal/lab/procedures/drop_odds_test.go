@@ -1,6 +1,7 @@
 package procedures
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -88,7 +89,7 @@ func (w *oddsWorld) executeWrite(request *sunreachv1.WriteRequest) *sunreachv1.W
 func (w *oddsWorld) executeRead(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 	response, err := w.client.Read(w.t.Context(), request)
 	if err != nil {
-		w.t.Fatal(err)
+		w.t.Error(err)
 	}
 	return response
 }
@@ -187,7 +188,60 @@ func listUnequalGroupsOfFirstCome(t *testing.T, config cluster.Config) []string 
 	return w.listUnequalGroups()
 }
 
+// listUnequalGroupsOfDraw has five times as many entrants in one region as in the other.
+func listUnequalGroupsOfDraw(t *testing.T) []string {
+	w := startOddsWorld(t, cluster.Config{Regions: []cluster.Region{{Name: "europe", ShardCount: 3}, {Name: "oceania", ShardCount: 3}}}, 5.0/6)
+	drops, participants := make([]*sunreachv1.Drop, oddsDropCount), make([][]*participant, oddsDropCount)
+	var group sync.WaitGroup
+	for index := range drops {
+		group.Go(func() {
+			drops[index] = w.createDrop(&sunreachv1.CreateDrop{Mode: sunreachv1.DropMode_DROP_MODE_DRAW, EntryDurationMs: 3_600_000})
+		})
+	}
+	group.Wait()
+	for index, drop := range drops {
+		participants[index] = w.sendTogether(drop, func(request *sunreachv1.WriteRequest) {
+			request.Operation = &sunreachv1.WriteRequest_EnterDraw{EnterDraw: &sunreachv1.EnterDraw{DropId: drop.GetDropId()}}
+		})
+	}
+	serials := make([]map[string]uint64, oddsDropCount)
+	for index, drop := range drops {
+		group.Go(func() { serials[index] = w.finishDraw(drop.GetDropId()) })
+	}
+	group.Wait()
+	for index := range drops {
+		w.addSamples(participants[index], func(current *participant) bool { return serials[index][current.player] != 0 })
+	}
+	return w.listUnequalGroups()
+}
+
+// finishDraw closes and verifies a draw, and returns each entrant's serial.
+func (w *oddsWorld) finishDraw(id uint64) map[string]uint64 {
+	control := &sunreachv1.ControlDrop{DropId: id, Action: sunreachv1.DropAction_DROP_ACTION_CLOSE}
+	w.executeWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
+	session, serials := w.client.NewSession(), map[string]uint64{}
+	var final *sunreachv1.Drop
+	for drop, err := range session.WatchDrop(w.t.Context(), id) {
+		if final = drop; err != nil {
+			w.t.Error(err)
+		}
+	}
+	entries, err := session.ListDrawEntries(w.t.Context(), id)
+	if err = errors.Join(err, client.VerifyDraw(final, entries)); err != nil || len(entries) != oddsBuyerCount {
+		w.t.Errorf("draw %d has %d entries, expected %d: %v", id, len(entries), oddsBuyerCount, err)
+	}
+	for _, entry := range entries {
+		serials[entry.GetPlayer()] = entry.GetSerial()
+	}
+	return serials
+}
+
 func TestDropOddsAreEqual(t *testing.T) {
+	t.Run("draw", func(t *testing.T) {
+		if names := listUnequalGroupsOfDraw(t); len(names) > 0 {
+			t.Errorf("the odds of %s are unequal", strings.Join(names, ", "))
+		}
+	})
 	t.Run("first_come", func(t *testing.T) {
 		if names := listUnequalGroupsOfFirstCome(t, cluster.Config{}); len(names) > 0 {
 			t.Errorf("the odds of %s are unequal", strings.Join(names, ", "))

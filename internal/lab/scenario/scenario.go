@@ -311,6 +311,8 @@ type Drop struct {
 	StockCount       int    `toml:"stock_count"`
 	AuctionCount     int    `toml:"auction_count"`
 	BucketsPerRegion int    `toml:"buckets_per_region"`
+	// IsDraw makes the participants enter a draw, which closes a second after Curve.
+	IsDraw bool `toml:"draw"`
 	// StockWeights divide the stock by region name. The default is the regions' weights.
 	StockWeights map[string]uint32 `toml:"stock_weights,omitempty"`
 	// ParticipantWeights divide the participants by region name. The default is the regions' weights.

@@ -289,6 +289,9 @@ func (v *validator) checkDrop(prefix string, drop Drop) {
 	if count := len(drop.ParticipantWeights); count > 0 && count != len(v.scenario.World.Regions) {
 		v.addError("%sparticipant_weights=%v must name every region", prefix, drop.ParticipantWeights)
 	}
+	if drop.IsDraw && (drop.AuctionCount > 0 || len(drop.StockWeights) > 0) {
+		v.addError("%sdraw=true excludes auction_count=%d and stock_weights=%v", prefix, drop.AuctionCount, drop.StockWeights)
+	}
 	checkRange(v, prefix+"viewer_count", drop.ViewerCount, 0, maxCount)
 	checkRange(v, prefix+"viewer_lead", drop.ViewerLead.Duration, 0, max(drop.At.Duration, 0))
 	v.checkShare(prefix+"watcher_share", drop.WatcherShare)

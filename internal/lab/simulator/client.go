@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"encoding/binary"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -80,6 +81,7 @@ func (s *simulation) startWrite(pending write) {
 
 func (s *simulation) encodeWrite(request *sunreachv1.WriteRequest) (owner topology.ShardID, encoded []byte) {
 	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion(), GetCellTime: s.getWallTime().Time, HasOperatorToken: true}
+	translator.FillSeed = func(seed []byte) { binary.LittleEndian.PutUint64(seed, s.random.Uint64()) }
 	translated, failure := translator.TranslateWrite(request)
 	if failure != nil {
 		s.failRun("the workload made an invalid request {%v}: %v", request, failure)

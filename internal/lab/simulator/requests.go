@@ -16,7 +16,7 @@ var requestKinds = []struct {
 }{
 	{20, (*workload).issueExchange}, {25, (*workload).issueTransfer}, {3, (*workload).issueClaim}, {2, (*workload).issueConflict},
 	{8, (*workload).issueListing}, {30, (*workload).issueOffer}, {2, (*workload).issueCancellation},
-	{1, (*workload).issueDrop}, {15, (*workload).issueDropPurchase}, {1, (*workload).issueDropControl},
+	{1, (*workload).issueDrop}, {15, (*workload).issueDropPurchase}, {1, (*workload).issueDropControl}, {2, (*workload).issueReversal},
 	{2, (*workload).issueTrade}, {12, (*workload).issueTradeStep},
 	{2, (*workload).issueLease}, {1, (*workload).issueFreeze}, {1, (*workload).issueSetting}, {2, (*workload).issueCompensation},
 }
@@ -149,51 +149,6 @@ func (w *workload) issueCancellation(*player) {
 	} else {
 		w.issueWrite(target.seller, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CancelListing{CancelListing: &sunreachv1.CancelListing{ListingId: target.id}}}, nil)
 	}
-}
-
-func (w *workload) issueDrop(actor *player) {
-	terms := &sunreachv1.CreateDrop{
-		Item: "mount", Currency: "gold", Price: w.drawQuantity(100), StockCount: uint32(w.drawQuantity(10)), PlayerLimit: uint32(w.drawQuantity(3)),
-		OpensAt: int64(w.getWallTime().Add(w.random.drawDuration(0, 600*time.Millisecond))), BucketsPerRegion: uint32(w.drawQuantity(2)),
-	}
-	for _, region := range w.world.Regions {
-		terms.RegionWeights = append(terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: drawElement(w.random, []uint32{1, 1, 10})})
-	}
-	if w.world.GetClusterVersion() >= format.Version2 && w.random.drawBool(0.3) {
-		terms.AnnouncesAt = terms.OpensAt - w.random.Int64N(200_000)
-	}
-	if w.random.drawBool(0.5) {
-		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, w.drawAuctionTerms(terms.Price), w.drawMilliseconds(time.Second, 4*time.Second)
-	}
-	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}, func(response *sunreachv1.WriteResponse) {
-		if w.random.drawBool(0.2) {
-			w.drops = append(w.drops, response.Id+1) // It does not exist until the same shard creates another drop.
-		}
-		w.drops = append(w.drops, response.Id)
-		query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: response.Id}}
-		w.startRead(nil, &sunreachv1.ReadRequest{Query: query}, func(response *sunreachv1.ReadResponse) {
-			for _, id := range response.GetDrop().GetAuctionListingIds() {
-				w.listings = append(w.listings, knownListing{id: id, currency: terms.Currency, isAuction: true, price: new(terms.Price)})
-			}
-		})
-	})
-}
-
-func (w *workload) issueDropPurchase(actor *player) {
-	if len(w.drops) > 0 {
-		w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: drawRecent(w.random, w.drops)}}}, nil)
-	}
-}
-
-func (w *workload) issueDropControl(*player) {
-	if len(w.drops) == 0 {
-		return
-	}
-	control := &sunreachv1.ControlDrop{DropId: drawRecent(w.random, w.drops), Action: sunreachv1.DropAction(w.drawQuantity(int64(sunreachv1.DropAction_DROP_ACTION_CANCEL)))}
-	if control.Action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE {
-		control.OpensAt = int64(w.getWallTime().Add(w.random.drawDuration(0, time.Second)))
-	}
-	w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}, nil)
 }
 
 func (w *workload) issueTrade(actor *player) {

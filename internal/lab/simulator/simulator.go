@@ -205,6 +205,7 @@ const catalogFormat = `assets = [
   { id = 11, name = "wood", soulbound = false, kind = "stackable", balance_limit = 60 },
   { id = 20, name = "sword", soulbound = false, kind = "unique" },
   { id = 21, name = "mount", kind = "unique" },
+  { id = 77, name = "pass", kind = "currency", soulbound = true },
 ]
 [market]
 listing_deposit_basis_points = 300

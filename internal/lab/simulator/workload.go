@@ -19,6 +19,7 @@ type workload struct {
 	*simulation
 	players  []*player
 	listings []knownListing
+	drawIDs  []uint64
 	drops    []uint64
 	trades   []*knownTrade
 	// lastBidders is keyed by listing ID.

@@ -25,6 +25,8 @@ var methodRoles = map[string][]Role{
 	"EconomyService/GetListing":          everyRole,
 	"EconomyService/GetDrop":             everyRole,
 	"EconomyService/ListDrops":           serviceRoles,
+	"EconomyService/ListDrawEntries":     everyRole,
+	"EconomyService/ListDropWinners":     serviceRoles,
 	"EconomyService/GetRequestStatus":    everyRole,
 	"EconomyService/GetTrade":            everyRole,
 	"EconomyService/ListPlayerListings":  everyRole,

@@ -1,11 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"strconv"
 	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -52,4 +56,39 @@ func (s *Server) readDropPage(ctx context.Context, request *sunreachv1.ReadReque
 	}
 	group.Wait()
 	return response, err
+}
+
+// readWinnerPage answers list_drop_winners from every shard, because each has its own players' purchases.
+func (s *Server) readWinnerPage(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	query, layout := request.GetListDropWinners(), s.config.Backend.GetWorld().Regions
+	shards := layout.ListShards()
+	responses := make([]*sunreachv1.ReadResponse, len(shards))
+	var group sync.WaitGroup
+	for index, id := range shards {
+		group.Go(func() { responses[index], _ = s.readShard(ctx, id, request) })
+	}
+	group.Wait()
+	merged, hasMore := &sunreachv1.DropWinnerPage{}, false
+	for _, region := range layout {
+		merged.Demand = append(merged.Demand, &sunreachv1.RegionDemand{Region: region.Name})
+	}
+	for index, response := range responses {
+		demand, page, code := merged.GetDemand()[shards[index].Region()], response.GetDropWinnerPage(), protocol.FindCode(response.GetError().GetCode())
+		switch {
+		case page != nil:
+			merged.Winners, hasMore = append(merged.Winners, page.GetWinners()...), hasMore || page.GetNextPageToken() != ""
+			demand.RequestCount += page.GetDemand()[0].GetRequestCount()
+			demand.SoldCount += page.GetDemand()[0].GetSoldCount()
+		case code == command.CodeInvalidArgument, code == command.CodeDropNotFound && shards[index] == topology.GetObjectCreator(query.GetDropId()):
+			return response, nil
+		case code != command.CodeDropNotFound: // A shard that has not heard of the drop has sold nothing.
+			merged.MissingRegions = slices.Compact(append(merged.MissingRegions, demand.GetRegion()))
+		}
+	}
+	slices.SortFunc(merged.GetWinners(), func(a, b *sunreachv1.DropWinner) int { return cmp.Compare(a.GetSerial(), b.GetSerial()) })
+	if pageSize := int(cmp.Or(query.GetPageSize(), protocol.MaxPageSize)); hasMore || len(merged.GetWinners()) > pageSize {
+		merged.Winners = merged.GetWinners()[:pageSize]
+		merged.NextPageToken = strconv.FormatUint(merged.GetWinners()[pageSize-1].GetSerial()+1, 10)
+	}
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropWinnerPage{DropWinnerPage: merged}}, ctx.Err()
 }

@@ -52,6 +52,16 @@ func (e *economyService) ListDrops(ctx context.Context, request *sunreachv1.List
 	return response.GetDropPage(), err
 }
 
+func (e *economyService) ListDrawEntries(ctx context.Context, request *sunreachv1.ListDrawEntriesRequest) (*sunreachv1.DrawEntryPage, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrawEntries{ListDrawEntries: request}})
+	return response.GetDrawEntryPage(), err
+}
+
+func (e *economyService) ListDropWinners(ctx context.Context, request *sunreachv1.ListDropWinnersRequest) (*sunreachv1.DropWinnerPage, error) {
+	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDropWinners{ListDropWinners: request}})
+	return response.GetDropWinnerPage(), err
+}
+
 func (e *economyService) GetRequestStatus(ctx context.Context, request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {
 	request.IncludePlayerWrites = request.IncludePlayerWrites || auth.FromContext(ctx).Role == auth.RolePlayer
 	response, err := e.server.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: request}})

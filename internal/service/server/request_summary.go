@@ -1,11 +1,14 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -14,13 +17,22 @@ import (
 const keyField protowire.Number = 1
 
 var (
-	transferField = getWriteField("transfer")
-	buyField      = getWriteField("buy")
-	bidField      = getWriteField("bid")
-	buyDropField  = getWriteField("buy_drop")
-	// The operators' operations have the highest field numbers.
-	firstOperatorField = getWriteField("create_drop")
+	transferField  = getWriteField("transfer")
+	buyField       = getWriteField("buy")
+	bidField       = getWriteField("bid")
+	buyDropField   = getWriteField("buy_drop")
+	enterDrawField = getWriteField("enter_draw")
+	operatorFields = listOperatorFields()
 )
+
+func listOperatorFields() (numbers []protowire.Number) {
+	for _, operation := range command.ListOperations() {
+		if operation.IsOperator() {
+			numbers = append(numbers, getWriteField(protoreflect.Name(operation.String())))
+		}
+	}
+	return numbers
+}
 
 func getWriteField(name protoreflect.Name) protowire.Number {
 	return new(sunreachv1.WriteRequest).ProtoReflect().Descriptor().Fields().ByName(name).Number()
@@ -51,13 +63,13 @@ func peekRequest(kind grpccodec.Kind, encoded []byte) (summary requestSummary) {
 		var number protowire.Number
 		var value []byte
 		switch number, value, encoded = consumeField(encoded); {
-		case kind == grpccodec.KindRead, number == transferField, number == buyField, number == bidField, number == buyDropField:
+		case kind == grpccodec.KindRead, number == transferField, number == buyField, number == bidField, number == buyDropField, number == enterDrawField:
 			if number, key, _ := consumeField(value); number == keyField {
 				summary.keys[1] = key
 			}
 		case number == keyField:
 			summary.keys[0] = value
-		case number >= firstOperatorField:
+		case slices.Contains(operatorFields, number):
 			summary.isOperator = true
 		}
 	}

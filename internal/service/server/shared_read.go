@@ -32,6 +32,7 @@ func (s *Server) registerSharedReads() {
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead})
 
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{Read: s.readDropPage})
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.readWinnerPage})
 
 	counter := new(readCounter)
 	listings := s.newSharedReader(listingRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {

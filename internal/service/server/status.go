@@ -26,9 +26,9 @@ func getTransportStatus(code command.Code) (codes.Code, int) {
 	case command.CodeOverloaded, command.CodeRateLimited:
 		return codes.ResourceExhausted, http.StatusTooManyRequests
 	case command.CodeKeyNotFound, command.CodePlayerNotFound, command.CodeListingNotFound,
-		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound:
+		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound, command.CodeSaleNotFound:
 		return codes.NotFound, http.StatusNotFound
-	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease, command.CodeCursorExpired, command.CodeUpgradeNotFinalized:
+	case command.CodeKeyConflict, command.CodeKeyExpired, command.CodeStaleLease, command.CodeCursorExpired, command.CodeDrawNotDecided, command.CodeUpgradeNotFinalized:
 		return codes.FailedPrecondition, http.StatusUnprocessableEntity
 	case command.CodeInternal:
 		return codes.Internal, http.StatusInternalServerError

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"math"
 
@@ -57,7 +58,54 @@ func (t *Translator) translateCreateDrop(drop *sunreachv1.CreateDrop) {
 		c.Auction = t.translateAuctionTerms(drop.GetAuction())
 		c.DurationMilliseconds = t.checkDuration("auction_duration_ms", drop.GetAuctionDurationMs(), 1)
 	}
+	t.translateDropMode(drop)
+	t.translateDropRestrictions(drop)
 	t.translateRegionWeights(drop.GetRegionWeights())
+}
+
+func (t *Translator) translateDropMode(drop *sunreachv1.CreateDrop) {
+	c := &t.command
+	switch mode := drop.GetMode(); mode {
+	case sunreachv1.DropMode_DROP_MODE_UNSPECIFIED, sunreachv1.DropMode_DROP_MODE_FIRST_COME:
+		if drop.GetEntryDurationMs() != 0 {
+			t.failField("entry_duration_ms", "=%d is set, but only mode=DROP_MODE_DRAW has entries", drop.GetEntryDurationMs())
+		}
+	case sunreachv1.DropMode_DROP_MODE_DRAW:
+		c.DropOptions.EntryDurationMilliseconds = t.checkDuration("entry_duration_ms", drop.GetEntryDurationMs(), 1)
+		checkRange(t, "stock_count", drop.GetStockCount(), 1, command.MaxDrawStockCount)
+		if drop.GetAuctionCount() > 0 || len(drop.GetRegionWeights()) > 0 {
+			t.failField("mode", "=%v has equal odds for all, so auction_count and region_weights must be empty", mode)
+		}
+		if t.FillSeed != nil {
+			t.FillSeed(c.DrawSeed[:])
+		} else {
+			_, _ = rand.Read(c.DrawSeed[:]) // It never fails.
+		}
+	default:
+		t.failField("mode", "=%v is not a mode", mode)
+	}
+}
+
+func (t *Translator) translateDropRestrictions(drop *sunreachv1.CreateDrop) {
+	options := &t.command.DropOptions
+	if name := drop.GetEligibilityAsset(); name != "" {
+		if asset := t.findAsset("eligibility_asset", name); asset != nil && asset.Kind == catalog.KindUnique {
+			t.failField("eligibility_asset", "=%q is a unique item type; expected a currency or a stackable item", name)
+		} else if asset != nil {
+			options.EligibilityAsset = asset.ID
+		}
+	}
+	for index, name := range drop.GetRegions() {
+		region, found := t.Layout.FindRegion(name)
+		if !found {
+			t.failField(fmt.Sprintf("regions[%d]", index), "=%s is not a region of this world", quote(name))
+			return
+		}
+		options.Regions = options.Regions.With(region)
+	}
+	if drop.GetLimitGroup() != "" {
+		options.LimitGroup = string(t.copyText("limit_group", drop.GetLimitGroup(), command.MaxReasonSizeBytes))
+	}
 }
 
 func (t *Translator) translateRegionWeights(weights []*sunreachv1.RegionWeight) {
@@ -74,7 +122,12 @@ func (t *Translator) translateRegionWeights(weights []*sunreachv1.RegionWeight) 
 		t.failField("region_weights", " are all 0")
 	}
 	for index, region := range t.Layout {
-		if len(weights) > 0 && !namedRegions.Contains(topology.RegionID(index)) && t.Version >= format.Version2 {
+		switch id := topology.RegionID(index); {
+		case !t.command.DropOptions.IncludesRegion(id):
+			if t.command.Drop.RegionWeights[id] > 0 {
+				t.failField("region_weights", " gives a share to region=%q, which regions excludes", region.Name)
+			}
+		case len(weights) > 0 && !namedRegions.Contains(id) && t.Version >= format.Version2:
 			t.failField("region_weights", " has no weight for region=%q; name every region, with 0 for one that gets no share", region.Name)
 		}
 	}

@@ -29,6 +29,8 @@ type Translator struct {
 	GetCellTime func() time.Time
 	// HasOperatorToken makes a mint, sink or exchange an operator's action.
 	HasOperatorToken bool
+	// FillSeed, if set, replaces crypto/rand as the source of a draw's seed.
+	FillSeed func(seed []byte)
 
 	command command.Command
 	// text backs the command's byte slices.

@@ -134,6 +134,8 @@ func (t *Translator) translateMarketOperation(request *sunreachv1.WriteRequest) 
 		c := t.beginTargetedOperation(command.OperationBid, "listing_id", operation.Bid.GetListingId())
 		c.Currency = t.findCurrency(operation.Bid.GetCurrency())
 		c.Price = t.checkPositive("amount", operation.Bid.GetAmount())
+	case *sunreachv1.WriteRequest_EnterDraw:
+		t.beginTargetedOperation(command.OperationEnterDraw, "drop_id", operation.EnterDraw.GetDropId())
 	case *sunreachv1.WriteRequest_BuyDrop:
 		t.translateBuyDrop(operation.BuyDrop)
 	default:
@@ -200,6 +202,9 @@ func (t *Translator) translateOperatorOperation(request *sunreachv1.WriteRequest
 	switch operation := request.GetOperation().(type) {
 	case *sunreachv1.WriteRequest_CreateDrop:
 		t.translateCreateDrop(operation.CreateDrop)
+	case *sunreachv1.WriteRequest_ReverseDropSale:
+		c := t.beginTargetedOperation(command.OperationReverseDropSale, "drop_id", operation.ReverseDropSale.GetDropId())
+		c.Serial = t.checkObjectID("serial", operation.ReverseDropSale.GetSerial())
 	case *sunreachv1.WriteRequest_ControlDrop:
 		t.translateControlDrop(operation.ControlDrop)
 	case *sunreachv1.WriteRequest_FreezePlayer:

@@ -55,10 +55,18 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 		Item: r.Catalog.GetAssetName(terms.Item), Currency: r.Catalog.GetAssetName(source.Currency), Price: source.Price,
 		StockCount: terms.StockCount, PlayerLimit: terms.PlayerLimit, OpensAt: int64(terms.OpensAt), BucketsPerRegion: terms.BucketsPerRegion,
 		AuctionCount: terms.AuctionCount, Auction: buildAuctionTerms(&source.Auction), AuctionDurationMs: source.AuctionDurationMilliseconds,
-		AnnouncesAt: int64(source.Options.AnnouncesAt),
+		AnnouncesAt: int64(source.Options.AnnouncesAt), LimitGroup: source.Options.LimitGroup,
 	}}
 	for index, region := range r.Layout {
-		response.Terms.RegionWeights = append(response.Terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: terms.RegionWeights[index]})
+		if source.Options.Regions.Contains(topology.RegionID(index)) {
+			response.Terms.Regions = append(response.Terms.Regions, region.Name)
+		}
+		if source.Draw == nil {
+			response.Terms.RegionWeights = append(response.Terms.RegionWeights, &sunreachv1.RegionWeight{Region: region.Name, Weight: terms.RegionWeights[index]})
+		}
+	}
+	if asset := source.Options.EligibilityAsset; asset != 0 {
+		response.Terms.EligibilityAsset = r.Catalog.GetAssetName(asset)
 	}
 	admittedCount, soldCount := source.Stock.SumReports()
 	// Every term only grows, so a watch sees opening, waiting, rejections and sales as new versions.
@@ -86,8 +94,11 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	}
 	// The auctions of a drop of format.Version1 do not report their end.
 	if !source.IsOfVersion1() {
-		response.OpenAuctionCount = terms.AuctionCount - source.EndedAuctionCount
+		response.OpenAuctionCount, response.SoldAuctionCount = terms.AuctionCount-source.EndedAuctionCount, source.SoldAuctionCount
 		response.Version += uint64(source.EndedAuctionCount)
+	}
+	if source.Draw != nil {
+		r.addDraw(source, response)
 	}
 	response.State = r.getDropState(source, response)
 	return response
@@ -99,9 +110,13 @@ func (r *Reader) getDropState(source *drop.Drop, progress *sunreachv1.Drop) stri
 	switch {
 	case source.Phase == drop.PhaseCancelled:
 		return "cancelled"
+	case source.Draw != nil && !source.Draw.IsDecided && source.Phase == drop.PhasePaused:
+		return "paused" // This shard may have closed, but the others wait for the resumption.
+	case source.Draw != nil && !source.Draw.IsOpen() && !r.Drops.IsDrawSettled(source):
+		return "drawing"
 	case isExhausted && source.SoldAuctionCount == source.EndedAuctionCount:
 		return "sold_out"
-	case isExhausted, source.Phase == drop.PhaseClosed:
+	case isExhausted, source.Phase == drop.PhaseClosed, source.Draw != nil && !source.Draw.IsOpen():
 		return "closed"
 	case source.Phase == drop.PhasePaused:
 		return "paused"

@@ -25,6 +25,7 @@ const (
 	cursorListings
 	cursorBids
 	cursorOffers
+	cursorEntries
 	cursorCount
 
 	// endKey follows the keys of every list.
@@ -75,7 +76,7 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 			}
 		}
 	}
-	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey}
+	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey}
 	next[cursorAvailable] = r.encodeInventoryPage(owner, filter, cursor[cursorAvailable], pageSize)
 	response.ProtoReflect().SetUnknown(bytes.Clone(r.encodedRows))
 	response.Claimable = r.buildClaimable(owner, &cursor, &next, newPageBudget(pageSize))
@@ -168,6 +169,10 @@ func (r *Reader) buildEscrow(owner *holdings.Player, cursor, next *playerCursor,
 			location = holdings.LocationMessage
 		}
 		budget.addRow(appendEntry(location, tradeID, amounts...))
+	})
+	next[cursorEntries] = r.scanIndex(owner, holdings.IndexDrawEntries, cursor[cursorEntries], &budget, func(id uint64) {
+		entered := r.Drops.Find(id)
+		budget.addRow(appendEntry(holdings.LocationDraw, id, command.Amount{Asset: entered.Currency, Quantity: entered.Price}))
 	})
 	return entries
 }

@@ -56,6 +56,10 @@ func (r *Reader) Query(request *sunreachv1.ReadRequest) (*sunreachv1.ReadRespons
 		return r.queryListing(query.GetListing.GetListingId())
 	case *sunreachv1.ReadRequest_GetDrop:
 		return r.queryDrop(query.GetDrop.GetDropId()), nil
+	case *sunreachv1.ReadRequest_ListDrawEntries:
+		return r.queryDrawEntries(query.ListDrawEntries), nil
+	case *sunreachv1.ReadRequest_ListDropWinners:
+		return r.queryDropWinners(query.ListDropWinners), nil
 	case *sunreachv1.ReadRequest_ListDrops:
 		return r.queryDrops(query.ListDrops), nil
 	case *sunreachv1.ReadRequest_GetRequestStatus:

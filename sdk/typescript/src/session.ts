@@ -64,6 +64,9 @@ export class Session {
   readonly listPlayerBids = this.#bind(economy.listPlayerBids, "GET /v1/players/{player}/bids");
   readonly getListing = this.#bind(economy.getListing, "GET /v1/listings/{listing_id}");
   readonly getDrop = this.#bind(economy.getDrop, "GET /v1/drops/{drop_id}");
+  readonly listDrops = this.#bind(economy.listDrops, "GET /v1/drops");
+  readonly listDrawEntries = this.#bind(economy.listDrawEntries, "GET /v1/drops/{drop_id}/entries");
+  readonly listDropWinners = this.#bind(economy.listDropWinners, "GET /v1/drops/{drop_id}/winners");
   readonly getTrade = this.#bind(economy.getTrade, "GET /v1/trades/{trade_id}");
   readonly issuePlayerToken = this.#bind(economy.issuePlayerToken, "POST /v1/players/{player}/tokens");
   readonly searchListings = this.#bind(market.searchListings, "GET /v1/listings");

@@ -34,6 +34,8 @@ var operationTexts = map[string]string{
 	"offer_trade":        `trade_id: 1 amounts ` + gold,
 	"confirm_trade":      `trade_id: 1 offer_version: 1`,
 	"cancel_trade":       `trade_id: 1`,
+	"enter_draw":         `drop_id: 1`,
+	"reverse_drop_sale":  `drop_id: 1 serial: 1`,
 	"create_drop":        `item: "sunblade" currency: "gold" price: 3 stock_count: 2`,
 	"control_drop":       `drop_id: 1 action: DROP_ACTION_RESCHEDULE opens_at: 5`,
 	"freeze_player":      `frozen: true`,

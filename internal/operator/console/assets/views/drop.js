@@ -1,9 +1,9 @@
 import { executeRead } from "../api.js";
 import { createBadge, createBar, createIdentifier, createNote, createPanel, createPlaceholder, createTable } from "../components.js";
 import { createElement } from "../dom.js";
-import { formatInteger, formatTimeUntil } from "../format.js";
+import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
 
-export const STATE_TONES = { scheduled: "info", open: "ok", paused: "warning", sold_out: "warning", cancelled: "error" };
+export const STATE_TONES = { scheduled: "info", open: "ok", drawing: "info", paused: "warning", sold_out: "warning", cancelled: "error" };
 
 function describeDrop(drop, assets) {
   const { item, price, currency, stock_count: stockCount = 0, opens_at: opensAt } = drop.terms;
@@ -34,7 +34,7 @@ function describeDrop(drop, assets) {
         })),
       ],
       drop.buckets,
-      "All copies are auctioned",
+      drop.draw ? `A draw, whose entries close at ${formatTimestamp(drop.draw.closes_at)}` : "All copies are auctioned",
     ),
   ];
 }

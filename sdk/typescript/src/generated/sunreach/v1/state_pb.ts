@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/state.proto.
  */
 export const file_sunreach_v1_state: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS9zdGF0ZS5wcm90bxILc3VucmVhY2gudjEiWQoQR2V0UGxheWVyUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSDgoGYXNzZXRzGAIgAygJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJIrYCCgZQbGF5ZXISDgoGcGxheWVyGAEgASgJEg8KB3ZlcnNpb24YAiABKAQSJgoJYXZhaWxhYmxlGAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBGhlbGQYBCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSNQoQcGVuZGluZ19yZXF1ZXN0cxgFIAMoCzIbLnN1bnJlYWNoLnYxLlBlbmRpbmdSZXF1ZXN0EiYKCWNsYWltYWJsZRgGIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZmcm96ZW4YByABKAgSEwoLbGVhc2VfZXBvY2gYCCABKAQSFwoPbmV4dF9wYWdlX3Rva2VuGAkgASgJEiMKBmVzY3JvdxhkIAMoCzITLnN1bnJlYWNoLnYxLkVzY3JvdyJTCgZFc2Nyb3cSEAoIbG9jYXRpb24YASABKAkSEQoJb2JqZWN0X2lkGAIgASgEEiQKB2Ftb3VudHMYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQilwEKDlBlbmRpbmdSZXF1ZXN0EhEKCW9wZXJhdGlvbhgBIAEoCRIRCgl0YXJnZXRfaWQYAiABKAQSIQoEaGVsZBgDIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIRCgl0aW1lc3RhbXAYBCABKAMSFAoMb3duZXJfcmVnaW9uGAUgASgJEhMKC293bmVyX3NoYXJkGAYgASgNIicKEUdldExpc3RpbmdSZXF1ZXN0EhIKCmxpc3RpbmdfaWQYASABKAQitQMKB0xpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEigKBXN0YXRlGAMgASgOMhkuc3VucmVhY2gudjEuTGlzdGluZ1N0YXRlEg4KBnNlbGxlchgEIAEoCRIhCgRpdGVtGAUgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAYgASgJEhIKCnVuaXRfcHJpY2UYByABKAMSKgoHYXVjdGlvbhgIIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtoaWdoZXN0X2JpZBgJIAEoAxIWCg5oaWdoZXN0X2JpZGRlchgKIAEoCRIRCgljbG9zZXNfYXQYCyABKAMSDwoHZHJvcF9pZBgMIAEoBBIqCgdoaXN0b3J5GA0gAygLMhkuc3VucmVhY2gudjEuTGlzdGluZ0V2ZW50EhMKC3VucmVhY2hhYmxlGA4gASgIEhkKEWNvbnNpc3RlbmN5X3Rva2VuGBQgASgJEhkKC3Jlc2VydmVfbWV0GMgBIAEoCEgAiAEBQg4KDF9yZXNlcnZlX21ldCJgCgxMaXN0aW5nRXZlbnQSDAoEa2luZBgBIAEoCRIRCgl0aW1lc3RhbXAYAiABKAMSDgoGcGxheWVyGAMgASgJEhAKCHF1YW50aXR5GAQgASgDEg0KBXByaWNlGAUgASgDIiEKDkdldERyb3BSZXF1ZXN0Eg8KB2Ryb3BfaWQYASABKAQikwIKBERyb3ASDwoHZHJvcF9pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiYKBXRlcm1zGAQgASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcBIUCgxmaXJzdF9zZXJpYWwYBSABKAQSEgoKc29sZF9jb3VudBgGIAEoDRIoCgdidWNrZXRzGAcgAygLMhcuc3VucmVhY2gudjEuRHJvcEJ1Y2tldBIbChNhdWN0aW9uX2xpc3RpbmdfaWRzGAggAygEEhQKC3VuYW5ub3VuY2VkGKwCIAEoCBIbChJvcGVuX2F1Y3Rpb25fY291bnQYrQIgASgNEg4KBXN0YWxlGK4CIAEoCCI5ChBMaXN0RHJvcHNSZXF1ZXN0EhEKCXBhZ2Vfc2l6ZRgBIAEoDRISCgpwYWdlX3Rva2VuGAIgASgJIkUKCERyb3BQYWdlEiAKBWRyb3BzGAEgAygLMhEuc3VucmVhY2gudjEuRHJvcBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkilwEKCkRyb3BCdWNrZXQSDgoGcmVnaW9uGAEgASgJEg0KBXNoYXJkGAIgASgNEhcKD2FsbG9jYXRlZF9jb3VudBgDIAEoDRIXCg9hdmFpbGFibGVfY291bnQYBCABKA0SFQoNd2FpdGluZ19jb3VudBgFIAEoDRISCgpzb2xkX2NvdW50GAYgASgNEg0KBXN0YWxlGAcgASgIImEKF0dldFJlcXVlc3RTdGF0dXNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIXCg9pZGVtcG90ZW5jeV9rZXkYAiABKAkSHQoVaW5jbHVkZV9wbGF5ZXJfd3JpdGVzGAMgASgIIiMKD0dldFRyYWRlUmVxdWVzdBIQCgh0cmFkZV9pZBgBIAEoBCJ6CgVUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIVCg1vZmZlcl92ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiUKBXNpZGVzGAQgAygLMhYuc3VucmVhY2gudjEuVHJhZGVTaWRlEhIKCmV4cGlyZXNfYXQYBSABKAMiVAoJVHJhZGVTaWRlEg4KBnBsYXllchgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhEKCWNvbmZpcm1lZBgDIAEoCCJSChlMaXN0UGxheWVyTGlzdGluZ3NSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSKWAQoLTGlzdGluZ1BhZ2USJgoIbGlzdGluZ3MYASADKAsyFC5zdW5yZWFjaC52MS5MaXN0aW5nEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYAyADKAkSGQoRY29uc2lzdGVuY3lfdG9rZW4YBCABKAkSEgoKd2F0ZXJtYXJrcxgFIAMoAyJOChVMaXN0UGxheWVyQmlkc1JlcXVlc3QSDgoGcGxheWVyGAEgASgJEhEKCXBhZ2Vfc2l6ZRgCIAEoDRISCgpwYWdlX3Rva2VuGAMgASgJIkkKB0JpZFBhZ2USJQoEYmlkcxgBIAMoCzIXLnN1bnJlYWNoLnYxLkxlYWRpbmdCaWQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJIkMKCkxlYWRpbmdCaWQSEgoKbGlzdGluZ19pZBgBIAEoBBIhCgRoZWxkGAIgASgLMhMuc3VucmVhY2gudjEuQW1vdW50KpUBCgxMaXN0aW5nU3RhdGUSHQoZTElTVElOR19TVEFURV9VTlNQRUNJRklFRBAAEhYKEkxJU1RJTkdfU1RBVEVfT1BFThABEhYKEkxJU1RJTkdfU1RBVEVfU09MRBACEhsKF0xJU1RJTkdfU1RBVEVfQ0FOQ0VMTEVEEAMSGQoVTElTVElOR19TVEFURV9FWFBJUkVEEARCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common, file_sunreach_v1_write]);
+  fileDesc("ChdzdW5yZWFjaC92MS9zdGF0ZS5wcm90bxILc3VucmVhY2gudjEiWQoQR2V0UGxheWVyUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSDgoGYXNzZXRzGAIgAygJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJIrYCCgZQbGF5ZXISDgoGcGxheWVyGAEgASgJEg8KB3ZlcnNpb24YAiABKAQSJgoJYXZhaWxhYmxlGAMgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBGhlbGQYBCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSNQoQcGVuZGluZ19yZXF1ZXN0cxgFIAMoCzIbLnN1bnJlYWNoLnYxLlBlbmRpbmdSZXF1ZXN0EiYKCWNsYWltYWJsZRgGIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZmcm96ZW4YByABKAgSEwoLbGVhc2VfZXBvY2gYCCABKAQSFwoPbmV4dF9wYWdlX3Rva2VuGAkgASgJEiMKBmVzY3JvdxhkIAMoCzITLnN1bnJlYWNoLnYxLkVzY3JvdyJTCgZFc2Nyb3cSEAoIbG9jYXRpb24YASABKAkSEQoJb2JqZWN0X2lkGAIgASgEEiQKB2Ftb3VudHMYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQilwEKDlBlbmRpbmdSZXF1ZXN0EhEKCW9wZXJhdGlvbhgBIAEoCRIRCgl0YXJnZXRfaWQYAiABKAQSIQoEaGVsZBgDIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIRCgl0aW1lc3RhbXAYBCABKAMSFAoMb3duZXJfcmVnaW9uGAUgASgJEhMKC293bmVyX3NoYXJkGAYgASgNIicKEUdldExpc3RpbmdSZXF1ZXN0EhIKCmxpc3RpbmdfaWQYASABKAQitQMKB0xpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEigKBXN0YXRlGAMgASgOMhkuc3VucmVhY2gudjEuTGlzdGluZ1N0YXRlEg4KBnNlbGxlchgEIAEoCRIhCgRpdGVtGAUgASgLMhMuc3VucmVhY2gudjEuQW1vdW50EhAKCGN1cnJlbmN5GAYgASgJEhIKCnVuaXRfcHJpY2UYByABKAMSKgoHYXVjdGlvbhgIIAEoCzIZLnN1bnJlYWNoLnYxLkF1Y3Rpb25UZXJtcxITCgtoaWdoZXN0X2JpZBgJIAEoAxIWCg5oaWdoZXN0X2JpZGRlchgKIAEoCRIRCgljbG9zZXNfYXQYCyABKAMSDwoHZHJvcF9pZBgMIAEoBBIqCgdoaXN0b3J5GA0gAygLMhkuc3VucmVhY2gudjEuTGlzdGluZ0V2ZW50EhMKC3VucmVhY2hhYmxlGA4gASgIEhkKEWNvbnNpc3RlbmN5X3Rva2VuGBQgASgJEhkKC3Jlc2VydmVfbWV0GMgBIAEoCEgAiAEBQg4KDF9yZXNlcnZlX21ldCJgCgxMaXN0aW5nRXZlbnQSDAoEa2luZBgBIAEoCRIRCgl0aW1lc3RhbXAYAiABKAMSDgoGcGxheWVyGAMgASgJEhAKCHF1YW50aXR5GAQgASgDEg0KBXByaWNlGAUgASgDIiEKDkdldERyb3BSZXF1ZXN0Eg8KB2Ryb3BfaWQYASABKAQi0gIKBERyb3ASDwoHZHJvcF9pZBgBIAEoBBIPCgd2ZXJzaW9uGAIgASgEEg0KBXN0YXRlGAMgASgJEiYKBXRlcm1zGAQgASgLMhcuc3VucmVhY2gudjEuQ3JlYXRlRHJvcBIUCgxmaXJzdF9zZXJpYWwYBSABKAQSEgoKc29sZF9jb3VudBgGIAEoDRIoCgdidWNrZXRzGAcgAygLMhcuc3VucmVhY2gudjEuRHJvcEJ1Y2tldBIbChNhdWN0aW9uX2xpc3RpbmdfaWRzGAggAygEEhQKC3VuYW5ub3VuY2VkGKwCIAEoCBIbChJvcGVuX2F1Y3Rpb25fY291bnQYrQIgASgNEg4KBXN0YWxlGK4CIAEoCBIgCgRkcmF3GK8CIAEoCzIRLnN1bnJlYWNoLnYxLkRyYXcSGwoSc29sZF9hdWN0aW9uX2NvdW50GLACIAEoDSJoCgREcmF3EhEKCXNlZWRfaGFzaBgBIAEoDBIMCgRzZWVkGAIgASgMEhEKCWNsb3Nlc19hdBgDIAEoAxITCgtlbnRyeV9jb3VudBgEIAEoBBIXCg9hd2FpdGVkX3JlZ2lvbnMYBSADKAkiUAoWTGlzdERyYXdFbnRyaWVzUmVxdWVzdBIPCgdkcm9wX2lkGAEgASgEEhEKCXBhZ2Vfc2l6ZRgCIAEoDRISCgpwYWdlX3Rva2VuGAMgASgJIlEKDURyYXdFbnRyeVBhZ2USJwoHZW50cmllcxgBIAMoCzIWLnN1bnJlYWNoLnYxLkRyYXdFbnRyeRIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkiKwoJRHJhd0VudHJ5Eg4KBnBsYXllchgBIAEoCRIOCgZzZXJpYWwYAiABKAQiUAoWTGlzdERyb3BXaW5uZXJzUmVxdWVzdBIPCgdkcm9wX2lkGAEgASgEEhEKCXBhZ2Vfc2l6ZRgCIAEoDRISCgpwYWdlX3Rva2VuGAMgASgJIpcBCg5Ecm9wV2lubmVyUGFnZRIoCgd3aW5uZXJzGAEgAygLMhcuc3VucmVhY2gudjEuRHJvcFdpbm5lchIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSKQoGZGVtYW5kGAMgAygLMhkuc3VucmVhY2gudjEuUmVnaW9uRGVtYW5kEhcKD21pc3NpbmdfcmVnaW9ucxgEIAMoCSJNCgpEcm9wV2lubmVyEg4KBnBsYXllchgBIAEoCRIOCgZzZXJpYWwYAiABKAQSDQoFcHJpY2UYAyABKAMSEAoIcmV2ZXJzZWQYBCABKAgiSQoMUmVnaW9uRGVtYW5kEg4KBnJlZ2lvbhgBIAEoCRIVCg1yZXF1ZXN0X2NvdW50GAIgASgEEhIKCnNvbGRfY291bnQYAyABKA0iOQoQTGlzdERyb3BzUmVxdWVzdBIRCglwYWdlX3NpemUYASABKA0SEgoKcGFnZV90b2tlbhgCIAEoCSJFCghEcm9wUGFnZRIgCgVkcm9wcxgBIAMoCzIRLnN1bnJlYWNoLnYxLkRyb3ASFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJIpcBCgpEcm9wQnVja2V0Eg4KBnJlZ2lvbhgBIAEoCRINCgVzaGFyZBgCIAEoDRIXCg9hbGxvY2F0ZWRfY291bnQYAyABKA0SFwoPYXZhaWxhYmxlX2NvdW50GAQgASgNEhUKDXdhaXRpbmdfY291bnQYBSABKA0SEgoKc29sZF9jb3VudBgGIAEoDRINCgVzdGFsZRgHIAEoCCJhChdHZXRSZXF1ZXN0U3RhdHVzUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KFWluY2x1ZGVfcGxheWVyX3dyaXRlcxgDIAEoCCIjCg9HZXRUcmFkZVJlcXVlc3QSEAoIdHJhZGVfaWQYASABKAQiegoFVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBBINCgVzdGF0ZRgDIAEoCRIlCgVzaWRlcxgEIAMoCzIWLnN1bnJlYWNoLnYxLlRyYWRlU2lkZRISCgpleHBpcmVzX2F0GAUgASgDIlQKCVRyYWRlU2lkZRIOCgZwbGF5ZXIYASABKAkSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIRCgljb25maXJtZWQYAyABKAgiUgoZTGlzdFBsYXllckxpc3RpbmdzUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSEQoJcGFnZV9zaXplGAIgASgNEhIKCnBhZ2VfdG9rZW4YAyABKAkilgEKC0xpc3RpbmdQYWdlEiYKCGxpc3RpbmdzGAEgAygLMhQuc3VucmVhY2gudjEuTGlzdGluZxIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFwoPbWlzc2luZ19yZWdpb25zGAMgAygJEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAQgASgJEhIKCndhdGVybWFya3MYBSADKAMiTgoVTGlzdFBsYXllckJpZHNSZXF1ZXN0Eg4KBnBsYXllchgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoCSJJCgdCaWRQYWdlEiUKBGJpZHMYASADKAsyFy5zdW5yZWFjaC52MS5MZWFkaW5nQmlkEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCSJDCgpMZWFkaW5nQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSIQoEaGVsZBgCIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudCqVAQoMTGlzdGluZ1N0YXRlEh0KGUxJU1RJTkdfU1RBVEVfVU5TUEVDSUZJRUQQABIWChJMSVNUSU5HX1NUQVRFX09QRU4QARIWChJMSVNUSU5HX1NUQVRFX1NPTEQQAhIbChdMSVNUSU5HX1NUQVRFX0NBTkNFTExFRBADEhkKFUxJU1RJTkdfU1RBVEVfRVhQSVJFRBAEQjhaNmdpdGh1Yi5jb20vc3VsdmFuZS9zdW5yZWFjaC9hcGkvc3VucmVhY2gvdjE7c3VucmVhY2h2MWIGcHJvdG8z", [file_sunreach_v1_common, file_sunreach_v1_write]);
 
 /**
  * GetPlayerRequest reads a player's assets.
@@ -80,7 +80,7 @@ export type Player = Message<"sunreach.v1.Player"> & {
   available: Amount[];
 
   /**
-   * Funds behind pending requests and leading bids, by currency. Only the first page has them.
+   * Funds behind pending requests, leading bids and entries of draws, by currency. Only the first page has them.
    *
    * @generated from field: repeated sunreach.v1.Amount held = 4;
    */
@@ -118,7 +118,7 @@ export type Player = Message<"sunreach.v1.Player"> & {
   nextPageToken: string;
 
   /**
-   * The player's value in listings, auctions and trades, at most 100 entries on a page.
+   * The player's value in listings, auctions, trades and draws, at most 100 entries on a page.
    *
    * @generated from field: repeated sunreach.v1.Escrow escrow = 100;
    */
@@ -139,14 +139,14 @@ export const PlayerSchema: GenMessage<Player> = /*@__PURE__*/
  */
 export type Escrow = Message<"sunreach.v1.Escrow"> & {
   /**
-   * "listed", "deposit", "bid", "trade", or "in_transit" for a pending offer_trade.
+   * "listed", "deposit", "bid", "trade", "draw", or "in_transit" for a pending offer_trade.
    *
    * @generated from field: string location = 1;
    */
   location: string;
 
   /**
-   * The listing or trade.
+   * The listing, trade or drop.
    *
    * @generated from field: uint64 object_id = 2;
    */
@@ -421,7 +421,7 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
   version: bigint;
 
   /**
-   * "scheduled", "open", "paused", "closed", "sold_out" or "cancelled". It is
+   * "scheduled", "open", "paused", "drawing", "closed", "sold_out" or "cancelled". It is
    * "sold_out" once every copy is sold, the auctioned ones too.
    *
    * @generated from field: string state = 3;
@@ -477,6 +477,20 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
    * @generated from field: bool stale = 302;
    */
   stale: boolean;
+
+  /**
+   * Set for DROP_MODE_DRAW.
+   *
+   * @generated from field: sunreach.v1.Draw draw = 303;
+   */
+  draw?: Draw | undefined;
+
+  /**
+   * Auctions that have been reported as sold.
+   *
+   * @generated from field: uint32 sold_auction_count = 304;
+   */
+  soldAuctionCount: number;
 };
 
 /**
@@ -485,6 +499,271 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_state, 8);
+
+/**
+ * Draw is the progress of a draw. An entry's ticket is the SHA-256 of seed
+ * followed by the player's ID, and the lowest stock_count tickets win.
+ *
+ * @generated from message sunreach.v1.Draw
+ */
+export type Draw = Message<"sunreach.v1.Draw"> & {
+  /**
+   * The SHA-256 of seed.
+   *
+   * @generated from field: bytes seed_hash = 1;
+   */
+  seedHash: Uint8Array;
+
+  /**
+   * Empty until the winners are decided.
+   *
+   * @generated from field: bytes seed = 2;
+   */
+  seed: Uint8Array;
+
+  /**
+   * When entries close, including the time for which they have been blocked.
+   *
+   * @generated from field: int64 closes_at = 3;
+   */
+  closesAt: bigint;
+
+  /**
+   * The entries of the shards that have reported. It is final once seed is set.
+   *
+   * @generated from field: uint64 entry_count = 4;
+   */
+  entryCount: bigint;
+
+  /**
+   * While the state is "drawing": the regions that have yet to report their entries.
+   *
+   * @generated from field: repeated string awaited_regions = 5;
+   */
+  awaitedRegions: string[];
+};
+
+/**
+ * Describes the message sunreach.v1.Draw.
+ * Use `create(DrawSchema)` to create a new message.
+ */
+export const DrawSchema: GenMessage<Draw> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 9);
+
+/**
+ * ListDrawEntriesRequest reads the entries of a draw whose seed is published, for 30 days.
+ *
+ * @generated from message sunreach.v1.ListDrawEntriesRequest
+ */
+export type ListDrawEntriesRequest = Message<"sunreach.v1.ListDrawEntriesRequest"> & {
+  /**
+   * @generated from field: uint64 drop_id = 1;
+   */
+  dropId: bigint;
+
+  /**
+   * The default and the limit are 1000.
+   *
+   * @generated from field: uint32 page_size = 2;
+   */
+  pageSize: number;
+
+  /**
+   * @generated from field: string page_token = 3;
+   */
+  pageToken: string;
+};
+
+/**
+ * Describes the message sunreach.v1.ListDrawEntriesRequest.
+ * Use `create(ListDrawEntriesRequestSchema)` to create a new message.
+ */
+export const ListDrawEntriesRequestSchema: GenMessage<ListDrawEntriesRequest> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 10);
+
+/**
+ * DrawEntryPage has entries of one shard, so any page may be short or empty.
+ *
+ * @generated from message sunreach.v1.DrawEntryPage
+ */
+export type DrawEntryPage = Message<"sunreach.v1.DrawEntryPage"> & {
+  /**
+   * @generated from field: repeated sunreach.v1.DrawEntry entries = 1;
+   */
+  entries: DrawEntry[];
+
+  /**
+   * @generated from field: string next_page_token = 2;
+   */
+  nextPageToken: string;
+};
+
+/**
+ * Describes the message sunreach.v1.DrawEntryPage.
+ * Use `create(DrawEntryPageSchema)` to create a new message.
+ */
+export const DrawEntryPageSchema: GenMessage<DrawEntryPage> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 11);
+
+/**
+ * DrawEntry is one player's entry.
+ *
+ * @generated from message sunreach.v1.DrawEntry
+ */
+export type DrawEntry = Message<"sunreach.v1.DrawEntry"> & {
+  /**
+   * @generated from field: string player = 1;
+   */
+  player: string;
+
+  /**
+   * The copy that it won, or zero.
+   *
+   * @generated from field: uint64 serial = 2;
+   */
+  serial: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.DrawEntry.
+ * Use `create(DrawEntrySchema)` to create a new message.
+ */
+export const DrawEntrySchema: GenMessage<DrawEntry> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 12);
+
+/**
+ * ListDropWinnersRequest reads who has received a drop's copies, by serial.
+ *
+ * @generated from message sunreach.v1.ListDropWinnersRequest
+ */
+export type ListDropWinnersRequest = Message<"sunreach.v1.ListDropWinnersRequest"> & {
+  /**
+   * @generated from field: uint64 drop_id = 1;
+   */
+  dropId: bigint;
+
+  /**
+   * The default and the limit are 1000.
+   *
+   * @generated from field: uint32 page_size = 2;
+   */
+  pageSize: number;
+
+  /**
+   * @generated from field: string page_token = 3;
+   */
+  pageToken: string;
+};
+
+/**
+ * Describes the message sunreach.v1.ListDropWinnersRequest.
+ * Use `create(ListDropWinnersRequestSchema)` to create a new message.
+ */
+export const ListDropWinnersRequestSchema: GenMessage<ListDropWinnersRequest> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 13);
+
+/**
+ * DropWinnerPage is one page of winners, with the totals of the whole drop.
+ *
+ * @generated from message sunreach.v1.DropWinnerPage
+ */
+export type DropWinnerPage = Message<"sunreach.v1.DropWinnerPage"> & {
+  /**
+   * @generated from field: repeated sunreach.v1.DropWinner winners = 1;
+   */
+  winners: DropWinner[];
+
+  /**
+   * @generated from field: string next_page_token = 2;
+   */
+  nextPageToken: string;
+
+  /**
+   * @generated from field: repeated sunreach.v1.RegionDemand demand = 3;
+   */
+  demand: RegionDemand[];
+
+  /**
+   * Regions of which a shard did not answer, so that winners and demand are incomplete.
+   *
+   * @generated from field: repeated string missing_regions = 4;
+   */
+  missingRegions: string[];
+};
+
+/**
+ * Describes the message sunreach.v1.DropWinnerPage.
+ * Use `create(DropWinnerPageSchema)` to create a new message.
+ */
+export const DropWinnerPageSchema: GenMessage<DropWinnerPage> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 14);
+
+/**
+ * DropWinner is one delivered copy.
+ *
+ * @generated from message sunreach.v1.DropWinner
+ */
+export type DropWinner = Message<"sunreach.v1.DropWinner"> & {
+  /**
+   * @generated from field: string player = 1;
+   */
+  player: string;
+
+  /**
+   * @generated from field: uint64 serial = 2;
+   */
+  serial: bigint;
+
+  /**
+   * @generated from field: int64 price = 3;
+   */
+  price: bigint;
+
+  /**
+   * An operator has taken the copy back and refunded its price.
+   *
+   * @generated from field: bool reversed = 4;
+   */
+  reversed: boolean;
+};
+
+/**
+ * Describes the message sunreach.v1.DropWinner.
+ * Use `create(DropWinnerSchema)` to create a new message.
+ */
+export const DropWinnerSchema: GenMessage<DropWinner> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 15);
+
+/**
+ * RegionDemand is the part of one region's players in a drop.
+ *
+ * @generated from message sunreach.v1.RegionDemand
+ */
+export type RegionDemand = Message<"sunreach.v1.RegionDemand"> & {
+  /**
+   * @generated from field: string region = 1;
+   */
+  region: string;
+
+  /**
+   * Purchases, bids and entries that were funded, eligible and within the player's limit, while the drop was open.
+   *
+   * @generated from field: uint64 request_count = 2;
+   */
+  requestCount: bigint;
+
+  /**
+   * @generated from field: uint32 sold_count = 3;
+   */
+  soldCount: number;
+};
+
+/**
+ * Describes the message sunreach.v1.RegionDemand.
+ * Use `create(RegionDemandSchema)` to create a new message.
+ */
+export const RegionDemandSchema: GenMessage<RegionDemand> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_state, 16);
 
 /**
  * ListDropsRequest reads the drops of the world, unannounced ones too, by descending ID.
@@ -510,7 +789,7 @@ export type ListDropsRequest = Message<"sunreach.v1.ListDropsRequest"> & {
  * Use `create(ListDropsRequestSchema)` to create a new message.
  */
 export const ListDropsRequestSchema: GenMessage<ListDropsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 9);
+  messageDesc(file_sunreach_v1_state, 17);
 
 /**
  * DropPage is one page of drops.
@@ -534,7 +813,7 @@ export type DropPage = Message<"sunreach.v1.DropPage"> & {
  * Use `create(DropPageSchema)` to create a new message.
  */
 export const DropPageSchema: GenMessage<DropPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 10);
+  messageDesc(file_sunreach_v1_state, 18);
 
 /**
  * DropBucket is the latest report of one escrow bucket.
@@ -585,7 +864,7 @@ export type DropBucket = Message<"sunreach.v1.DropBucket"> & {
  * Use `create(DropBucketSchema)` to create a new message.
  */
 export const DropBucketSchema: GenMessage<DropBucket> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 11);
+  messageDesc(file_sunreach_v1_state, 19);
 
 /**
  * GetRequestStatusRequest reads the recorded result of an idempotency key.
@@ -616,7 +895,7 @@ export type GetRequestStatusRequest = Message<"sunreach.v1.GetRequestStatusReque
  * Use `create(GetRequestStatusRequestSchema)` to create a new message.
  */
 export const GetRequestStatusRequestSchema: GenMessage<GetRequestStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 12);
+  messageDesc(file_sunreach_v1_state, 20);
 
 /**
  * GetTradeRequest reads a trade from the shard that decides it.
@@ -635,7 +914,7 @@ export type GetTradeRequest = Message<"sunreach.v1.GetTradeRequest"> & {
  * Use `create(GetTradeRequestSchema)` to create a new message.
  */
 export const GetTradeRequestSchema: GenMessage<GetTradeRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 13);
+  messageDesc(file_sunreach_v1_state, 21);
 
 /**
  * Trade is a two-party trade.
@@ -676,7 +955,7 @@ export type Trade = Message<"sunreach.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 14);
+  messageDesc(file_sunreach_v1_state, 22);
 
 /**
  * TradeSide is one player's offer.
@@ -705,7 +984,7 @@ export type TradeSide = Message<"sunreach.v1.TradeSide"> & {
  * Use `create(TradeSideSchema)` to create a new message.
  */
 export const TradeSideSchema: GenMessage<TradeSide> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 15);
+  messageDesc(file_sunreach_v1_state, 23);
 
 /**
  * ListPlayerListingsRequest reads a player's open listings.
@@ -734,7 +1013,7 @@ export type ListPlayerListingsRequest = Message<"sunreach.v1.ListPlayerListingsR
  * Use `create(ListPlayerListingsRequestSchema)` to create a new message.
  */
 export const ListPlayerListingsRequestSchema: GenMessage<ListPlayerListingsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 16);
+  messageDesc(file_sunreach_v1_state, 24);
 
 /**
  * ListingPage is one page of listings.
@@ -778,7 +1057,7 @@ export type ListingPage = Message<"sunreach.v1.ListingPage"> & {
  * Use `create(ListingPageSchema)` to create a new message.
  */
 export const ListingPageSchema: GenMessage<ListingPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 17);
+  messageDesc(file_sunreach_v1_state, 25);
 
 /**
  * ListPlayerBidsRequest reads the auctions that a player leads.
@@ -807,7 +1086,7 @@ export type ListPlayerBidsRequest = Message<"sunreach.v1.ListPlayerBidsRequest">
  * Use `create(ListPlayerBidsRequestSchema)` to create a new message.
  */
 export const ListPlayerBidsRequestSchema: GenMessage<ListPlayerBidsRequest> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 18);
+  messageDesc(file_sunreach_v1_state, 26);
 
 /**
  * BidPage is one page of a player's leading bids.
@@ -831,7 +1110,7 @@ export type BidPage = Message<"sunreach.v1.BidPage"> & {
  * Use `create(BidPageSchema)` to create a new message.
  */
 export const BidPageSchema: GenMessage<BidPage> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 19);
+  messageDesc(file_sunreach_v1_state, 27);
 
 /**
  * LeadingBid is an accepted bid that has been neither refunded nor settled.
@@ -855,7 +1134,7 @@ export type LeadingBid = Message<"sunreach.v1.LeadingBid"> & {
  * Use `create(LeadingBidSchema)` to create a new message.
  */
 export const LeadingBidSchema: GenMessage<LeadingBid> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_state, 20);
+  messageDesc(file_sunreach_v1_state, 28);
 
 /**
  * ListingState is a listing's position in its life cycle.

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/write.proto.
  */
 export const file_sunreach_v1_write: GenFile = /*@__PURE__*/
-  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEi1goKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLgoLY3JlYXRlX2Ryb3AYKCABKAsyFy5zdW5yZWFjaC52MS5DcmVhdGVEcm9wSAASMAoMY29udHJvbF9kcm9wGCkgASgLMhguc3VucmVhY2gudjEuQ29udHJvbERyb3BIABIyCg1mcmVlemVfcGxheWVyGCogASgLMhkuc3VucmVhY2gudjEuRnJlZXplUGxheWVySAASNAoOcmVtb3ZlX2xpc3RpbmcYKyABKAsyGi5zdW5yZWFjaC52MS5SZW1vdmVMaXN0aW5nSAASLAoKc2V0X3N3aXRjaBgsIAEoCzIWLnN1bnJlYWNoLnYxLlNldFN3aXRjaEgAEi0KCmNvbXBlbnNhdGUYLSABKAsyFy5zdW5yZWFjaC52MS5Db21wZW5zYXRlSAASNAoOdXBkYXRlX2NhdGFsb2cYLiABKAsyGi5zdW5yZWFjaC52MS5VcGRhdGVDYXRhbG9nSABCCwoJb3BlcmF0aW9uQhMKEV9leHBlY3RlZF92ZXJzaW9uQgoKCF93YWl0X21zItACCg1Xcml0ZVJlc3BvbnNlEiUKB291dGNvbWUYASABKA4yFC5zdW5yZWFjaC52MS5PdXRjb21lEiEKBWVycm9yGAIgASgLMhIuc3VucmVhY2gudjEuRXJyb3ISDwoHdmVyc2lvbhgDIAEoBBIRCgl0aW1lc3RhbXAYBCABKAMSFgoOdGltZXN0YW1wX2xlYWQYRiABKAMSCgoCaWQYBSABKAQSDgoGc2VyaWFsGAYgASgEEg0KBXByaWNlGAcgASgDEhMKC2xlYXNlX2Vwb2NoGAggASgEEhkKEWNvbnNpc3RlbmN5X3Rva2VuGAkgASgJEhUKDW9mZmVyX3ZlcnNpb24YCiABKAQSDwoHZGVwb3NpdBgLIAEoAxIYChByZWplY3RlZF9ieV9mYWN0GAwgASgIEhwKE3VuY29uZmlybWVkX3JlZ2lvbnMYyAEgAygJIgwKCkFiYW5kb25LZXkiDgoMQ3JlYXRlUGxheWVyIjwKBE1pbnQSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAiABKAkiPAoEU2luaxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSJgCghFeGNoYW5nZRIhCgRzaW5rGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAMgASgJIkMKCFRyYW5zZmVyEhEKCXJlY2lwaWVudBgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IpkBCg1DcmVhdGVMaXN0aW5nEiEKBGl0ZW0YASABKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEAoIY3VycmVuY3kYAiABKAkSEgoKdW5pdF9wcmljZRgDIAEoAxIqCgdhdWN0aW9uGAQgASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhMKC2R1cmF0aW9uX21zGAUgASgEIpgBCgxBdWN0aW9uVGVybXMSFAoMc3RhcnRpbmdfYmlkGAEgASgDEhUKDW1pbl9pbmNyZW1lbnQYAiABKAMSFAoMYnV5b3V0X3ByaWNlGAMgASgDEhUKDXJlc2VydmVfcHJpY2UYBCABKAMSFAoMZXh0ZW5zaW9uX21zGAUgASgEEhgKEG1heF9leHRlbnNpb25fbXMYBiABKAQiIwoNQ2FuY2VsTGlzdGluZxISCgpsaXN0aW5nX2lkGAEgASgEIlUKA0J1eRISCgpsaXN0aW5nX2lkGAEgASgEEhAKCHF1YW50aXR5GAIgASgDEhAKCGN1cnJlbmN5GAMgASgJEhYKDm1heF91bml0X3ByaWNlGAQgASgDIjsKA0JpZBISCgpsaXN0aW5nX2lkGAEgASgEEhAKCGN1cnJlbmN5GAIgASgJEg4KBmFtb3VudBgDIAEoAyIaCgdCdXlEcm9wEg8KB2Ryb3BfaWQYASABKAQiNwoPQ2xhaW1EZWxpdmVyaWVzEiQKB2Ftb3VudHMYZCADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQiOQoRRGlzY2FyZERlbGl2ZXJpZXMSJAoHYW1vdW50cxgBIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCIOCgxBY3F1aXJlTGVhc2UiXAoJT3BlblRyYWRlEhQKDGNvdW50ZXJwYXJ0eRgBIAEoCRIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EhMKC2R1cmF0aW9uX21zGAMgASgEIkQKCk9mZmVyVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSJAoHYW1vdW50cxgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI3CgxDb25maXJtVHJhZGUSEAoIdHJhZGVfaWQYASABKAQSFQoNb2ZmZXJfdmVyc2lvbhgCIAEoBCIfCgtDYW5jZWxUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBCK+AgoKQ3JlYXRlRHJvcBIMCgRpdGVtGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEg0KBXByaWNlGAMgASgDEhMKC3N0b2NrX2NvdW50GAQgASgNEhQKDHBsYXllcl9saW1pdBgFIAEoDRIQCghvcGVuc19hdBgGIAEoAxIxCg5yZWdpb25fd2VpZ2h0cxgHIAMoCzIZLnN1bnJlYWNoLnYxLlJlZ2lvbldlaWdodBIaChJidWNrZXRzX3Blcl9yZWdpb24YCCABKA0SFQoNYXVjdGlvbl9jb3VudBgJIAEoDRIqCgdhdWN0aW9uGAogASgLMhkuc3VucmVhY2gudjEuQXVjdGlvblRlcm1zEhsKE2F1Y3Rpb25fZHVyYXRpb25fbXMYCyABKAQSFQoMYW5ub3VuY2VzX2F0GKwCIAEoAyIuCgxSZWdpb25XZWlnaHQSDgoGcmVnaW9uGAEgASgJEg4KBndlaWdodBgCIAEoDSJZCgtDb250cm9sRHJvcBIPCgdkcm9wX2lkGAEgASgEEicKBmFjdGlvbhgCIAEoDjIXLnN1bnJlYWNoLnYxLkRyb3BBY3Rpb24SEAoIb3BlbnNfYXQYAyABKAMiHgoMRnJlZXplUGxheWVyEg4KBmZyb3plbhgBIAEoCCIjCg1SZW1vdmVMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiUwoJU2V0U3dpdGNoEiUKB2ZlYXR1cmUYASABKA4yFC5zdW5yZWFjaC52MS5GZWF0dXJlEg4KBnJlYXNvbhgCIAEoCRIPCgdlbmFibGVkGAMgASgIIpMBCgpDb21wZW5zYXRlEhoKEmNvcnJlY3RlZF9lbnRyeV9pZBgBIAEoBBIhCgRzaW5rGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50EiEKBG1pbnQYAyADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAQgASgJEhMKCmFkZGl0aW9uYWwYyAEgASgIIj4KDVVwZGF0ZUNhdGFsb2cSFAoMY2F0YWxvZ190b21sGAEgASgJEhcKD2NvbmZpcm1fcHJ1bmluZxgCIAEoCCqjAQoKRHJvcEFjdGlvbhIbChdEUk9QX0FDVElPTl9VTlNQRUNJRklFRBAAEhUKEURST1BfQUNUSU9OX1BBVVNFEAESFgoSRFJPUF9BQ1RJT05fUkVTVU1FEAISGgoWRFJPUF9BQ1RJT05fUkVTQ0hFRFVMRRADEhUKEURST1BfQUNUSU9OX0NMT1NFEAQSFgoSRFJPUF9BQ1RJT05fQ0FOQ0VMEAUqZwoHRmVhdHVyZRIXChNGRUFUVVJFX1VOU1BFQ0lGSUVEEAASEwoPRkVBVFVSRV9UUkFESU5HEAESFQoRRkVBVFVSRV9UUkFOU0ZFUlMQAhIXChNGRUFUVVJFX01JTlRfUkVBU09OEANCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
+  fileDesc("ChdzdW5yZWFjaC92MS93cml0ZS5wcm90bxILc3VucmVhY2gudjEiwQsKDFdyaXRlUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEh0KEGV4cGVjdGVkX3ZlcnNpb24YAyABKARIAYgBARITCgtsZWFzZV9lcG9jaBgEIAEoBBIUCgd3YWl0X21zGAUgASgNSAKIAQESKQoIdHJhbnNmZXIYBiABKAsyFS5zdW5yZWFjaC52MS5UcmFuc2ZlckgAEikKCGV4Y2hhbmdlGAcgASgLMhUuc3VucmVhY2gudjEuRXhjaGFuZ2VIABIhCgRtaW50GAggASgLMhEuc3VucmVhY2gudjEuTWludEgAEiEKBHNpbmsYCSABKAsyES5zdW5yZWFjaC52MS5TaW5rSAASNAoOY3JlYXRlX2xpc3RpbmcYCiABKAsyGi5zdW5yZWFjaC52MS5DcmVhdGVMaXN0aW5nSAASNAoOY2FuY2VsX2xpc3RpbmcYCyABKAsyGi5zdW5yZWFjaC52MS5DYW5jZWxMaXN0aW5nSAASHwoDYnV5GAwgASgLMhAuc3VucmVhY2gudjEuQnV5SAASHwoDYmlkGA0gASgLMhAuc3VucmVhY2gudjEuQmlkSAASKAoIYnV5X2Ryb3AYDiABKAsyFC5zdW5yZWFjaC52MS5CdXlEcm9wSAASMgoNY3JlYXRlX3BsYXllchgPIAEoCzIZLnN1bnJlYWNoLnYxLkNyZWF0ZVBsYXllckgAEjgKEGNsYWltX2RlbGl2ZXJpZXMYECABKAsyHC5zdW5yZWFjaC52MS5DbGFpbURlbGl2ZXJpZXNIABIyCg1hY3F1aXJlX2xlYXNlGBEgASgLMhkuc3VucmVhY2gudjEuQWNxdWlyZUxlYXNlSAASLAoKb3Blbl90cmFkZRgSIAEoCzIWLnN1bnJlYWNoLnYxLk9wZW5UcmFkZUgAEi4KC29mZmVyX3RyYWRlGBMgASgLMhcuc3VucmVhY2gudjEuT2ZmZXJUcmFkZUgAEjIKDWNvbmZpcm1fdHJhZGUYFCABKAsyGS5zdW5yZWFjaC52MS5Db25maXJtVHJhZGVIABIwCgxjYW5jZWxfdHJhZGUYFSABKAsyGC5zdW5yZWFjaC52MS5DYW5jZWxUcmFkZUgAEi4KC2FiYW5kb25fa2V5GBYgASgLMhcuc3VucmVhY2gudjEuQWJhbmRvbktleUgAEjwKEmRpc2NhcmRfZGVsaXZlcmllcxhkIAEoCzIeLnN1bnJlYWNoLnYxLkRpc2NhcmREZWxpdmVyaWVzSAASLQoKZW50ZXJfZHJhdxisAiABKAsyFi5zdW5yZWFjaC52MS5FbnRlckRyYXdIABIuCgtjcmVhdGVfZHJvcBgoIAEoCzIXLnN1bnJlYWNoLnYxLkNyZWF0ZURyb3BIABIwCgxjb250cm9sX2Ryb3AYKSABKAsyGC5zdW5yZWFjaC52MS5Db250cm9sRHJvcEgAEjIKDWZyZWV6ZV9wbGF5ZXIYKiABKAsyGS5zdW5yZWFjaC52MS5GcmVlemVQbGF5ZXJIABI0Cg5yZW1vdmVfbGlzdGluZxgrIAEoCzIaLnN1bnJlYWNoLnYxLlJlbW92ZUxpc3RpbmdIABIsCgpzZXRfc3dpdGNoGCwgASgLMhYuc3VucmVhY2gudjEuU2V0U3dpdGNoSAASLQoKY29tcGVuc2F0ZRgtIAEoCzIXLnN1bnJlYWNoLnYxLkNvbXBlbnNhdGVIABI0Cg51cGRhdGVfY2F0YWxvZxguIAEoCzIaLnN1bnJlYWNoLnYxLlVwZGF0ZUNhdGFsb2dIABI6ChFyZXZlcnNlX2Ryb3Bfc2FsZRitAiABKAsyHC5zdW5yZWFjaC52MS5SZXZlcnNlRHJvcFNhbGVIAEILCglvcGVyYXRpb25CEwoRX2V4cGVjdGVkX3ZlcnNpb25CCgoIX3dhaXRfbXMi0AIKDVdyaXRlUmVzcG9uc2USJQoHb3V0Y29tZRgBIAEoDjIULnN1bnJlYWNoLnYxLk91dGNvbWUSIQoFZXJyb3IYAiABKAsyEi5zdW5yZWFjaC52MS5FcnJvchIPCgd2ZXJzaW9uGAMgASgEEhEKCXRpbWVzdGFtcBgEIAEoAxIWCg50aW1lc3RhbXBfbGVhZBhGIAEoAxIKCgJpZBgFIAEoBBIOCgZzZXJpYWwYBiABKAQSDQoFcHJpY2UYByABKAMSEwoLbGVhc2VfZXBvY2gYCCABKAQSGQoRY29uc2lzdGVuY3lfdG9rZW4YCSABKAkSFQoNb2ZmZXJfdmVyc2lvbhgKIAEoBBIPCgdkZXBvc2l0GAsgASgDEhgKEHJlamVjdGVkX2J5X2ZhY3QYDCABKAgSHAoTdW5jb25maXJtZWRfcmVnaW9ucxjIASADKAkiDAoKQWJhbmRvbktleSIOCgxDcmVhdGVQbGF5ZXIiPAoETWludBIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Eg4KBnJlYXNvbhgCIAEoCSI8CgRTaW5rEiQKB2Ftb3VudHMYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSDgoGcmVhc29uGAIgASgJImAKCEV4Y2hhbmdlEiEKBHNpbmsYASADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSIQoEbWludBgCIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YAyABKAkiQwoIVHJhbnNmZXISEQoJcmVjaXBpZW50GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQimQEKDUNyZWF0ZUxpc3RpbmcSIQoEaXRlbRgBIAEoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIQCghjdXJyZW5jeRgCIAEoCRISCgp1bml0X3ByaWNlGAMgASgDEioKB2F1Y3Rpb24YBCABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSEwoLZHVyYXRpb25fbXMYBSABKAQimAEKDEF1Y3Rpb25UZXJtcxIUCgxzdGFydGluZ19iaWQYASABKAMSFQoNbWluX2luY3JlbWVudBgCIAEoAxIUCgxidXlvdXRfcHJpY2UYAyABKAMSFQoNcmVzZXJ2ZV9wcmljZRgEIAEoAxIUCgxleHRlbnNpb25fbXMYBSABKAQSGAoQbWF4X2V4dGVuc2lvbl9tcxgGIAEoBCIjCg1DYW5jZWxMaXN0aW5nEhIKCmxpc3RpbmdfaWQYASABKAQiVQoDQnV5EhIKCmxpc3RpbmdfaWQYASABKAQSEAoIcXVhbnRpdHkYAiABKAMSEAoIY3VycmVuY3kYAyABKAkSFgoObWF4X3VuaXRfcHJpY2UYBCABKAMiOwoDQmlkEhIKCmxpc3RpbmdfaWQYASABKAQSEAoIY3VycmVuY3kYAiABKAkSDgoGYW1vdW50GAMgASgDIhoKB0J1eURyb3ASDwoHZHJvcF9pZBgBIAEoBCIcCglFbnRlckRyYXcSDwoHZHJvcF9pZBgBIAEoBCI3Cg9DbGFpbURlbGl2ZXJpZXMSJAoHYW1vdW50cxhkIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudCI5ChFEaXNjYXJkRGVsaXZlcmllcxIkCgdhbW91bnRzGAEgAygLMhMuc3VucmVhY2gudjEuQW1vdW50Ig4KDEFjcXVpcmVMZWFzZSJcCglPcGVuVHJhZGUSFAoMY291bnRlcnBhcnR5GAEgASgJEiQKB2Ftb3VudHMYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSEwoLZHVyYXRpb25fbXMYAyABKAQiRAoKT2ZmZXJUcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIkCgdhbW91bnRzGAIgAygLMhMuc3VucmVhY2gudjEuQW1vdW50IjcKDENvbmZpcm1UcmFkZRIQCgh0cmFkZV9pZBgBIAEoBBIVCg1vZmZlcl92ZXJzaW9uGAIgASgEIh8KC0NhbmNlbFRyYWRlEhAKCHRyYWRlX2lkGAEgASgEIsQDCgpDcmVhdGVEcm9wEgwKBGl0ZW0YASABKAkSEAoIY3VycmVuY3kYAiABKAkSDQoFcHJpY2UYAyABKAMSEwoLc3RvY2tfY291bnQYBCABKA0SFAoMcGxheWVyX2xpbWl0GAUgASgNEhAKCG9wZW5zX2F0GAYgASgDEjEKDnJlZ2lvbl93ZWlnaHRzGAcgAygLMhkuc3VucmVhY2gudjEuUmVnaW9uV2VpZ2h0EhoKEmJ1Y2tldHNfcGVyX3JlZ2lvbhgIIAEoDRIVCg1hdWN0aW9uX2NvdW50GAkgASgNEioKB2F1Y3Rpb24YCiABKAsyGS5zdW5yZWFjaC52MS5BdWN0aW9uVGVybXMSGwoTYXVjdGlvbl9kdXJhdGlvbl9tcxgLIAEoBBIVCgxhbm5vdW5jZXNfYXQYrAIgASgDEiQKBG1vZGUYrQIgASgOMhUuc3VucmVhY2gudjEuRHJvcE1vZGUSGgoRZW50cnlfZHVyYXRpb25fbXMYrgIgASgEEhoKEWVsaWdpYmlsaXR5X2Fzc2V0GK8CIAEoCRIQCgdyZWdpb25zGLACIAMoCRIUCgtsaW1pdF9ncm91cBixAiABKAkiMgoPUmV2ZXJzZURyb3BTYWxlEg8KB2Ryb3BfaWQYASABKAQSDgoGc2VyaWFsGAIgASgEIi4KDFJlZ2lvbldlaWdodBIOCgZyZWdpb24YASABKAkSDgoGd2VpZ2h0GAIgASgNIlkKC0NvbnRyb2xEcm9wEg8KB2Ryb3BfaWQYASABKAQSJwoGYWN0aW9uGAIgASgOMhcuc3VucmVhY2gudjEuRHJvcEFjdGlvbhIQCghvcGVuc19hdBgDIAEoAyIeCgxGcmVlemVQbGF5ZXISDgoGZnJvemVuGAEgASgIIiMKDVJlbW92ZUxpc3RpbmcSEgoKbGlzdGluZ19pZBgBIAEoBCJTCglTZXRTd2l0Y2gSJQoHZmVhdHVyZRgBIAEoDjIULnN1bnJlYWNoLnYxLkZlYXR1cmUSDgoGcmVhc29uGAIgASgJEg8KB2VuYWJsZWQYAyABKAgikwEKCkNvbXBlbnNhdGUSGgoSY29ycmVjdGVkX2VudHJ5X2lkGAEgASgEEiEKBHNpbmsYAiADKAsyEy5zdW5yZWFjaC52MS5BbW91bnQSIQoEbWludBgDIAMoCzITLnN1bnJlYWNoLnYxLkFtb3VudBIOCgZyZWFzb24YBCABKAkSEwoKYWRkaXRpb25hbBjIASABKAgiPgoNVXBkYXRlQ2F0YWxvZxIUCgxjYXRhbG9nX3RvbWwYASABKAkSFwoPY29uZmlybV9wcnVuaW5nGAIgASgIKlMKCERyb3BNb2RlEhkKFURST1BfTU9ERV9VTlNQRUNJRklFRBAAEhgKFERST1BfTU9ERV9GSVJTVF9DT01FEAESEgoORFJPUF9NT0RFX0RSQVcQAiqjAQoKRHJvcEFjdGlvbhIbChdEUk9QX0FDVElPTl9VTlNQRUNJRklFRBAAEhUKEURST1BfQUNUSU9OX1BBVVNFEAESFgoSRFJPUF9BQ1RJT05fUkVTVU1FEAISGgoWRFJPUF9BQ1RJT05fUkVTQ0hFRFVMRRADEhUKEURST1BfQUNUSU9OX0NMT1NFEAQSFgoSRFJPUF9BQ1RJT05fQ0FOQ0VMEAUqZwoHRmVhdHVyZRIXChNGRUFUVVJFX1VOU1BFQ0lGSUVEEAASEwoPRkVBVFVSRV9UUkFESU5HEAESFQoRRkVBVFVSRV9UUkFOU0ZFUlMQAhIXChNGRUFUVVJFX01JTlRfUkVBU09OEANCOFo2Z2l0aHViLmNvbS9zdWx2YW5lL3N1bnJlYWNoL2FwaS9zdW5yZWFjaC92MTtzdW5yZWFjaHYxYgZwcm90bzM", [file_sunreach_v1_common]);
 
 /**
  * WriteRequest is one operation, executed at most once for each
@@ -173,6 +173,12 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
     case: "discardDeliveries";
   } | {
     /**
+     * @generated from field: sunreach.v1.EnterDraw enter_draw = 300;
+     */
+    value: EnterDraw;
+    case: "enterDraw";
+  } | {
+    /**
      * @generated from field: sunreach.v1.CreateDrop create_drop = 40;
      */
     value: CreateDrop;
@@ -213,6 +219,12 @@ export type WriteRequest = Message<"sunreach.v1.WriteRequest"> & {
      */
     value: UpdateCatalog;
     case: "updateCatalog";
+  } | {
+    /**
+     * @generated from field: sunreach.v1.ReverseDropSale reverse_drop_sale = 301;
+     */
+    value: ReverseDropSale;
+    case: "reverseDropSale";
   } | { case: undefined; value?: undefined };
 };
 
@@ -672,6 +684,26 @@ export const BuyDropSchema: GenMessage<BuyDrop> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_write, 13);
 
 /**
+ * EnterDraw holds a drop's price, and enters the player in its draw. OUTCOME_OK
+ * means that the entry takes part. After the draw, the player gets a copy or a refund.
+ *
+ * @generated from message sunreach.v1.EnterDraw
+ */
+export type EnterDraw = Message<"sunreach.v1.EnterDraw"> & {
+  /**
+   * @generated from field: uint64 drop_id = 1;
+   */
+  dropId: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.EnterDraw.
+ * Use `create(EnterDrawSchema)` to create a new message.
+ */
+export const EnterDrawSchema: GenMessage<EnterDraw> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 14);
+
+/**
  * ClaimDeliveries moves claimable deliveries into the inventory.
  *
  * @generated from message sunreach.v1.ClaimDeliveries
@@ -690,7 +722,7 @@ export type ClaimDeliveries = Message<"sunreach.v1.ClaimDeliveries"> & {
  * Use `create(ClaimDeliveriesSchema)` to create a new message.
  */
 export const ClaimDeliveriesSchema: GenMessage<ClaimDeliveries> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 14);
+  messageDesc(file_sunreach_v1_write, 15);
 
 /**
  * DiscardDeliveries sinks claimable deliveries, with the reason "discarded".
@@ -709,7 +741,7 @@ export type DiscardDeliveries = Message<"sunreach.v1.DiscardDeliveries"> & {
  * Use `create(DiscardDeliveriesSchema)` to create a new message.
  */
 export const DiscardDeliveriesSchema: GenMessage<DiscardDeliveries> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 15);
+  messageDesc(file_sunreach_v1_write, 16);
 
 /**
  * AcquireLease increments the player's lease epoch, which fences the previous holder.
@@ -724,7 +756,7 @@ export type AcquireLease = Message<"sunreach.v1.AcquireLease"> & {
  * Use `create(AcquireLeaseSchema)` to create a new message.
  */
 export const AcquireLeaseSchema: GenMessage<AcquireLease> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 16);
+  messageDesc(file_sunreach_v1_write, 17);
 
 /**
  * OpenTrade starts a two-party trade, which the acting player's shard decides.
@@ -755,7 +787,7 @@ export type OpenTrade = Message<"sunreach.v1.OpenTrade"> & {
  * Use `create(OpenTradeSchema)` to create a new message.
  */
 export const OpenTradeSchema: GenMessage<OpenTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 17);
+  messageDesc(file_sunreach_v1_write, 18);
 
 /**
  * OfferTrade replaces the acting player's offer, increments the offer version
@@ -780,7 +812,7 @@ export type OfferTrade = Message<"sunreach.v1.OfferTrade"> & {
  * Use `create(OfferTradeSchema)` to create a new message.
  */
 export const OfferTradeSchema: GenMessage<OfferTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 18);
+  messageDesc(file_sunreach_v1_write, 19);
 
 /**
  * ConfirmTrade accepts one version of both offers. The second confirmation commits.
@@ -804,7 +836,7 @@ export type ConfirmTrade = Message<"sunreach.v1.ConfirmTrade"> & {
  * Use `create(ConfirmTradeSchema)` to create a new message.
  */
 export const ConfirmTradeSchema: GenMessage<ConfirmTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 19);
+  messageDesc(file_sunreach_v1_write, 20);
 
 /**
  * CancelTrade returns both offers.
@@ -823,7 +855,7 @@ export type CancelTrade = Message<"sunreach.v1.CancelTrade"> & {
  * Use `create(CancelTradeSchema)` to create a new message.
  */
 export const CancelTradeSchema: GenMessage<CancelTrade> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 20);
+  messageDesc(file_sunreach_v1_write, 21);
 
 /**
  * CreateDrop offers a limited number of copies of a unique item type in every
@@ -869,7 +901,7 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
   opensAt: bigint;
 
   /**
-   * Each region's share of stock_count. If set, it names every region. The default is equal shares.
+   * Each region's share of stock_count. If set, it names every region that takes part. The default is equal shares.
    *
    * @generated from field: repeated sunreach.v1.RegionWeight region_weights = 7;
    */
@@ -908,6 +940,40 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
    * @generated from field: int64 announces_at = 300;
    */
   announcesAt: bigint;
+
+  /**
+   * @generated from field: sunreach.v1.DropMode mode = 301;
+   */
+  mode: DropMode;
+
+  /**
+   * For DROP_MODE_DRAW: the time from opens_at until entries close.
+   *
+   * @generated from field: uint64 entry_duration_ms = 302;
+   */
+  entryDurationMs: bigint;
+
+  /**
+   * If set, only players who have this soulbound currency or stackable item take
+   * part. A game server grants it with a mint. It is not consumed.
+   *
+   * @generated from field: string eligibility_asset = 303;
+   */
+  eligibilityAsset: string;
+
+  /**
+   * If set, only players of these regions take part.
+   *
+   * @generated from field: repeated string regions = 304;
+   */
+  regions: string[];
+
+  /**
+   * If set, player_limit counts the player's copies of all drops with this name.
+   *
+   * @generated from field: string limit_group = 305;
+   */
+  limitGroup: string;
 };
 
 /**
@@ -915,7 +981,32 @@ export type CreateDrop = Message<"sunreach.v1.CreateDrop"> & {
  * Use `create(CreateDropSchema)` to create a new message.
  */
 export const CreateDropSchema: GenMessage<CreateDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 21);
+  messageDesc(file_sunreach_v1_write, 22);
+
+/**
+ * ReverseDropSale takes a copy back from the request's player, who got it from
+ * the drop and still has it, and refunds its price.
+ *
+ * @generated from message sunreach.v1.ReverseDropSale
+ */
+export type ReverseDropSale = Message<"sunreach.v1.ReverseDropSale"> & {
+  /**
+   * @generated from field: uint64 drop_id = 1;
+   */
+  dropId: bigint;
+
+  /**
+   * @generated from field: uint64 serial = 2;
+   */
+  serial: bigint;
+};
+
+/**
+ * Describes the message sunreach.v1.ReverseDropSale.
+ * Use `create(ReverseDropSaleSchema)` to create a new message.
+ */
+export const ReverseDropSaleSchema: GenMessage<ReverseDropSale> = /*@__PURE__*/
+  messageDesc(file_sunreach_v1_write, 23);
 
 /**
  * RegionWeight is a region's relative share.
@@ -939,7 +1030,7 @@ export type RegionWeight = Message<"sunreach.v1.RegionWeight"> & {
  * Use `create(RegionWeightSchema)` to create a new message.
  */
 export const RegionWeightSchema: GenMessage<RegionWeight> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 22);
+  messageDesc(file_sunreach_v1_write, 24);
 
 /**
  * ControlDrop changes a drop.
@@ -970,7 +1061,7 @@ export type ControlDrop = Message<"sunreach.v1.ControlDrop"> & {
  * Use `create(ControlDropSchema)` to create a new message.
  */
 export const ControlDropSchema: GenMessage<ControlDrop> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 23);
+  messageDesc(file_sunreach_v1_write, 25);
 
 /**
  * FreezePlayer stops or allows the writes of the request's player, and the
@@ -990,7 +1081,7 @@ export type FreezePlayer = Message<"sunreach.v1.FreezePlayer"> & {
  * Use `create(FreezePlayerSchema)` to create a new message.
  */
 export const FreezePlayerSchema: GenMessage<FreezePlayer> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 24);
+  messageDesc(file_sunreach_v1_write, 26);
 
 /**
  * RemoveListing cancels any player's listing and refunds its bidder.
@@ -1009,7 +1100,7 @@ export type RemoveListing = Message<"sunreach.v1.RemoveListing"> & {
  * Use `create(RemoveListingSchema)` to create a new message.
  */
 export const RemoveListingSchema: GenMessage<RemoveListing> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 25);
+  messageDesc(file_sunreach_v1_write, 27);
 
 /**
  * SetSwitch disables or enables a feature in the whole world.
@@ -1040,7 +1131,7 @@ export type SetSwitch = Message<"sunreach.v1.SetSwitch"> & {
  * Use `create(SetSwitchSchema)` to create a new message.
  */
 export const SetSwitchSchema: GenMessage<SetSwitch> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 26);
+  messageDesc(file_sunreach_v1_write, 28);
 
 /**
  * Compensate corrects an earlier ledger entry of the request's player.
@@ -1083,7 +1174,7 @@ export type Compensate = Message<"sunreach.v1.Compensate"> & {
  * Use `create(CompensateSchema)` to create a new message.
  */
 export const CompensateSchema: GenMessage<Compensate> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 27);
+  messageDesc(file_sunreach_v1_write, 29);
 
 /**
  * UpdateCatalog replaces the catalog and market rules in the whole world.
@@ -1111,7 +1202,41 @@ export type UpdateCatalog = Message<"sunreach.v1.UpdateCatalog"> & {
  * Use `create(UpdateCatalogSchema)` to create a new message.
  */
 export const UpdateCatalogSchema: GenMessage<UpdateCatalog> = /*@__PURE__*/
-  messageDesc(file_sunreach_v1_write, 28);
+  messageDesc(file_sunreach_v1_write, 30);
+
+/**
+ * DropMode says who gets a drop's fixed-price copies.
+ *
+ * @generated from enum sunreach.v1.DropMode
+ */
+export enum DropMode {
+  /**
+   * The same as DROP_MODE_FIRST_COME.
+   *
+   * @generated from enum value: DROP_MODE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * In each region, the first requests of buy_drop to reach a node.
+   *
+   * @generated from enum value: DROP_MODE_FIRST_COME = 1;
+   */
+  FIRST_COME = 1,
+
+  /**
+   * The entries of enter_draw with the lowest tickets in the world. A draw has no auctions or weights.
+   *
+   * @generated from enum value: DROP_MODE_DRAW = 2;
+   */
+  DRAW = 2,
+}
+
+/**
+ * Describes the enum sunreach.v1.DropMode.
+ */
+export const DropModeSchema: GenEnum<DropMode> = /*@__PURE__*/
+  enumDesc(file_sunreach_v1_write, 0);
 
 /**
  * DropAction is an operator's change to a drop.
@@ -1158,7 +1283,7 @@ export enum DropAction {
  * Describes the enum sunreach.v1.DropAction.
  */
 export const DropActionSchema: GenEnum<DropAction> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 0);
+  enumDesc(file_sunreach_v1_write, 1);
 
 /**
  * Feature is something that an operator can switch off.
@@ -1191,5 +1316,5 @@ export enum Feature {
  * Describes the enum sunreach.v1.Feature.
  */
 export const FeatureSchema: GenEnum<Feature> = /*@__PURE__*/
-  enumDesc(file_sunreach_v1_write, 1);
+  enumDesc(file_sunreach_v1_write, 2);
 

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/sulvane/sunreach/api/draw"
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// ListDropWinners reads every page of list_drop_winners, and returns them as one.
+// The result is incomplete if it has MissingRegions.
+func (s *Session) ListDropWinners(ctx context.Context, dropID uint64) (*sunreachv1.DropWinnerPage, error) {
+	all := &sunreachv1.DropWinnerPage{}
+	for query := (&sunreachv1.ListDropWinnersRequest{DropId: dropID}); ; {
+		response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDropWinners{ListDropWinners: query}})
+		if err != nil {
+			return nil, err
+		}
+		page := response.GetDropWinnerPage()
+		all.Winners, all.Demand = append(all.Winners, page.GetWinners()...), page.GetDemand()
+		all.MissingRegions = slices.Compact(slices.Sorted(slices.Values(append(all.MissingRegions, page.GetMissingRegions()...))))
+		if query.PageToken = page.GetNextPageToken(); query.GetPageToken() == "" {
+			return all, nil
+		}
+	}
+}
+
+// ListDrawEntries reads every page of list_draw_entries.
+func (s *Session) ListDrawEntries(ctx context.Context, dropID uint64) (entries []*sunreachv1.DrawEntry, err error) {
+	for query := (&sunreachv1.ListDrawEntriesRequest{DropId: dropID}); ; {
+		response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrawEntries{ListDrawEntries: query}})
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, response.GetDrawEntryPage().GetEntries()...)
+		if query.PageToken = response.GetDrawEntryPage().GetNextPageToken(); query.GetPageToken() == "" {
+			return entries, nil
+		}
+	}
+}
+
+// VerifyDraw fails unless the drop's seed has its published hash, and the copies went to the entries with the lowest tickets.
+func VerifyDraw(drop *sunreachv1.Drop, entries []*sunreachv1.DrawEntry) error {
+	seed := drop.GetDraw().GetSeed()
+	if hash := draw.HashSeed(seed); !bytes.Equal(hash[:], drop.GetDraw().GetSeedHash()) {
+		return fmt.Errorf("seed=%x does not have seed_hash=%x", seed, drop.GetDraw().GetSeedHash())
+	}
+	if uint64(len(entries)) != drop.GetDraw().GetEntryCount() {
+		return fmt.Errorf("%d entries are listed, expected entry_count=%d", len(entries), drop.GetDraw().GetEntryCount())
+	}
+	type rankedEntry struct {
+		*sunreachv1.DrawEntry
+		ticket draw.Ticket
+	}
+	ranked := make([]rankedEntry, len(entries))
+	for index, entry := range entries {
+		ranked[index] = rankedEntry{entry, draw.ComputeTicket(seed, entry.GetPlayer())}
+	}
+	slices.SortFunc(ranked, func(a, b rankedEntry) int { return bytes.Compare(a.ticket[:], b.ticket[:]) })
+	for rank, entry := range ranked {
+		var expected uint64
+		if rank < int(drop.GetTerms().GetStockCount()) {
+			expected = drop.GetFirstSerial() + uint64(rank)
+		}
+		if entry.GetSerial() != expected || rank > 0 && entry.ticket == ranked[rank-1].ticket {
+			return fmt.Errorf("player=%s has rank=%d and serial=%d, expected one entry with serial=%d", entry.GetPlayer(), rank, entry.GetSerial(), expected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+const (
+	maxConcurrentReversalCount = 64
+	// deliveryTimeout is how long a reversal waits for the copies that were on their way at the cancellation.
+	deliveryTimeout      = 10 * time.Second
+	deliveryPollInterval = 200 * time.Millisecond
+)
+
+// dropQueryFlags are embedded by the commands that read a drop from all regions.
+type dropQueryFlags struct {
+	connectionFlags
+	dropArgument
+}
+
+func (f *dropQueryFlags) runSession(ctx context.Context, run func(*client.Session) error) error {
+	economy, err := f.connectClient(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer economy.Close()
+	return explainUnreachableRegion(run(economy.NewSession()))
+}
+
+func readDrop(ctx context.Context, session *client.Session, id uint64) (*sunreachv1.Drop, error) {
+	response, err := session.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}})
+	return response.GetDrop(), err
+}
+
+func checkWinnersComplete(page *sunreachv1.DropWinnerPage) error {
+	if regions := page.GetMissingRegions(); len(regions) > 0 {
+		return fmt.Errorf("the regions %q did not answer; repeat the command when `sunreach status` shows that they are reachable", regions)
+	}
+	return nil
+}
+
+type dropWinnersCommand struct{ dropQueryFlags }
+
+func (c *dropWinnersCommand) Run(ctx context.Context) error {
+	return c.runSession(ctx, func(session *client.Session) error {
+		page, err := session.ListDropWinners(ctx, c.Drop)
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "REGION\tREQUESTS\tSOLD")
+		for _, demand := range page.GetDemand() {
+			fmt.Fprintf(table, "%s\t%d\t%d\n", demand.GetRegion(), demand.GetRequestCount(), demand.GetSoldCount())
+		}
+		fmt.Fprintln(table, "\nSERIAL\tPLAYER\tPRICE\tREVERSED")
+		for _, winner := range page.GetWinners() {
+			fmt.Fprintf(table, "%d\t%s\t%d\t%t\n", winner.GetSerial(), winner.GetPlayer(), winner.GetPrice(), winner.GetReversed())
+		}
+		return errors.Join(table.Flush(), checkWinnersComplete(page))
+	})
+}
+
+type dropVerifyCommand struct{ dropQueryFlags }
+
+func (c *dropVerifyCommand) Run(ctx context.Context) error {
+	return c.runSession(ctx, func(session *client.Session) error {
+		entries, err := session.ListDrawEntries(ctx, c.Drop)
+		if err != nil {
+			return err
+		}
+		drop, err := readDrop(ctx, session, c.Drop)
+		if err == nil {
+			err = client.VerifyDraw(drop, entries)
+		}
+		if err == nil {
+			fmt.Printf("The %d winners have the lowest tickets of %d entries, with seed %x.\n", drop.GetSoldCount(), len(entries), drop.GetDraw().GetSeed())
+		}
+		return err
+	})
+}
+
+// dropReverseCommand keeps no state: each shard records which of its sales are reversed.
+type dropReverseCommand struct{ dropQueryFlags }
+
+func (c *dropReverseCommand) Run(ctx context.Context) error {
+	return c.runSession(ctx, func(session *client.Session) error {
+		// A drop whose sales cannot be listed is not cancelled either.
+		if _, err := session.ListDropWinners(ctx, c.Drop); err != nil {
+			return err
+		}
+		control := &sunreachv1.ControlDrop{DropId: c.Drop, Action: sunreachv1.DropAction_DROP_ACTION_CANCEL}
+		response, err := session.Write(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
+		if err != nil && response.GetError().GetCode() != command.CodeDropClosed.String() {
+			return fmt.Errorf("cancel the drop: %w", err)
+		}
+		page, incompleteErr := c.waitForDeliveries(ctx, session)
+		if page == nil {
+			return incompleteErr
+		}
+		return errors.Join(c.reverseSales(ctx, session, page.GetWinners()), incompleteErr)
+	})
+}
+
+// waitForDeliveries returns the winners, with an error unless every sold copy is among them.
+func (c *dropReverseCommand) waitForDeliveries(ctx context.Context, session *client.Session) (*sunreachv1.DropWinnerPage, error) {
+	for deadline := time.Now().Add(deliveryTimeout); ; time.Sleep(deliveryPollInterval) {
+		drop, dropErr := readDrop(ctx, session, c.Drop)
+		page, err := session.ListDropWinners(ctx, c.Drop)
+		if err = errors.Join(err, dropErr, checkWinnersComplete(page)); err != nil {
+			return page, err
+		}
+		if len(page.GetWinners()) >= int(drop.GetSoldCount()+drop.GetSoldAuctionCount()) && drop.GetOpenAuctionCount() == 0 {
+			return page, nil
+		}
+		if time.Now().After(deadline) {
+			return page, fmt.Errorf("copies of drop_id=%d are still on their way to their buyers; repeat the command", c.Drop)
+		}
+	}
+}
+
+func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.Session, winners []*sunreachv1.DropWinner) error {
+	var group errgroup.Group
+	var mutex sync.Mutex
+	var reversedCount, earlierCount, missingCount int
+	group.SetLimit(maxConcurrentReversalCount)
+	for _, winner := range winners {
+		group.Go(func() (err error) {
+			code := command.CodeSaleNotFound.String()
+			if !winner.GetReversed() {
+				var response *sunreachv1.WriteResponse
+				response, err = session.Write(ctx, &sunreachv1.WriteRequest{Player: winner.GetPlayer(), Operation: &sunreachv1.WriteRequest_ReverseDropSale{
+					ReverseDropSale: &sunreachv1.ReverseDropSale{DropId: c.Drop, Serial: winner.GetSerial()},
+				}})
+				code = response.GetError().GetCode()
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case code == command.CodeSaleNotFound.String():
+				earlierCount++
+			case code == command.CodeInsufficientItems.String():
+				missingCount++
+				fmt.Printf("Not reversed: %s paid %d for serial %d, and no longer has it in the inventory.\n", winner.GetPlayer(), winner.GetPrice(), winner.GetSerial())
+			case err != nil:
+				return fmt.Errorf("reverse serial=%d of player=%s: %w; repeat the command", winner.GetSerial(), winner.GetPlayer(), err)
+			default:
+				reversedCount++
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	fmt.Printf("Of %d sales, %d were reversed now and %d earlier; %d buyers no longer have their copy.\n", len(winners), reversedCount, earlierCount, missingCount)
+	return err
+}

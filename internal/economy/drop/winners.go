@@ -1,0 +1,101 @@
+package drop
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// reasonReversal is the ledger reason of a reversal's sink and mint.
+var reasonReversal = []byte("drop_reversal")
+
+// Sale is a copy that a player of this shard has received, keyed by its serial.
+// A drop of format.Version1 records neither its sales nor its demand.
+type Sale struct {
+	dropID     uint64
+	Account    uint64
+	Price      int64
+	IsReversed bool
+}
+
+func (s *Set) countRequest(target *Drop) {
+	if !target.IsOfVersion1() && target.RequestCount < math.MaxUint32 {
+		target.RequestCount++
+		s.markDirty(target)
+	}
+}
+
+func (s *Set) recordSale(parent *Drop, serial uint64, sold Sale) {
+	if sold.dropID = parent.ID; !parent.IsOfVersion1() {
+		s.sales.Insert(serial).Value = sold
+		parent.indexSale(serial)
+	}
+}
+
+func (d *Drop) indexSale(serial uint64) {
+	index, _ := slices.BinarySearch(d.soldSerials, serial)
+	d.soldSerials = slices.Insert(d.soldSerials, index, serial)
+}
+
+// CountSales returns the number of copies that this shard's players have received.
+func (d *Drop) CountSales() int { return len(d.soldSerials) }
+
+// Sales iterates over the sales to this shard's players, by serial, from firstSerial on.
+func (s *Set) Sales(target *Drop, firstSerial uint64) iter.Seq2[uint64, Sale] {
+	return func(yield func(uint64, Sale) bool) {
+		index, _ := slices.BinarySearch(target.soldSerials, firstSerial)
+		for _, serial := range target.soldSerials[index:] {
+			if !yield(serial, s.sales.Find(serial).Value) {
+				return
+			}
+		}
+	}
+}
+
+// executeReversal sinks a copy and mints its price. The copy does not return to the stock.
+func (s *Set) executeReversal(request *command.Command, buyer *holdings.Player) command.Result {
+	sold := s.sales.Find(request.Serial)
+	if sold == nil || sold.Value.dropID != request.Target || sold.Value.Account != buyer.Key || sold.Value.IsReversed {
+		return command.NewResult(command.CodeSaleNotFound)
+	}
+	parent, from := s.byID[request.Target], holdings.InInventory(buyer)
+	item := command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: request.Serial}
+	switch held, _ := s.Holdings.FindItem(request.Serial); {
+	case held.Player != request.Player, held.Location != holdings.LocationAvailable && held.Location != holdings.LocationClaimable:
+		return command.NewMissingItemResult(&item)
+	case held.Location == holdings.LocationClaimable:
+		from = holdings.InClaimable(buyer)
+	}
+	s.Holdings.ChangePlayer(buyer)
+	cause := holdings.Cause{Kind: ledger.KindSink, Reference: parent.ID, Reason: reasonReversal}
+	s.Holdings.Move(from, holdings.InSupply(buyer), &item, &cause)
+	cause.Kind = ledger.KindMint
+	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Currency, Quantity: sold.Value.Price}, &cause)
+	s.sales.Edit(sold).IsReversed = true
+	target := parent.ID
+	if copyIndex := int64(request.Serial-parent.FirstSerial) - int64(parent.Terms.StockCount); copyIndex >= 0 {
+		target = parent.GetAuctionListingID(s.Layout, int(copyIndex))
+	}
+	s.ChangeClaimCount(buyer, target, -1)
+	return command.NewGoodsResult(request.Serial, sold.Value.Price)
+}
+
+func appendSale(buffer []byte, source *records.Row[Sale]) []byte {
+	value := &source.Value
+	return wire.AppendBool(records.AppendIntegers(buffer, value.dropID, value.Account, uint64(value.Price)), value.IsReversed)
+}
+
+func (s *Set) loadSale(decoder *wire.Decoder, target *records.Row[Sale]) {
+	target.Value = Sale{decoder.ReadUvarint(), decoder.ReadUvarint(), int64(decoder.ReadUvarint()), decoder.ReadBool()}
+	if parent := s.byID[target.Value.dropID]; parent != nil {
+		parent.indexSale(target.Key)
+	} else {
+		decoder.Fail()
+	}
+}
