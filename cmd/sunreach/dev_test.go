@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
@@ -189,7 +190,7 @@ func TestEconomyCommands(t *testing.T) {
 
 	drop := sunreach.readField("drop create sunblade --stock 3 --price 10 --announces-at now --opens-at 2099-01-01T00:00:00Z", "id")
 	sunreach.waitForOutput("drop show "+drop, `"scheduled"`)
-	sunreach.runCommand("drop reschedule " + drop + " 2001-01-01T00:00:00Z")
+	sunreach.runCommand("drop reschedule " + drop + " " + time.Now().UTC().Format(time.RFC3339))
 	for _, step := range [][2]string{{"pause", "paused"}, {"resume", "open"}, {"cancel", "cancelled"}} {
 		sunreach.runCommand("drop " + step[0] + " " + drop)
 		sunreach.waitForOutput("drop show "+drop, `"`+step[1]+`"`)
