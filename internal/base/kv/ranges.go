@@ -2,7 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 // Range is the keys in [Lower, Upper).
@@ -10,6 +13,16 @@ type Range struct{ Lower, Upper []byte }
 
 // NewPrefixRange returns the keys that start with prefix.
 func NewPrefixRange(prefix ...byte) Range { return Range{prefix, GetPrefixEnd(prefix)} }
+
+// AppendTo appends the encoding that ReadRange reads.
+func (r Range) AppendTo(buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(buffer, r.Lower), r.Upper)
+}
+
+// ReadRange returns a range that does not alias the decoder's input.
+func ReadRange(decoder *wire.Decoder) Range {
+	return Range{Lower: bytes.Clone(decoder.ReadBytes()), Upper: bytes.Clone(decoder.ReadBytes())}
+}
 
 // Overlaps reports whether the ranges have a key in common.
 func (r Range) Overlaps(other Range) bool {
@@ -57,4 +70,21 @@ func (r Ranges) Add(added ...Range) Ranges {
 		}
 	}
 	return union
+}
+
+// AppendTo appends the encoding that ReadRanges reads.
+func (r Ranges) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(r)))
+	for _, part := range r {
+		buffer = part.AppendTo(buffer)
+	}
+	return buffer
+}
+
+// ReadRanges returns a set that does not alias the decoder's input.
+func ReadRanges(decoder *wire.Decoder) (ranges Ranges) {
+	for range decoder.ReadCount() {
+		ranges = append(ranges, ReadRange(decoder))
+	}
+	return ranges
 }

@@ -33,11 +33,11 @@ type historyChunk struct {
 
 func (c *historyChunk) appendTo(buffer []byte) []byte {
 	buffer = appendUvarints(appendMessageHeader(buffer, kindHistoryChunk, c.shard), c.index, c.source)
-	return wire.AppendBytes(appendRange(buffer, c.keys), c.records)
+	return wire.AppendBytes(c.keys.AppendTo(buffer), c.records)
 }
 
 func readHistoryChunk(decoder *wire.Decoder, shard topology.ShardID) *historyChunk {
-	return &historyChunk{shard: shard, index: decoder.ReadUvarint(), source: decoder.ReadUvarint(), keys: readRange(decoder), records: decoder.ReadBytes()}
+	return &historyChunk{shard: shard, index: decoder.ReadUvarint(), source: decoder.ReadUvarint(), keys: kv.ReadRange(decoder), records: decoder.ReadBytes()}
 }
 
 // historyReceiver copies a replica's missing history from its peers, in key order,

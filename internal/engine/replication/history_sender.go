@@ -24,11 +24,11 @@ type historyRequest struct {
 }
 
 func (r *historyRequest) appendTo(buffer []byte) []byte {
-	return appendRange(appendUvarints(appendMessageHeader(buffer, kindHistoryRequest, r.shard), r.minIndex), r.keys)
+	return r.keys.AppendTo(appendUvarints(appendMessageHeader(buffer, kindHistoryRequest, r.shard), r.minIndex))
 }
 
 func readHistoryRequest(decoder *wire.Decoder, shard topology.ShardID) *historyRequest {
-	return &historyRequest{shard: shard, minIndex: decoder.ReadUvarint(), keys: readRange(decoder)}
+	return &historyRequest{shard: shard, minIndex: decoder.ReadUvarint(), keys: kv.ReadRange(decoder)}
 }
 
 func (r *historyRequest) deliver(host *Host, from *peer) {

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
 // agedPageCount takes about 7 s to copy.
@@ -184,4 +186,50 @@ func TestUnitsComeFromOneSource(t *testing.T) {
 func (*cluster) newBulkWatcher(sender *node, sizeBytes uint64) func() bool {
 	initialBytes := sender.process.host.GetStatus().BulkBytes
 	return func() bool { return sender.process.host.GetStatus().BulkBytes >= initialBytes+sizeBytes }
+}
+
+// loseKeys does to a stopped node what storage.Open does about a damaged file of the shard's replica.
+func (n *node) loseKeys(shard topology.ShardID, keys kv.Range) {
+	shardPrefix := binary.BigEndian.AppendUint16(nil, uint16(shard))
+	var batch kv.Batch
+	lost, err := storage.LoadLostRanges(n.disk.store)
+	n.cluster.requireNoError(errors.Join(err, n.disk.store.Scan(append(shardPrefix, 0, 1), nil, func(key, _ []byte) bool {
+		prefix := key[:kv.ReplicaPrefixSizeBytes]
+		keys = kv.Range{Lower: slices.Concat(prefix, keys.Lower), Upper: slices.Concat(prefix, keys.Upper)}
+		batch.DeleteRange(keys.Lower, keys.Upper)
+		batch.Set(storage.LostRangesKey, lost.Add(keys).AppendTo(nil))
+		return false
+	})))
+	n.cluster.requireNoError(errors.Join(n.disk.store.Write(nil, &batch), n.disk.store.Flush()))
+}
+
+func TestLostKeysAreCopiedOrRebuildTheReplica(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		keys                  kv.Range
+		expectedSnapshotCount uint64
+	}{
+		"old pages":         {kv.NewPrefixRange(kv.SpaceHistory, 'P', 0, 0, 3), 0},
+		"parts of units":    {kv.Range{Lower: append(formatUnitPrefix(rowsPerUnit), 20), Upper: append(formatUnitPrefix(3*rowsPerUnit), 20)}, 0},
+		"an unsealed unit":  {kv.NewPrefixRange(rowPrefix...), 1},
+		"part of the state": {kv.NewPrefixRange(kv.SpaceState, 3), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newAgedCluster(t, 3)
+			c.runFor(5 * time.Second)
+			damaged := c.getNode(3)
+			damaged.kill()
+			damaged.loseKeys(c.shards[0], test.keys)
+			damaged.start()
+			damaged.kill()
+			damaged.start()
+			c.waitUntilHealthy()
+			damaged.requireSnapshotCount(test.expectedSnapshotCount)
+			sentBytes := c.getNode(1).process.host.GetStatus().BulkBytes + c.getNode(2).process.host.GetStatus().BulkBytes
+			if isRepair := sentBytes < agedPageCount*historyPageSizeBytes/10; !damaged.hasAllPages() || isRepair != (test.expectedSnapshotCount == 0) {
+				c.failf("the peers sent bulk_bytes=%d; expected node=3 to have all pages, and a full copy only with a snapshot", sentBytes)
+			}
+		})
+	}
 }

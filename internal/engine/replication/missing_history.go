@@ -42,26 +42,13 @@ type missingHistory struct {
 }
 
 func (m missingHistory) encode() []byte {
-	value := appendUvarints(nil, m.index, m.sourceIndex, uint64(len(m.ranges)))
-	for _, part := range m.ranges {
-		value = appendRange(value, part)
-	}
-	return value
+	return m.ranges.AppendTo(appendUvarints(nil, m.index, m.sourceIndex))
 }
 
 func (m missingHistory) toBatch() *kv.Batch {
 	batch := &kv.Batch{}
 	batch.Set(missingHistoryKey, m.encode())
 	return batch
-}
-
-func appendRange(buffer []byte, keys kv.Range) []byte {
-	return wire.AppendBytes(wire.AppendBytes(buffer, keys.Lower), keys.Upper)
-}
-
-// readRange copies the bounds, so that they keep no frame in memory.
-func readRange(decoder *wire.Decoder) kv.Range {
-	return kv.Range{Lower: slices.Clone(decoder.ReadBytes()), Upper: slices.Clone(decoder.ReadBytes())}
 }
 
 // loadMissingHistory returns nil if the history is complete.
@@ -71,10 +58,7 @@ func loadMissingHistory(reader kv.Reader) (*missingHistory, error) {
 		return nil, err
 	}
 	decoder := wire.NewDecoder(value)
-	missing := &missingHistory{index: decoder.ReadUvarint(), sourceIndex: decoder.ReadUvarint()}
-	for range decoder.ReadCount() {
-		missing.ranges = append(missing.ranges, readRange(&decoder))
-	}
+	missing := &missingHistory{index: decoder.ReadUvarint(), sourceIndex: decoder.ReadUvarint(), ranges: kv.ReadRanges(&decoder)}
 	return missing, decoder.Err()
 }
 

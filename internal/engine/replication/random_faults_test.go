@@ -1,11 +1,15 @@
 package replication_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/kv"
 )
 
 var (
@@ -112,7 +116,7 @@ func (f *faultInjector) stallDisk(target *node, duration time.Duration) {
 	target.stalledUntil = f.now + duration
 }
 
-// damageDisk replaces the log, the store or both with an empty or old one.
+// damageDisk replaces the log, the store or both with an empty or old one, or loses part of the history.
 func (f *faultInjector) damageDisk(target *node, duration time.Duration) {
 	if f.damaged != nil && f.damaged != target && slices.ContainsFunc(f.nodes, func(n *node) bool { return !n.isHealthy() }) {
 		return
@@ -123,7 +127,17 @@ func (f *faultInjector) damageDisk(target *node, duration time.Duration) {
 	if copies := f.diskCopies[target]; f.random.IntN(3) > 0 {
 		replacement = copies[f.random.IntN(len(copies))].copySynced()
 	}
-	switch f.random.IntN(6) {
+	switch f.random.IntN(8) {
+	case 2, 3:
+		if f.world.GetClusterVersion() >= format.Version2 {
+			shard := f.shards[f.random.IntN(len(f.shards))]
+			drawKey := func() []byte {
+				index := f.random.Uint64N(f.histories[shard].lastIndex)
+				return append(formatUnitPrefix(index), byte(index%rowsPerUnit))
+			}
+			bounds := slices.SortedFunc(slices.Values([][]byte{drawKey(), drawKey()}), bytes.Compare)
+			target.loseKeys(shard, kv.Range{Lower: bounds[0], Upper: append(bounds[1], 0)})
+		}
 	case 0:
 		target.disk.store = replacement.store
 	case 1:

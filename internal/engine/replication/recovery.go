@@ -11,6 +11,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
@@ -69,17 +70,25 @@ func (h *Host) recoverGroups() error {
 	if err != nil {
 		return err
 	}
+	lost, err := storage.LoadLostRanges(h.config.Store)
+	if err != nil {
+		return err
+	}
 	if len(batches) > 0 {
 		h.logWriter.segment = batches[len(batches)-1].Segment
 	}
 	for _, shard := range slices.Sorted(maps.Keys(logs)) {
 		// A log record must never name a generation that is in use for other data.
 		h.lastGeneration = max(h.lastGeneration, uint64(logs[shard].state.generation))
-		if err := h.recoverGroup(logs[shard]); err != nil {
+		if err := h.recoverGroup(logs[shard], lost); err != nil {
 			return fmt.Errorf("recover shard=%s: %w", shard, err)
 		}
 	}
 	if err := h.deleteUnusedGenerations(); err != nil {
+		return err
+	}
+	// A crash loses a suffix of the store's writes, so the record outlives what it has caused.
+	if err := deleteRange(h.config.Store, storage.LostRangesKey, kv.GetPrefixEnd(storage.LostRangesKey)); err != nil {
 		return err
 	}
 	for _, group := range h.groups {
@@ -90,7 +99,7 @@ func (h *Host) recoverGroups() error {
 	return nil
 }
 
-func (h *Host) recoverGroup(log *recoveredLog) error {
+func (h *Host) recoverGroup(log *recoveredLog, lost kv.Ranges) error {
 	state, entries := log.state, log.entries
 	if state.generation == 0 {
 		return nil
@@ -103,6 +112,12 @@ func (h *Host) recoverGroup(log *recoveredLog) error {
 		return err
 	}
 	data.setStoredCheckpoint(metadata)
+	if isRepairable, err := h.markLostRanges(data, lost); err != nil {
+		return err
+	} else if !isRepairable {
+		h.logger.Error("discarding a replica that has lost part of its live state", "shard", state.shard.String())
+		return nil
+	}
 	if data.archive, err = loadLogArchive(data.reader); err != nil {
 		return err
 	}

@@ -25,10 +25,10 @@ func runDuringDrop(t *testing.T, procedure func(context.Context, *cluster.Cluste
 	runDuringDropOn(t, cluster.Config{Executable: clustertest.BuildExecutable(t)}, procedure)
 }
 
-// runDuringDropOn is runDuringDrop on a cluster with the given configuration.
-func runDuringDropOn(t *testing.T, config cluster.Config, procedure func(context.Context, *cluster.Cluster) error) {
+// runDuringDropOn is runDuringDrop on a cluster with the given configuration, and with overrides of the scenario.
+func runDuringDropOn(t *testing.T, config cluster.Config, procedure func(context.Context, *cluster.Cluster) error, overrides ...string) {
 	t.Parallel()
-	described, err := scenario.Load("testdata/long-drop.toml")
+	described, err := scenario.Load("testdata/long-drop.toml", overrides...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -40,7 +40,7 @@ func classifyFileError(path string, err error) error {
 	if _, isErrno := errors.AsType[syscall.Errno](err); err == nil || isErrno && !isMediaError(err) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return fmt.Errorf("%w: %s: %s", ErrCorrupt, path, err.Error())
+	return fileError{path, err.Error()}
 }
 
 // checkedFileSystem turns a failure to read stored data into ErrCorrupt.
@@ -159,14 +159,17 @@ func checkBlobFileSizes(directory string, options *pebble.Options) error {
 		return err
 	}
 	for file := range database.DebugCurrentVersion().BlobFiles.All() {
-		path := getBlobPath(options.FS, directory, file.Physical.FileNum)
-		information, err := options.FS.Stat(path)
-		if err == nil && uint64(information.Size()) != file.Physical.Size {
-			err = fmt.Errorf("size_bytes=%d, but the manifest has %d", information.Size(), file.Physical.Size)
-		}
-		if err != nil {
-			return errors.Join(classifyFileError(path, err), database.Close())
+		if err := checkFileSize(options.FS, getBlobPath(options.FS, directory, file.Physical.FileNum), file.Physical.Size); err != nil {
+			return errors.Join(err, database.Close())
 		}
 	}
 	return database.Close()
+}
+
+func checkFileSize(fileSystem vfs.FS, path string, expectedBytes uint64) error {
+	information, err := fileSystem.Stat(path)
+	if err == nil && uint64(information.Size()) != expectedBytes {
+		err = fmt.Errorf("size_bytes=%d, but the manifest has %d", information.Size(), expectedBytes)
+	}
+	return classifyFileError(path, err)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -48,8 +49,9 @@ type Disk struct {
 	store     *pebbleStore
 }
 
-// Open locks and opens directory, creating it if needed. If its contents are
-// corrupt or unreadable, Open moves them to a "corrupt-N" subdirectory and returns an empty
+// Open locks and opens directory, creating it if needed. It removes damaged tables
+// and blob files, and records their keys under LostRangesKey. If the contents are
+// otherwise corrupt or unreadable, Open moves them to a "corrupt-N" subdirectory and returns an empty
 // Disk. It changes nothing on ErrNewerFormat, a failed write or a missing permission.
 func Open(directory string, options Options) (*Disk, error) {
 	if options.FileSystem == nil {
@@ -67,14 +69,35 @@ func Open(directory string, options Options) (*Disk, error) {
 	}
 	disk := &Disk{options: options, directory: directory, lock: lock}
 	if err = disk.openContents(); errors.Is(err, ErrCorrupt) {
-		if err = disk.setContentsAside(err); err == nil {
-			err = disk.openContents()
-		}
+		err = disk.repairContents(err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return disk, nil
+}
+
+func (d *Disk) repairContents(cause error) error {
+	err := d.salvageStore()
+	if err == nil {
+		err = d.openContents()
+	}
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if err := d.setContentsAside(cause); err != nil {
+		return err
+	}
+	return d.openContents()
+}
+
+// classifyOpenError exempts only an error of a system call, because Pebble does not
+// mark every consequence of a damaged manifest or options file as corruption.
+func classifyOpenError(err error) error {
+	if errno, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || errno == syscall.ENOENT) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 func (d *Disk) getPath(name string) string {
@@ -93,12 +116,7 @@ func (d *Disk) openContents() error {
 	}
 	store, err := openPebble(fileSystem, d.getPath(storeName), d.options.Logger, failure)
 	if err != nil {
-		// Pebble does not mark every consequence of a damaged manifest or
-		// options file as corruption, so only an error of a system call is exempt.
-		if errno, isErrno := errors.AsType[syscall.Errno](err); !isErrno || errno == syscall.ENOENT {
-			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-		return errors.Join(fmt.Errorf("open store in %s: %w", d.getPath(storeName), err), log.Close())
+		return errors.Join(fmt.Errorf("open store in %s: %w", d.getPath(storeName), classifyOpenError(err)), log.Close())
 	}
 	d.Log, d.Store, d.store = log, store, store
 	return nil
@@ -121,12 +139,14 @@ func (d *Disk) setContentsAside(cause error) error {
 	}
 }
 
-func (d *Disk) markCorrupt() error {
+// markCorrupt stores what cause says about the location of the damage.
+func (d *Disk) markCorrupt(cause error) error {
 	file, err := d.options.FileSystem.Create(d.getPath(corruptionMarkerName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), wal.SyncDirectory(d.options.FileSystem, d.getPath("")))
+	err = json.NewEncoder(file).Encode(d.describeDamage(cause))
+	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDirectory(d.options.FileSystem, d.getPath("")))
 }
 
 // Close releases the directory. No call on Log or Store may be in progress.
@@ -145,7 +165,7 @@ type failure struct {
 func (f *failure) report(err error) {
 	f.once.Do(func() {
 		if errors.Is(err, ErrCorrupt) {
-			err = errors.Join(err, f.disk.markCorrupt())
+			err = errors.Join(err, f.disk.markCorrupt(err))
 		}
 		f.err = err
 		close(f.occurred)

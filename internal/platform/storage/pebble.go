@@ -44,12 +44,20 @@ type pebbleStore struct {
 	readerOptions sstable.ReaderOptions
 }
 
-// openPebble tunes for what checkpoints write: mostly history pages of several
+func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) (*pebbleStore, error) {
+	options := newPebbleOptions(fileSystem, directory, logger, failure)
+	if err := checkBlobFileSizes(directory, options); err != nil {
+		return nil, err
+	}
+	return openPebbleWith(directory, options, failure)
+}
+
+// newPebbleOptions tunes for what checkpoints write: mostly history pages of several
 // KiB that never change, and many small player records that do. The pages go to
 // blob files, which compactions do not rewrite. They are packed already, and
 // compressing them saves a fifth of the disk for a quarter more CPU.
 // journal/store-tuning.md has the measurements.
-func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) (*pebbleStore, error) {
+func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          fileSystem,
 		Logger:                      pebbleLogger{logger},
@@ -67,7 +75,7 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 		FreeSpaceThresholdBytes:     unpacedFreeSpaceBytes,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				failure.report(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+				failure.report(fileError{info.Path, info.Details.Error()})
 			},
 			BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
 				if err := verifyBlobFile(fileSystem, getBlobPath(fileSystem, directory, info.Input.DiskFileNum)); errors.Is(err, ErrCorrupt) {
@@ -94,9 +102,10 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 		}
 	}
 	options.Experimental.SpanPolicyFunc = getSpanPolicy
-	if err := checkBlobFileSizes(directory, options); err != nil {
-		return nil, err
-	}
+	return options
+}
+
+func openPebbleWith(directory string, options *pebble.Options, failure *failure) (*pebbleStore, error) {
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
@@ -191,6 +200,15 @@ func (r pebbleReader) checkError(err error) error {
 	return err
 }
 
+func (r pebbleReader) readValue(iterator *pebble.Iterator) ([]byte, error) {
+	key := iterator.Key()
+	value, err := iterator.ValueAndErr()
+	if err != nil && pebble.IsCorruptionError(err) {
+		r.failure.report(valueError{bytes.Clone(key), err.Error()})
+	}
+	return value, err
+}
+
 // Get implements kv.Reader. Most calls are for a new idempotency key, which is
 // absent. Pebble's own Get skips the last level's Bloom filters, and would read
 // a data block for each; an iterator can use them.
@@ -202,7 +220,8 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 	var value []byte
 	// With the default comparer, a key's prefix is the whole key.
 	if iterator.SeekPrefixGE(key) {
-		value = bytes.Clone(iterator.Value())
+		stored, _ := r.readValue(iterator) // Close returns the iterator's error.
+		value = bytes.Clone(stored)
 	}
 	if err := iterator.Close(); err != nil {
 		return nil, r.checkError(err)
@@ -217,7 +236,7 @@ func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) bo
 		return r.checkError(err)
 	}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
+		value, err := r.readValue(iterator)
 		if err != nil || !visit(iterator.Key(), value) {
 			break // Close returns the iterator's error.
 		}

@@ -31,7 +31,8 @@ func SyncDirectory(fileSystem vfs.FS, directory string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+// ReadFile returns the whole contents of a file.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	info, err := fileSystem.Stat(path)
 	if err != nil {
 		return nil, err

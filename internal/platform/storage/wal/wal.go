@@ -139,7 +139,7 @@ func (l *Log) getPath(number uint64, suffix string) string {
 }
 
 func (l *Log) recoverSegment(number uint64, isFirst bool) error {
-	data, err := readFile(l.fileSystem, l.getPath(number, segmentSuffix))
+	data, err := ReadFile(l.fileSystem, l.getPath(number, segmentSuffix))
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+)
+
+// repairableKeys are those that a replica can lose and keep its identity.
+var repairableKeys = allHistory.Add(kv.NewPrefixRange(archivePagePrefix...))
+
+// markLostRanges turns the store's lost ranges into the replica's missing history.
+// It reports false if the replica has lost more than sealed history and archived log.
+func (h *Host) markLostRanges(data *replicaData, storeRanges kv.Ranges) (isRepairable bool, err error) {
+	prefix := data.reader.prefix
+	var lost kv.Ranges
+	for _, keys := range storeRanges {
+		if !keys.Overlaps(kv.NewPrefixRange(prefix...)) {
+			continue
+		}
+		if !bytes.HasPrefix(keys.Lower, prefix) || !bytes.HasPrefix(keys.Upper, prefix) {
+			return false, nil
+		}
+		lost = lost.Add(extendToUnits(h.config.History, kv.Range{Lower: keys.Lower[prefixSizeBytes:], Upper: keys.Upper[prefixSizeBytes:]}))
+	}
+	if len(lost.Subtract(repairableKeys...)) > 0 {
+		return false, nil
+	}
+	// A gap in the archive only makes the replica that needs it ask for a snapshot.
+	if lost = lost.Subtract(kv.NewPrefixRange(archivePagePrefix...)); len(lost) == 0 {
+		return true, nil
+	}
+	sealed, err := h.config.History.ListSealedRanges(data.reader)
+	if err != nil || len(lost.Subtract(sealed...)) > 0 {
+		return false, err
+	}
+	missing, err := loadMissingHistory(data.reader)
+	if err != nil {
+		return false, err
+	}
+	if missing == nil {
+		missing = &missingHistory{}
+	}
+	// The missing ranges are emptied, because a unit that was begun may no longer be the first of one.
+	missing.restartUnits(h.config.History)
+	missing.ranges, missing.index = missing.ranges.Add(lost...), data.applied.index
+	batch := missing.toBatch()
+	for _, keys := range missing.ranges {
+		batch.DeleteRange(keys.Lower, keys.Upper)
+	}
+	return true, h.config.Store.Write(prefix, batch)
+}
+
+func extendToUnits(layout HistoryLayout, keys kv.Range) kv.Range {
+	if unit := layout.GetUnitPrefix(keys.Lower); unit != nil {
+		keys.Lower = unit
+	}
+	if unit := layout.GetUnitPrefix(keys.Upper); unit != nil && !slices.Equal(unit, keys.Upper) {
+		keys.Upper = kv.GetPrefixEnd(unit)
+	}
+	return keys
+}

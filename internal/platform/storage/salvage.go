@@ -1,0 +1,191 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+var (
+	// nodeKeys has the records that belong to no replica.
+	nodeKeys = kv.NewPrefixRange(make([]byte, kv.ReplicaPrefixSizeBytes)...)
+	// LostRangesKey holds the ranges that Open has removed from the store because a
+	// file was damaged. The store's user must make up for them, and then delete it.
+	LostRangesKey = append(slices.Clone(nodeKeys.Lower), 0, 'L')
+)
+
+// LoadLostRanges reads LostRangesKey.
+func LoadLostRanges(store kv.Reader) (kv.Ranges, error) {
+	value, err := store.Get(LostRangesKey)
+	if value == nil {
+		return nil, err
+	}
+	decoder := wire.NewDecoder(value)
+	lost := kv.ReadRanges(&decoder)
+	return lost, decoder.Err()
+}
+
+// fileError is ErrCorrupt with the file that is damaged.
+type fileError struct{ path, detail string }
+
+func (e fileError) Error() string { return fmt.Sprintf("%s: %s: %s", ErrCorrupt, e.path, e.detail) }
+
+func (fileError) Unwrap() error { return ErrCorrupt }
+
+// valueError is ErrCorrupt with the key whose value is damaged, for which Pebble names no file.
+type valueError struct {
+	key    []byte
+	detail string
+}
+
+func (e valueError) Error() string {
+	return fmt.Sprintf("%s: value of key=%x: %s", ErrCorrupt, e.key, e.detail)
+}
+
+func (valueError) Unwrap() error { return ErrCorrupt }
+
+// damageReport is the contents of the corruption marker. At most one field is set.
+type damageReport struct {
+	FileName string `json:"file_name,omitempty"`
+	Key      []byte `json:"key,omitempty"`
+}
+
+func (d *Disk) describeDamage(cause error) (report damageReport) {
+	if damaged, hasFile := errors.AsType[fileError](cause); hasFile {
+		report.FileName = d.options.FileSystem.PathBase(damaged.path)
+	} else if damaged, hasKey := errors.AsType[valueError](cause); hasKey {
+		report.Key = damaged.key
+	}
+	return report
+}
+
+func (r damageReport) isOfDataFile() bool {
+	return len(r.Key) > 0 || strings.HasSuffix(r.FileName, tableSuffix) || strings.HasSuffix(r.FileName, blobSuffix)
+}
+
+// salvageStore removes the keys that damaged tables and blob files may hold. It returns
+// ErrCorrupt if the damage is of another kind, or if the directory's version has no LostRangesKey.
+func (d *Disk) salvageStore() error {
+	quiet := &Disk{options: Options{FileSystem: d.options.FileSystem}, directory: d.directory}
+	failure := &failure{disk: quiet, occurred: make(chan struct{})}
+	fileSystem, markerPath := checkedFileSystem{d.options.FileSystem, failure}, d.getPath(corruptionMarkerName)
+	marker, err := wal.ReadFile(fileSystem, markerPath)
+	hasMarker := !errors.Is(err, fs.ErrNotExist)
+	if hasMarker && err != nil {
+		return err
+	}
+	log, err := wal.Open(fileSystem, d.getPath(logName), d.options.Log)
+	if err != nil {
+		return err
+	}
+	var report damageReport
+	if err := log.Close(); err != nil {
+		return err
+	} else if log.GetVersion() < format.Version2 || hasMarker && (json.Unmarshal(marker, &report) != nil || !report.isOfDataFile()) {
+		return ErrCorrupt
+	}
+	options := newPebbleOptions(fileSystem, d.getPath(storeName), d.options.Logger, failure)
+	// Nothing may read the damaged files.
+	options.DisableAutomaticCompactions, options.DisableTableStats, options.DisableConsistencyCheck, options.ErrorIfNotExists = true, true, true, true
+	store, err := openPebbleWith(d.getPath(storeName), options, failure)
+	if err != nil {
+		return classifyOpenError(err)
+	}
+	if err := errors.Join(d.exciseDamagedFiles(store, report), store.Close()); err != nil || !hasMarker {
+		return classifyOpenError(err)
+	}
+	if err := fileSystem.Remove(markerPath); err != nil {
+		return err
+	}
+	return wal.SyncDirectory(fileSystem, d.getPath(""))
+}
+
+// exciseDamagedFiles records the loss first, so that a crash cannot hide it.
+func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error {
+	damaged, err := d.listDamagedRanges(store.database, report)
+	if err != nil {
+		return err
+	} else if len(damaged) == 0 {
+		// An earlier run may have removed the file. A value that still fails has no known cause.
+		if len(report.Key) > 0 {
+			_, err = store.Get(report.Key)
+		}
+		return err
+	}
+	if slices.ContainsFunc(damaged, nodeKeys.Overlaps) {
+		return ErrCorrupt
+	}
+	d.options.Logger.Error("removing damaged store files; their records will be copied from peers", "range_count", len(damaged))
+	lost, err := LoadLostRanges(store)
+	if err != nil {
+		return err
+	}
+	batch := &kv.Batch{}
+	batch.Set(LostRangesKey, lost.Add(damaged...).AppendTo(nil))
+	if err := store.Write(nil, batch); err != nil {
+		return err
+	}
+	err = store.Flush()
+	for _, keys := range damaged {
+		if err == nil {
+			err = store.database.Excise(context.Background(), pebble.KeyRange{Start: keys.Lower, End: keys.Upper})
+		}
+	}
+	return err
+}
+
+// listDamagedRanges returns the bounds of the tables that need the reported
+// file, or a file that is missing or has the wrong size.
+func (d *Disk) listDamagedRanges(database *pebble.DB, report damageReport) (damaged kv.Ranges, err error) {
+	fileSystem := d.options.FileSystem
+	isDamaged := func(name string, sizeBytes uint64) bool {
+		checkError := checkFileSize(fileSystem, fileSystem.PathJoin(d.getPath(storeName), name), sizeBytes)
+		if !errors.Is(checkError, ErrCorrupt) {
+			err = errors.Join(err, checkError)
+		}
+		return checkError != nil || name == report.FileName
+	}
+	version := database.DebugCurrentVersion()
+	// suspectedBlobs are those that may have the value of report.Key.
+	damagedBlobs, suspectedBlobs := map[uint64]bool{}, map[uint64]bool{}
+	visitTables := func(visit func(bounds kv.Range, name string, sizeBytes uint64, blobs []uint64)) {
+		for _, level := range version.Levels {
+			for table := range level.All() {
+				var blobs []uint64
+				for _, reference := range table.BlobReferences {
+					blobs = append(blobs, uint64(reference.FileID))
+				}
+				bounds := kv.Range{Lower: bytes.Clone(table.Smallest().UserKey), Upper: append(bytes.Clone(table.Largest().UserKey), 0)}
+				visit(bounds, table.TableBacking.DiskFileNum.String()+tableSuffix, table.TableBacking.Size, blobs)
+			}
+		}
+	}
+	visitTables(func(bounds kv.Range, _ string, _ uint64, blobs []uint64) {
+		for _, id := range blobs {
+			suspectedBlobs[id] = suspectedBlobs[id] || kv.Ranges{bounds}.Contains(report.Key)
+		}
+	})
+	for file := range version.BlobFiles.All() {
+		id, name := uint64(file.FileID), file.Physical.FileNum.String()+blobSuffix
+		damagedBlobs[id] = isDamaged(name, file.Physical.Size) ||
+			suspectedBlobs[id] && errors.Is(verifyBlobFile(fileSystem, fileSystem.PathJoin(d.getPath(storeName), name)), ErrCorrupt)
+	}
+	visitTables(func(bounds kv.Range, name string, sizeBytes uint64, blobs []uint64) {
+		if isDamaged(name, sizeBytes) || slices.ContainsFunc(blobs, func(id uint64) bool { return damagedBlobs[id] }) {
+			damaged = damaged.Add(bounds)
+		}
+	})
+	return damaged, err
+}
