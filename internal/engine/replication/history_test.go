@@ -135,6 +135,10 @@ func TestMoveKeepsTwoFullCopies(t *testing.T) {
 	t.Parallel()
 	c := newAgedCluster(t, 3, 3)
 	c.moveShard(c.shards[0], 1)
+	for _, slow := range c.nodes[4:] {
+		slow.queueLatencies[executor.QueueStore] = 5 * time.Millisecond
+		c.schedule(15*time.Second, func() { slow.queueLatencies[executor.QueueStore] = 0 })
+	}
 	c.repeatUntil(func() { c.runFor(200 * time.Millisecond) }, "the shard has moved", func() bool {
 		if count := c.countFullCopies(); count < 2 {
 			c.failf("the shard has %d full copies; expected at least 2", count)
@@ -178,6 +182,25 @@ func TestUnitsComeFromOneSource(t *testing.T) {
 		c.cutLinks[link{topology.NodeID(1 + round%2), replaced.id}] = true
 		c.stepUntil("the other source answers", c.newBulkWatcher(c.nodes[1-round%2], 200))
 		clear(c.cutLinks)
+	}
+	c.waitUntilHealthy()
+}
+
+// The sources' checkpoints still have units that the receiver prunes while it waits for them.
+func TestCopyDoesNotRestorePrunedHistory(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	shortInterval := c.tuning.CheckpointInterval
+	c.tuning.CheckpointInterval = time.Minute
+	c.restartNodes()
+	c.runFor(10 * time.Second)
+	c.tuning.CheckpointInterval = shortInterval
+	replaced := c.getNode(3)
+	replaced.replaceDisk()
+	c.stepUntil("a snapshot is installed", func() bool { return replaced.process.host.GetStatus().SnapshotCount > 0 })
+	for _, source := range c.nodes[:2] {
+		source.queueLatencies[executor.QueueBulk] = 10 * time.Second
+		c.schedule(3*time.Second, func() { source.queueLatencies[executor.QueueBulk] = 0 })
 	}
 	c.waitUntilHealthy()
 }
