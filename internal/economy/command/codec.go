@@ -35,10 +35,8 @@ func readKeys(decoder *wire.Decoder) (key, canonicalKey KeyID) {
 	return key, canonicalKey
 }
 
+// readOperatorFields reads what follows operatorMarker.
 func readOperatorFields(decoder *wire.Decoder) (request, catalogOmissions []byte, isPruningConfirmed bool) {
-	if !decoder.SkipTag(operatorMarker) {
-		return nil, nil, false
-	}
 	return decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadBool()
 }
 
@@ -78,21 +76,27 @@ func (h Header) HasTargetKey() bool {
 	return key == RateLimitListing || key == RateLimitDrop
 }
 
-// readHeaderStart reads the fields that precede those of the operation.
-func readHeaderStart(decoder *wire.Decoder) Header {
-	key, _ := readKeys(decoder)
-	readOperatorFields(decoder)
-	header := Header{Key: key, Player: ReadPlayer(decoder)}
+const keyIDSizeBytes = 16
+
+// readOperation reads the fields from the end of the key through the operation.
+func readOperation(decoder *wire.Decoder) (topology.PlayerID, Operation) {
+	if decoder.SkipTag(canonicalKeyMarker) {
+		decoder.ReadFixed(keyIDSizeBytes)
+	}
+	if decoder.SkipTag(operatorMarker) {
+		readOperatorFields(decoder)
+	}
+	player := ReadPlayer(decoder)
 	decoder.ReadUvarint()
 	decoder.ReadBytes()
-	header.Operation = Operation(decoder.ReadUint8())
-	return header
+	return player, Operation(decoder.ReadUint8())
 }
 
 // Peek decodes only the header. Operation is zero if encoded is malformed.
 func Peek(encoded []byte) Header {
 	decoder := wire.NewDecoder(encoded)
-	header := readHeaderStart(&decoder)
+	header := Header{Key: ReadKeyID(&decoder)}
+	header.Player, header.Operation = readOperation(&decoder)
 	descriptor := header.Operation.GetDescriptor()
 	if !header.Operation.IsKnown() {
 		return Header{}
@@ -195,7 +199,9 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 func (c *Command) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
 	c.Key, c.CanonicalKey = readKeys(&decoder)
-	c.OperatorRequest, c.CatalogOmissions, c.IsPruningConfirmed = readOperatorFields(&decoder)
+	if c.OperatorRequest, c.CatalogOmissions, c.IsPruningConfirmed = nil, nil, false; decoder.SkipTag(operatorMarker) {
+		c.OperatorRequest, c.CatalogOmissions, c.IsPruningConfirmed = readOperatorFields(&decoder)
+	}
 	c.Player = ReadPlayer(&decoder)
 	c.LeaseEpoch, c.Caller = decoder.ReadUvarint(), decoder.ReadBytes()
 	payload := encoded[len(encoded)-decoder.Len():]

@@ -22,6 +22,7 @@ func (c *Command) GetMinVersion() format.Version {
 // later binary can have defined it.
 func FindUnknownOperation(encoded []byte) (operation Operation, isUnknown bool) {
 	decoder := wire.NewDecoder(encoded)
-	operation = readHeaderStart(&decoder).Operation
+	decoder.ReadFixed(keyIDSizeBytes)
+	_, operation = readOperation(&decoder)
 	return operation, operation != 0 && !operation.IsKnown()
 }
