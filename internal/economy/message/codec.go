@@ -51,23 +51,34 @@ func (n *Notice) append(buffer []byte) []byte {
 	return wire.AppendBytes(appendTail(command.AppendAmounts(buffer, nil), 0, n.HoldID, n.Arguments), n.Payload)
 }
 
+func (m *Incoming) getEnvelope() *Envelope {
+	switch m.Kind {
+	case KindCredit:
+		return &m.Credit.Envelope
+	case KindRequest:
+		return &m.Request.Envelope
+	case KindSettlement:
+		return &m.Settlement.Envelope
+	}
+	return &m.Notice.Envelope
+}
+
 // Decode overwrites the field of the encoded kind. Byte slices alias encoded.
 func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 	version, kind, rest := readKind(encoded)
 	decoder := wire.NewDecoder(rest)
-	var envelope Envelope
-	envelope.decode(version, &decoder)
 	m.Source, m.Kind = source, kind
+	m.getEnvelope().decode(version, &decoder)
 	ledgerKind, player := ledger.Kind(decoder.ReadUint8()), command.ReadPlayer(&decoder)
 	counterparty, objectID := command.ReadPlayer(&decoder), decoder.ReadUvarint()
 	switch m.Kind {
 	case KindCredit:
 		c := &m.Credit
-		c.Envelope, c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = envelope, ledgerKind, player, counterparty, objectID
+		c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = ledgerKind, player, counterparty, objectID
 		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
 	case KindRequest:
 		r := &m.Request
-		r.Envelope, r.Source, r.Player, r.Target = envelope, source, player, objectID
+		r.Source, r.Player, r.Target = source, player, objectID
 		r.Amounts = command.ReadAmounts(&decoder, r.Amounts[:0])
 		r.Operation, r.HoldID, r.Arguments = readTail(&decoder)
 		if r.Setting = decoder.ReadBytes(); decoder.SkipTag(requestTagDetails) {
@@ -75,7 +86,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		}
 	case KindSettlement:
 		s := &m.Settlement
-		s.Envelope, s.RefundKind, s.Player, s.Seller = envelope, ledgerKind, player, counterparty
+		s.RefundKind, s.Player, s.Seller = ledgerKind, player, counterparty
 		s.Refund = command.ReadAmounts(&decoder, s.Refund[:0])
 		_, holdID, arguments := readTail(&decoder)
 		s.HoldID, s.BidFloor = holdID, arguments.Unsigned
@@ -87,7 +98,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		if amountCount := decoder.ReadCount(); amountCount != 0 || !m.Kind.isKnown() {
 			decoder.Fail()
 		}
-		n.Envelope, n.Source, n.Kind, n.Player, n.Target = envelope, source, m.Kind, player, objectID
+		n.Source, n.Kind, n.Player, n.Target = source, m.Kind, player, objectID
 		_, n.HoldID, n.Arguments = readTail(&decoder)
 		n.Payload = decoder.ReadBytes()
 	}
