@@ -105,3 +105,12 @@ func TestRestoredShardReusesNoLedgerEntryOrHoldID(t *testing.T) {
 		}
 	}
 }
+
+// The first release would ignore the epoch, and so issue IDs again.
+func TestRestoreOfVersion1BackupRaisesTheVersion(t *testing.T) {
+	w := newWorld(t, testLayout, 1)
+	w.setVersion(format.Version1)
+	w.addPlayer(0, 1)
+	w.backUp()()
+	requireEqual(t, "version", w.shards[0].leader.state.GetVersion(), format.Version2)
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -114,4 +115,18 @@ func TestExpiredTradeAcceptsNoRequestBeforeItsTimerFires(t *testing.T) {
 		w.requireAssets(kai, "gold=1000")
 		w.runUntilIdle()
 	}
+}
+
+func TestVersion1ArchivesForTheLedgerRetentionAndTheLongestListing(t *testing.T) {
+	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
+	w.setVersion(format.Version1)
+	ana := w.addPlayer(0, 1000)
+	listingID := w.listOre(ana, 1, "unit_price: 1")
+	w.requireWrite("ok", ana, cancelFormat, listingID)
+	rules := w.shards[0].leader.state.GetCatalog().GetRules()
+	hourCount := int((rules.LedgerRetention + rules.MaxListingDuration).Hours())
+	w.advanceSteps(hourCount, time.Hour)
+	requireEqual(t, "is readable at the end of the retention", w.getListing(listingID) != nil, true)
+	w.advanceSteps(hourCount/4, time.Hour)
+	requireEqual(t, "is readable after the retention", w.getListing(listingID) != nil, false)
 }
