@@ -223,6 +223,18 @@ test("a setting that is done is in force, whatever became of an earlier write", 
   }
 });
 
+test("a switch is repeated in a region that has not confirmed it, and names the region if it still has not", async () => {
+  const players = [];
+  await page.route(WRITE_ROUTE, async (route) => {
+    players.push(route.request().postDataJSON().player);
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), unconfirmed_regions: ["oceania"] } });
+  });
+  await submitAndWait("Not confirmed in oceania: Enable trading", "Feature switches", { feature: "trading", action: "Enable" }, "Apply");
+  await page.unroute(WRITE_ROUTE);
+  assert.deepEqual(players, ["europe:0", "oceania:0"]);
+  assert.equal(await page.locator("#notifications").getByText("Done").count(), 0);
+});
+
 test("an invalid write leaves nothing in flight", async () => {
   await submitAndWait("invalid_argument", "Freeze a player", { player: "nowhere:1" }, "Apply");
   assert.equal(await findPanel(page, "Writes in flight").count(), 0);

@@ -48,7 +48,9 @@ function describeInventory(state, assets) {
   const listRows = (status, tone, amounts = []) => amounts.map((amount) => ({ amount, badge: createBadge(tone, status) }));
   const rows = [
     ...listRows("held", "info", state.held),
-    ...(state.escrow ?? []).filter(({ location }) => location !== "bid").flatMap(({ location, amounts }) => listRows(location, "info", amounts)),
+    ...(state.escrow ?? [])
+      .filter(({ location }) => location !== "bid")
+      .flatMap(({ location, amounts }) => listRows(location, "info", amounts)),
     ...listRows("claimable", "warning", state.claimable),
     ...listRows("available", "muted", state.available),
   ];
