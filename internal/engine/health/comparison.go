@@ -316,6 +316,12 @@ func (c *Comparison) IsCongested() bool {
 	return c.slowCount >= slowWindowCount && c.excess >= congestedMargin
 }
 
+// HasSpareCapacity reports whether no path of the cell shows a queue, in the network or in front of an event loop.
+func (c *Comparison) HasSpareCapacity() bool {
+	const maxIdleRoundTrip = 20 * time.Millisecond
+	return !slices.ContainsFunc(c.paths, func(p path) bool { return p.roundTrip > maxIdleRoundTrip })
+}
+
 // ShouldBeAvoided reports whether clients and feeds should prefer the node's peers. Their
 // load moves too, so this holds between faults only if they recur and no peer is worse.
 func (c *Comparison) ShouldBeAvoided() bool {

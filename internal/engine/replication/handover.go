@@ -86,8 +86,8 @@ func (g *group) findPreferredSuccessor() (best *follower) {
 			continue
 		}
 		follower, condition := g.findFollower(findReplica(g.data.configuration.voters, node)), g.host.getPeerCondition(node)
-		if condition < limit && g.canSucceed(follower) &&
-			(own.IsImpaired() || follower.match >= g.recentCommit && now-follower.fitSince >= rebalanceDelay) {
+		if condition < limit && g.canSucceed(follower) && follower.match >= g.recentCommit &&
+			(own.IsImpaired() || now-follower.fitSince >= rebalanceDelay) {
 			best, limit = follower, condition
 		}
 	}

@@ -13,7 +13,8 @@ func (n *Node) GetUnreachableRegions() topology.RegionSet {
 // startFeeds runs the derived data's feeds, and returns a function that stops them.
 func (n *Node) startFeeds() (stop func()) {
 	return n.derived.Start(feed.Config{
-		Node: n.config.NodeID, GetWorld: n.GetWorld, GetUnreachableRegions: n.GetUnreachableRegions, IsImpaired: n.loop.isImpaired.Load,
+		Node: n.config.NodeID, GetWorld: n.GetWorld, GetUnreachableRegions: n.GetUnreachableRegions,
+		IsImpaired: n.loop.isImpaired.Load, HasSpareCapacity: n.loop.hasSpareCapacity.Load,
 		Dial: n.transport.DialStream, Listener: n.transport.StreamListener(), Logger: n.logger,
 	})
 }

@@ -76,6 +76,8 @@ type eventLoop struct {
 	unreachable atomic.Uint32
 	// isImpaired is set while clients and feeds should prefer other nodes.
 	isImpaired atomic.Bool
+	// hasSpareCapacity is set while the cell's round trips show no queue.
+	hasSpareCapacity atomic.Bool
 	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited.
 	queueDelay     atomic.Int64
 	cycleStartedAt time.Time
@@ -123,6 +125,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.engine.Flush()
 		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
 		l.isImpaired.Store(l.engine.Host().Comparison().ShouldBeAvoided())
+		l.hasSpareCapacity.Store(l.engine.Host().Comparison().HasSpareCapacity())
 		if duration := time.Since(now); duration > slowCycleDuration {
 			slowCycleWarnings.Do(func() {
 				logger.Warn("slow event loop cycle", "duration", duration.String(), "call_count", len(current.calls), "frame_bytes", current.frameBytes)

@@ -54,3 +54,19 @@ func TestSubscribersOfAnImpairedSourceAddAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotsAreFasterOnlyWhileThereIsSpareCapacity(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n := startNetwork(t, buildWorld(1, 1), 24<<20)
+		measureSecond := func(hasSpareCapacity bool) int64 {
+			n.hasSpareCapacity.Store(hasSpareCapacity)
+			n.traffic.sizeBytes.Store(0)
+			n.commitEntries(time.Second)
+			return n.traffic.sizeBytes.Load()
+		}
+		n.commitEntries(300 * time.Millisecond)
+		if before, spare, after := measureSecond(false), measureSecond(true), measureSecond(false); spare < 2*before || spare < 2*after {
+			t.Errorf("three seconds carried %d, %d and %d bytes; expected at least twice as many in the second, which had spare capacity", before, spare, after)
+		}
+	})
+}

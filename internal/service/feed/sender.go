@@ -21,6 +21,8 @@ const (
 	receivedSnapshotBytesPerSecond = 24 << 20
 	minSnapshotBytesPerSecond      = 1 << 20
 	snapshotPartSizeBytes          = 48 << 10
+	// spareCapacityFactor multiplies the rates while the source's round trips show no queue.
+	spareCapacityFactor = 3
 	// maxUnpacedSnapshotSizeBytes lets the shards of an empty world share one batch.
 	maxUnpacedSnapshotSizeBytes = 2 << 10
 	// loadingLifetime is how long a kindLoading update is passed on. It exceeds the clock offset between nodes.
@@ -181,6 +183,9 @@ func (s *sender) skipReportedUpdates() {
 
 func (s *sender) scheduleSnapshotPart() {
 	sizeBytes := min(len(s.transfer.remainder.Data), snapshotPartSizeBytes)
+	if s.HasSpareCapacity != nil && s.HasSpareCapacity() {
+		sizeBytes /= spareCapacityFactor
+	}
 	bytesPerSecond := max(minSnapshotBytesPerSecond, receivedSnapshotBytesPerSecond*len(s.cursors)/s.mirror.shardCount)
 	connectionDelay := time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
 	s.partTimer.Reset(max(connectionDelay, s.snapshotLimiter.ReserveN(time.Now(), sizeBytes).Delay()))

@@ -32,6 +32,8 @@ type Config struct {
 	GetUnreachableRegions func() topology.RegionSet
 	// IsImpaired, if set, reports whether subscribers should prefer other sources.
 	IsImpaired func() bool
+	// HasSpareCapacity, if set, reports whether snapshots may exceed their base rates.
+	HasSpareCapacity func() bool
 	// Dial opens an authenticated stream that the Listener of node accepts.
 	Dial     func(ctx context.Context, node topology.NodeID) (net.Conn, error)
 	Listener net.Listener

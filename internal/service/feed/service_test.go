@@ -148,7 +148,8 @@ type network struct {
 	publishedWorld    atomic.Pointer[topology.World]
 	retainedSizeBytes int
 	// isCut separates the regions.
-	isCut atomic.Bool
+	isCut            atomic.Bool
+	hasSpareCapacity atomic.Bool
 	// impairedNode is zero or a topology.NodeID.
 	impairedNode atomic.Uint32
 	// dialedPairs has a [2]topology.NodeID for each subscriber and source.
@@ -225,8 +226,9 @@ func (n *network) startNode(id topology.NodeID) {
 		Run(ctx, node.mirror, Config{
 			Node: id, Listener: &pipeListener{ctx: ctx, streams: n.streams[id]}, Logger: slog.New(slog.DiscardHandler),
 			GetWorld: n.publishedWorld.Load, GetUnreachableRegions: func() topology.RegionSet { return n.getUnreachableRegions(id) },
-			Dial:       func(ctx context.Context, to topology.NodeID) (net.Conn, error) { return n.dial(ctx, id, to) },
-			IsImpaired: func() bool { return n.impairedNode.Load() == uint32(id) },
+			Dial:             func(ctx context.Context, to topology.NodeID) (net.Conn, error) { return n.dial(ctx, id, to) },
+			HasSpareCapacity: n.hasSpareCapacity.Load,
+			IsImpaired:       func() bool { return n.impairedNode.Load() == uint32(id) },
 		})
 	})
 }
