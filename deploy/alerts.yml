@@ -76,7 +76,7 @@ groups:
         expr: sunreach_node_slow == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} is slower than its cell and leads no shard."}
+        annotations: {summary: "{{ $labels.instance }} is slow, stalling or disconnected, and leads no shard."}
 
       - alert: SunreachClockSkewed
         expr: sunreach_clock_skewed == 1
