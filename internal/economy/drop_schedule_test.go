@@ -11,6 +11,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -53,6 +54,8 @@ func TestRetryOfDropWithPastOpeningGetsItsResult(t *testing.T) {
 	w.advanceTime(3 * time.Hour)
 	requireEqual(t, "first retry", w.requireKeyedWrite("ok", operator, "first", createDropFormat, inSeconds), first)
 	requireEqual(t, "second retry", w.requireKeyedWrite("ok", operator, "second", createDropFormat, soon), second)
+	late := w.requireKeyedWrite("invalid_argument", operator, "third", createDropFormat, soon)
+	requireEqual(t, "outcome of a first attempt that arrives late", late.GetOutcome(), command.OutcomeRejected)
 }
 
 func TestAuctionWithItsExtensionsEndsWithinMaxListingDuration(t *testing.T) {

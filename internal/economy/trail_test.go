@@ -108,5 +108,8 @@ func TestShardDecidesWhetherCatalogUpdateResetsOrPrunes(t *testing.T) {
 		t.Errorf("message = %q, expected the change", message)
 	}
 	requireEqual(t, "result of a retry", w.requireOperatorWrite("ok", encodeUpdate(firstKey, "", "")), original)
-	w.requireOperatorWrite("ok", encodeUpdate(secondKey, "[retention]\nledger = '1000h'", "confirm_pruning: true"))
+	w.requireOperatorWrite("ok", encodeUpdate(w.newKey(), "[retention]\nledger = '1000h'", "confirm_pruning: true"))
+	// It would pass now, but an operator who has seen it fail must not find it applied later.
+	delayed := w.requireOperatorWrite("invalid_argument", shorter)
+	requireEqual(t, "outcome of a delayed attempt", delayed.GetOutcome(), command.OutcomeRejected)
 }

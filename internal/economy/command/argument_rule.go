@@ -4,6 +4,7 @@ import "fmt"
 
 // ArgumentRule is a limit of a field that depends on the shard's time or state.
 // The shard checks it after the key, so that a retry gets its recorded result.
+// A breach is recorded as a rejection, which also settles an earlier attempt that ended unknown.
 type ArgumentRule uint8
 
 // The rules.
@@ -12,6 +13,8 @@ const (
 	RuleAnnouncementIsPast
 	RuleAnnouncementIsLate
 	RuleEligibilityIsTradable
+	// RuleCatalogChangeIsUnconfirmed has no value. Only the command tells what it would change.
+	RuleCatalogChangeIsUnconfirmed
 )
 
 // ruleFormats have one verb, for the field's value.

@@ -29,5 +29,8 @@ func (r *Result) GetOutcome() Outcome {
 	if r.Reference == retryableMarker && r.Code.IsTemporary() {
 		return OutcomeError
 	}
+	if r.Code == CodeInvalidArgument && r.Reference != 0 {
+		return OutcomeRejected // See ArgumentRule.
+	}
 	return r.Code.Outcome()
 }

@@ -28,7 +28,7 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 	}
 	if r.Version >= format.Version2 && len(request.CatalogOmissions) > 0 &&
 		catalog.CheckChanges(r.Catalog.ListChanges(next, request.CatalogOmissions, r.Version), request.IsPruningConfirmed, "") != nil {
-		return command.NewResult(command.CodeInvalidArgument) // The key stays unused, for the corrected request.
+		return command.NewArgumentResult(command.RuleCatalogChangeIsUnconfirmed, 0)
 	}
 	return r.Holds.Broadcast(request, operator, 0, "", append([]byte{byte(message.SettingCatalog)}, request.Text...))
 }
