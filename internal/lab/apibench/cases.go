@@ -97,6 +97,8 @@ func listReads() []benchmarkCase {
 		{name: "get_listing", setup: own + createListing, isSetupShared: true, text: `get_listing {listing_id: $id}`},
 		{name: "get_drop", setup: createDrop, isSetupShared: true, text: `get_drop {drop_id: $id}`},
 		{name: "list_drops", maxCount: 200, text: `list_drops {}`},
+		{name: "get_switches", maxCount: 200, text: `get_switches {}`},
+		{name: "list_operator_actions", maxCount: 200, text: `list_operator_actions {page_size: 20}`},
 		{name: "list_drop_winners", maxCount: 200, setup: createDrop, isSetupShared: true, text: `list_drop_winners {drop_id: $id}`},
 		{name: "list_draw_entries", maxCount: 200, setup: strings.Replace(createDraw, "3600000", "1", 1), isSetupShared: true, isAwaited: true, text: `list_draw_entries {drop_id: $id}`},
 		{name: "get_trade", setup: own + openTrade, isSetupShared: true, text: `get_trade {trade_id: $id}`},

@@ -1,6 +1,7 @@
 export { Client } from "./client.js";
 export { SunreachError } from "./error.js";
 export * from "./generated/sunreach/v1/common_pb.js";
+export * from "./generated/sunreach/v1/controls_pb.js";
 export * from "./generated/sunreach/v1/economy_service_pb.js";
 export * from "./generated/sunreach/v1/history_pb.js";
 export * from "./generated/sunreach/v1/search_pb.js";
