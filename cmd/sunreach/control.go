@@ -54,10 +54,31 @@ func warnOfUnconfirmedRegions(response *sunreachv1.WriteResponse) {
 
 type switchesCommand struct{ connectionFlags }
 
+// Run asks a region directly if the first node does not reach it, unless --address names the nodes.
 func (c *switchesCommand) Run(ctx context.Context) error {
-	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetSwitches{
-		GetSwitches: &sunreachv1.GetSwitchesRequest{},
-	}}, (*sunreachv1.ReadResponse).GetSwitches)
+	switches, err := c.readSwitches(ctx, "")
+	if err != nil {
+		return err
+	}
+	for index, region := range switches.GetRegions() {
+		if !region.GetUnreachable() || len(c.Addresses) > 0 {
+			continue
+		}
+		if direct, err := c.readSwitches(ctx, region.GetRegion()); err == nil {
+			switches.Regions[index] = direct.GetRegions()[index]
+		}
+	}
+	return printMessage(switches)
+}
+
+func (c *switchesCommand) readSwitches(ctx context.Context, region string) (*sunreachv1.Switches, error) {
+	economy, err := c.connectClient(ctx, region)
+	if err != nil {
+		return nil, err
+	}
+	defer economy.Close()
+	response, err := economy.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetSwitches{GetSwitches: &sunreachv1.GetSwitchesRequest{}}})
+	return response.GetSwitches(), err
 }
 
 type trailCommand struct {

@@ -68,6 +68,7 @@ func TestAnyRegionStopsAnExploit(t *testing.T) {
 	requireText(t, sunreach.getTradingStates(viaEurope), "europe=on oceania=unreachable", true)
 	requireText(t, sunreach.runCommand("trail "+viaOceania), `"missing_regions": ["europe"]`, true)
 	// This machine reaches both sides of the cut.
+	requireText(t, sunreach.getTradingStates(""), "europe=on oceania=off", true)
 	requireText(t, sunreach.runCommand("switch trading off"), "unconfirmed_regions", false)
 	requireText(t, sunreach.getTradingStates(viaEurope), "europe=off", true)
 	sunreach.runCommand("dev fault heal")
