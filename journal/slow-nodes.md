@@ -52,3 +52,27 @@ Wrong guess: that the store's bursts of writes held up the virtual machine's I/O
 syncs, caused no stall, and neither did touching new memory. *Freeing* memory did: each `munmap` of 256 MiB stopped the network for 42 to 95 ms,
 eight times out of eight. The guest reports free pages, and the host takes them back. A node frees memory when the Go runtime returns some, and when the
 store deletes cached files. Not every stall in a loaded run followed such a report, so this is one cause and not the only one.
+
+## Partial faults
+
+Real machines showed four gaps in that rule. A node that lost only its links to other regions kept its shards. A second slow node was ignored for 30 s, because only one node of
+a cell could avoid leading. Loss and repeated pauses never filled four consecutive windows. And a margin of 3 ms flagged healthy nodes 19 times in 42 minutes.
+
+`engine/health` now has both the pings and the comparison, and gives one ordered condition. Leadership, routing, feeds and clients all follow it. The transport keeps its own
+timeout for a silent connection, and a feed its check for a stalled shard: those concern one connection, not a node.
+
+- **Severity instead of exclusion.** A leader hands over to any peer with a better condition, so two faults in a cell no longer block each other.
+- **Stalls beside the mean.** A quorum of paths, window by window, misses loss: the two paths rarely stall in the same window. Each path now has a decaying sum, and the quorum is taken of the sums.
+  A stall is a delay that rises *and falls*, so a clock step is none.
+- **A detour.** A node that alone has lost a region sends through a peer. The peer offers that only after 3 s of answers; otherwise the first node to notice a heal would make the others look disconnected.
+- **Stepping down.** Behind a bandwidth cap no follower ever catches up, so a handover never starts. From 200 ms the leader steps down instead.
+- **Clients** get the verdict in each response. Measuring latency in the client was the alternative, but it cannot see a lost route, and needs requests to the slow node to learn that it has recovered.
+
+Wrong guesses, each found by a test or a run:
+
+- A limit of 200 ms made one pause of 300 ms move leaderships. It is 350 ms, so a series of such pauses is found at the second.
+- Adding both directions of a path counted one pause twice, as did recording it in the window before the frames that it had delayed.
+- A pause of the whole cell blamed whichever node had frames in flight. Each node now adds its own pauses to its paths.
+- With the sum capped at 600 ms, a node that paused for 500 ms every 4 s was not found on a saturated machine: its peers' sums were above a third of the cap. The cap is now per stall.
+
+Detecting loss takes two retransmission timeouts on every path. In the simulator, with 60 frames a second on a path, 3% loss was found within 5 s, but not always within 3, and 10% within 3 s.
