@@ -56,12 +56,14 @@ func (c *playerRequestCommand) Run(ctx context.Context) error {
 type playerAbandonCommand struct {
 	connectionFlags
 	playerArgument
-	Key string `arg:"" help:"Idempotency key."`
+	Key                 string `arg:"" help:"Idempotency key."`
+	IncludePlayerWrites bool   `help:"Also find a write that was made with a player token."`
 }
 
 func (c *playerAbandonCommand) Run(ctx context.Context) error {
 	flags := writeFlags{connectionFlags: c.connectionFlags, Key: c.Key}
-	err := flags.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}}})
+	abandon := &sunreachv1.AbandonKey{IncludePlayerWrites: c.IncludePlayerWrites}
+	err := flags.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: abandon}})
 	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && failure.Outcome == sunreachv1.Outcome_OUTCOME_REJECTED {
 		return nil
 	}

@@ -105,7 +105,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.context.Shard, index, err))
 	}
 	previousTime := s.context.Clock.Now
-	s.raiseVersion(checked.version)
+	isUpgrade := s.raiseVersion(checked.version)
 	s.context.Clock.Advance(checked.time)
 	output.reset(s.context.Clock.Timestamp)
 	if s.applyReceipts(checked.receipts); s.IsHalted() {
@@ -118,6 +118,9 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
+	if isUpgrade {
+		s.inventory.BroadcastFreezes()
+	}
 	s.context.Keys.Advance(s.context.Clock.Now, s.context.Clock.GetRetentionTime())
 	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)

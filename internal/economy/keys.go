@@ -38,6 +38,8 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 		return command.NewResult(command.CodeUnavailable)
 	case record.IsAlias():
 		return command.NewRedirectResult(request.CanonicalKey)
+	case request.Operation == command.OperationAbandonKey && request.IsEnabled:
+		return record.Result
 	case record.IsByPlayer && !request.IsByPlayer() && (!isSamePayload || record.Result.Code.Outcome() == command.OutcomeRejected):
 		// A service shares a player's record only if that write did, or may yet do, exactly what the service asks for.
 		return command.NewRedirectResult(request.Key.GetServiceID())

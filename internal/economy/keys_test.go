@@ -102,6 +102,21 @@ func TestAbandonedKeyNeverExecutes(t *testing.T) {
 	w.requireAssets(ana, "gold=800 ore=1")
 }
 
+func TestServiceCanSettleTheWriteOfAPlayer(t *testing.T) {
+	const abandonText = "abandon_key {include_player_writes: true}"
+	w := newCheckedWorld(t)
+	ana, shop := w.addPlayer(0, 100), w.addPlayer(1, 0)
+	payment := fmt.Sprintf(transferFormat, shop, 60)
+	for _, expectedCode := range []string{"ok", "insufficient_funds"} {
+		key := w.newKey()
+		w.requireRedirectedWrite(expectedCode, keyedWrite{player: ana, key: key, text: payment, isByPlayer: true})
+		w.requireRedirectedWrite(expectedCode, keyedWrite{player: ana, key: key, text: abandonText})
+		w.requireRedirectedWrite("key_abandoned", keyedWrite{player: ana, key: key, text: "abandon_key {}"})
+	}
+	w.requireRedirectedWrite("key_abandoned", keyedWrite{player: ana, key: "late", text: abandonText})
+	w.requireRedirectedWrite("key_abandoned", keyedWrite{player: ana, key: "late", text: payment, isByPlayer: true})
+}
+
 func TestEquivalentPayloadsAreOneRequest(t *testing.T) {
 	w := newCheckedWorld(t)
 	ana, key := w.addPlayer(0, 0), w.newKey()

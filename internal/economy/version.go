@@ -66,8 +66,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 }
 
 // raiseVersion makes the shard apply the rules of version, which is not lower than its own.
-func (s *State) raiseVersion(version format.Version) {
-	isUpgrade := s.context.Version == format.Version1 && version > format.Version1
+// It reports whether the shard has left format.Version1.
+func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
+	isUpgrade = s.context.Version == format.Version1 && version > format.Version1
 	s.context.Version = version
 	s.context.Keys.SetVersion(version)
 	if isUpgrade {
@@ -76,6 +77,7 @@ func (s *State) raiseVersion(version format.Version) {
 		s.inventory.BeginVersion2()
 		s.settings.ReportTradingSwitch()
 	}
+	return isUpgrade
 }
 
 // checkRecordTypes fails if reader has a state record that loading would skip.

@@ -891,9 +891,11 @@ func (x *WriteResponse) GetUnconfirmedRegions() []string {
 // and key. The response is the write's own, if it was recorded. Otherwise it is
 // the rejection key_abandoned, and the write can never execute.
 type AbandonKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also find a write that was made with a player token. That token implies it.
+	IncludePlayerWrites bool `protobuf:"varint,1,opt,name=include_player_writes,json=includePlayerWrites,proto3" json:"include_player_writes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AbandonKey) Reset() {
@@ -924,6 +926,13 @@ func (x *AbandonKey) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbandonKey.ProtoReflect.Descriptor instead.
 func (*AbandonKey) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_write_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AbandonKey) GetIncludePlayerWrites() bool {
+	if x != nil {
+		return x.IncludePlayerWrites
+	}
+	return false
 }
 
 // CreatePlayer creates a player with nothing. A first grant does so too.
@@ -2676,9 +2685,10 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	" \x01(\x04R\fofferVersion\x12\x18\n" +
 	"\adeposit\x18\v \x01(\x03R\adeposit\x12(\n" +
 	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\x120\n" +
-	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\"\f\n" +
+	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\"@\n" +
 	"\n" +
-	"AbandonKey\"\x0e\n" +
+	"AbandonKey\x122\n" +
+	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +
 	"\fCreatePlayer\"M\n" +
 	"\x04Mint\x12-\n" +
 	"\aamounts\x18\x01 \x03(\v2\x13.sunreach.v1.AmountR\aamounts\x12\x16\n" +

@@ -118,7 +118,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeKeyConflict:          {"key_conflict", OutcomeError, "the idempotency key was used with other parameters"},
 	CodeKeyExpired:           {"key_expired", OutcomeError, "the idempotency key is older than the retention"},
 	CodeKeyInFuture:          {"key_in_future", OutcomeError, "the idempotency key's time is too far in the future"},
-	CodeKeyAbandoned:         {"key_abandoned", OutcomeRejected, "no write was executed under the idempotency key, and none will be"},
+	CodeKeyAbandoned:         {"key_abandoned", OutcomeRejected, "no write was executed under the idempotency key, and none will be; a service finds one of a player token only with include_player_writes"},
 	CodeKeyRedirect:          {"key_redirect", OutcomeRefused, "the request is recorded under another ID of its idempotency key"},
 	CodeKeyNotFound:          {"key_not_found", OutcomeError, "no request is recorded under the idempotency key"},
 	CodeStaleLease:           {"stale_lease", OutcomeError, "lease_epoch is not the player's current epoch"},

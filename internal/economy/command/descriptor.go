@@ -31,7 +31,7 @@ const (
 	OperationSetSwitch         Operation = 21 // Feature, Reason, IsEnabled
 	OperationCompensate        Operation = 22 // Target (the corrected ledger entry), Debits, Credits, Reason, IsAdditional
 	OperationUpdateCatalog     Operation = 23 // Text (from catalog.Catalog.Append)
-	OperationAbandonKey        Operation = 24 // no fields
+	OperationAbandonKey        Operation = 24 // IsEnabled (true includes the writes of player tokens)
 	OperationDiscardDeliveries Operation = 25 // Debits (claimable)
 	OperationEnterDraw         Operation = 35 // Target
 	OperationReverseDropSale   Operation = 36 // Target, Serial
@@ -260,6 +260,7 @@ var descriptors = []Descriptor{
 	{
 		Code: OperationAbandonKey, Name: "abandon_key", MinVersion: format.Version2, Roles: everyRole,
 		Player: PlayerIsCreated, IsUnrestricted: true,
+		fields: fieldControl,
 	},
 	{
 		Code: OperationEnterDraw, Name: "enter_draw", MinVersion: format.Version2, Roles: everyRole,

@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -52,6 +53,18 @@ func (h *Holdings) isFrozen(player topology.PlayerID) bool {
 	}
 	owner := h.FindPlayer(player.Account)
 	return owner != nil && owner.Value.IsFrozen
+}
+
+// ListFrozenAccounts returns this shard's frozen players in ascending order. It visits every player.
+func (h *Holdings) ListFrozenAccounts() []uint64 {
+	var accounts []uint64
+	for owner := range h.players.All {
+		if owner.Value.IsFrozen {
+			accounts = append(accounts, owner.Key)
+		}
+	}
+	slices.Sort(accounts)
+	return accounts
 }
 
 // SetRemoteFreeze records whether player is frozen, unless player is of this shard.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -18,11 +19,25 @@ func (r *Rules) reserveFreeze(request *command.Command, owner *holdings.Player) 
 	if r.Version < format.Version2 {
 		r.Holdings.LogOperatorAction(request, owner, 0, parameters)
 	} else {
-		setting := wire.AppendBool(command.AppendPlayer([]byte{byte(message.SettingFreeze)}, request.Player), request.IsEnabled)
-		result = r.Holds.Broadcast(request, owner, 0, parameters, setting)
+		result = r.Holds.Broadcast(request, owner, 0, parameters, encodeFreeze(request.Player, request.IsEnabled))
 	}
 	owner.Value.IsFrozen = request.IsEnabled
 	return result
+}
+
+// BroadcastFreezes tells every shard of this shard's frozen players, which format.Version1 has not done.
+func (r *Rules) BroadcastFreezes() {
+	for _, account := range r.Holdings.ListFrozenAccounts() {
+		player := r.GetPlayerID(account)
+		setting := encodeFreeze(player, true)
+		for _, shard := range r.Layout.ListShards() {
+			r.Messages.SendNotice(shard, &message.Notice{Kind: message.KindSetting, Player: player, Payload: setting})
+		}
+	}
+}
+
+func encodeFreeze(player topology.PlayerID, isFrozen bool) []byte {
+	return wire.AppendBool(command.AppendPlayer([]byte{byte(message.SettingFreeze)}, player), isFrozen)
 }
 
 func (r *Rules) applyFreeze(setting []byte) error {

@@ -96,7 +96,7 @@ func (t *Translator) translateInventoryOperation(request *sunreachv1.WriteReques
 		if request.ExpectedVersion != nil {
 			t.failField("expected_version", "=%d is set, but abandon_key does not use it", request.GetExpectedVersion())
 		}
-		t.beginOperation(command.OperationAbandonKey)
+		t.beginOperation(command.OperationAbandonKey).IsEnabled = operation.AbandonKey.GetIncludePlayerWrites()
 	default:
 		return false
 	}
