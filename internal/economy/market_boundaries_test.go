@@ -52,3 +52,14 @@ func TestOutageDuringTheSweepOfAnotherReachesEveryAuction(t *testing.T) {
 	w.runUntilIdle()
 	requireEqual(t, "closes_at", w.getListing(firstID).GetClosesAt(), closesAt+(2*time.Second).Microseconds())
 }
+
+func TestOutbidPlayerListsNoBid(t *testing.T) {
+	runPlacements(t, func(t *testing.T, w *world, ana, kai string) {
+		auctionID := w.listOre(w.addPlayer(0, 1000), 1, "auction {starting_bid: 10}")
+		w.requireWrite("ok", ana, bidFormat, auctionID, 10)
+		w.requireWrite("ok", kai, bidFormat, auctionID, 20)
+		for player, expectedCount := range map[string]int{ana: 0, kai: 1} {
+			requireEqual(t, "bid count of "+player, len(w.sendQuery("list_player_bids {player: %q}", player).GetBidPage().GetBids()), expectedCount)
+		}
+	})
+}
