@@ -77,6 +77,56 @@ neighbours, which is why the tight loop gains. That comparison ran without huge 
 
 Not tried: currency balances in the player's row, which is now exactly one cache line.
 
+## What version 2 costs
+
+Version 2 checks a whole entry before it applies any of it, gives a message an envelope with its key and fingerprint, keeps a checksum of each channel,
+and stores each key's account and counts the keys. Together with the modules and the new rules, that added a quarter to a transfer's instructions.
+
+Timings could not guide this work: on the shared machine, and even in a sandbox of its own, one commit's runs differed by 40%. So the figures are instructions
+per operation from Cachegrind, with 6,000 players and no collector, as the difference between runs of 10,000 and 40,000 operations. They include the
+benchmark's generator and checkpoints, and repeat within about 30 (100 for `buy`).
+
+| `BenchmarkApply` | 0328a7b | Version 2 at first | After the changes below, and more rules (57909ef) |
+| --- | --- | --- | --- |
+| `transfer_zipf` | 8,955 | 11,081 (+24%) | 10,424 (+16%) |
+| `transfer_uniform` | 8,524 | 10,739 (+26%) | 10,094 (+18%) |
+| `loot` | 7,452 | 8,484 (+14%) | 8,310 (+12%) |
+| `list` | 11,533 | 12,587 (+9%) | 12,489 (+8%) |
+| `buy` | 39,554 | 44,138 (+12%) | 43,415 (+10%) |
+| `mixed` | 15,337 | 17,671 (+15%) | 17,441 (+14%) |
+| `hot_bid` | 19,521 | 22,643 (+16%) | 22,038 (+13%) |
+| `expire` | 11,527 | 12,602 (+9%) | 12,514 (+9%) |
+
+| Change, against the commit before it | `transfer_zipf` | `loot` | `buy` |
+| --- | --- | --- | --- |
+| A channel's checksum is CRC-32C and CRC-32 of a batch's bytes, instead of a chain of xxHash by message | −241 | 0 | −420 |
+| A message's kind follows its version, so the check skips the envelope | −192 | 0 | −378 |
+| A key's count is searched from the newest bucket | −49 | −58 | −60 |
+| `ReadUint64` without `ReadFixed` | −89 | −74 | −109 |
+| The decoder's fast paths index instead of slicing | −206 | −100 | −445 |
+| A new key's lookup copies no empty record | −53 | −33 | −75 |
+| The check finds a command's operation without building its header | −100 | Not measured | Not measured |
+| An envelope is decoded in place | −22 | Not measured | Not measured |
+| *Not kept:* measuring a batch with an inlined `binary.Uvarint` | 0 | 0 | 0 |
+| *Not kept:* a second reader of the command's header that only skips; the layout changed within the hour | −136 | −144 | −233 |
+| *Not kept:* filling a transfer's message field by field | −41 | Not measured | Not measured |
+
+The changes save 950 of a transfer's instructions, and the rules that arrived meanwhile (operator fields, soulbound deliveries, times of arrival) added 300.
+Both leaders compute the checksum too, which this benchmark does not show. Two CRCs probably cost more than xxHash on a batch of one message; that was not measured.
+
+**Apply is still slower than in 0328a7b.** The fastest of 30 short runs of `transfer_zipf`, as the median entry's ns per transfer, was 610 to 620 for 0328a7b, 822 at first,
+and 720 to 750 after the changes. With a million players in the sandbox, after the first five changes, the fastest of four runs was 776 against 931, and 4,429 against 4,684 for `buy`.
+What remains is spread thinly. In a profile before the last three changes, the check of the entry had 65 ns of a gap of 245, the key's lookup and record 76, encoding, queueing and decoding
+the larger message 66, and the checksums 30. A transfer's message is 26 bytes longer, of which 24 are the key and the fingerprint.
+
+**The release's profile had stopped matching,** because it names functions by their package's path and every package had moved. Nothing reported that.
+
+| Instructions with `-pgo` | `transfer_zipf` | `loot` | `buy` |
+| --- | --- | --- | --- |
+| 0328a7b, with its profile | 8,098 | 6,818 | 36,507 |
+| 57909ef, with the profile of 0328a7b | 10,157 | 8,162 | 42,038 |
+| 57909ef, with a new profile | 9,600 | 7,848 | 40,932 |
+
 ## Reads
 
 `-bench Query`: uniform reads among a million players, in groups of 64. Ranges of three runs, side by side on the busy machine.

@@ -11,7 +11,7 @@ because all replicas agree.
 Only another shard can know, from what it has applied and what was acknowledged to it: a *receipt*.
 
 - **Sequence numbers are not enough.** Behind a partition the shard passes the peer's mark again. So both ends keep a running checksum of the
-  channel. It covers only messages of version 2, which lets it start in the middle of an old channel with no agreement between the ends.
+  channel. It starts at the first message of version 2, which lets it start in the middle of an old channel with no agreement between the ends.
   A segment has the checksum before its first message, so the receiver applies nothing from a fork.
 - **The leader must not decide.** A deposed leader also sees acknowledgements beyond its outbox. So it only logs the receipt. If that entry commits, it follows every
   entry that the receipt can result from, and apply's comparison is exact. A wrong suspicion costs only its bytes in the log.

@@ -10,6 +10,28 @@
 `make mutate PACKAGES=...` swaps operators, disables conditions, and removes statements and calls that return only an error. It skips lines that no test
 reaches, and runs the tests with `-short`, so tests on real processes kill nothing. A timeout counts as detected. The sample depends on the seed and on the code.
 
+## The fifteen changes
+
+| Change | Test that fails |
+| --- | --- |
+| `retention.idempotency_keys` is ignored | `TestKeysAreRetainedAsLongAsTheCatalogSays` |
+| The archive is pruned 16 times too early | `TestClosedObjectsAreReadableForTheLongerRetention` |
+| Transfers have no outbox limit | `TestBacklogToUnreachableRegionDoesNotRefuseLocalWrites` |
+| The mint limit ignores a repeated asset | `TestBalanceLimitCountsEveryAmountOfARepeatedAsset` |
+| The trading switch skips `confirm_trade` or `buy_drop` | `TestTradingSwitchBlocksEveryTradingOperation` |
+| A bucket ignores pause and close | `TestBucketAndAuctionObeyPauseAndClose` |
+| An auction's shard ignores pause and close | The same |
+| An expired trade accepts requests until its timer fires | `TestExpiredTradeAcceptsNoRequestBeforeItsTimerFires` |
+| The durable index is read after the flush | `TestCheckpointIndexIsDurable` |
+| The old generation is deleted before the snapshot's record is durable | `TestPowerLossDuringSnapshotSwitchKeepsAcknowledgedEntries` |
+| The log is recycled before the snapshot's record is durable | The same |
+| A retired generation is scanned | `TestReaderFailsAfterSnapshotReplacesItsData` |
+| A backup's cut ignores an acknowledgement's timestamp | `TestNoCutSeparatesACreditFromItsAcknowledgement` |
+| A backup's cut captures a shard that is past it | `TestShardThatIsPastTheCutIsNotCaptured` |
+| Backup files are not synced | `TestBackupIsEitherDurableOrAbsent`, `TestShardFileIsDurableAndDescribed` |
+
+Before those tests, the golden replay alone detected the changes to the trading switch and the expired trade. It says only that a hash differs, and only in version 1.
+
 ## Counts
 
 | Package | Run | Mutants | Uncovered | Sampled | Detected | Survived | Invalid |
@@ -37,6 +59,12 @@ reaches, and runs the tests with `-short`, so tests on real processes kill nothi
   chunk from another transfer, term or replica is ignored. Nor that a lost replica's report is believed only under a known topology, that a delayed
   report is ignored, that an idle replica with an old store is discarded, that a read on an idle shard is confirmed, that a handover times out, or that
   a sender closes its store snapshot. One of the new tests found a fault: after a partition, a replica was ready for up to 500 ms however far behind it was.
+- **Idempotency keys.** A key that left memory because of the number of keys, not its age, could count as new and execute twice. The model test never had enough keys.
+  Nothing checked that the key counts survive a restart, that a malformed page is refused, or that a compensation's key is found on disk.
+- **Messages.** A read of the outbox could skip the message at a page's end and renumber the next. A settlement could lack its version and epoch, and the decoders could accept any kind, lane or trailing byte.
+- **Restore.** A restored shard could reuse ledger entry and hold IDs, or stay at version 1.
+- **Checkpoints.** A step could write any number of rows, and archived records could stay in memory forever.
+- **Market.** Only the sum of a listing's fees was checked. An outage during the sweep of another could miss auctions, a late reschedule could meet a closed auction, and an outbid player could still list the bid.
 - **Backup.** A shard file could go unsynced, the manifest's size and record count could be zero, and a damaged length could allocate any amount.
 
 The survivors that remain are mostly tuning (filters, block sizes, pacing), log lines, closes and equivalent boundaries. The comparison of a blob
