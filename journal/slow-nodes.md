@@ -65,7 +65,7 @@ timeout for a silent connection, and a feed its check for a stalled shard: those
 - **Stalls beside the mean.** A quorum of paths, window by window, misses loss: the two paths rarely stall in the same window. Each path now has a decaying sum, and the quorum is taken of the sums.
   A stall is a delay that rises *and falls*, so a clock step is none.
 - **A detour.** A node that alone has lost a region sends through a peer. The peer offers that only after 3 s of answers; otherwise the first node to notice a heal would make the others look disconnected.
-- **Stepping down.** Behind a bandwidth cap no follower ever catches up, so a handover never starts. From 200 ms the leader steps down instead.
+- **Stepping down.** Behind a bandwidth cap the followers lag, and handovers were still going on after 3 s. From 200 ms the leader steps down instead.
 - **Clients** get the verdict in each response. Measuring latency in the client was the alternative, but it cannot see a lost route, and needs requests to the slow node to learn that it has recovered.
 
 Wrong guesses, each found by a test or a run:

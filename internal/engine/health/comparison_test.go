@@ -119,3 +119,28 @@ func TestAnySlowPathEndsSpareCapacity(t *testing.T) {
 		t.Errorf("has_spare_capacity=%t before and %t after a peer's delay; expected true and false", hadSpareCapacity, c.nodes[0].HasSpareCapacity())
 	}
 }
+
+func TestBusiestLeaderIsSlowOnlyBeyondTheSevereMargin(t *testing.T) {
+	for delay, expected := range map[time.Duration]Condition{30 * time.Millisecond: Healthy, 100 * time.Millisecond: Slow} {
+		c := newTestCell(3)
+		c.delays[0] = delay
+		for range 60 {
+			c.nodes[0].RecordSentEntries(2, 1000)
+			c.runFor(50 * time.Millisecond)
+		}
+		if c.requireConditions(t, expected, Healthy, Healthy); c.nodes[1].GetPeerCondition(1) != expected {
+			t.Errorf("a peer has condition=%v for the node; expected %v", c.nodes[1].GetPeerCondition(1), expected)
+		}
+	}
+}
+
+func TestOneShortPauseIsNoFaultAndTwoAre(t *testing.T) {
+	c := newTestCell(3)
+	for _, expected := range []Condition{Healthy, Stalling} {
+		c.nodes[0].RecordPause(300 * time.Millisecond)
+		c.runFor(2 * time.Second)
+		c.requireConditions(t, expected, Healthy, Healthy)
+	}
+	c.runFor(stallTimeout)
+	c.requireConditions(t, Recovering, Healthy, Healthy)
+}

@@ -102,3 +102,19 @@ func TestCellPeersShareOneFramePerTick(t *testing.T) {
 		t.Error("a node whose pings are lost is not isolated, although it hears its peers")
 	}
 }
+
+func TestRoundTripLeavesOutTheAnswersWaitForATick(t *testing.T) {
+	w := newTestWorld()
+	if w.runTicks(2 * time.Second); w.nodes[4].GetRoundTrip(0) != 0 {
+		t.Errorf("round_trip=%v on a link without delay; expected 0", w.nodes[4].GetRoundTrip(0))
+	}
+}
+
+func TestNewTopologyDoesNotRepeatTheCellsPeers(t *testing.T) {
+	w := newTestWorld()
+	w.nodes[1].SetWorld(w.world, w.now)
+	w.runTicks(time.Second)
+	if count := len(w.nodes[1].cellPeers); count != 2 {
+		t.Errorf("the node has %d peers; expected 2", count)
+	}
+}
