@@ -66,6 +66,10 @@ the creator, which sends either winners or nothing. So a draw is all or nothing.
 - Load shedding took every field of `WriteRequest` from 40 on for an operator's action, which is never shed. `enter_draw` would have bypassed it. It now asks the operation's descriptor.
 - A limit of a year on `opens_at` refused the released documentation's own example. The bound on the encoding already catches nanoseconds, so it was removed.
 
+Two defects were planted to see whether the tests can fail. At first 150 simulator seeds caught neither, because draws had few entries and no cancellation near their close. With both in the
+workload, 4 of 100 seeds catch `draw-early-refund`. A creator that ignores an unreachable region still passes 100 random seeds, since a detected cut rarely spans a close;
+`TestDrawWaitsForACutRegionAcrossAFailover` and `TestRandomDrawsSellToTheLowestTickets` catch it.
+
 ## Eligibility and reversal
 
 Eligibility is a soulbound asset and not a list of its own: granting, revoking, idempotency, the ledger, imports and the audit then exist already. It costs a catalog entry per campaign.

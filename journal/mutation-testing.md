@@ -47,6 +47,7 @@ Before those tests, the golden replay alone detected the changes to the trading 
 | `engine/replication`: quarantine, membership, log, checkpoints, recovery | First | 1,003 | 33 | 220 | 160 | 60 | 0 |
 | | With most new tests, on another sample | 1,005 | 30 | 220 | 172 | 45 | 3 |
 | `engine/replication`: elections, leadership, host, codecs | First | 618 | 36 | 70 | 47 | 23 | 0 |
+| `economy/drop` | First; tests for six of the survivors followed | 749 | 23 | 90 | 71 | 14 | 5 |
 | `economy/ledger`, `gap.go` | First | 26 | 0 | 26 | 24 | 2 | 0 |
 
 ## Gaps that mattered

@@ -51,6 +51,7 @@ func (w *world) checkDraw(id uint64, players []string) {
 		serials[entry.GetPlayer()] = entry.GetSerial()
 	}
 	for _, player := range players {
+		requireEqual(w.t, "escrow entries", len(w.getPlayer(player).GetEscrow()), 0)
 		serial, isListed := serials[player]
 		if requireEqual(w.t, player+" is listed", isListed, true); serial == 0 {
 			w.requireAssets(player, "gold=100")
@@ -119,6 +120,42 @@ func TestCutDelaysADrawAndKeepsItsEntries(t *testing.T) {
 	requireEqual(t, "view during the cut", fmt.Sprint(drop.GetState(), drop.GetDraw().GetAwaitedRegions(), len(drop.GetDraw().GetSeed())), "drawing[south] 0")
 	w.restartLeaders()
 	w.healNetwork()
+	w.checkDraw(id, players)
+}
+
+// The creator cancels between the close and the last report.
+func TestLateReportDoesNotDecideACancelledDraw(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 1 " + drawTerms)
+	players := append(w.enterDraw(id, 0, 1), w.enterDraw(id, topology.NewShardID(2, 0), 1)...)
+	w.isolateRegion(2, true)
+	w.advanceTime(time.Minute)
+	w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
+	w.restartLeaders()
+	w.healNetwork()
+	requireEqual(t, "sold count", w.getDrop(id).GetSoldCount(), 0)
+	for _, player := range players {
+		w.requireAssets(player, "gold=100")
+	}
+}
+
+func TestClosedDrawIsDrawnAtOnceAndSettledInSteps(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.hasFollowers = false
+	id := w.createDrop("stock_count: 1 " + drawTerms)
+	players := w.enterDraw(id, w.layout.GetShardMap().GetObjectShard(id), 600)
+	w.requireWrite("ok", operator, controlDropFormat, id, "CLOSE")
+	requireEqual(t, "closes_at", w.getDrop(id).GetDraw().GetClosesAt(), int64(w.now))
+	requireEqual(t, "demand", w.sendQuery("list_drop_winners {drop_id: %d}", id).GetDropWinnerPage().GetDemand()[0].GetRequestCount(), 600)
+	for range 100 {
+		w.advanceTime(100 * time.Microsecond)
+	}
+	heldCount := 0
+	for _, player := range players {
+		heldCount += len(w.getPlayer(player).GetHeld())
+	}
+	requireEqual(t, "entries that wait after 10 ms at 40,000 a second, in steps of 64", heldCount, 600-7*64)
+	w.advanceTime(10 * time.Millisecond)
 	w.checkDraw(id, players)
 }
 

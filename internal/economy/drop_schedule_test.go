@@ -144,7 +144,7 @@ func TestUnannouncedDropLooksLikeNoDrop(t *testing.T) {
 	w := newCheckedWorld(t)
 	player := w.addPlayer(topology.NewShardID(1, 0), 1000)
 	terms := fmt.Sprintf("stock_count: 3 announces_at: %d opens_at: %d %s", w.now.Add(time.Hour), w.now.Add(2*time.Hour), dropAuctionTerms)
-	id, cancelledID := w.createDrop(terms), w.createDrop(terms)
+	id, cancelledID, closedID := w.createDrop(terms), w.createDrop(terms), w.createDrop(terms)
 	requireHidden := func(id uint64) {
 		t.Helper()
 		w.restartLeaders()
@@ -156,6 +156,7 @@ func TestUnannouncedDropLooksLikeNoDrop(t *testing.T) {
 	}
 	requireHidden(id)
 	w.requireWrite("ok", operator, controlDropFormat, cancelledID, "CANCEL")
+	w.requireWrite("ok", operator, controlDropFormat, closedID, "CLOSE")
 	w.requireWrite("ok", operator, rescheduleFormat, id, w.now.Add(3*time.Hour))
 	w.advanceTime(2*time.Hour - time.Microsecond)
 	requireHidden(id)
@@ -168,6 +169,7 @@ func TestUnannouncedDropLooksLikeNoDrop(t *testing.T) {
 	w.requireWrite("ok", operator, rescheduleFormat, id, w.now.Add(5*time.Hour))
 	w.requireWrite("drop_not_open", player, buyDropFormat, id)
 	requireHidden(cancelledID)
+	requireHidden(closedID)
 }
 
 // The requester's shard has not heard of the action, so only the deciding shard can reject.

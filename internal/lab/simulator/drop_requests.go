@@ -6,6 +6,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
 func (w *workload) issueDrop(actor *player) {
@@ -28,6 +29,7 @@ func (w *workload) issueDrop(actor *player) {
 		}
 		if w.drops = append(w.drops, response.Id); terms.EntryDurationMs > 0 {
 			w.drawIDs = append(w.drawIDs, response.Id)
+			w.crowdDraw(response.Id, terms)
 			w.followDraw(response.Id)
 		}
 		query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: response.Id}}
@@ -51,7 +53,7 @@ func (w *workload) issueDropPurchase(actor *player) {
 	w.issueWrite(actor, request, nil)
 }
 
-func (w *workload) issueDropControl(*player) {
+func (w *workload) issueDropControl(actor *player) {
 	if len(w.drops) == 0 {
 		return
 	}
@@ -59,7 +61,7 @@ func (w *workload) issueDropControl(*player) {
 	if control.Action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE {
 		control.OpensAt = int64(w.getWallTime().Add(w.random.drawDuration(0, time.Second)))
 	}
-	w.issueWrite(nil, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}, nil)
+	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}, nil)
 }
 
 // drawDropOptions sometimes restricts a drop, or makes it a draw.
@@ -81,8 +83,31 @@ func (w *workload) drawDropOptions(terms *sunreachv1.CreateDrop) {
 		}
 	}
 	if w.random.drawBool(0.4) {
-		terms.Mode, terms.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, w.drawMilliseconds(200*time.Millisecond, 3*time.Second)
+		terms.Mode, terms.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, w.drawMilliseconds(200*time.Millisecond, 5*time.Second)
 		terms.RegionWeights, terms.AuctionCount, terms.StockCount = nil, 0, uint32(w.drawQuantity(4))
+	}
+}
+
+// crowdDraw has most players enter a draw, and sometimes any region cancel it as it closes.
+func (w *workload) crowdDraw(id uint64, terms *sunreachv1.CreateDrop) {
+	opening := hlc.Timestamp(terms.OpensAt).Sub(w.getWallTime())
+	closing := opening + time.Duration(terms.EntryDurationMs)*time.Millisecond
+	schedule := func(lower, upper time.Duration, actor *player, request *sunreachv1.WriteRequest) {
+		w.unfinishedCount++
+		w.scheduleAfter(max(0, w.random.drawDuration(lower, upper)), func() {
+			w.unfinishedCount--
+			w.issueWrite(actor, request, nil)
+		})
+	}
+	for _, entrant := range w.players {
+		if w.random.drawBool(0.7) {
+			schedule(opening, closing, entrant, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_EnterDraw{EnterDraw: &sunreachv1.EnterDraw{DropId: id}}})
+		}
+	}
+	if w.random.drawBool(0.3) {
+		control := &sunreachv1.ControlDrop{DropId: id, Action: sunreachv1.DropAction_DROP_ACTION_CANCEL}
+		schedule(closing-50*time.Millisecond, closing+100*time.Millisecond, w.drawPlayer(),
+			&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
 	}
 }
 
