@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sulvane/sunreach/api/draw"
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/draw"
 )
 
 // ListDropWinners reads every page of list_drop_winners, and returns them as one.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/api/draw"
+	"github.com/sulvane/sunreach/internal/base/draw"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"

@@ -1,4 +1,4 @@
-// Package draw defines who wins a drop's draw, so that anyone can verify it.
+// Package draw defines who wins a drop's draw, for the shards and for the client that verifies it.
 package draw
 
 import "crypto/sha256"
