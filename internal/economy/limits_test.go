@@ -8,6 +8,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 )
 
 func (w *world) setRetention(keys string) {
@@ -129,4 +130,30 @@ func TestVersion1ArchivesForTheLedgerRetentionAndTheLongestListing(t *testing.T)
 	requireEqual(t, "is readable at the end of the retention", w.getListing(listingID) != nil, true)
 	w.advanceSteps(hourCount/4, time.Hour)
 	requireEqual(t, "is readable after the retention", w.getListing(listingID) != nil, false)
+}
+
+func TestCompensationOfAnUnknownPlayerIsRejected(t *testing.T) {
+	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
+	w.setVersion(format.Version1)
+	w.addPlayer(0, 100)
+	w.setVersion(format.Version2)
+	w.addPlayer(0, 100)
+	w.requireWrite("player_not_found", "east:7", compensateFormat, 1)
+}
+
+func TestOneClaimMovesABoundedNumberOfItems(t *testing.T) {
+	w := newCheckedWorld(t)
+	ana := w.addPlayer(0, 0)
+	for range 101 {
+		w.mintAsset(ana, "sword", 10)
+	}
+	w.requireWrite("ok", operator, "update_catalog {catalog_toml: %q}", strings.Replace(testCatalog, "capacity_slots = 4", "capacity_slots = 2000", 1))
+	w.requireWrite("ok", ana, "claim_deliveries {}")
+	claimableCount := 0
+	requireNoError(t, w.shards[0].leader.state.VisitHoldings(func(holding holdings.Holding) {
+		if holding.Location == holdings.LocationClaimable {
+			claimableCount++
+		}
+	}))
+	requireEqual(t, "claimable count", claimableCount, 1010-4-1000)
 }
