@@ -191,9 +191,10 @@ func (e *Engine) failCall(call *Call, code command.Code) {
 	e.completeCall(call)
 }
 
-// isTransient reports whether a later copy of a write that got code can still execute.
-func isTransient(code command.Code) bool {
-	return code.Outcome() == command.OutcomeRefused ||
+// isTransient reports whether a later copy of a write that got result can still execute.
+func isTransient(result *command.Result) bool {
+	code, outcome := result.Code, result.GetOutcome()
+	return outcome == command.OutcomeRefused || outcome == command.OutcomeError && code.IsTemporary() ||
 		code == command.CodeStaleLease || code == command.CodeUnknownAsset || code == command.CodeKeyInFuture || code == command.CodeUpgradeNotFinalized
 }
 
@@ -204,7 +205,7 @@ func (e *Engine) completeCall(call *Call) {
 		return
 	}
 	e.callCount--
-	if call.mayHaveEffect && isTransient(call.Result.Code) {
+	if call.mayHaveEffect && isTransient(&call.Result) {
 		call.Result = command.Result{Code: command.CodeUnknown, Region: call.Shard.Region()}
 	}
 	if call.hasHotKey && call.Result.Code == command.CodeRegionUnreachable {

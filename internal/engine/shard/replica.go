@@ -119,6 +119,12 @@ func (r *replica) resolveCall(call *Call) {
 func (r *replica) completeWaiters(key command.KeyID, result command.Result) {
 	for current := r.waitersByKey[key]; current != nil; current = current.next {
 		current.call.Result = result
+		if result.Code.Outcome() == command.OutcomeRejected {
+			// A service that has waited for a player's write does not share its rejection.
+			if own, _ := r.FindResult(current.call.Command, current.call.evidence); own.Code == command.CodeKeyRedirect {
+				current.call.Result = own
+			}
+		}
 		r.completedCalls = append(r.completedCalls, current.call)
 		current.call = nil
 	}

@@ -8,6 +8,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/platform/transport"
@@ -108,5 +109,54 @@ func TestPurchaseUnderAnotherSpellingOfItsKeyGetsItsDecision(t *testing.T) {
 			}
 		}
 		s.requireGold(s.receiver, 990)
+	})
+}
+
+const freezeFormat = `freeze_player{frozen:%t}`
+
+// A service that waits for a player's pending write must not get that write's
+// rejection, because its own retry would still execute.
+func TestServiceDoesNotGetTheRejectionOfPlayersPendingWrite(t *testing.T) {
+	runCase(t, func(s *script) {
+		remoteShard := topology.NewShardID(1, 0)
+		remote, auction := s.createPlayer(remoteShard, 2000), s.requireAuction(time.Hour)
+		s.requireWrite(s.sender, freezeFormat, true)
+		s.awaitRecovery()
+		request := s.newRequest(remote, `bid{listing_id:%d currency:"gold" amount:50}`, auction)
+		_, encoded := s.encodeWrite(request)
+		var playerBid command.Command
+		s.requireNoError(playerBid.Decode(encoded))
+		playerBid.Caller = []byte(command.PlayerCaller)
+
+		// The history has only the service's calls, because it has one result for each key.
+		heal, entry := s.cutRegions(), s.findLeader(remoteShard)
+		s.sendCall(entry, &shard.Call{Shard: remoteShard, Command: playerBid.Append(nil)}, func(*shard.Call) {})
+		s.runFor(100 * time.Millisecond)
+		first := s.beginAttempt(write{request: request, entry: entry, wait: 2900 * time.Millisecond})
+		s.runFor(100 * time.Millisecond)
+		heal()
+		s.requireOutcome(first, sunreachv1.Outcome_OUTCOME_REJECTED, "party_frozen")
+		s.requireWrite(s.sender, freezeFormat, false)
+		retry := s.beginAttempt(write{request: request, entry: entry, wait: 2900 * time.Millisecond, isRepeat: true})
+		s.requireOutcome(retry, sunreachv1.Outcome_OUTCOME_REJECTED, "party_frozen")
+		s.requireGold(remote, 1000)
+	})
+}
+
+// The first copy of the mint waits at the paused leader, and can execute once the freeze has ended.
+func TestBlockedReceiptWithCopyInFlightIsReportedAsUnknown(t *testing.T) {
+	runCase(t, func(s *script) {
+		s.requireWrite(s.sender, freezeFormat, true)
+		cell := s.getCell()
+		request := s.newRequest(s.sender, `mint{reason:"purchase" amounts{asset:"gold" quantity:100}}`)
+		request.IdempotencyKey = "receipt-1"
+		resume := s.pauseNode(cell[0])
+		s.requireOutcome(s.beginAttempt(write{request: request, entry: cell[1]}), outcomeUnknown, "unknown")
+		s.runFor(time.Second)
+		s.requireWrite(s.sender, freezeFormat, false)
+		resume()
+		s.runFor(time.Second)
+		s.startWrite(write{request: request, isRepeat: true})
+		s.requireGold(s.sender, 1100)
 	})
 }
