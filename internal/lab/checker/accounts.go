@@ -57,8 +57,8 @@ type account struct {
 	existsSince hlc.Timestamp
 	// details replaces owned for an explained player. Its keys have no quantity.
 	details map[amount]int64
-	// possibleReturns has the change of owned for each transfer that a binding may have returned.
-	possibleReturns []uint64
+	// possibleChanges has the change of owned for each transfer that a binding may have returned, and each blocked receipt that may have executed.
+	possibleChanges []uint64
 
 	isUndetermined, isInDump, hasRefusal, hasDeliveryInTransit bool
 }
@@ -203,7 +203,7 @@ func (c *checker) comparePlayer(actual *history.PlayerState, seeded []history.St
 		}
 	}
 	if difference.owned != 0 {
-		difference.applyPossibleReturns()
+		difference.applyPossibleChanges()
 	}
 	c.checkLimits(actual)
 	if actual.Version < difference.acknowledgedVersion {

@@ -190,11 +190,13 @@ func (c *checker) mergeCalls(calls []history.Write) *history.Write {
 			}
 		case hasCode(call.Response.Error, command.CodeKeyConflict) && (isFinal(decisive.Response) || !hasOtherPayload):
 			c.addViolation(Idempotency, "key_conflict for the recorded payload: %s", describeWrite(call))
-		case isBlockedReceipt(decisive.Response) && call.Response.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN:
-			c.markUndetermined(c.parsePlayer(call.Request.Player)) // It may have arrived after the restriction had ended.
 		case isFinal(decisive.Response):
 			c.checkRepeatedResult(decisive, call)
 		}
+	}
+	if isBlockedReceipt(decisive.Response) &&
+		slices.ContainsFunc(calls, func(call history.Write) bool { return call.Response.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN }) {
+		c.addPossibleReceipt(decisive)
 	}
 	return &operation
 }

@@ -38,8 +38,10 @@ type listingReplay struct {
 	// states has the initial state, one after each accepted request, and the close.
 	states []listingState
 	// deadline is closesAt with the extensions so far.
-	deadline     hlc.Timestamp
-	observations []observation
+	deadline hlc.Timestamp
+	// finalClosesAt is that of the final state, which includes all blocked time.
+	finalClosesAt hlc.Timestamp
+	observations  []observation
 }
 
 func (r *listingReplay) getState() listingState { return r.states[len(r.states)-1] }
@@ -65,7 +67,7 @@ func (c *checker) settleListing(id uint64, target *listing) {
 		return
 	}
 	atomic.AddInt64(&c.coverage.ListingCount, 1)
-	replay := &listingReplay{checker: c, listingTerms: target.terms, id: id, states: []listingState{target.terms.initial}, deadline: target.terms.closesAt}
+	replay := &listingReplay{checker: c, listingTerms: target.terms, id: id, states: []listingState{target.terms.initial}, deadline: target.terms.closesAt, finalClosesAt: target.final.closesAt}
 	replay.checkDeposit()
 	// Within one entry, the rules allow only one order of bids, and any order of buys.
 	slices.SortFunc(target.accepted, func(a, b listingRequest) int {
@@ -106,13 +108,17 @@ func (r *listingReplay) getMinimumBid(state listingState) uint64 {
 	return minimum
 }
 
+func (r *listingReplay) isPastDeadline(cellTime hlc.Timestamp) bool {
+	return r.deadline != 0 && cellTime >= r.deadline && (!r.mayBeBlocked() || cellTime >= r.finalClosesAt)
+}
+
 func (r *listingReplay) applyRequest(request listingRequest) {
 	state, guarantee := r.getState(), r.getGuarantee()
 	if r.drop == nil && request.kind <= requestBid {
 		r.checkHandover(request.Call, r.id, r.seller, r.item.asset, r.currency)
 	}
 	switch isSeller := r.drop == nil && request.player == r.seller; {
-	case state.phase != phaseOpen || r.deadline != 0 && request.cellTime >= r.deadline && request.kind <= requestBid && !r.mayBeBlocked():
+	case state.phase != phaseOpen || request.kind <= requestBid && r.isPastDeadline(request.cellTime):
 		r.addListingViolation(guarantee, "a request was accepted after the listing had ended", request)
 	case request.kind == requestBuy:
 		if r.auction != nil || isSeller || request.quantity > state.quantity || request.price < r.unitPrice || request.charged != request.quantity*r.unitPrice {

@@ -11,8 +11,8 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// maxReturnSumCount bounds the combinations of returned transfers that are tried for one player.
-const maxReturnSumCount = 1 << 16
+// maxChangeSumCount bounds the combinations of possible changes that are tried for one player.
+const maxChangeSumCount = 1 << 16
 
 // toggle is a successful write that imposes or lifts a freeze or a binding.
 type toggle struct {
@@ -102,26 +102,60 @@ func (r *listingReplay) mayBeRestricted(state listingState) bool {
 		r.drop == nil && len(r.listFreezes(r.seller))+len(r.bindings[r.item.asset])+len(r.bindings[r.currency]) > 0
 }
 
-// addPossibleReturn notes that a transfer returns if one of its amounts is soulbound when it arrives.
-func (c *checker) addPossibleReturn(sender, recipient topology.PlayerID, debits []amount) {
-	if slices.ContainsFunc(debits, func(debit amount) bool { return len(c.bindings[debit.asset]) > 0 }) {
-		var change uint64
-		for _, debit := range debits {
-			change += debit.getFingerprint()
-		}
-		c.accounts.update(recipient, func(target *account) { target.possibleReturns = append(target.possibleReturns, change) })
-		c.accounts.update(sender, func(target *account) { target.possibleReturns = append(target.possibleReturns, -change) })
+// isLiftedFrom reports whether no shard has had a restriction since call was invoked.
+func (c *checker) isLiftedFrom(toggles []toggle, call history.Call) bool {
+	return len(toggles) == 0 || c.hasOnlyVersion2() && slices.ContainsFunc(toggles, func(lifting toggle) bool {
+		return !lifting.isImposed && lifting.isConfirmed && c.isBefore(lifting.Call, call) && !slices.ContainsFunc(toggles, func(imposing toggle) bool {
+			return imposing.isImposed && !c.isBefore(imposing.Call, lifting.Call)
+		})
+	})
+}
+
+// addPossibleReturn notes that a transfer between shards returns if one of its amounts is soulbound when it arrives.
+func (c *checker) addPossibleReturn(sent operation, recipient topology.PlayerID, debits []amount) {
+	if !slices.ContainsFunc(debits, func(debit amount) bool { return !c.isLiftedFrom(c.bindings[debit.asset], sent.Call) }) {
+		return
+	}
+	if shards := c.layout.GetShardMap(); shards.GetPlayerShard(sent.player) != shards.GetPlayerShard(recipient) {
+		change := sumFingerprints(debits)
+		c.addPossibleChange(recipient, change)
+		c.addPossibleChange(sent.player, -change)
 	}
 }
 
-// applyPossibleReturns clears owned if some of the possible returns explain it.
-func (a *account) applyPossibleReturns() {
+// addPossibleReceipt notes that an unknown attempt of a blocked receipt may have arrived after the restriction had ended.
+func (c *checker) addPossibleReceipt(write *history.Write) {
+	player := c.parsePlayer(write.Request.Player)
+	changes := c.listOwnChanges(operation{Write: write, player: player})
+	if slices.ContainsFunc(changes, func(change amount) bool {
+		asset := c.catalog.GetAsset(change.asset)
+		return asset == nil || asset.Kind == catalog.KindUnique && change.quantity > 0
+	}) {
+		c.markUndetermined(player) // No client knows the serials.
+	} else {
+		c.addPossibleChange(player, sumFingerprints(changes))
+	}
+}
+
+func sumFingerprints(amounts []amount) (sum uint64) {
+	for _, current := range amounts {
+		sum += current.getFingerprint()
+	}
+	return sum
+}
+
+func (c *checker) addPossibleChange(player topology.PlayerID, change uint64) {
+	c.accounts.update(player, func(target *account) { target.possibleChanges = append(target.possibleChanges, change) })
+}
+
+// applyPossibleChanges clears owned if some of the possible changes explain it.
+func (a *account) applyPossibleChanges() {
 	sums := map[uint64]bool{a.owned: true}
-	for _, change := range a.possibleReturns {
+	for _, change := range a.possibleChanges {
 		if sums[0] {
 			break
 		}
-		if len(sums) > maxReturnSumCount {
+		if len(sums) > maxChangeSumCount {
 			a.isUndetermined = true
 			return
 		}
