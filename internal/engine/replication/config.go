@@ -102,12 +102,20 @@ type Tuning struct {
 	BackgroundApplyBytes int
 }
 
+const maxArchivedLogBytes = 16 << 30
+
+// GetArchivedLogBytes returns a Tuning.ArchivedLogBytes with which the absence of one
+// node does not fill the disks of the others, if those have availableBytes free.
+func GetArchivedLogBytes(availableBytes uint64) int {
+	return int(min(max(availableBytes/4, 1), maxArchivedLogBytes))
+}
+
 func (t Tuning) withDefaults() Tuning {
 	return Tuning{
 		CheckpointInterval:   cmp.Or(t.CheckpointInterval, 10*time.Second),
 		CheckpointLogBytes:   cmp.Or(t.CheckpointLogBytes, 256<<20),
 		RetainedLogBytes:     cmp.Or(t.RetainedLogBytes, 32<<20),
-		ArchivedLogBytes:     cmp.Or(t.ArchivedLogBytes, 16<<30),
+		ArchivedLogBytes:     cmp.Or(t.ArchivedLogBytes, maxArchivedLogBytes),
 		ArchivePageBytes:     cmp.Or(t.ArchivePageBytes, maxInflightBytes),
 		BackgroundApplyBytes: cmp.Or(t.BackgroundApplyBytes, 2<<10),
 		SnapshotChunkBytes:   cmp.Or(t.SnapshotChunkBytes, 64<<10),

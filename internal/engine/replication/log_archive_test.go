@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
 // newArchivingCluster has one shard, which node 1 leads, and keeps no checkpointed log in memory.
@@ -106,5 +107,14 @@ func TestVersion1ArchivesNothing(t *testing.T) {
 	c.getNode(3).kill()
 	if c.runFor(5 * time.Second); c.getNode(1).getArchivedBytes() != 0 {
 		c.failf("node=1 has an archive at cluster version 1")
+	}
+}
+
+func TestArchiveLeavesMostOfTheDiskFree(t *testing.T) {
+	// A zero would select the default.
+	for availableBytes, expected := range map[uint64]int{0: 1, 4 << 30: 1 << 30, 1 << 40: 16 << 30} {
+		if actual := replication.GetArchivedLogBytes(availableBytes); actual != expected {
+			t.Errorf("GetArchivedLogBytes(%d) returned %d; expected %d", availableBytes, actual, expected)
+		}
 	}
 }

@@ -111,7 +111,7 @@ func openPebbleWith(directory string, options *pebble.Options, failure *failure)
 		return nil, err
 	}
 	options.EnsureDefaults()
-	return &pebbleStore{pebbleReader: pebbleReader{database, failure}, database: database, readerOptions: options.MakeReaderOptions()}, nil
+	return &pebbleStore{pebbleReader: pebbleReader{database, failure, &filterPolicy{database: database}}, database: database, readerOptions: options.MakeReaderOptions()}, nil
 }
 
 // getSpanPolicy gives a replica's state, and each kind of its history, tables of
@@ -183,13 +183,14 @@ func (s *pebbleStore) Flush() error {
 
 // NewSnapshot implements Store.
 func (s *pebbleStore) NewSnapshot() kv.Snapshot {
-	return pebbleReader{s.database.NewSnapshot(), s.failure}
+	return pebbleReader{s.database.NewSnapshot(), s.failure, s.filters}
 }
 
 // pebbleReader adapts a database or one of its snapshots.
 type pebbleReader struct {
 	reader  pebble.Reader
 	failure *failure
+	filters *filterPolicy
 }
 
 // checkError reports corruption, whoever the caller is and whatever it does with the result.
@@ -213,7 +214,7 @@ func (r pebbleReader) readValue(iterator *pebble.Iterator) ([]byte, error) {
 // absent. Pebble's own Get skips the last level's Bloom filters, and would read
 // a data block for each; an iterator can use them.
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
-	iterator, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: r.filters.usesLastLevel()})
 	if err != nil {
 		return nil, r.checkError(err)
 	}

@@ -194,10 +194,15 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 }
 
 func (n *Node) newEngine(disk *storage.Disk, fail func(error), observers []shard.Observer) (*shard.Engine, error) {
+	availableBytes, err := disk.GetAvailableBytes()
+	if err != nil {
+		return nil, fmt.Errorf("read the free space of data_directory=%s: %w", n.config.DataDirectory, err)
+	}
 	return shard.NewEngine(shard.Config{
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger, Fatal: fail,
+			Tuning: replication.Tuning{ArchivedLogBytes: replication.GetArchivedLogBytes(availableBytes)},
 		},
 		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
 		Send:           n.transport.Send,

@@ -1,0 +1,77 @@
+# Repairing a replica of an old world
+
+## The problem
+
+History is over 99% of a shard's bytes, and it travelled inside the Raft snapshot. A replica that lagged by 32 MiB of log, 50 s at full scale, received all of it
+again. The leader kept 1 GiB of log for the duration of the transfer, so once a transfer took longer than that, it repeated forever. One flipped bit discarded
+a whole node, which led to the same. Three tests showed it: `TestRestartedReplicaDoesNotReceiveHistoryThatItHas` (350 KB stored for 5 s of downtime, with
+320 KB of history), `TestReplicaRejoinsWhileShardKeepsWriting` and `TestLogIsRecycledWhileOneShardAwaitsItsSnapshot`.
+
+## Segment files, or ranges of the store
+
+The plan was to seal history into checksummed files that are identical on every replica. We took key ranges of the existing store instead, and built only that.
+
+| | Segment files | Ranges of the store |
+| --- | --- | --- |
+| Data of the first release | Must be rewritten, by a migration that is interruptible and needs little disk | Opens as it is |
+| Write path | A second writer, and sealing points in the log | Unchanged while all replicas keep up |
+| Idempotency keys | Their pages depend on when each replica checkpointed, so they need a new layout. Opaque keys need a merged index anyway | Copied by generation |
+| Resumable copy, repair of one file | Yes | Yes |
+| Audit and backup of new history only, a flat file count, an index by player | Yes | **No** |
+
+The last row is the price. Those targets are open; see the end.
+
+## Catching up from the log
+
+Keeping the shared log's files for longer would need an index over them that survives a restart, a filter for overwritten entries, and six times the reading for one shard of six.
+It would also stop the reuse of zero-filled files while a peer is down. Instead a checkpoint stores the entries that some replica lacks, atomically with itself. They are
+committed, ordered by shard and index, and never loaded at a start.
+
+Raft's storage interface is synchronous, so it cannot read them. When Raft asks for a snapshot, a sender sends them as ordinary appends, and Raft resumes by itself
+once the follower's match reaches memory. An append at index zero makes a follower answer with its commit index, which tells where to begin.
+
+- Four pages in flight failed under reordering: the follower rejects a page that overtakes another, and the sender sent 104 KB for 66 KB of archive.
+  One page of 512 KiB in flight is simpler and sends each byte once.
+- Heartbeat responses carry the applied index. Without that bound, a follower that applies slower than it receives would hold the whole backlog in memory.
+- A replica that awaits a snapshot pinned the shared log with entries that it did not know to be committed. It now writes them again, at most as an eighth of the log.
+
+## A snapshot without history
+
+The receiver stores the set of missing key ranges, and pulls the first of them from any member. The source keeps no state. Four things can go wrong. For each, we removed the guard and saw a test fail.
+
+| Hazard | Guard | Test |
+| --- | --- | --- |
+| The source's checkpoint is older than the snapshot, or the source is incomplete too | It refuses | `TestRandomFaults` |
+| The source is ahead, so it has pruned more and written more | The copy ends only once the receiver's checkpoint has reached the source's | `TestRandomFaults` |
+| The source is behind, and brings pruned records back | Each local range deletion is subtracted from the missing set | `TestCopyDoesNotRestorePrunedHistory` |
+| Two sources divide a generation of keys into different pages | A change of source restarts the generation | `TestUnitsComeFromOneSource` |
+
+The first version of the tests missed the third guard, and the rule for moves below: sources checkpointed too often, and all learners finished together.
+
+Two first ideas were wrong on paper:
+
+- *A replica without history never campaigns.* If it has the longest log when the leader dies, nobody can be elected. It may lead, refuses reads of history, and hands over at once.
+- *Any snapshot may omit the history.* A voter that lags gives up a good copy when it installs one. If two do so in turn, one disk has the only history although none has failed.
+  So the leader omits history for a voter only if the others are a majority with all of it, and swaps voters only if the new ones are. A moving shard therefore waits for its history.
+
+## A damaged file
+
+The store is reopened without compactions, and the key ranges of the tables that need the file are excised, after a record of them is durable. Replication marks them as missing history,
+or discards that one replica if they include live state. Pebble names no file when a value's checksum fails, so the first version still set everything aside for the
+commonest damage, a bit inside a blob file. The report now has the key, and the blob files of the tables around it are verified.
+
+A table's bounds can be wide. A recent table with a range deletion spans all keys of its kind, and then that kind is copied whole, or the replica is rebuilt if it is the idempotency keys.
+
+## Measurements
+
+MEASUREMENTS
+
+## Open
+
+- **A replica that has missed more than the archive holds copies all history again**, although it has most of it. The design: keep the old generation's ledger pages and key generations
+  in place as inherited ranges, and route reads to them. Deletions, repairs and the removal of generations must then all follow that indirection. Opaque keys and provenance have
+  random keys, so they would still be copied whole.
+- A snapshot of the live state restarts when the leader changes, and its rate is 256 KiB per three or four cycles of the two event loops.
+- The audit and backups read all retained history. The same inherited ranges would make a backup incremental.
+- The file count grows with the history: 2,080 files for 3.3 GB.
+- A page of one player's ledger still reads one page of the store for each entry. An index by player needs a new page format.
