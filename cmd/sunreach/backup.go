@@ -16,15 +16,22 @@ import (
 type backupCommand struct {
 	connectionFlags
 	Output string `arg:"" placeholder:"DIRECTORY" help:"Directory to create for the backup."`
+	Base   string `placeholder:"DIRECTORY" help:"An earlier backup on the same file system, whose ledger is linked instead of exported again."`
 }
 
-func (c *backupCommand) Run(ctx context.Context) error {
+func (c *backupCommand) Run(ctx context.Context) (err error) {
+	var base *backup.Backup
+	if c.Base != "" {
+		if base, err = backup.Open(c.Base); err != nil {
+			return err
+		}
+	}
 	adminClient, world, err := c.connectAdmin(ctx)
 	if err != nil {
 		return err
 	}
 	defer adminClient.Close()
-	created, err := backup.Create(ctx, adminClient, world, c.Output, func(file backup.ShardFile) {
+	created, err := backup.Create(ctx, adminClient, world, c.Output, base, func(file backup.ShardFile) {
 		fmt.Fprintf(os.Stderr, "shard %s: %d records, %d bytes\n", world.Regions.FormatShard(file.Shard), file.RecordCount, file.SizeBytes)
 	})
 	if err != nil {

@@ -1245,8 +1245,10 @@ type ExportShardRequest struct {
 	CutTimestamp int64 `protobuf:"varint,2,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
 	// Also export the ledger and the idempotency key index.
 	IncludeHistory bool `protobuf:"varint,3,opt,name=include_history,json=includeHistory,proto3" json:"include_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Leave out the pages of the ledger that end before this sequence number.
+	FirstLedgerSequence uint64 `protobuf:"varint,4,opt,name=first_ledger_sequence,json=firstLedgerSequence,proto3" json:"first_ledger_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExportShardRequest) Reset() {
@@ -1298,6 +1300,13 @@ func (x *ExportShardRequest) GetIncludeHistory() bool {
 		return x.IncludeHistory
 	}
 	return false
+}
+
+func (x *ExportShardRequest) GetFirstLedgerSequence() uint64 {
+	if x != nil {
+		return x.FirstLedgerSequence
+	}
+	return 0
 }
 
 // ExportShardResponse has parallel lists of records, in key order. The first
@@ -1910,11 +1919,12 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"PathStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\"\n" +
 	"\rround_trip_ms\x18\x02 \x01(\x01R\vroundTripMs\x12\x19\n" +
-	"\bstall_ms\x18\x03 \x01(\x01R\astallMs\"x\n" +
+	"\bstall_ms\x18\x03 \x01(\x01R\astallMs\"\xac\x01\n" +
 	"\x12ExportShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rcut_timestamp\x18\x02 \x01(\x03R\fcutTimestamp\x12'\n" +
-	"\x0finclude_history\x18\x03 \x01(\bR\x0eincludeHistory\"\x8d\x01\n" +
+	"\x0finclude_history\x18\x03 \x01(\bR\x0eincludeHistory\x122\n" +
+	"\x15first_ledger_sequence\x18\x04 \x01(\x04R\x13firstLedgerSequence\"\x8d\x01\n" +
 	"\x13ExportShardResponse\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +

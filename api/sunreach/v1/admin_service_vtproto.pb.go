@@ -1161,6 +1161,11 @@ func (m *ExportShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstLedgerSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLedgerSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IncludeHistory {
 		i--
 		if m.IncludeHistory {
@@ -2069,6 +2074,9 @@ func (m *ExportShardRequest) SizeVT() (n int) {
 	}
 	if m.IncludeHistory {
 		n += 2
+	}
+	if m.FirstLedgerSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLedgerSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5122,6 +5130,25 @@ func (m *ExportShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeHistory = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLedgerSequence", wireType)
+			}
+			m.FirstLedgerSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLedgerSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8909,6 +8936,25 @@ func (m *ExportShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludeHistory = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLedgerSequence", wireType)
+			}
+			m.FirstLedgerSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLedgerSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,8 @@ const (
 type ExportOptions struct {
 	// IncludeHistory adds the ledger and the idempotency key index.
 	IncludeHistory bool
+	// FirstLedgerSequences lets a shard leave out the ledger pages that end before its value.
+	FirstLedgerSequences map[topology.ShardID]uint64
 	// AllReplicas exports every ready replica, instead of one per shard.
 	AllReplicas bool
 	// Concurrency bounds the calls of consume in progress. The default is 8.
@@ -129,7 +131,9 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 	for _, export := range exports {
 		streamContext, cancel := context.WithCancel(ctx)
 		export.cancel = cancel
-		request := &sunreachv1.ExportShardRequest{Shard: uint32(export.Shard), CutTimestamp: int64(cut), IncludeHistory: options.IncludeHistory}
+		request := &sunreachv1.ExportShardRequest{
+			Shard: uint32(export.Shard), CutTimestamp: int64(cut), IncludeHistory: options.IncludeHistory, FirstLedgerSequence: options.FirstLedgerSequences[export.Shard],
+		}
 		captures.Go(func() error { return export.wrapError(export.open(streamContext, c, request)) })
 	}
 	if _, err := options.Group.AgreeOnCut(ctx, cut, captures.Wait()); err != nil {

@@ -4,6 +4,7 @@
 //	manifest.toml  the cut, and each shard's index, record count and checksum
 //	world.toml     the topology at the time of the backup
 //	REGION.INDEX.zst  one shard's records
+//	REGION.INDEX.ledger-N.zst  in a backup with a base, the shard's ledger up to sequence N
 package backup
 
 import (
@@ -26,10 +27,12 @@ import (
 )
 
 const (
-	// formatVersion covers the manifest and the framing of the shard files.
-	formatVersion = 1
-	manifestName  = "manifest.toml"
-	worldName     = "world.toml"
+	// A format version covers the manifest and the framing of the files. Only a
+	// backup with a base has ledger files, so the first release reads any other.
+	fullFormatVersion        = 1
+	incrementalFormatVersion = 2
+	manifestName             = "manifest.toml"
+	worldName                = "world.toml"
 	// partialSuffix marks the directory of a backup in progress.
 	partialSuffix = ".partial"
 )
@@ -48,9 +51,10 @@ type ShardFile struct {
 	// DataFormatVersion is the version of the records' encoding.
 	DataFormatVersion uint32 `toml:"data_format_version"`
 	AppliedIndex      uint64 `toml:"applied_index"`
-	RecordCount       int64  `toml:"record_count"`
-	SizeBytes         int64  `toml:"size_bytes"`
-	SHA256            string `toml:"sha256"`
+	FileSummary
+	// LedgerFiles are in order. Their pages that end before FirstSequence are pruned.
+	FirstSequence uint64       `toml:"first_sequence,omitempty"`
+	LedgerFiles   []LedgerFile `toml:"ledger_files,omitempty"`
 }
 
 // Backup is a complete backup directory.
@@ -60,10 +64,13 @@ type Backup struct {
 	directory string
 }
 
-// GetSizeBytes returns the total size of the shard files.
+// GetSizeBytes returns the total size of the files, those shared with other backups included.
 func (m *Manifest) GetSizeBytes() (sizeBytes int64) {
 	for _, file := range m.Shards {
 		sizeBytes += file.SizeBytes
+		for _, part := range file.LedgerFiles {
+			sizeBytes += part.SizeBytes
+		}
 	}
 	return sizeBytes
 }
@@ -74,8 +81,9 @@ func getShardPath(directory string, shard topology.ShardID) string {
 
 // Create backs the running world up to directory, which must not exist. The
 // directory appears only when the backup is complete and durable. Create calls
-// reportShard, one call at a time, for each file that it has written.
-func Create(ctx context.Context, client *admin.Client, world *topology.World, directory string, reportShard func(ShardFile)) (*Backup, error) {
+// reportShard, one call at a time, for each file that it has written. If base is
+// not nil, the backup shares the ledger pages of that earlier one instead of exporting them.
+func Create(ctx context.Context, client *admin.Client, world *topology.World, directory string, base *Backup, reportShard func(ShardFile)) (*Backup, error) {
 	directory = filepath.Clean(directory)
 	if _, err := os.Lstat(directory); err == nil {
 		return nil, fmt.Errorf("directory %q exists; a backup needs a new directory", directory)
@@ -89,7 +97,7 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := writeContents(ctx, client, world, partial, reportShard)
+	manifest, err := writeContents(ctx, client, world, partial, base, reportShard)
 	if err == nil {
 		err = durable.Rename(partial, directory)
 	}
@@ -99,12 +107,27 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 	return &Backup{Manifest: manifest, World: world, directory: directory}, nil
 }
 
-func writeContents(ctx context.Context, client *admin.Client, world *topology.World, directory string, reportShard func(ShardFile)) (Manifest, error) {
-	manifest := Manifest{FormatVersion: formatVersion}
+func writeContents(ctx context.Context, client *admin.Client, world *topology.World, directory string, base *Backup, reportShard func(ShardFile)) (Manifest, error) {
+	manifest := Manifest{FormatVersion: fullFormatVersion}
+	options := admin.ExportOptions{IncludeHistory: true, FirstLedgerSequences: map[topology.ShardID]uint64{}}
+	writeShard := func(file *ShardFile, source recordSource) error { return file.write(directory, source) }
+	if base != nil {
+		shards, err := base.listBaseShards(world)
+		if err != nil {
+			return Manifest{}, err
+		}
+		for id, shard := range shards {
+			options.FirstLedgerSequences[id] = shard.getLastSequence() + 1
+		}
+		manifest.FormatVersion = incrementalFormatVersion
+		writeShard = func(file *ShardFile, source recordSource) error {
+			return file.writeIncrement(directory, shards[file.Shard], source)
+		}
+	}
 	var mutex sync.Mutex
-	cut, err := client.ExportWorld(ctx, world, admin.ExportOptions{IncludeHistory: true}, func(export *admin.ShardExport) error {
+	cut, err := client.ExportWorld(ctx, world, options, func(export *admin.ShardExport) error {
 		file := ShardFile{Shard: export.Shard, DataFormatVersion: export.FormatVersion, AppliedIndex: export.AppliedIndex}
-		if err := file.write(directory, export.ReadRecords); err != nil {
+		if err := writeShard(&file, export.ReadRecords); err != nil {
 			return err
 		}
 		mutex.Lock()
@@ -131,7 +154,7 @@ func saveDescription(directory string, manifest Manifest, world *topology.World)
 // checked when it is read.
 func Open(directory string) (*Backup, error) {
 	opened := &Backup{directory: directory}
-	err := tomlfile.LoadVersioned(filepath.Join(directory, manifestName), formatVersion, &opened.Manifest)
+	err := tomlfile.LoadVersioned(filepath.Join(directory, manifestName), incrementalFormatVersion, &opened.Manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%q is not a complete backup: %w", directory, err)
 	} else if err != nil {

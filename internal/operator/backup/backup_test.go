@@ -41,7 +41,7 @@ func writeSampleBackup(t *testing.T) string {
 		}
 		return err
 	}))
-	requireNoError(t, saveDescription(directory, Manifest{FormatVersion: formatVersion, Shards: []ShardFile{file}}, world))
+	requireNoError(t, saveDescription(directory, Manifest{FormatVersion: fullFormatVersion, Shards: []ShardFile{file}}, world))
 	return directory
 }
 
@@ -76,7 +76,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		{"flipped bit", "0.0.zst", func(data []byte) []byte { data[len(data)/2] ^= 1; return data }, "0.0.zst"},
 		{"truncated file", "0.0.zst", func(data []byte) []byte { return data[:len(data)/2] }, "0.0.zst"},
 		{"empty file", "0.0.zst", func([]byte) []byte { return nil }, "but the manifest has"},
-		{"newer backup", manifestName, replace("format_version = 1", "format_version = 2"), "format_version=2"},
+		{"newer backup", manifestName, replace("format_version = 1", "format_version = 3"), "format_version=3"},
 		{"newer records", manifestName, replace("data_format_version = 1", "data_format_version = 99"), "data_format_version=99"},
 		{"other shard", manifestName, replace("shard = 0", "shard = 1"), "are not the 1 shards"},
 	}

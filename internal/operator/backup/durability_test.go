@@ -20,7 +20,7 @@ func TestBackupIsEitherDurableOrAbsent(t *testing.T) {
 	recorder, root := durabletest.Record(t), t.TempDir()
 	directory := filepath.Join(root, "backups", "first")
 	createBackup := func(ctx context.Context) (reportedCount int, err error) {
-		_, err = Create(ctx, running.GetAdmin(), running.GetWorld(), directory, func(ShardFile) { reportedCount++ })
+		_, err = Create(ctx, running.GetAdmin(), running.GetWorld(), directory, nil, func(ShardFile) { reportedCount++ })
 		return reportedCount, err
 	}
 

@@ -23,9 +23,20 @@ const maxFieldSizeBytes = 64 << 20
 // recordSource calls visit for each record, until visit returns an error.
 type recordSource func(visit func(key, value []byte) error) error
 
+// FileSummary describes the contents of one file.
+type FileSummary struct {
+	RecordCount int64  `toml:"record_count"`
+	SizeBytes   int64  `toml:"size_bytes"`
+	SHA256      string `toml:"sha256"`
+}
+
+func (f *ShardFile) write(directory string, readRecords recordSource) error {
+	return f.FileSummary.write(getShardPath(directory, f.Shard), readRecords)
+}
+
 // write creates the file, syncs it, and fills in its count, size and checksum.
-func (f *ShardFile) write(directory string, readRecords recordSource) (err error) {
-	file, err := os.OpenFile(getShardPath(directory, f.Shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) //nolint:forbidigo // It is streamed, and synced below.
+func (f *FileSummary) write(path string, readRecords recordSource) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) //nolint:forbidigo // It is streamed, and synced below.
 	if err != nil {
 		return err
 	}
@@ -52,8 +63,7 @@ func (f *ShardFile) write(directory string, readRecords recordSource) (err error
 
 // read passes the file's records to visit, which may keep them. The checksum is
 // compared last, so the caller discards them on an error.
-func (f *ShardFile) read(directory string, visit func(key, value []byte) error) error {
-	path := getShardPath(directory, f.Shard)
+func (f *FileSummary) read(path string, visit func(key, value []byte) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

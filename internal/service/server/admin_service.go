@@ -15,6 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -130,15 +131,20 @@ func (a *adminService) ExportShard(request *sunreachv1.ExportShardRequest, strea
 		response, sizeBytes = &sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex}, 0
 		return err
 	}
-	err = kv.ScanRange(snapshot, lower, upper, func(key, value []byte) error {
+	addRecord := func(key, value []byte) error {
 		response.Keys, response.Values = append(response.Keys, bytes.Clone(key)), append(response.Values, bytes.Clone(value))
 		if sizeBytes += len(key) + len(value); sizeBytes >= exportMessageSizeBytes {
 			return sendRecords()
 		}
 		return nil
-	})
-	if err == nil && sizeBytes > 0 {
-		err = sendRecords()
 	}
-	return err
+	for _, keys := range (kv.Ranges{{Lower: lower, Upper: upper}}).Subtract(ledger.GetPageKeys(request.GetFirstLedgerSequence())) {
+		if err := kv.ScanRange(snapshot, keys.Lower, keys.Upper, addRecord); err != nil {
+			return err
+		}
+	}
+	if sizeBytes > 0 {
+		return sendRecords()
+	}
+	return nil
 }
