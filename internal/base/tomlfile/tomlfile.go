@@ -82,8 +82,8 @@ func decodeStrictly(data []byte, target any) error {
 	return err
 }
 
-// DecodeVersioned is Decode for a document with a format_version key. It checks
-// that key first, so that a newer file is reported as such, not by its unknown keys.
+// DecodeVersioned is Decode for a document with a format_version key, from 1 to
+// supportedVersion. It checks that key first, so that a newer file is reported as such, not by its unknown keys.
 func DecodeVersioned(data []byte, supportedVersion int, target any) error {
 	keys, err := DecodeTable(data)
 	if err != nil {
@@ -93,7 +93,7 @@ func DecodeVersioned(data []byte, supportedVersion int, target any) error {
 	if !found {
 		return fmt.Errorf("format_version is missing; expected %d", supportedVersion)
 	}
-	if version != int64(supportedVersion) {
+	if number, isInteger := version.(int64); !isInteger || number < 1 || number > int64(supportedVersion) {
 		return fmt.Errorf("format_version=%#v is not supported; this binary reads version %d", version, supportedVersion)
 	}
 	return decodeStrictly(data, target)

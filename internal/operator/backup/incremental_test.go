@@ -38,7 +38,7 @@ func TestBackupWithBaseEqualsFullBackup(t *testing.T) {
 	t.Parallel()
 	const itemsPerMint, mintsPerRound, roundCount = 1000, 20, 5
 	// The limit holds the ledger of about three rounds.
-	limited, err := catalog.Parse([]byte("assets = [{ id = 1, name = \"sword\", kind = \"unique\" }]\n[retention]\nledger_bytes_per_shard = 700000\n"))
+	limited, err := catalog.Parse([]byte("assets = [{ id = 1, name = \"sword\", kind = \"unique\" }, { id = 2, name = \"gold\", kind = \"currency\" }]\n[retention]\nledger_bytes_per_shard = 700000\n"))
 	requireNoError(t, err)
 	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}, Catalog: limited})
 	economy, err := client.Connect(t.Context(), running.GetProfile().GetClientOptions())
