@@ -16,6 +16,7 @@ type auditCommand struct {
 	connectionFlags
 	JSON        bool `name:"json" help:"Print the report as JSON, with every asset."`
 	Replicas    bool `default:"true" negatable:"" help:"Audit and compare every ready replica, instead of one per shard."`
+	History     bool `default:"true" negatable:"" help:"Read the ledger, the keys and the provenance, not only the live state."`
 	Parallelism uint `default:"8" help:"Number of replicas to hold in memory at once."`
 }
 
@@ -25,7 +26,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer adminClient.Close()
-	report, err := new(audit.Auditor).AuditWorld(ctx, adminClient, world, admin.ExportOptions{AllReplicas: c.Replicas, Concurrency: int(c.Parallelism)})
+	report, err := (&audit.Auditor{OmitsHistory: !c.History}).AuditWorld(ctx, adminClient, world, admin.ExportOptions{AllReplicas: c.Replicas, Concurrency: int(c.Parallelism)})
 	if err != nil {
 		return err
 	}

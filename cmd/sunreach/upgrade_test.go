@@ -89,6 +89,7 @@ func TestFinalizeUpgrade(t *testing.T) {
 	sunreach.runCommand("status --wait 2m")
 	sunreach.runCommand("upgrade finalize")
 	sunreach.runCommand("audit")
+	sunreach.runCommand("audit --no-history")
 	if actual := formatAvailable(t, sunreach.runCommand("player show europe:77")); actual != "gold=7" {
 		t.Errorf("the player has %q, expected gold=7", actual)
 	}

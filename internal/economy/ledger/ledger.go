@@ -189,6 +189,16 @@ func (l *Ledger) GetRange() (firstSequence, nextSequence uint64) {
 // entries gives the shard's totals.
 func (l *Ledger) GetPrunedTotals() []AssetTotals { return l.prunedTotals.ListAssets() }
 
+// GetRetainedTotals returns the running sums of the retained entries, without reading them.
+func (l *Ledger) GetRetainedTotals() []AssetTotals {
+	var totals Totals
+	for _, closed := range l.segments {
+		totals.AddTotals(closed.totals)
+	}
+	totals.AddTotals(l.openTotals.assets)
+	return totals.ListAssets()
+}
+
 // GetHash returns a hash of every entry ever appended and of the retained
 // range, equal on replicas that applied the same log entries.
 func (l *Ledger) GetHash() uint64 {

@@ -28,7 +28,7 @@ import (
 
 const maxListedViolations = 100
 
-// Replica is one replica's records at the cut, with its history.
+// Replica is one replica's records at the cut, with its history unless Auditor.OmitsHistory is set.
 type Replica struct {
 	Shard topology.ShardID
 	Node  topology.NodeID
@@ -42,6 +42,9 @@ type Auditor struct {
 	// VisitPart, if set, is the visitor of economy.LoadParts for one replica of each
 	// shard. archive has the part's closed listings and trades. Shards are visited concurrently.
 	VisitPart func(part *economy.State, archive kv.Reader) error
+	// OmitsHistory reads only the live state. The ledger's running sums then stand for its
+	// entries, and replicas are compared by the checksums of the history that they wrote.
+	OmitsHistory bool
 
 	mutex sync.Mutex
 	// isClaimed has the shards whose first replica has been or is being read.
@@ -70,7 +73,7 @@ func (a *Auditor) AuditWorld(ctx context.Context, client *admin.Client, world *t
 
 // AddExports adds the replicas of a running world that options selects, and returns their cut.
 func (a *Auditor) AddExports(ctx context.Context, client *admin.Client, world *topology.World, options admin.ExportOptions) (hlc.Timestamp, error) {
-	options.IncludeHistory = true
+	options.IncludeHistory = !a.OmitsHistory
 	return client.ExportWorld(ctx, world, options, func(export *admin.ShardExport) error {
 		return a.AddReplica(Replica{export.Shard, export.Node.ID, export.AppliedIndex, export.ReadRecords})
 	})
@@ -84,7 +87,7 @@ func (a *Auditor) AddReplica(replica Replica) (err error) {
 	result := &replicaAudit{}
 	if !a.claimShard(replica.Shard) {
 		result.hash, err = readReplica(replica, &sortedRecords{}, &result.history, nil, false)
-	} else if result, err = auditReplica(replica, a.VisitPart); err == nil {
+	} else if result, err = auditReplica(replica, a.VisitPart, a.OmitsHistory); err == nil {
 		findings.Shards, findings.ViolationCount = []ShardSummary{result.ShardSummary}, len(result.violations)
 	}
 	if err != nil {

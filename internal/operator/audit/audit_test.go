@@ -135,7 +135,10 @@ func runTransfer(t *testing.T) (steps transferCheckpoints) {
 
 // runAudit audits one replica of the west shard and any number of the east shard.
 func runAudit(t *testing.T, west *kv.Memory, eastReplicas ...*kv.Memory) *Report {
-	var auditor Auditor
+	return runAuditor(t, &Auditor{}, west, eastReplicas...)
+}
+
+func runAuditor(t *testing.T, auditor *Auditor, west *kv.Memory, eastReplicas ...*kv.Memory) *Report {
 	for index, records := range append([]*kv.Memory{west}, eastReplicas...) {
 		replica := Replica{Node: topology.NodeID(index), ReadRecords: func(visit func(key, value []byte) error) error { return scanRecords(records, visit) }}
 		if index == 0 {

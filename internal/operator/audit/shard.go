@@ -32,10 +32,11 @@ type ShardSummary struct {
 // replicaAudit is the state of the checks of one replica.
 type replicaAudit struct {
 	ShardSummary
-	hash       uint64
-	violations []string
-	replay     ledgerReplay
-	history    historyAudit
+	hash         uint64
+	violations   []string
+	replay       ledgerReplay
+	history      historyAudit
+	omitsHistory bool
 	// timestamp is that of the shard's last entry.
 	timestamp        hlc.Timestamp
 	pendingHoldCount int
@@ -159,9 +160,9 @@ func readReplica(replica Replica, records *sortedRecords, history *historyAudit,
 }
 
 // auditReplica keeps the closed listings and trades only for visit, which may be nil.
-func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) (_ *replicaAudit, err error) {
+func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error, omitsHistory bool) (_ *replicaAudit, err error) {
 	var records sortedRecords
-	s := &replicaAudit{ShardSummary: ShardSummary{Shard: replica.Shard, Assets: map[catalog.AssetID]*assetSums{}}}
+	s := &replicaAudit{ShardSummary: ShardSummary{Shard: replica.Shard, Assets: map[catalog.AssetID]*assetSums{}}, omitsHistory: omitsHistory}
 	s.replay.fingerprints.sums = map[uint64]uint64{}
 	if s.hash, err = readReplica(replica, &records, &s.history, &s.replay, visit != nil); err != nil {
 		return nil, err
@@ -175,9 +176,10 @@ func auditReplica(replica Replica, visit func(*economy.State, kv.Reader) error) 
 	if err != nil {
 		return nil, err
 	}
-	s.checkAssets()
-	s.checkLedger()
-	s.checkHistory()
+	if s.checkAssets(); !omitsHistory {
+		s.checkLedger()
+		s.checkHistory()
+	}
 	return s, nil
 }
 
@@ -204,7 +206,9 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 			s.pendingHoldCount++
 		}
 	}
-	if err := s.retained.VisitOpenPage(s.replay.addEntry); err != nil {
+	if s.omitsHistory {
+		s.replay.totals.AddTotals(s.retained.GetRetainedTotals())
+	} else if err := s.retained.VisitOpenPage(s.replay.addEntry); err != nil {
 		return err
 	}
 	for _, totals := range part.GetTotals() {
