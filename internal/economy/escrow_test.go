@@ -66,21 +66,28 @@ func TestFreezeNamesTheRegionThatItHasNotReached(t *testing.T) {
 	w.requireAssets(ana, "gold=1300")
 }
 
-func TestFreezeOfVersion1HoldsEscrowAfterTheUpgrade(t *testing.T) {
-	w := newCheckedWorld(t)
-	w.setVersion(format.Version1)
-	ana, kai := w.addPlayer(westShard, 1000), w.addPlayer(0, 1000)
-	id := w.openSwordTrade(ana, kai)
-	w.requireWrite("ok", kai, confirmFormat, id, 2)
-	for _, player := range []string{kai, w.addPlayer(0, 0), w.addPlayer(0, 0)} {
-		w.setFrozen(player, true)
+func TestFreezeOfVersion1HoldsEscrowAfterUpgradeOrRestore(t *testing.T) {
+	for _, isRestore := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restore=%t", isRestore), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			w.setVersion(format.Version1)
+			ana, kai := w.addPlayer(westShard, 1000), w.addPlayer(0, 1000)
+			id := w.openSwordTrade(ana, kai)
+			w.requireWrite("ok", kai, confirmFormat, id, 2)
+			for _, player := range []string{kai, w.addPlayer(0, 0), w.addPlayer(0, 0)} {
+				w.setFrozen(player, true)
+			}
+			if isRestore {
+				w.backUp()()
+			}
+			w.setVersion(format.Version2)
+			w.addPlayer(0, 0) // The shard adopts the version with its next entry.
+			w.requireWrite("party_frozen", ana, confirmFormat, id, 2)
+			w.restartLeaders()
+			w.setFrozen(kai, false)
+			w.requireWrite("ok", ana, confirmFormat, id, 2)
+		})
 	}
-	w.setVersion(format.Version2)
-	w.addPlayer(0, 0) // The shard adopts the version with its next entry.
-	w.requireWrite("party_frozen", ana, confirmFormat, id, 2)
-	w.restartLeaders()
-	w.setFrozen(kai, false)
-	w.requireWrite("ok", ana, confirmFormat, id, 2)
 }
 
 func TestCompensationCanSinkClaimableValue(t *testing.T) {

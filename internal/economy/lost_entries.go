@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -16,7 +15,8 @@ import (
 // shards contradict it, and it halts.
 
 // MarkRestored returns the value to store for a record of a shard's backup. The
-// marked shard starts a new epoch with its first entry.
+// marked shard starts a new epoch with its first entry. It keeps its version until
+// then, so that a backup of format.Version1 goes through the steps of an upgrade.
 func MarkRestored(shard topology.ShardID, key, value []byte) ([]byte, error) {
 	if !bytes.Equal(key, headerKey) {
 		return value, nil
@@ -25,7 +25,7 @@ func MarkRestored(shard topology.ShardID, key, value []byte) ([]byte, error) {
 	if err := s.loadHeader(value); err != nil {
 		return nil, fmt.Errorf("restore shard %s: %w", shard, err)
 	}
-	s.isRestored, s.context.Version = true, max(s.context.Version, format.Version2)
+	s.isRestored = true
 	return s.appendHeader(nil), nil
 }
 

@@ -36,6 +36,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		return checked, err
 	}
 	checked.version = max(s.context.Version, entryVersion)
+	if s.isRestored {
+		checked.version = max(checked.version, format.Version2) // format.Version1 has no epochs.
+	}
 	decoder := wire.NewDecoder(entry)
 	decoder.ReadFixed(entryHeaderSizeBytes)
 	var part entryPart
