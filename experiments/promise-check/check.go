@@ -40,13 +40,18 @@ type checker struct {
 	expected map[string]inventory
 	// listingRegions has the owning region of each player's listing and trade.
 	listingRegions map[uint64]int
+	freezes        map[string]*freeze
+	// finalStates has the last state that a read has shown of each listing.
+	finalStates map[uint64]sunreachv1.ListingState
 }
 
 func checkRecord(recorded *record) *checker {
 	c := &checker{
 		record: recorded, verdicts: map[string]*verdict{}, byTarget: map[uint64][]decision{},
 		expected: map[string]inventory{}, listingRegions: map[uint64]int{},
+		freezes: map[string]*freeze{}, finalStates: map[uint64]sunreachv1.ListingState{},
 	}
+	c.collectFreezes()
 	for _, current := range c.writes {
 		c.checkKey(current)
 		if result, end := current.getResult(); result != nil {
@@ -56,6 +61,7 @@ func checkRecord(recorded *record) *checker {
 		}
 	}
 	c.checkMarket()
+	c.checkFrozenPlayers()
 	c.checkFailedReads()
 	c.checkPlayers()
 	c.checkPartitions()
@@ -65,7 +71,7 @@ func checkRecord(recorded *record) *checker {
 // getTarget returns the listing, drop or trade of a request, or zero.
 func getTarget(request *sunreachv1.WriteRequest) uint64 {
 	return max(request.GetBuy().GetListingId(), request.GetBid().GetListingId(), request.GetCancelListing().GetListingId(),
-		request.GetRemoveListing().GetListingId(), request.GetBuyDrop().GetDropId(),
+		request.GetRemoveListing().GetListingId(), request.GetBuyDrop().GetDropId(), request.GetEnterDraw().GetDropId(),
 		request.GetOfferTrade().GetTradeId(), request.GetConfirmTrade().GetTradeId(), request.GetCancelTrade().GetTradeId())
 }
 
@@ -107,7 +113,8 @@ func (c *checker) printVerdicts() error {
 func (c *checker) checkKey(current *write) {
 	result, decidedAt := current.getResult()
 	var recordedAt int64
-	mayHaveEffect := false
+	mayHaveEffect, mayBeAbandoned := false, false
+	isAbandoned := result.GetError().GetCode() == "key_abandoned"
 	for _, sent := range current.attempts {
 		outcome, code := sent.response.Outcome, sent.response.GetError().GetCode()
 		isRecorded := isFinal(sent.response) || outcome == outcomePending
@@ -120,7 +127,7 @@ func (c *checker) checkKey(current *write) {
 		}
 		switch {
 		case sent.kind == attemptConflict:
-			c.expect("G4 another payload is never executed", !isRecorded, current)
+			c.expect("G4 another payload is never executed", !isRecorded || isAbandoned && code == "key_abandoned", current)
 			continue
 		case isFinal(sent.response):
 			c.expect("G4 every final answer of a key is the same", proto.Equal(sent.response, result), current)
@@ -129,19 +136,26 @@ func (c *checker) checkKey(current *write) {
 			c.expect("G7 every pending key is decided after the last repair", result != nil, current)
 		case outcome == outcomeRefused:
 			c.expect("G8 a refusal has retry_after_ms", sent.response.Error.GetRetryAfterMs() > 0, current)
-		case outcome == outcomeError && sent.kind == attemptWrite:
-			c.expect("G4 a valid request gets no error", code == "stale_lease" || code == "key_expired" && current.isExpired, current)
+		case outcome == outcomeError && sent.kind != attemptStatus:
+			isBlockedReceipt := code == "player_frozen" && current.request.GetMint() != nil && strings.HasPrefix(current.request.IdempotencyKey, receiptPrefix) &&
+				c.mayBeFrozen(sent.start, sent.end, current.request.Player)
+			c.expect("G4 a valid request gets no error", code == "stale_lease" || code == "key_expired" && current.isExpired || isBlockedReceipt, current)
 		}
 		if isRecorded && recordedAt == 0 {
 			recordedAt = sent.end
 		}
 		// A later attempt cannot explain a record that has been observed.
 		isEarly := recordedAt == 0 || sent.start < recordedAt
-		mayHaveEffect = mayHaveEffect || isEarly && sent.kind == attemptWrite && outcome != outcomeRefused && outcome != outcomeError
+		if isEarly && outcome != outcomeRefused && outcome != outcomeError {
+			mayHaveEffect, mayBeAbandoned = mayHaveEffect || sent.kind == attemptWrite, mayBeAbandoned || sent.kind == attemptAbandon
+		}
+	}
+	if isAbandoned {
+		c.expect("G4 only abandon_key abandons a key", mayBeAbandoned, current)
 	}
 	if current.isExpired {
 		c.expect("G4 an expired key is never executed", recordedAt == 0, current)
-	} else if !mayHaveEffect {
+	} else if !mayHaveEffect && !isAbandoned {
 		c.expect("G8 refused attempts leave no record", recordedAt == 0, current)
 	}
 }

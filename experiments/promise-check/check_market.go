@@ -30,6 +30,8 @@ func (c *checker) checkMarket() {
 			drops[drop.DropId] = drop
 		} else if trade := current.response.GetTrade(); trade != nil {
 			trades[trade.TradeId] = trade
+		} else if listing := current.response.GetListing(); listing != nil {
+			c.finalStates[listing.ListingId] = listing.State
 		}
 	}
 	listings := map[uint64]*listingModel{}
@@ -45,12 +47,16 @@ func (c *checker) checkMarket() {
 		case created.request.GetOpenTrade() != nil:
 			c.listingRegions[id] = getRegion(player)
 			c.checkTrade(created, trades[id])
+			c.checkFrozenEscrow(id, player, created.request.GetOpenTrade().Counterparty)
+		case created.request.GetCreateDrop().Mode == sunreachv1.DropMode_DROP_MODE_DRAW:
+			c.checkDraw(created.request.GetCreateDrop(), drops[id])
 		default:
 			c.checkDrop(created.request.GetCreateDrop(), drops[id], listings)
 		}
 	}
 	for _, listing := range listings {
 		c.checkListing(listing)
+		c.checkFrozenEscrow(listing.id, listing.seller, "")
 	}
 	c.checkObjectReads(listings)
 }
@@ -96,15 +102,18 @@ func (l *listingModel) getMinimumBid(highestBid int64) int64 {
 	return min(minimum, cmp.Or(l.Auction.BuyoutPrice, minimum))
 }
 
+func computeSaleFee(turnover int64) int64 { return (turnover*saleFeePercent + 99) / 100 }
+
 // checkListing replays the accepted requests by the rules of docs/economy.md.
 func (c *checker) checkListing(listing *listingModel) {
 	remaining, auction := listing.Item.Quantity, listing.Auction
 	latestEnd := listing.endsAt + 1000*int64(auction.GetMaxExtensionMs())
+	var turnover int64
 	sell := func(buyer string, quantity, price int64) {
 		c.moveAmounts(listing.seller, buyer, &sunreachv1.Amount{Asset: listing.Item.Asset, Serial: listing.Item.Serial, Quantity: quantity})
 		c.moveAmounts(buyer, listing.seller, newAmount("gold", price))
-		c.moveAmounts(listing.seller, "", newAmount("gold", price*saleFeePercent/100))
-		remaining -= quantity
+		c.moveAmounts(listing.seller, "", newAmount("gold", computeSaleFee(turnover+price)-computeSaleFee(turnover)))
+		remaining, turnover = remaining-quantity, turnover+price
 	}
 	var highestBid int64
 	deposit := (listing.UnitPrice*listing.Item.Quantity + auction.GetStartingBid()) * depositPercent / 100
@@ -135,8 +144,16 @@ func (c *checker) checkListing(listing *listingModel) {
 			listing.endsAt = timestamp
 		}
 	}
-	if remaining > 0 && highestBid > 0 && highestBid >= auction.ReservePrice {
-		sell(listing.winner, remaining, highestBid)
+	var payer string
+	if highestBid > 0 && highestBid >= auction.ReservePrice {
+		payer = listing.winner
+	}
+	switch {
+	case remaining == 0 || listing.state == sunreachv1.ListingState_LISTING_STATE_CANCELLED:
+	case c.isCancelledByFreeze(listing, payer):
+		listing.state, deposit = sunreachv1.ListingState_LISTING_STATE_CANCELLED, 0
+	case payer != "":
+		sell(payer, remaining, highestBid)
 	}
 	if remaining == 0 {
 		listing.state = sunreachv1.ListingState_LISTING_STATE_SOLD

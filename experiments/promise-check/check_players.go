@@ -65,13 +65,18 @@ func (c *checker) checkPlayers() {
 		}
 	}
 	for _, decided := range c.decisions {
-		if epoch := decided.request.LeaseEpoch; epoch != 0 {
+		if epoch := decided.request.LeaseEpoch; epoch != 0 && decided.getCode() != "key_abandoned" {
 			c.expect("G6 a replaced lease is fenced", !slices.ContainsFunc(leases[decided.request.Player], func(lease *sunreachv1.WriteResponse) bool {
 				return lease.LeaseEpoch > epoch && lease.Version <= decided.result.Version
 			}), decided)
 		}
 	}
 	ledgers, events := groupByPlayer(c.ledger), groupByPlayer(c.events)
+	for _, decided := range c.decisions {
+		if amounts := decided.request.GetClaimDeliveries().GetAmounts(); amounts != nil && decided.result.Outcome == outcomeOK {
+			c.checkChosenClaim(decided, amounts, ledgers[decided.request.Player])
+		}
+	}
 	for _, current := range c.reads {
 		if player := current.response.GetPlayer(); player != nil {
 			observations[player.Player] = append(observations[player.Player], observation{current.start, current.end, player.Version, current,
@@ -96,6 +101,16 @@ func (c *checker) checkPlayers() {
 	c.checkLedgerTotals()
 }
 
+func (c *checker) checkChosenClaim(decided decision, amounts []*sunreachv1.Amount, entries []*sunreachv1.LedgerEntry) {
+	claimed := inventory{}
+	for _, entry := range entries {
+		if entry.Version == decided.result.Version && entry.Kind == "claimed" && entry.Holding == "available" {
+			claimed.addAmounts(1, getEntryAmount(entry))
+		}
+	}
+	c.expect("G3 a chosen claim moves exactly its amounts", maps.Equal(claimed, inventory{}.addAmounts(1, amounts...)), decided, claimed)
+}
+
 func isSameEntry(a, b *sunreachv1.LedgerEntry) bool { return proto.Equal(a, b) }
 
 func groupByPlayer(entries []*sunreachv1.LedgerEntry) map[string][]*sunreachv1.LedgerEntry {
@@ -106,16 +121,21 @@ func groupByPlayer(entries []*sunreachv1.LedgerEntry) map[string][]*sunreachv1.L
 	return groups
 }
 
-// observeDecision also applies a mint, sink or transfer to the expected inventories.
+// observeDecision also applies a mint, sink, discard or transfer to the expected inventories.
 func (c *checker) observeDecision(decided decision) observation {
 	request, result := decided.request, decided.result
 	observed := observation{start: decided.start, end: decided.end, version: result.Version, source: decided}
-	debits := slices.Concat(request.GetSink().GetAmounts(), request.GetTransfer().GetAmounts())
+	debits := slices.Concat(request.GetSink().GetAmounts(), request.GetTransfer().GetAmounts(), request.GetDiscardDeliveries().GetAmounts())
 	switch recipient := request.GetTransfer().GetRecipient(); {
 	case decided.getCode() == "insufficient_funds":
 		observed.compare = func(available, _ inventory) {
 			balance := available[assetKey{asset: "gold"}]
 			c.expect("G6 insufficient_funds is true at its version", result.Error.Value == balance && (debits == nil || balance < debits[0].Quantity), decided, balance)
+		}
+	case decided.getCode() == "not_claimable":
+		observed.compare = func(_, claimable inventory) {
+			amount := slices.Concat(debits, request.GetClaimDeliveries().GetAmounts())[0]
+			c.expect("G6 not_claimable is true at its version", claimable[assetKey{amount.Asset, amount.Serial}] < amount.Quantity, decided, claimable)
 		}
 	case result.Outcome != outcomeOK:
 	case request.GetMint() != nil:
@@ -183,7 +203,7 @@ func (c *checker) checkFinalRead(current *read) {
 			difference.addAmounts(-1, &sunreachv1.Amount{Asset: key.asset, Serial: key.serial, Quantity: quantity})
 		}
 		c.expect("G3 each final inventory is what the results imply", len(difference) == 0, player.Player, "has an excess of", difference)
-		c.expect("G5 no funds stay held", len(player.Held)+len(player.PendingRequests) == 0, player)
+		c.expect("G5 no funds stay held", len(player.Held)+len(player.PendingRequests)+len(player.Escrow) == 0, player)
 	}
 	if history := current.response.GetItemHistory(); history != nil && len(history.MissingRegions) == 0 {
 		location, key := history.Location, assetKey{"sword", current.request.GetGetItemHistory().Serial}

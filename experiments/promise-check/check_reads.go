@@ -64,7 +64,7 @@ func (c *checker) checkObjectReads(listings map[uint64]*listingModel) {
 			id, version = result.Trade.TradeId, result.Trade.OfferVersion
 		case *sunreachv1.ReadResponse_Drop:
 			id, version = result.Drop.DropId, uint64(result.Drop.SoldCount)
-			if !slices.ContainsFunc(result.Drop.Buckets, (*sunreachv1.DropBucket).GetStale) {
+			if result.Drop.Draw == nil && !slices.ContainsFunc(result.Drop.Buckets, (*sunreachv1.DropBucket).GetStale) {
 				sales := slices.DeleteFunc(c.listAccepted(id), func(sale decision) bool { return sale.end >= current.start })
 				c.expect("G6 get_drop includes completed sales", int(version) >= len(sales), current, result.Drop, len(sales))
 			}

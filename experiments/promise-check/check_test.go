@@ -46,6 +46,26 @@ func appendAttempt(kind attemptKind, response *sunreachv1.WriteResponse) func(*t
 	}
 }
 
+// freezeThroughout forges a freeze, for the whole run, of a player whom selectPlayer derives from a successful write.
+func freezeThroughout(matches func(*sunreachv1.WriteRequest) bool, selectPlayer func(*record, *write) string) func(*testing.T, *record) {
+	return func(t *testing.T, recorded *record) {
+		original, _ := findWrite(t, recorded, matches)
+		action := &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: true}}
+		recorded.writes = append(recorded.writes, &write{
+			request:  &sunreachv1.WriteRequest{Player: selectPlayer(recorded, original), Operation: action},
+			attempts: []attempt{{kind: attemptWrite, end: 1, response: &sunreachv1.WriteResponse{Outcome: outcomeOK}}},
+		})
+	}
+}
+
+func findSeller(recorded *record, purchase *write) string {
+	index := slices.IndexFunc(recorded.writes, func(current *write) bool {
+		result, _ := current.getResult()
+		return result.GetId() == getTarget(purchase.request)
+	})
+	return recorded.writes[index].request.Player
+}
+
 func deleteFirstEntry(entries []*sunreachv1.LedgerEntry, kind string) []*sunreachv1.LedgerEntry {
 	index := slices.IndexFunc(entries, func(entry *sunreachv1.LedgerEntry) bool { return entry.Kind == kind })
 	return slices.Delete(slices.Clone(entries), index, index+1)
@@ -70,8 +90,15 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 		"G4 every final answer":   appendAttempt(attemptWrite, &sunreachv1.WriteResponse{Outcome: outcomeRejected}),
 		"G4 another payload":      appendAttempt(attemptConflict, &sunreachv1.WriteResponse{Outcome: outcomeOK}),
 		"G5 an accepted bid":      repeatWrite(func(request *sunreachv1.WriteRequest) bool { return request.GetBid() != nil }),
-		"G6 event streams":        func(_ *testing.T, recorded *record) { recorded.events = deleteFirstEntry(recorded.events, "mint") },
-		"G7 each transfer":        func(_ *testing.T, recorded *record) { recorded.ledger = deleteFirstEntry(recorded.ledger, "received") },
+		"G2 a player enters":      repeatWrite(func(request *sunreachv1.WriteRequest) bool { return request.GetEnterDraw() != nil }),
+		"G3 a frozen player":      freezeThroughout(isTransfer, func(_ *record, sent *write) string { return sent.request.Player }),
+		"G3 nobody obtains":       freezeThroughout(func(request *sunreachv1.WriteRequest) bool { return request.GetBuy() != nil }, findSeller),
+		"G4 only abandon_key": func(_ *testing.T, recorded *record) {
+			abandoned := &sunreachv1.WriteResponse{Outcome: outcomeRejected, Error: &sunreachv1.Error{Code: "key_abandoned"}}
+			recorded.writes = append(recorded.writes, &write{request: recorded.writes[0].request, attempts: []attempt{{kind: attemptWrite, end: 1, response: abandoned}}})
+		},
+		"G6 event streams": func(_ *testing.T, recorded *record) { recorded.events = deleteFirstEntry(recorded.events, "mint") },
+		"G7 each transfer": func(_ *testing.T, recorded *record) { recorded.ledger = deleteFirstEntry(recorded.ledger, "received") },
 		"G6 versions follow": func(_ *testing.T, recorded *record) {
 			stale := *recorded.reads[slices.IndexFunc(recorded.reads, func(current *read) bool { return current.response.GetPlayer() != nil })]
 			stale.response = proto.CloneOf(stale.response)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
 )
 
 // maxLifetime bounds the time until a listing or trade ends, with extensions.
@@ -32,9 +33,9 @@ func (s *session) runOperation() {
 	}{
 		{12, s.mintAssets}, {6, s.sinkAssets}, {16, s.transferAssets}, {3, s.createListing}, {7, s.buyListing}, {8, s.placeBid},
 		{4, s.buyDrop}, {2, s.runTrade}, {2, s.changePlayer}, {14, s.replayWrite}, {19, s.readPlayer}, {6, s.readObject},
-		{1, s.removeListing},
+		{1, s.removeListing}, {2, s.enterDraw}, {3, s.chooseDelivery},
 	}
-	choice := s.IntN(100)
+	choice := s.IntN(105)
 	for _, operation := range operations {
 		if choice -= operation.weight; choice < 0 {
 			operation.run()
@@ -91,6 +92,32 @@ func (s *session) changePlayer() {
 		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_AcquireLease{AcquireLease: &sunreachv1.AcquireLease{}}})
 	} else {
 		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{}}})
+	}
+}
+
+// chooseDelivery claims or discards all or part of one claimable amount.
+func (s *session) chooseDelivery() {
+	claimable := selectRecent(s.Rand, s.getSnapshot().GetClaimable(), 20)
+	if claimable == nil {
+		return
+	}
+	amounts := []*sunreachv1.Amount{{Asset: claimable.Asset, Serial: claimable.Serial, Quantity: 1 + s.Int64N(claimable.Quantity)}}
+	request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ClaimDeliveries{ClaimDeliveries: &sunreachv1.ClaimDeliveries{Amounts: amounts}}}
+	if s.IntN(3) == 0 {
+		request.Operation = &sunreachv1.WriteRequest_DiscardDeliveries{DiscardDeliveries: &sunreachv1.DiscardDeliveries{Amounts: amounts}}
+	}
+	s.sendWrite(request)
+}
+
+// freezePlayer freezes player for up to 5 s.
+func (s *session) freezePlayer(player string) {
+	setFrozen := func(isFrozen bool) bool {
+		action := &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{Frozen: isFrozen}}
+		return s.retryWrite(s.ctx, s.addWrite(&sunreachv1.WriteRequest{Player: player, IdempotencyKey: client.NewKey(), Operation: action}), 20).Outcome == outcomeOK
+	}
+	if setFrozen(true) {
+		time.Sleep(time.Duration(s.IntN(5000)) * time.Millisecond)
+		setFrozen(false)
 	}
 }
 
@@ -168,7 +195,7 @@ func (s *session) searchListings(listing *sunreachv1.Listing) {
 // createDrop either adds auctioned copies, or later pauses, resumes, closes or cancels the drop.
 func (s *session) createDrop() {
 	terms := &sunreachv1.CreateDrop{
-		Item: "crown", Currency: "gold", Price: 50, StockCount: 1 + s.Uint32N(60), PlayerLimit: 1 + s.Uint32N(2), BucketsPerRegion: 1 + s.Uint32N(3),
+		Item: "crown", Currency: "gold", Price: 50, StockCount: 1 + s.Uint32N(60), PlayerLimit: 1 + s.Uint32N(2),
 	}
 	if s.IntN(2) == 0 {
 		terms.AuctionCount, terms.Auction, terms.AuctionDurationMs = 2, &sunreachv1.AuctionTerms{StartingBid: 10, MinIncrement: 1}, s.selectDuration()
@@ -198,6 +225,21 @@ func (s *session) buyDrop() {
 	}
 }
 
+func (s *session) createDraw() {
+	terms := &sunreachv1.CreateDrop{
+		Item: "crown", Currency: "gold", Price: 50, StockCount: 1 + s.Uint32N(20), Mode: sunreachv1.DropMode_DROP_MODE_DRAW, EntryDurationMs: 1000 + s.selectDuration(),
+	}
+	if created := s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}); created != nil {
+		appendShared(s, &s.drawIDs, created.Id)
+	}
+}
+
+func (s *session) enterDraw() {
+	if id := selectShared(s, &s.drawIDs, 2); id != 0 {
+		s.sendWrite(&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_EnterDraw{EnterDraw: &sunreachv1.EnterDraw{DropId: id}}})
+	}
+}
+
 // runTrade does not wait for pending requests, so offers, confirmations and cancellations race.
 func (s *session) runTrade() {
 	other := s.selectPlayer()
@@ -224,7 +266,7 @@ func (s *session) readPlayer() { s.sendRead(s.ctx, getRegion(s.player), newGetPl
 func (s *session) readObject() {
 	requests := []*sunreachv1.ReadRequest{
 		newGetListing(selectShared(s, &s.offers, 30).GetListingId()), newGetListing(selectShared(s, &s.auctions, 25).GetListingId()),
-		newGetDrop(selectShared(s, &s.dropIDs, 3)), newGetTrade(selectShared(s, &s.tradeIDs, 30)), newGetLeaderboard(),
+		newGetDrop(selectShared(s, &s.dropIDs, 3)), newGetDrop(selectShared(s, &s.drawIDs, 2)), newGetTrade(selectShared(s, &s.tradeIDs, 30)), newGetLeaderboard(),
 		{Query: &sunreachv1.ReadRequest_ListLedgerEntries{ListLedgerEntries: &sunreachv1.ListLedgerEntriesRequest{Player: s.player, PageSize: 20}}},
 	}
 	s.sendRead(s.ctx, getRegion(s.player), requests[s.IntN(len(requests))])

@@ -26,6 +26,8 @@ type attemptKind string
 const (
 	attemptWrite  attemptKind = "write"
 	attemptStatus attemptKind = "status"
+	// attemptAbandon sends abandon_key.
+	attemptAbandon attemptKind = "abandon"
 	// attemptConflict sends another payload under a key that is known to be recorded.
 	attemptConflict attemptKind = "conflict"
 )

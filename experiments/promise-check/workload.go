@@ -15,6 +15,8 @@ import (
 
 const (
 	playersPerRegion = 60
+	// receiptPrefix starts the keys that are no UUIDv7.
+	receiptPrefix = "receipt-"
 	// maxConcurrencyPerCore bounds the operations in progress. Further ones are
 	// skipped. The WAN emulator runs in this process, so a workload that saturates
 	// its cores also cuts every link.
@@ -30,9 +32,9 @@ type workload struct {
 	mutex  sync.Mutex
 	record *record
 	// snapshots has the latest read of each player.
-	snapshots                      map[string]*sunreachv1.Player
-	offers, auctions               []*sunreachv1.Listing
-	dropIDs, tradeIDs, itemSerials []uint64
+	snapshots                               map[string]*sunreachv1.Player
+	offers, auctions                        []*sunreachv1.Listing
+	dropIDs, drawIDs, tradeIDs, itemSerials []uint64
 }
 
 func newWorkload(nodes *nodeSet) *workload {
@@ -69,9 +71,15 @@ func (w *workload) runWorkers(ctx context.Context, seed uint64, rate int) {
 			current := &session{workload: w, ctx: ctx, Rand: random, player: w.players[random.IntN(1+random.IntN(len(w.players)))]}
 			operations.Go(func() {
 				defer func() { <-semaphore }()
-				if index%(2*rate) == 1 {
+				switch {
+				case index%(2*rate) == 1:
 					current.createDrop()
-				} else {
+				case index%(2*rate) == 2:
+					current.createDraw()
+				case index%rate == 3 && index/rate < len(w.players)-1:
+					// The first player is left out, because it is the flood's.
+					current.freezePlayer(w.players[1+index/rate])
+				default:
 					current.runOperation()
 				}
 			})
@@ -96,6 +104,9 @@ func (w *workload) sendAttempt(ctx context.Context, target *write, kind attemptK
 		sent.route, sent.response = w.nodes.sendWrite(ctx, target.request)
 	case attemptConflict:
 		sent.route, sent.response = w.nodes.sendWrite(ctx, &sunreachv1.WriteRequest{Player: player, IdempotencyKey: key, Operation: newMint(newAmount("gold", 1e6))})
+	case attemptAbandon:
+		abandon := &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}}
+		sent.route, sent.response = w.nodes.sendWrite(ctx, &sunreachv1.WriteRequest{Player: player, IdempotencyKey: key, Operation: abandon})
 	case attemptStatus:
 		status := w.nodes.sendRead(ctx, getRegion(player), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{
 			GetRequestStatus: &sunreachv1.GetRequestStatusRequest{Player: player, IdempotencyKey: key},
@@ -155,7 +166,7 @@ type session struct {
 
 // newKey returns a recent, late, opaque or expired key.
 func (s *session) newKey() (key string, isExpired bool) {
-	name, age := fmt.Sprintf("receipt-%x", s.Uint64()), time.Duration(0)
+	name, age := fmt.Sprintf("%s%x", receiptPrefix, s.Uint64()), time.Duration(0)
 	switch choice := s.IntN(100); {
 	case choice < 15:
 		return name, false
@@ -169,7 +180,7 @@ func (s *session) newKey() (key string, isExpired bool) {
 	return client.DeriveKey(time.Now().Add(-age), name), age > 24*time.Hour
 }
 
-// sendWrite sends request once, twice concurrently, or until it is final. It returns nil unless the outcome is ok.
+// sendWrite sends request once, twice concurrently, concurrently with abandon_key, or until it is final. It returns nil unless the outcome is ok.
 func (s *session) sendWrite(request *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
 	var isExpired bool
 	request.IdempotencyKey, isExpired = s.newKey()
@@ -180,11 +191,13 @@ func (s *session) sendWrite(request *sunreachv1.WriteRequest) *sunreachv1.WriteR
 	target.isExpired = isExpired
 	var duplicate sync.WaitGroup
 	defer duplicate.Wait()
-	switch s.IntN(4) {
-	case 0:
+	switch choice := s.IntN(20); {
+	case choice < 5:
 		maxAttemptCount = 1
-	case 1:
+	case choice < 10:
 		duplicate.Go(func() { s.sendAttempt(s.ctx, target, attemptWrite) })
+	case choice == 10:
+		duplicate.Go(func() { s.sendAttempt(s.ctx, target, attemptAbandon) })
 	}
 	response := s.retryWrite(s.ctx, target, maxAttemptCount)
 	if s.mergeToken(response.ConsistencyToken); response.Outcome != outcomeOK {
@@ -197,7 +210,7 @@ func (s *session) sendWrite(request *sunreachv1.WriteRequest) *sunreachv1.WriteR
 func (s *session) replayWrite() {
 	s.mutex.Lock()
 	target := selectRecent(s.Rand, s.record.writes, []int{500, len(s.record.writes)}[s.IntN(2)])
-	kinds := []attemptKind{attemptWrite, attemptStatus}
+	kinds := []attemptKind{attemptWrite, attemptStatus, attemptAbandon}
 	if len(target.attempts) > 0 && (isFinal(target.attempts[0].response) || target.attempts[0].response.Outcome == outcomePending) {
 		kinds = append(kinds, attemptConflict)
 	}
