@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
@@ -49,4 +50,40 @@ func TestDrawSettlementBegunUnderWrongDateEndsAfterCorrection(t *testing.T) {
 	w.advanceTime(time.Second)
 	requireEqual(t, "state", w.getDrop(id).GetState(), "sold_out")
 	w.checkDraw(id, players)
+}
+
+// After the clocks of a cell have stepped back, its shards' time stands still until they have caught up.
+func TestDropIsServedWhileTimeStandsStill(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, drawID := w.createDrop("stock_count: 1 "+w.formatWeights(1, 0, 0)), w.createDrop("stock_count: 5 "+drawTerms)
+	buyer, players := w.addPlayer(0, 100), w.enterDraw(drawID, 1, 150)
+	w.advanceTime(3 * time.Minute)
+	w.now = w.now.Add(-3 * time.Minute)
+	purchase := w.queuePurchase(buyer, "purchase", id, w.now)
+	for range 5 {
+		for _, shard := range w.shards {
+			w.commitEntry(shard)
+		}
+		w.advanceTime(100 * time.Millisecond)
+	}
+	w.requireCode(purchase, "ok")
+	requireEqual(t, "state of the draw", w.getDrop(drawID).GetState(), "sold_out")
+	w.checkDraw(drawID, players)
+}
+
+func TestPauseThatSpansUpgradeIsAddedFromThen(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version1)
+	bidder, dropID := w.addPlayer(0, 1000), w.createDrop(dropAuctionTerms)
+	listingID := w.getDrop(dropID).GetAuctionListingIds()[0]
+	w.requireWrite("ok", operator, controlDropFormat, dropID, "PAUSE")
+	w.setVersion(format.Version2)
+	for _, shard := range w.shards {
+		w.commitEntry(shard)
+	}
+	w.advanceTime(time.Hour)
+	w.restartLeaders()
+	w.requireWrite("ok", operator, controlDropFormat, dropID, "RESUME")
+	w.advanceTime(59 * time.Second)
+	w.requireWrite("ok", bidder, bidFormat, listingID, 10)
 }

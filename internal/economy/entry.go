@@ -120,6 +120,10 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
 	if isUpgrade {
 		s.inventory.BroadcastFreezes()
+		s.drops.SuspendPausedAuctions()
+	}
+	if s.context.Version >= format.Version2 && previousTime.Sub(checked.time.CellTime) > hlc.MaxFollowedStep {
+		s.drops.EndDelays()
 	}
 	s.context.Keys.Advance(s.context.Clock.Now, s.context.Clock.GetRetentionTime())
 	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())

@@ -26,9 +26,6 @@ func (s *State) getTimerBudget(previousTime hlc.Timestamp) int {
 }
 
 func (s *State) fireTimers(previousTime hlc.Timestamp) {
-	if s.context.Clock.Now < previousTime {
-		s.drops.RestartDelays()
-	}
 	for range s.getTimerBudget(previousTime) {
 		timer, handle := s.context.Timers.Peek()
 		if handle == 0 || timer.Deadline > s.context.Clock.Now {

@@ -42,3 +42,12 @@ func (s *Set) applyAuctionEnd(notice *message.Notice) error {
 	s.markDirty(target)
 	return nil
 }
+
+// SuspendPausedAuctions stops the time of the auctions that were paused under format.Version1.
+func (s *Set) SuspendPausedAuctions() {
+	for _, id := range s.ListIDs() {
+		if target := s.byID[id]; target.Phase == PhasePaused {
+			target.visitAuctions(s.Shard, s.Layout, func(_ int, listingID uint64) { s.listings.UpdateBlock(listingID) })
+		}
+	}
+}

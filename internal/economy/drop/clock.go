@@ -1,19 +1,29 @@
 package drop
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// RestartDelays follows a correction that has set the shard's time back. The short
-// delays that began under the wrong date would otherwise last until that date.
-func (s *Set) RestartDelays() {
+// EndDelays is for an entry whose cell time is well behind the shard's time, which then stands
+// still or has been set back. A reorder window or a paced settlement would otherwise not end.
+func (s *Set) EndDelays() {
 	now := s.Clock.Now
-	for _, id := range s.ListIDs() {
+	var delayedIDs []uint64
+	for id, known := range s.byID {
+		if len(known.queue.requests) > 0 || known.isSettling() || known.activeSince > now {
+			delayedIDs = append(delayedIDs, id)
+		}
+	}
+	slices.Sort(delayedIDs)
+	for _, id := range delayedIDs {
 		target := s.byID[id]
 		for index := range target.queue.requests {
 			queued := &target.queue.requests[index]
 			queued.receivedAt, queued.servedFrom = min(queued.receivedAt, now), min(queued.servedFrom, now)
 		}
-		if state := target.Draw; state != nil && state.stage == stageSettling {
-			state.settledFrom = now.Add(-time.Duration(state.settledCount) * settlementInterval)
+		if target.isSettling() {
+			target.Draw.settledFrom = now.Add(-time.Duration(target.Draw.settledCount) * settlementInterval)
 			s.setDrawTimer(target, now)
 		}
 		target.activeSince = min(target.activeSince, now)
@@ -21,3 +31,5 @@ func (s *Set) RestartDelays() {
 		s.serveWaitlist(target)
 	}
 }
+
+func (d *Drop) isSettling() bool { return d.Draw != nil && d.Draw.stage == stageSettling }
