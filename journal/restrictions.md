@@ -45,5 +45,5 @@ side offered nothing, so it sends a credit without amounts.
 `TestEveryPathObeysEveryRestriction` imposes each restriction before each step of each path, in three placements, and checks the code, who owns
 the value afterwards, and that `get_player` shows all of it. `TestEveryOperationIsInAPathOrMovesNoValue` fails for an operation that no path has.
 
-The history checker cannot see when a transfer arrives. For an asset whose binding changed during the run, it accepts a final inventory if some subset
+The history checker cannot see when a transfer arrives. For transfers between shards that a binding may have met, it accepts a final inventory if some subset
 of returns explains it, and the audit checks conservation. A freeze is in force before it gets its version, so answers that overlap it say nothing about it.
