@@ -9,7 +9,7 @@ import (
 )
 
 // nodeNiceness keeps the WAN emulator and a load generator on schedule while the nodes fill the machine.
-const nodeNiceness = 10
+const nodeNiceness = 5
 
 // startBoundToThread starts command so that the kernel kills it when the
 // calling thread ends. Its own process group keeps the terminal's Ctrl-C from it.
