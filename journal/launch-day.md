@@ -1,0 +1,64 @@
+# Launch day: a benchmark that uses the product as an integrator does
+
+## The problem
+
+Every built-in scenario met 150 ms on 0328a7b, and a separate generator that followed the client's documentation missed it in all of its workloads.
+The built-in load had no sessions, asked for pages of 50, had 200 item types, bought listings by their IDs, and had no viewers, event streams or
+monitoring. `launch-day` has all of these; [docs/scenarios.md](../docs/scenarios.md#launch-day) lists the keys.
+
+## Choices in the generator
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Where is a player's session? | Each active player belongs to one worker, as to one game server, so there is no lock and it works across machines | A map from player to session: a million objects that appeared during the run. Its collections and page faults gave a send lag of 0.6 to 1 s. Now one array per worker, indexed by rank |
+| How does no player exceed 20 writes/s? | A minimum interval; a player at its limit is drawn again | Capping the Zipf mean leaves the Poisson peaks. Recipients are still Zipf without a cap |
+| What does a buyer search for? | An item type as often as it is listed | The browsers' Zipf: by the rates the popular types sell out in 30 s, and an empty result is a cheap search |
+| Why do new listings last for hours? | Buyers take whole listings, so with the minute-long ones of `steady` an aged world would have an empty index | |
+| Wallet or whole inventory? | 75,000 whole inventories a second in europe | The first mix had 33,000, and F4 then raised the worst p99 only from 89 to 148 ms |
+| Watches | The requests of `Session.WatchDrop`, sent from the workers | 100,000 goroutines |
+| Event streams | Checked on arrival: player, order and the running gold balance | Recording them, at several entries for each write |
+
+The generator has one client for each 60,000 requests/s of its peak, not one for each of the hundreds of game servers that its streams stand for. So its
+batches are larger than a studio's would be.
+
+## 0328a7b fails it
+
+One run each. `launch-day-cell` ran on separate machines: europe on three of 8 vCPUs, the other twelve nodes on 2 vCPUs each. With every element, europe committed under
+5,000 of its 67,500 writes/s, and every second from the first had an infinite p99. The run was stopped after 16 s.
+
+The causes hide each other, so the others ran with the sample catalog, 1.2M players, the drop, and one cause each. The F3 row and the last F1 row are one small cell on a shared machine
+(`--node-executable`, `--cluster-version 1`).
+
+| Cause | Added to the control | Worst bystander p99, ms | |
+| --- | --- | --- | --- |
+| Control | | 89 | |
+| F2 | 200,000 viewers | **8,192** | 376,000 requests refused, and the drop's result p99 was infinite |
+| F3 | 55,000 item types, at 500 writes/s | **Infinite**; baseline 6,816 | 19 with the sample catalog |
+| F4 | 75,000 inventories a second with the default page size | **3,375** | |
+| F5 | Region filters, varied searches and searched buys, after 100 s of ageing | **162** | 116 without the ageing. The 200 to 640 ms of the report did not reproduce |
+| F1 | Sessions | 145 | No collapse |
+| F1 | Sessions, and a node paused for 15 s instead of the drop | **426** | In the second after the resume. No collapse either: these searches named one item type each |
+| F1 | The same pause with varied searches, on a small cell at 6,000 writes/s | 87 | 137 without sessions, on a shared machine: no effect |
+
+So F2 to F4 reproduce clearly and F5 mildly. **F1 did not collapse a cell by itself** in these runs; whether it took part in the collapse with every element was not separated.
+
+## From failing to passing
+
+| Step | Evidence | Result |
+| --- | --- | --- |
+| F1 to F5 fixed ([read-cost.md](read-cost.md) and the index) | The cell on three machines of 8 vCPUs | Still a collapse: baseline 199 ms. Event streams took 14% of the CPU, and when they lagged each decoded the ledger alone |
+| One dispatcher of events per node | The same | Baseline 154, worst 893. Every slow second had a garbage collection: 600 ms of CPU to mark, every 2.4 s |
+| One catalog per process instead of one per shard; asset totals in dense arrays up to ID 262,144 instead of 4,096; small leaves of the index in slabs | The full scale on 18 machines | Baseline 96, worst 172, again in collections: 200 to 650 ms to mark |
+| Index nodes without pointers; inventory rows encoded directly | The same, one generator's view | 100 to 230 ms to mark; worst 182 |
+| Accounts with one event stream share their list | The same | The figures in [docs/performance.md](../docs/performance.md#launch-day) |
+
+These steps were measured only in these groups, on machines whose speed varies. The lesson is that a large catalog turned three small per-asset structures into
+over a million heap objects, and that the number of objects, not of bytes, sets the length of a collection.
+
+We guessed that mark assists parked the event loop. An execution trace showed 7 ms of assists in a collection and no parking. It showed a machine that is three
+quarters busy, tunnel and steal included, and 15 to 50 runnable goroutines while two processors mark. So a collection simply overloads the node for its duration.
+Two fifths of all scheduling delay in that trace were searches that the index's writer had woken.
+
+## One cell on one machine
+
+CELLTEXT
