@@ -61,4 +61,25 @@ Two fifths of all scheduling delay in that trace were searches that the index's 
 
 ## One cell on one machine
 
-CELLTEXT
+The first version needed more than the 32 cores: the generator lagged by 2 s. One run per row, with 2.4M players until the last two; each row adds to the one above.
+
+| Change | Worst bystander p99, ms | Send lag |
+| --- | --- | --- |
+| Sessions in arrays, huge pages for the generator, a shared catalog | Infinite | Up to 450 ms in a second |
+| `GOMAXPROCS` of 2 for the small regions and 8 for europe, nodes at a lower priority, 3 clients instead of 9, the small regions' buyers cut to 8,000; also 75,000 inventories a second | Infinite | Up to 37 |
+| The generator on 10 processors instead of 32 | 409 | Up to 147 |
+| The product's later changes above, and a commit round every 20 ms in the small regions (10 ms gave 162) | 139 | p99 14.7: invalid |
+| Watches renewed behind the timed requests; all 19.2M players | 688, with 85 CPU-seconds of steal | p99 4.3 |
+| Collections wait for the end of a burst; the nodes' niceness 5 instead of 10 | 113, 145, 170 | p99 2.9 to 4.6 |
+
+A burst allocates quickly, so it drew a collection into the drop's first second. A node now starts collections itself when its allocation rate is normal, and the runtime's own goal is
+twice as far. That costs about 10 GiB over the 15 nodes. Its gain is not separated from the quieter host of the last row, and the 18 machines ran without it.
+
+## What still fails
+
+- **The aged world.** After 15 more minutes, europe's p99 was 600 to 1,100 ms before the drop, and americas-east refused requests. The nodes used 66 cores instead of 52, and most large ones
+  collected about four times as often. We have no profile of that state. The suspect is F7: a default ledger page has 100 entries, which by then lie in tens of stored pages, each read through Pebble's
+  cache on the Go heap. Ledger reads already took 4% to 8% of a new world's CPU.
+- **One seed in three**, by 20 to 30 ms, in the drop's first two seconds.
+- **The pause.** Latency is under 150 ms from the resume on, but took 8 s to stay within 1.5 times its baseline, while leaderships returned and a healthy node was flagged as slow. In an earlier run it took 11 s: two
+  handovers of one shard each stalled it for about 400 ms, for an unknown reason, while seven others cost nothing.
