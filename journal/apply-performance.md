@@ -119,6 +119,10 @@ and 720 to 750 after the changes. With a million players in the sandbox, after t
 What remains is spread thinly. In a profile before the last three changes, the check of the entry had 65 ns of a gap of 245, the key's lookup and record 76, encoding, queueing and decoding
 the larger message 66, and the checksums 30. A transfer's message is 26 bytes longer, of which 24 are the key and the fingerprint.
 
+**So is the whole node.** In the sandbox, three alternating runs of `transfer-peak --scale 0.05` (plain builds, 6 s of warm-up, 7 s measured) gave 91,653, 113,889 and 113,248 transfers per
+CPU-second for 0328a7b, and 83,690, 95,576 and 91,331 for ebfd772: 19% fewer at the median. Throughput fell from 1,101,000 to 947,000 per second. Apply was a third of
+the node's CPU time, so it explains less than half of that. The rest has not been profiled.
+
 **The release's profile had stopped matching,** because it names functions by their package's path and every package had moved. Nothing reported that.
 
 | Instructions with `-pgo` | `transfer_zipf` | `loot` | `buy` |

@@ -49,6 +49,25 @@ Before those tests, the golden replay alone detected the changes to the trading 
 | `engine/replication`: elections, leadership, host, codecs | First | 618 | 36 | 70 | 47 | 23 | 0 |
 | `economy/drop` | First; tests for six of the survivors followed | 749 | 23 | 90 | 71 | 14 | 5 |
 | `economy/ledger`, `gap.go` | First | 26 | 0 | 26 | 24 | 2 | 0 |
+| `economy`, without prefetching | First | 439 | 28 | 90 | 82 | 8 | 0 |
+| `economy`: `archive.go`, `keys.go`, `lost_entries.go` | First | 76 | 0 | 40 | 35 | 5 | 0 |
+| `economy/idempotency` | First | 460 | 63 | 70 | 60 | 10 | 0 |
+| `economy/ledger` | First | 381 | 17 | 45 | 42 | 3 | 0 |
+| `economy/outbox` | First | 271 | 8 | 40 | 33 | 7 | 0 |
+| `economy/records` | First | 98 | 3 | 30 | 21 | 9 | 0 |
+| `economy/message` | First | 87 | 4 | 30 | 24 | 6 | 0 |
+| `economy/objectid` | First | 14 | 1 | 13 | 12 | 1 | 0 |
+| `economy/apply` | First | 47 | 4 | 25 | 22 | 3 | 0 |
+| `economy/market`: `auction.go`, `blocking.go`, `sale.go` | First | 229 | 0 | 40 | 36 | 4 | 0 |
+| `economy/holds` | First | 121 | 1 | 25 | 22 | 3 | 0 |
+| `economy/inventory` | First | 100 | 4 | 25 | 21 | 4 | 0 |
+| `economy/drop` | First | 749 | 19 | 50 | 45 | 5 | 0 |
+| `economy/holdings` | First | 399 | 18 | 30 | 25 | 5 | 0 |
+| `base/hlc` | First | 56 | 4 | 40 | 34 | 5 | 1 |
+
+The economy's packages ran with their own tests and those of `internal/economy`, and were not sampled again after the new tests. `trade`, `settings` and `command` have no counts yet.
+These survivors still need a test: the order of the accounts that `holdings/restrictions.go` sorts, a claim that skips stacks without headroom, and, in `drop`, a draw's entry window after
+an update, `activeSince`, the serials of auctioned copies after a restore, and malformed options.
 
 ## Gaps that mattered
 
