@@ -50,3 +50,20 @@ among them. Their 4.5M and 1.8M entries had no gap or duplicate, and every balan
   server's separate limits replace it.
 - Shards answer an item query at different moments, so a moving item could show `received` without `sent`. The query asks again
   any shard whose answer is older than the newest entry.
+
+## The size of a page
+
+`launch-day` failed on a world that had traded for 15 minutes, with four times as many collections. By then a player's last 100 entries lie in
+as many pages, and without cgo Pebble allocates each block that it reads on the Go heap. `BenchmarkAgedLedgerPage` reads 100 entries from a ledger
+of 24M; one run each, at the same time on a busy machine:
+
+| Page; Pebble block | CPU per read, ms | Allocated, KB | CPU per append, ns |
+| --- | --- | --- | --- |
+| 8 KiB; 16 KiB (version 1) | 3.6 | 1,138 | 606 |
+| **2 KiB; 4 KiB** | 2.4 | 381 | 616 |
+| 1 KiB; 4 KiB | 2.5 | 421 | 648 |
+| 1 KiB; 2 KiB | 2.2 | 279 | 639 |
+
+The block size also applies to the players' records, so the smallest was not taken. What remains is about 22 µs per page, of which decoding is 5%:
+half is the blob read, and a third a new iterator's seek. Only a second copy of the entries, ordered by player, would remove that; it is not built.
+A cache of recent pages was rejected by estimate: a player makes about 55 entries between two reads, so it would save at most half.

@@ -74,7 +74,7 @@ func (s *State) loadRecords(reader kv.Reader) error {
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	s.context.Keys.SetVersion(s.context.Version)
+	s.raiseVersion(s.context.Version)
 	if err := s.context.Records.Load(reader); err != nil {
 		return err
 	}

@@ -74,6 +74,7 @@ func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 	isUpgrade = s.context.Version == format.Version1 && version > format.Version1
 	s.context.Version = version
 	s.context.Keys.SetVersion(version)
+	s.holdings.Ledger.SetVersion(version)
 	if isUpgrade {
 		// These marks include open objects. The next mark covers their closed ones.
 		s.archiveMarks = nil

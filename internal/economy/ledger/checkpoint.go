@@ -146,7 +146,7 @@ func (l *Ledger) loadHeader(_, value []byte) error {
 	return VisitPage(openPage, func(entry *Entry) {
 		if l.openPage.data == nil {
 			l.openPageSequence = entry.Sequence
-			l.openPage.startPage(entry.Sequence, pageCapacityBytes)
+			l.openPage.startPage(entry.Sequence, l.pageCapacityBytes)
 		}
 		l.openPage.appendEntry(entry)
 	})

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 )
@@ -12,10 +13,13 @@ const (
 	// DefaultRetention applies until SetRetention is called.
 	DefaultRetention = 7 * 24 * time.Hour
 
-	// pageSizeBytes is the size at which a page is sealed. With the entry that
-	// crosses it, a page almost always fits in pageCapacityBytes.
-	pageSizeBytes     = pageCapacityBytes - 128
-	pageCapacityBytes = 8 << 10
+	// A player's entries lie in as many pages, and reading one reads and decodes
+	// its page. journal/ledger.md compares the sizes.
+	pageCapacityBytes         = 2 << 10
+	version1PageCapacityBytes = 8 << 10
+	// A page is sealed pageSlackBytes before its capacity, so the entry that
+	// crosses that size almost always fits.
+	pageSlackBytes = 128
 
 	// The ledger is pruned by whole segments. A segment ends after this
 	// fraction of the retention or of the size limit, or after maxSegmentAge.
@@ -65,6 +69,7 @@ type header struct {
 // Ledger is one shard's ledger. It is not safe for concurrent use; a View is.
 type Ledger struct {
 	header
+	pageCapacityBytes int
 	// openPage starts at openPageSequence. Its data is nil until it has an entry.
 	openPage         pageEncoder
 	openPageSequence uint64
@@ -88,6 +93,15 @@ func New() *Ledger {
 	return &Ledger{
 		header: header{retention: DefaultRetention, firstSequence: 1, nextSequence: 1},
 		writer: checkpointWriter{storedFirstSequence: 1},
+
+		pageCapacityBytes: version1PageCapacityBytes,
+	}
+}
+
+// SetVersion selects the size of the following pages.
+func (l *Ledger) SetVersion(version format.Version) {
+	if version >= format.Version2 {
+		l.pageCapacityBytes = pageCapacityBytes
 	}
 }
 
@@ -164,12 +178,12 @@ func (l *Ledger) Append(entry *Entry, head *uint64) {
 	l.openTotals.AddEntry(entry)
 	if l.openPage.data == nil {
 		l.openPageSequence = entry.Sequence
-		l.openPage.startPage(entry.Sequence, pageCapacityBytes)
+		l.openPage.startPage(entry.Sequence, l.pageCapacityBytes)
 	}
 	l.openPage.appendEntry(entry)
 	l.nextSequence++
 	l.lastTimestamp = l.now
-	if len(l.openPage.data) >= pageSizeBytes {
+	if len(l.openPage.data) >= l.pageCapacityBytes-pageSlackBytes {
 		l.sealPage()
 	}
 	if entry.Serial != 0 {

@@ -22,7 +22,7 @@ import (
 
 const dataDirectory = "data"
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxOpenFileCount is Pebble's default.
-	maxOpenFileCount = 1000
+	// A player's ledger page can touch a hundred blob files, and each flush adds several.
+	maxOpenFileCount = 16_384
 	// Pebble counts its memtables, of which it keeps two or three, against the
 	// cache. Only reads fill the rest.
 	cacheSizeBytes    = 3*memTableSizeBytes + 128<<20
@@ -91,14 +91,15 @@ func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, 
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
-	options.Levels[0].BlockSize = 16 << 10
+	// Blob files have this block size too, and reading one ledger page allocates a block.
+	options.Levels[0].BlockSize = 4 << 10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		// A compaction beyond the reference depth rewrites its values to restore
 		// their order. Pages are written in key order, so that would gain nothing.
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: blobRewriteMinimumAge, TargetGarbageRatio: 0.3,
+			Enabled: true, MinimumSize: 1 << 9, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: blobRewriteMinimumAge, TargetGarbageRatio: 0.3,
 		}
 	}
 	options.Experimental.SpanPolicyFunc = getSpanPolicy

@@ -19,7 +19,7 @@ const (
 	// A step along a player's chain costs its length in entries, and at most
 	// ledgerPageCost, which is about the entries of a page. So maxLedgerWalkCost
 	// allows one query to read about 256 pages.
-	ledgerPageCost    = 400
+	ledgerPageCost    = 100
 	maxLedgerWalkCost = 256 * ledgerPageCost
 )
 
