@@ -321,3 +321,39 @@ Each seed ran once on `8c16b27`, with 12 nodes and 3 minutes of faults, two at a
 **G1 to G8 had no violation,** and no node crashed. The runs had all 23 kinds of fault, 530,743 successful reads, and 160,636 refused, 260,036 unknown and 66,432 pending attempts.
 None of the 18,132 keys with only refusals or errors had a record. No run used the race detector or gateways, and G9 was not checked. The check requires that a refusal has
 `retry_after_ms`, so it does not test the value of 4 s. The recovery of 10.6 s followed `node-outbound`, `flip-bit` and `pause` under the flood; its cause was not examined.
+
+## After the first release: cluster version 2
+
+A language model that wrote none of the changes since `0328a7b` replayed the known faults with other inputs, from the documentation, over HTTP, the command line
+and the Go client. It upgraded two worlds of the released binary, with listings, bids, trade offers, drops, claimable items, pending requests and 2,000 queued
+transfers, and used them afterwards. It then wrote the three fixes below, so those have had no independent review.
+
+| Steps | Got | Cause | Test, which failed before the fix |
+| --- | --- | --- | --- |
+| Restore a backup of version 1, and compensate an entry that was compensated before it | Paid twice | The restore raised the stored version, so no shard ran the steps of an upgrade | `TestFreezeOfVersion1HoldsEscrowAfterUpgradeOrRestore`, for the cause; the compensation was repeated on real processes |
+| Under version 1, confirm a trade and be frozen. Finalize; the other party, on another shard, confirms | The gold moved | Only the player's shard knew of the freeze. The changelog asked operators to repeat each freeze, but nothing lists frozen players | The same |
+| A player's own client transfers; a service sends `abandon_key` for that key | `key_abandoned`, "no write was executed" | A service ignores players' writes, so that a player cannot imitate a charge. Unlike the status read, `abandon_key` had no `include_player_writes` | `TestServiceCanSettleTheWriteOfAPlayer` |
+
+The first was found only because the second's fix passed its test and the real upgrade, and still failed after a real restore. Each shard now broadcasts its freezes
+when it leaves version 1. That visits every player once, which was not timed at full scale.
+
+Not fixed, and now documented: a key that version 1 recorded in upper case or decomposed executes again in its canonical spelling, because the stored hash cannot be
+normalized. A trade offer from version 1 does not count toward a new one. One suspicion was wrong: `buy` and `cancel_listing` on an unannounced auction
+do not answer `listing_not_found`, but their codes follow from the form of the ID alone, so they reveal nothing.
+
+**The check's model was out of date.** Seeds 401 and 402 failed three rules, with 124 of 180 inventories each, because it rounded each sale's fee down. The documented
+rule now rounds up on a listing's total, and with it every inventory is exact. The check also gained `abandon_key` racing with its write, freezes, chosen claims,
+discards and draws, whose winners it computes from the seed. Where the results allow a freeze on either side of a listing's close, the listing's final state decides.
+
+| Seed | Commit | World and faults | Keys | Fault episodes | Longest recovery |
+| --- | --- | --- | --- | --- | --- |
+| 403 | `0d521dc` | 12 nodes | 38,932 | 11 | 5.4 s |
+| 404 | `0d521dc` | 12 nodes | 39,314 | 10 | 5.6 s |
+| 405 | `ebfd772` | 12 nodes | 52,432 | 12 | 13.1 s |
+| 406 | `ebfd772` | 20 nodes in cells of five | 48,263 | 11 | 12.6 s |
+| 407 | `ebfd772` | 12 nodes; empty and old disks, kills, shard moves and isolation | 52,848 | 9 | 21.3 s |
+| 408 | `e822237` | 12 nodes, a flood of 30,000 writes/s | 64,061 | 12 | 4.6 s |
+| 409 | `e822237` | 12 nodes | 42,034 | 13 | 6.7 s |
+
+**G1 to G8 had no violation of the 64 rules,** and no node crashed. The machine's load average was about 100 to 200, so G9 was not checked, and the recovery times are
+not measurements; that of 21.3 s followed a shard move. No run used gateways, the race detector, wrong clocks, or a history too large for memory.
