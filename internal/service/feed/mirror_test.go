@@ -48,7 +48,9 @@ func (v *concatenatingView) ApplySnapshot(shard topology.ShardID, snapshot []byt
 }
 
 func (v *concatenatingView) EstimateSnapshotSize(shard topology.ShardID) int {
-	return len(v.EncodeSnapshot(shard))
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return len(v.contents[shard])
 }
 
 func (v *concatenatingView) EncodeSnapshot(shard topology.ShardID) []byte {
