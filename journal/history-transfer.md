@@ -17,7 +17,7 @@ The plan was to seal history into checksummed files that are identical on every 
 | Write path | A second writer, and sealing points in the log | Unchanged while all replicas keep up |
 | Idempotency keys | Their pages depend on when each replica checkpointed, so they need a new layout. Opaque keys need a merged index anyway | Copied by generation |
 | Resumable copy, repair of one file | Yes | Yes |
-| Audit and backup of new history only, a flat file count, an index by player | Yes | **No** |
+| An audit of new history only, a flat file count, an index by player | Yes | **No** |
 
 The last row is the price. Those targets are open; see the end.
 
@@ -32,6 +32,8 @@ once the follower's match reaches memory. An append at index zero makes a follow
 
 - Four pages in flight failed under reordering: the follower rejects a page that overtakes another, and the sender sent 104 KB for 66 KB of archive.
   One page of 512 KiB in flight is simpler and sends each byte once.
+- The commit index alone is too early a start. The archive begins after what the replica had acknowledged, and a leader of a later term does not know that, so it saw
+  a gap and sent a snapshot. No test noticed; the second measurement below did. The sender now offers the next page anyway, and gives up only if that is rejected (`TestLeaderOfLaterTermSendsArchive`).
 - Heartbeat responses carry the applied index. Without that bound, a follower that applies slower than it receives would hold the whole backlog in memory.
 - A replica that awaits a snapshot pinned the shared log with entries that it did not know to be committed. It now writes them again, at most as an eighth of the log.
 
@@ -64,7 +66,19 @@ A table's bounds can be wide. A recent table with a range deletion spans all key
 
 ## Measurements
 
-MEASUREMENTS
+One cell with 2 GiB of history per node (`history_mib`), 1.7M players, and the mix of `launch-day` at 13,500 writes/s, a fifth of `launch-day-cell`. The machine had
+32 cores and a load average of 30 to 230 from other work, so the latencies mean nothing and the times are upper bounds. Neither 20 GiB nor the full load was run.
+
+| | First run | Second run |
+| --- | --- | --- |
+| A node returns after ten minutes: ready | 70 s, after about 500 MB of log and no snapshot | Four shards in 20 s; two in 47 s, by the needless snapshots described above |
+| A disk is replaced: all six shards vote | 88 s, with leaders changing throughout | 9 s |
+| Its 3 GB of history follow | 29 s more, without load | 42 s more, under load |
+
+An absent opaque key took 187 µs among 200M, because each lookup read a Bloom filter that had left the cache. Lookups now skip the last level's filters once those exceed 96 MiB, and
+read one block of 16 KiB: 52 µs on the busy machine, against 4 µs among 40M. The target of 10 µs needs smaller blocks or 250 MB of filters in memory.
+
+Ledger pages are most of a month's bytes, so `backup --base` links them from the previous backup and exports the rest whole. `audit --no-history` reads only the live state.
 
 ## Open
 
@@ -72,6 +86,6 @@ MEASUREMENTS
   in place as inherited ranges, and route reads to them. Deletions, repairs and the removal of generations must then all follow that indirection. Opaque keys and provenance have
   random keys, so they would still be copied whole.
 - A snapshot of the live state restarts when the leader changes, and its rate is 256 KiB per three or four cycles of the two event loops.
-- The audit and backups read all retained history. The same inherited ranges would make a backup incremental.
+- No audit reads only the history that is new since the last one, and a restore still writes every replica on one machine.
 - The file count grows with the history: 2,080 files for 3.3 GB.
-- A page of one player's ledger still reads one page of the store for each entry. An index by player needs a new page format.
+- The ledger has no index by player, which needs a new page format.

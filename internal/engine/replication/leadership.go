@@ -210,8 +210,8 @@ func (g *group) receiveResponse(message *raftpb.Message) {
 	if g.step(message); !follower.isReplicating {
 		g.processReady() // sendAppend must see a repeated probe before the next response.
 	}
-	if follower.logSender != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
-		follower.logSender.acknowledge(message.GetIndex())
+	if follower.logSender != nil && message.GetType() == raftpb.MsgAppResp {
+		follower.logSender.receiveResponse(message)
 	}
 }
 

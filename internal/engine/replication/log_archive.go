@@ -115,8 +115,8 @@ func (u archiveUpdate) toBatch(pageSizeBytes int) *kv.Batch {
 	return batch
 }
 
-// readArchivePage returns the entries after previousIndex in the page that has the
-// first of them. It returns no entries if the archive lacks that one.
+// readArchivePage returns the entries after previousIndex of the first page that has
+// any. There is a gap before them if the archive lacks the first one.
 func readArchivePage(store kv.Reader, prefix []byte, previousIndex uint64) (archivePage, error) {
 	var stored []byte
 	err := store.Scan(slices.Concat(prefix, formatArchivePageKey(previousIndex+1)), kv.GetPrefixEnd(slices.Concat(prefix, archivePagePrefix)),
@@ -132,10 +132,8 @@ func readArchivePage(store kv.Reader, prefix []byte, previousIndex uint64) (arch
 	if page.entries = readEntries(&decoder, page.previous.index+1); decoder.Err() != nil {
 		return archivePage{}, fmt.Errorf("archived log after index=%d: %w", previousIndex, decoder.Err())
 	}
-	if page.previous.index > previousIndex {
-		return archivePage{}, nil
-	}
-	if skippedCount := previousIndex - page.previous.index; skippedCount > 0 {
+	if previousIndex > page.previous.index {
+		skippedCount := previousIndex - page.previous.index
 		page = archivePage{getPosition(page.entries[skippedCount-1]), page.entries[skippedCount:]}
 	}
 	return page, nil

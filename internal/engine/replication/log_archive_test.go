@@ -118,3 +118,18 @@ func TestArchiveLeavesMostOfTheDiskFree(t *testing.T) {
 		}
 	}
 }
+
+// The archive begins after what the replica had acknowledged, which is later than the commit index on its disk.
+func TestLeaderOfLaterTermSendsArchive(t *testing.T) {
+	t.Parallel()
+	c := newArchivingCluster(t, 3, 1<<20)
+	lagging := c.getNode(3)
+	c.runFor(2 * time.Second)
+	lagging.kill()
+	c.runFor(5 * time.Second)
+	c.getNode(2).pausedUntil = c.now + 2*time.Second
+	c.runFor(5 * time.Second)
+	lagging.start()
+	c.waitUntilHealthy()
+	lagging.requireSnapshotCount(0)
+}

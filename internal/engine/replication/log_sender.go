@@ -23,6 +23,9 @@ type logSender struct {
 	// hasMatch is set by the follower's first acknowledgement.
 	hasMatch              bool
 	matchIndex, sentIndex uint64
+	// gapEnd is the index before the last page that was sent. If it is above matchIndex,
+	// the follower may have the entries in between without knowing that they are committed.
+	gapEnd uint64
 	// pageEnds has the last index of each page that was sent and is not applied yet.
 	pageEnds      []uint64
 	isReading     bool
@@ -65,7 +68,14 @@ func (s *logSender) transmit(page archivePage) {
 	s.transmittedAt = g.host.now
 }
 
-func (s *logSender) acknowledge(index uint64) {
+func (s *logSender) receiveResponse(response *raftpb.Message) {
+	index := response.GetIndex()
+	if response.GetReject() {
+		if index == s.gapEnd && index > s.matchIndex {
+			s.switchToSnapshot()
+		}
+		return
+	}
 	if s.hasMatch = true; index > s.matchIndex {
 		s.matchIndex, s.sentIndex, s.transmittedAt = index, max(s.sentIndex, index), s.group.host.now
 	}
@@ -75,6 +85,11 @@ func (s *logSender) acknowledge(index uint64) {
 		return
 	}
 	s.readNextPage()
+}
+
+func (s *logSender) switchToSnapshot() {
+	s.follower.closeSenders()
+	s.group.startSnapshotSender(s.follower)
 }
 
 func (s *logSender) isWindowFull() bool {
@@ -101,13 +116,12 @@ func (s *logSender) readNextPage() {
 		case previousIndex != s.sentIndex:
 			s.readNextPage()
 		case len(page.entries) > 0:
-			s.sentIndex = page.getLast().index
+			s.gapEnd, s.sentIndex = page.previous.index, page.getLast().index
 			s.pageEnds = append(s.pageEnds, s.sentIndex)
 			host.bulkBudgetBytes -= sumDataBytes(page.entries)
 			s.transmit(page)
 		default:
-			s.follower.closeSenders()
-			g.startSnapshotSender(s.follower)
+			s.switchToSnapshot()
 		}
 	})
 }
