@@ -49,7 +49,10 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	}
 	c.Key = command.NewKeyID(c.Player, request.GetIdempotencyKey())
 	if t.Version >= format.Version2 {
-		c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
+		// Every spelling of a UUIDv7 already has the same ID.
+		if !c.Key.IsTimed() {
+			c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
+		}
 		if t.IsOperatorAction(c.Operation) {
 			c.OperatorRequest = t.encodeOperatorRequest(request)
 		}
