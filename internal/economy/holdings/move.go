@@ -49,7 +49,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 		holding, balance := h.putAvailable(to.player, amount)
 		h.appendLedgerEntry(to.player, cause, holding, amount, 1, balance)
 	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw:
-		h.putEscrow(&to, amount)
+		h.putEscrow(to, amount)
 	case locationSupply:
 		if h.editTotals(amount.Asset).Sunk.Add(amount.Quantity); from.player == nil {
 			h.appendLedgerEntry(to.player, cause, ledger.HoldingEscrow, amount, -1, 0)
@@ -73,11 +73,11 @@ func (h *Holdings) takeEscrow(amount *command.Amount) {
 	}
 }
 
-func (h *Holdings) putEscrow(to *Position, amount *command.Amount) {
+func (h *Holdings) putEscrow(to Position, amount *command.Amount) {
 	if amount.Serial == 0 {
 		h.changeHeld(amount.Asset, amount.Quantity)
 	} else {
-		h.putItem(amount, to.location, to.owner, to.objectID)
+		h.putItem(amount, to.location, to.getOwner(), to.objectID)
 	}
 }
 

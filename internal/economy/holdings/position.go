@@ -51,30 +51,44 @@ func (l Location) String() string {
 // Position is an owner, a location and, for escrow, the object that holds the value.
 type Position struct {
 	// player is the owner in the locations that write to a ledger: available,
-	// claimable and supply. In the others, owner may be a player of any shard.
-	player   *Player
-	owner    topology.PlayerID
-	objectID uint64
-	location Location
+	// claimable and supply. In the others, the owner may be a player of any shard.
+	player                 *Player
+	ownerAccount, objectID uint64
+	positionTag
+}
+
+// positionTag keeps Position within four fields and 32 bytes. The compiler builds a
+// larger struct on the stack and copies it with wide loads, which stall.
+type positionTag struct {
+	location    Location
+	ownerRegion topology.RegionID
+}
+
+func (p Position) getOwner() topology.PlayerID {
+	return topology.PlayerID{Account: p.ownerAccount, Region: p.ownerRegion}
+}
+
+func newPlayerPosition(player *Player, location Location) Position {
+	return Position{player: player, positionTag: positionTag{location: location}}
 }
 
 // InInventory is the available value of owner. What does not fit there becomes claimable.
-func InInventory(owner *Player) Position { return Position{player: owner, location: LocationAvailable} }
+func InInventory(owner *Player) Position { return newPlayerPosition(owner, LocationAvailable) }
 
 // InClaimable is the claimable deliveries of owner. It can only be a source.
-func InClaimable(owner *Player) Position { return Position{player: owner, location: LocationClaimable} }
+func InClaimable(owner *Player) Position { return newPlayerPosition(owner, LocationClaimable) }
 
 // InSupply is the source of a mint or the destination of a sink, which is in the ledger of player.
-func InSupply(player *Player) Position { return Position{player: player, location: locationSupply} }
+func InSupply(player *Player) Position { return newPlayerPosition(player, locationSupply) }
 
 // InEscrow is the value of owner that the listing, drop or trade objectID holds at location.
 func InEscrow(location Location, owner topology.PlayerID, objectID uint64) Position {
-	return Position{owner: owner, objectID: objectID, location: location}
+	return Position{ownerAccount: owner.Account, objectID: objectID, positionTag: positionTag{location, owner.Region}}
 }
 
 // InMessage is the value of owner in the message that is being built or applied.
 func InMessage(owner topology.PlayerID) Position {
-	return Position{owner: owner, location: LocationMessage}
+	return InEscrow(LocationMessage, owner, 0)
 }
 
 // Holding is a quantity of value and where it is.
@@ -94,5 +108,5 @@ type Holding struct {
 
 // NewHolding returns amount at a position from InEscrow.
 func NewHolding(position Position, amount command.Amount) Holding {
-	return Holding{Location: position.location, Player: position.owner, ObjectID: position.objectID, Amount: amount}
+	return Holding{Location: position.location, Player: position.getOwner(), ObjectID: position.objectID, Amount: amount}
 }
