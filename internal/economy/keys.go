@@ -20,8 +20,8 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 	if s.context.Version >= format.Version2 {
 		request.Fingerprint = s.fingerprinter.ComputeCanonical(request)
 	}
-	record, status := s.context.Keys.Check(request.Key, evidence)
-	switch status {
+	var record idempotency.Record
+	switch s.context.Keys.CheckInto(&record, request.Key, evidence) {
 	case idempotency.StatusNew:
 		return command.Passed
 	case idempotency.StatusExpired:

@@ -265,21 +265,35 @@ func (t *Table) getOrCreateGeneration(number uint64) *keySet {
 // Check returns the status of key and, if it is pending or final, its record.
 // evidence is the result of PrepareLookup's function, or nil. The answer
 // depends only on replicated state and on evidence.
-func (t *Table) Check(key command.KeyID, evidence []byte) (Record, Status) {
-	if record := t.pending.findRecord(key); record != nil {
-		return *record, StatusPending
+func (t *Table) Check(key command.KeyID, evidence []byte) (record Record, status Status) {
+	status = t.CheckInto(&record, key, evidence)
+	return record, status
+}
+
+// CheckInto is Check without the copy of a Record. It leaves record unchanged for a new UUIDv7 key.
+func (t *Table) CheckInto(record *Record, key command.KeyID, evidence []byte) (status Status) {
+	if pending := t.pending.findRecord(key); pending != nil {
+		*record = *pending
+		return StatusPending
 	}
-	if t.isInGeneration(key) {
-		if key.GetTimestamp() > t.now.Add(MaxClockLead) {
-			return Record{}, StatusFuture
-		}
-		if generation, _ := t.findGeneration(getGeneration(key)); generation != nil {
-			if value := generation.findValue(key); value != nil {
-				return interpretValue(value, key)
-			}
-		}
-		return Record{}, StatusNew
+	if !t.isInGeneration(key) {
+		*record, status = t.checkEpochs(key, evidence)
+		return status
 	}
+	if key.GetTimestamp() > t.now.Add(MaxClockLead) {
+		return StatusFuture
+	}
+	if generation, _ := t.findGeneration(getGeneration(key)); generation != nil {
+		if value := generation.findValue(key); value != nil {
+			*record, status = interpretValue(value, key)
+			return status
+		}
+	}
+	return StatusNew
+}
+
+// checkEpochs is Check for a key that is neither pending nor in a generation.
+func (t *Table) checkEpochs(key command.KeyID, evidence []byte) (Record, Status) {
 	for _, epoch := range [...]*keySet{t.currentEpoch, t.previousEpoch} {
 		if value := epoch.findValue(key); value != nil {
 			return interpretValue(value, key)
