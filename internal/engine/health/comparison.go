@@ -282,7 +282,7 @@ func (c *Comparison) updateCondition(now time.Duration) {
 		c.condition = Stalling
 	case c.slowCount >= slowWindowCount:
 		c.condition = Slow
-	case now-c.impairedAt < c.backoff:
+	case previous != Healthy && now-c.impairedAt < c.backoff && !c.isNeededByCell():
 		c.condition = Recovering
 	default:
 		c.condition = Healthy
@@ -298,6 +298,12 @@ func (c *Comparison) updateCondition(now time.Duration) {
 		}
 	}
 	c.impairedAt = now
+}
+
+// isNeededByCell reports whether the backoff after a first fault should end, because a
+// peer has a fault now. One node would otherwise lead all shards of a cell of three.
+func (c *Comparison) isNeededByCell() bool {
+	return !c.isRepeated && slices.ContainsFunc(c.paths, func(p path) bool { return p.report.Condition.IsImpaired() })
 }
 
 // GetCondition returns this node's condition.

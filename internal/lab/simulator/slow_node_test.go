@@ -125,6 +125,9 @@ func TestSecondSlowNodeGivesUpItsShardsWhileTheFirstBacksOff(t *testing.T) {
 				heal = s.network.impairMachine(s.machines[1], second)
 				s.runFor(detectionTimeout)
 				s.requireLeadershipCount(s.machines[1], 0, "as the second slow node")
+				// The first node ends its backoff, so that the third does not lead every shard.
+				s.runFor(2 * time.Second)
+				s.requireLeadershipCount(s.machines[0], 3, "while its peer is slow")
 				s.requireNoElection(3*time.Second, "after the handovers")
 				heal()
 			})
