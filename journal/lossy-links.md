@@ -45,6 +45,17 @@ Two regions of three nodes, 250 ms, 1% loss, 100 Mbit/s, a cut of 40 s. One run 
 At 3% loss with 50 ms of jitter and scale 0.03, no build gave `region_unreachable` in 60 s, the old one included: its pings had too little data in front of them. But the old
 build's search lag was unbounded, against a p99 of 0.8 s with BBR and 1.8 s with stripes.
 
+On 15 machines of 4 or 8 cores with CUBIC as the default and an MTU of 1,500, under `launch-day`'s traffic at scale 0.15 from one generator machine, at cde35c6. One run each, and
+their histories were not checked:
+
+| Case | Result |
+| --- | --- |
+| BBR; a cut of 45 s at 250 ms, 1% loss and 100 Mbit/s | Spendable after 10.1 s. The index was current after 12 s. Five nodes, sampled once a second, all reported the cut within 2 s |
+| BBR; 3% loss and 50 ms of jitter on four links, for 45 s | No `region_unreachable` in 3.9M requests, and no node's sample showed an unreachable region. Remote buys took 0.97 s over the round trip at the p99 |
+| Stripes; the same cut | Invalid. Every region had latencies of 1 s from the first second, before the cut, with the nodes mostly idle. The cause is unknown; the generator's machine is the suspect. The index was current after 5 s |
+
+The benchmark's `cut_detection_max_ms` was nearly the whole cut in every run with an external cut, although the nodes reported it in time. That is not explained.
+
 ## Pings
 
 A ping shared the live connection, and waited behind its data and retransmissions. A connection of its own for every ping would add 40 frames a second to each node.
@@ -60,7 +71,7 @@ Shrinking the backlog's windows when the pings' round trip rises would address t
 ## Bytes
 
 `slow-node` at scale 0.02 sent 147 bytes per write between regions: 35 live and 112 for the index, which goes to four regions. Zstandard's fastest level, on each chunk
-alone, halved the index's bytes and took a backlog's transfer from 50 to 37 bytes; its keys are random. Live frames are about 1 kB and wait for nothing, so they stay as they are.
+alone, halved the index's bytes and took a backlog's transfer from 50 to 37 bytes; its keys are random. On the 15 machines a write cost 101 to 119 bytes, 26 of them live. Live frames are about 1 kB and wait for nothing, so they stay as they are.
 
 ## Feeds after a cut
 
@@ -68,3 +79,4 @@ A feed kept 30 s of changes, so every longer cut cost a snapshot. Keeping more a
 more expensive of the two. So history is held only while a region is unreachable, and only up to that size. At full load a 5-minute cut changes about as many listings as exist, so it still ends in a snapshot.
 
 A restarted region loaded its index at the fixed rates that protect replication. They are now three times as high while the source's paths in its cell show no queue.
+The gain was not measured on real machines.

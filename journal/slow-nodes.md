@@ -76,3 +76,8 @@ Wrong guesses, each found by a test or a run:
 - With the sum capped at 600 ms, a node that paused for 500 ms every 4 s was not found on a saturated machine: its peers' sums were above a third of the cap. The cap is now per stall.
 
 Detecting loss takes two retransmission timeouts on every path. In the simulator, with 60 frames a second on a path, 3% loss was found within 5 s, but not always within 3, and 10% within 3 s.
+
+**On real machines** (15 nodes, scale 0.15, one run of `slow-node` at cde35c6), the node at fault was found after 1.6 s with a delay of 15 ms, 1.0 s with 100 ms, 3.4 s with 5% loss, 1.8 s with
+pauses of 500 ms, and 1.6 s without its outside links. No other node was flagged in the first seven minutes. **The run missed 150 ms:** its worst second had 5.1 s, and even seconds before the first
+fault had up to 0.9 s, so the one generator machine was probably saturated. But it showed a real mistake. With one node recovering and a second slow, the third led all six shards, and nearly all slow requests were its reads.
+A first backoff now ends when a peer has a fault. That change has only been simulated.
