@@ -54,7 +54,7 @@ their histories were not checked:
 | BBR; 3% loss and 50 ms of jitter on four links, for 45 s | No `region_unreachable` in 3.9M requests, and no node's sample showed an unreachable region. Remote buys took 0.97 s over the round trip at the p99 |
 | Stripes; the same cut | Invalid. Every region had latencies of 1 s from the first second, before the cut, with the nodes mostly idle. The cause is unknown; the generator's machine is the suspect. The index was current after 5 s |
 
-The benchmark's `cut_detection_max_ms` was nearly the whole cut in every run with an external cut, although the nodes reported it in time. That is not explained.
+The benchmark's `cut_detection_max_ms` was nearly the whole cut in every run with an external cut, although the nodes reported it in time. It also counts any slow refusal during the cut, and these runs had many.
 
 ## Pings
 
