@@ -59,6 +59,20 @@ the creator, which sends either winners or nothing. So a draw is all or nothing.
 
 **Refunds are paced** at 40,000 a second and shard, by the time since the outcome and not per entry of the log, so a slow commit round does not slow them.
 
+### Measurement
+
+`sunreach bench drop-draw` and `drop-draw-failover` at the default scale, on one 32-vCPU machine (5a61fb2). Times are in ms. Every finished run sold 200 of 200 to 400,000 participants without a violation.
+
+| Scenario, seed | Cores that the host withheld, on average | Baseline; worst bystander p99 | Entries' p99 | Settled after the close |
+| --- | --- | --- | --- | --- |
+| `drop-draw-failover`, 3 | 0 | 19; 45, in the second of the kill | 22 | 1,573 |
+| `drop-draw`, 3 | 5 | 46; 72, before the opening | 33 | 1,393 |
+| `drop-draw`, 2 (invalid) | 14 | 215; infinite | Infinite | 2,163 |
+| `drop-draw-failover`, 1 and 2 (invalid) | 13, 11 | 209, 262; infinite | Infinite | 1,491, 2,523 |
+| `drop-draw`, 1 | 15 | It did not finish in 200 s | | |
+
+On a starved host, the first second's 300,000 entries overload europe, and bystanders are refused too. An entry moves funds and writes the ledger, where a losing `buy_drop` only records its key.
+
 ### What broke
 
 - The simulator (one seed of 250) found a draw that stayed `drawing` for good. A pause had reached two regions after the creator's shard had closed its own entries. The protocol was right to wait,

@@ -91,7 +91,9 @@ func TestLateRegionKeepsItsShare(t *testing.T) {
 			id := delayRegion(w)
 			eastKeys := w.buyDrop(id, 0, 10)
 			w.restartLeaders()
-			w.advanceTime(1900 * time.Millisecond)
+			w.advanceTime(time.Second)
+			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME") // The drop is not paused, so this restarts nothing.
+			w.advanceTime(900 * time.Millisecond)
 			requireEqual(t, "codes in the late region", w.countCodes(w.buyDrop(id, 1, 2)), "ok:2")
 			w.advanceTime(100 * time.Millisecond)
 			requireEqual(t, "codes in the east, with the copies of the south", w.countCodes(eastKeys), "ok:4 sold_out:6")
