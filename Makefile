@@ -27,8 +27,9 @@ release:
 check-advisories:
 	GOTOOLCHAIN=auto go run golang.org/x/vuln/cmd/govulncheck@v1.11.0 $(GOVULNCHECK_FLAGS) ./cmd/... ./client/...
 
+# On 2 cores the simulator's tests take longer than the default timeout.
 test:
-	go test -race $(PACKAGES)
+	go test -race -timeout 90m $(PACKAGES)
 
 # Runs the model checks of the restart quarantine. MODEL_FLAGS=-slow adds the larger bounds.
 check-model:
