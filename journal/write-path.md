@@ -118,6 +118,44 @@ The five-minute run spent 2.2 Âµs in the kernel, and the short runs 1.3 to 1.5 Â
 **A wrong lead.** `write_bytes` in `/proc/PID/io` is 1,170 per transfer, which looked like write amplification. The device receives 400. The kernel
 probably counts a whole large folio each time a log write dirties part of it.
 
+## What version 2 costs a node
+
+Version 2 made 19% fewer transfers per CPU-second than 0328a7b ([apply-performance.md](apply-performance.md)). **The changes below did not close that gap.**
+
+The shares are from 10 s CPU profiles of all three nodes during `transfer-peak --scale 0.05` with 8,192 in flight, one run per build on a busy machine.
+In the profiled pair, 6e67813 needed 12.7% more CPU time per transfer.
+
+| Added cost, as a share of 0328a7b's CPU time per transfer | |
+| --- | --- |
+| Apply, including 1.9% for the check of an entry | 7.3% |
+| Building a write in the server, of which 1.9% was the key's canonical spelling | 1.9% |
+| Channel checksums, partly inside apply | 1.4% |
+| Pebble's compactions, of which 0328a7b had none in its 10 s; possibly only timing | 1.6% |
+
+The log archive and forced collections were not among the largest differences. Smaller ledger pages and blocks (31387fc) came after that pair, and raised a flush's share from 3.2% to 4.4%.
+They did not raise the share of file writes (4.1% and 4.2%), so we did not add a larger write buffer below Pebble's 4 KiB.
+
+The changes were profiled together, and each gain is the share of the functions that only that change affects.
+
+| Change | Function | Share before | After |
+| --- | --- | --- | --- |
+| No canonical spelling for a UUIDv7, whose result was always zero | `NewCanonicalKeyID` | 1.7% | 0 |
+| `CheckInto` copies no `Record` for a new key | `checkKey` | 2.3% | 1.3% |
+| `Position` has 32 bytes and four fields, so it stays in registers | `MoveAll`, `Move`, `executeTransfer` and `ApplyCredit`, without callees | 2.2% | 1.4% |
+| *Not kept:* one allocation for a batch of several outbox pages | `readMessages`, allocated bytes | 2.6% and 3.6% | 2.7% |
+
+That is about 3.5% of a node, which runs of the whole node cannot resolve. These are alternating runs of plain builds in an otherwise idle 32-vCPU
+sandbox, `transfer-peak --scale 0.05` with 8 s of warm-up and 10 s measured. Every run passed its check. The host withheld 26 and 14 CPU-seconds in the first round.
+
+| Transfers per CPU-second | Round 1 | Round 2 | Round 3 | Median transfers/s | Median peak RSS |
+| --- | --- | --- | --- | --- | --- |
+| 0328a7b | 86,652 | 110,884 | 110,616 | 1,075,000 | 4.8 GiB |
+| 87e6d77, with the changes and the smaller pages | 73,398 | 85,854 | 90,644 | 878,000 | 6.0 GiB |
+| Ratio | 0.85 | 0.77 | 0.82 | 0.82 | |
+
+The ratio of the medians is 0.78. Three pairs on the busy machine gave 0.86, 0.85 and 0.77. The gap is larger than in the profiled pair, which had
+half as many requests in flight and about half the rate; we did not find out why, nor why the nodes use more memory.
+
 ## Not tried
 
 - Ingesting history pages as finished tables. They are now copied into Pebble's batch, its blocks and the page cache, which is most of the store's share.
