@@ -91,3 +91,29 @@ func TestEveryNodeServesANewAssetOrRefusesRetryably(t *testing.T) {
 		requireMint(node, "item_3001", "unknown_asset")
 	}
 }
+
+func TestRegionCutOffFromTheCatalogRefusesAnUnknownAssetRetryably(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), procedureTimeout)
+	defer cancel()
+	running := clustertest.Start(t, cluster.Config{Directory: t.TempDir(), Regions: []cluster.Region{{Name: "europe"}, {Name: "oceania"}}})
+	connection, err := running.GetAdmin().GetConnection(running.GetWorld().ListRegionNodes(1)[0].GRPCAddress)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mint := &sunreachv1.Mint{Reason: "test", Amounts: []*sunreachv1.Amount{{Asset: "new_item", Quantity: 1}}}
+	request := &sunreachv1.WriteRequest{Player: "oceania:1", IdempotencyKey: client.NewKey(), Operation: &sunreachv1.WriteRequest_Mint{Mint: mint}}
+	for _, expectedCode := range []string{"unknown_asset", "unavailable", "unknown_asset"} {
+		running.GetEmulator().SetRegionCut(0, 1, expectedCode == "unavailable")
+		err := admin.PollUntil(ctx, func() error {
+			response, err := sunreachv1.NewEconomyServiceClient(connection).Write(ctx, request)
+			if response.GetError().GetCode() != expectedCode {
+				return errors.Join(err, fmt.Errorf("the response is {%v}, expected code=%s", response, expectedCode))
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -66,6 +66,7 @@ type Backend interface {
 	GetQueueDelay() time.Duration
 	GetCellTime() time.Time
 	GetWorld() *topology.World
+	GetUnreachableRegions() topology.RegionSet
 	// GetCatalog returns nil until the node has a catalog, and never after.
 	GetCatalog() *catalog.Catalog
 	// GetLeader returns the last known leader of a shard, or zero.

@@ -47,7 +47,9 @@ func hasUnknownAsset(call *shard.Call) bool {
 // receiver. It replaces the failure by a refusal unless used is confirmed as current.
 func (s *Server) startCatalogCheck(call *shard.Call, used *catalog.Catalog, receiver shard.Receiver) {
 	s.catalogChecker.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) {
-		if current := response.GetShardLedger(); current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) {
+		// Updates come from the first region, so behind a cut the whole region's catalog may be outdated.
+		isCutOff := s.config.Backend.GetUnreachableRegions().Contains(0)
+		if current := response.GetShardLedger(); isCutOff || current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) {
 			failCall(call, errCatalogBehind)
 		}
 		receiver.Complete([]*shard.Call{call})

@@ -238,6 +238,9 @@ func (n *Node) RaiseClusterVersion(version format.Version) error {
 // GetCatalog returns the default catalog.
 func (*Node) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }
 
+// GetUnreachableRegions returns no region.
+func (*Node) GetUnreachableRegions() topology.RegionSet { return 0 }
+
 // AcceptClock does nothing.
 func (*Node) AcceptClock(context.Context) error { return nil }
 
