@@ -82,7 +82,7 @@ Not tried: currency balances in the player's row, which is now exactly one cache
 Version 2 checks a whole entry before it applies any of it, gives a message an envelope with its key and fingerprint, keeps a checksum of each channel,
 and stores each key's account and counts the keys. Together with the modules and the new rules, that added a quarter to a transfer's instructions.
 
-Timings could not guide this work: on the shared machine, and even in a sandbox of its own, one commit's runs differed by 40%. So the figures are instructions
+Timings could not guide this work: on the shared machine, and even on a machine of its own, one commit's runs differed by 40%. So the figures are instructions
 per operation from Cachegrind, with 6,000 players and no collector, as the difference between runs of 10,000 and 40,000 operations. They include the
 benchmark's generator and checkpoints, and repeat within about 30 (100 for `buy`).
 
@@ -115,11 +115,11 @@ The changes save 950 of a transfer's instructions, and the rules that arrived me
 Both leaders compute the checksum too, which this benchmark does not show. Two CRCs probably cost more than xxHash on a batch of one message; that was not measured.
 
 **Apply is still slower than in 0328a7b.** The fastest of 30 short runs of `transfer_zipf`, as the median entry's ns per transfer, was 610 to 620 for 0328a7b, 822 at first,
-and 720 to 750 after the changes. With a million players in the sandbox, after the first five changes, the fastest of four runs was 776 against 931, and 4,429 against 4,684 for `buy`.
+and 720 to 750 after the changes. With a million players on a separate machine, after the first five changes, the fastest of four runs was 776 against 931, and 4,429 against 4,684 for `buy`.
 What remains is spread thinly. In a profile before the last three changes, the check of the entry had 65 ns of a gap of 245, the key's lookup and record 76, encoding, queueing and decoding
 the larger message 66, and the checksums 30. A transfer's message is 26 bytes longer, of which 24 are the key and the fingerprint.
 
-**So is the whole node.** In the sandbox, three alternating runs of `transfer-peak --scale 0.05` (plain builds, 6 s of warm-up, 7 s measured) gave 91,653, 113,889 and 113,248 transfers per
+**So is the whole node.** On a separate machine, three alternating runs of `transfer-peak --scale 0.05` (plain builds, 6 s of warm-up, 7 s measured) gave 91,653, 113,889 and 113,248 transfers per
 CPU-second for 0328a7b, and 83,690, 95,576 and 91,331 for ebfd772: 19% fewer at the median. Throughput fell from 1,101,000 to 947,000 per second. Apply was a third of
 the node's CPU time, so it explains less than half of that. The rest has not been profiled.
 

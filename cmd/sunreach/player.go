@@ -36,7 +36,7 @@ type playerShowCommand struct {
 
 func (c *playerShowCommand) Run(ctx context.Context) error {
 	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{
-		GetPlayer: &sunreachv1.GetPlayerRequest{Player: c.Player, Assets: c.Assets, PageToken: c.PageToken},
+		GetPlayer: &sunreachv1.GetPlayerRequest{Player: c.Player, Assets: c.Assets, PageToken: c.PageToken, IncludeListings: true},
 	}}, (*sunreachv1.ReadResponse).GetPlayer)
 }
 

@@ -273,7 +273,7 @@ func (s *session) readObject() {
 }
 
 func newGetPlayer(player string) *sunreachv1.ReadRequest {
-	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player}}}
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: player, IncludeListings: true}}}
 }
 
 func newGetListing(id uint64) *sunreachv1.ReadRequest {

@@ -162,7 +162,7 @@ func (w *world) sendQuery(format string, arguments ...any) *sunreachv1.ReadRespo
 }
 
 func (w *world) getPlayer(player string) *sunreachv1.Player {
-	return w.sendQuery("get_player {player: %q}", player).GetPlayer()
+	return w.sendQuery("get_player {player: %q include_listings: true}", player).GetPlayer()
 }
 
 func (w *world) getListing(id uint64) *sunreachv1.Listing {

@@ -271,7 +271,7 @@ func TestEveryListOfAPlayerPagesCompletely(t *testing.T) {
 	for _, pageSize := range []int{0, 1, 2, 7, 10_000} {
 		counts, rows := map[string]int{}, map[string]bool{}
 		for token, pageCount := "", 0; token != "" || pageCount == 0; pageCount++ {
-			page := w.sendQuery("get_player {player: %q page_size: %d page_token: %q}", ana, pageSize, token).GetPlayer()
+			page := w.sendQuery("get_player {player: %q page_size: %d page_token: %q include_listings: true}", ana, pageSize, token).GetPlayer()
 			addRows(counts, rows, "available", page.GetAvailable())
 			addRows(counts, rows, "claimable", page.GetClaimable())
 			addRows(counts, rows, "escrow", page.GetEscrow())
@@ -289,5 +289,18 @@ func addRows[T any](counts map[string]int, rows map[string]bool, list string, pa
 	for _, row := range page {
 		counts[list]++
 		rows[fmt.Sprint(list, row)] = true
+	}
+}
+
+func TestListingsAreInEscrowOnlyOnRequest(t *testing.T) {
+	w := newCheckedWorld(t)
+	seller := w.addPlayer(0, 100_000)
+	for range 101 {
+		w.listOre(seller, 1, "unit_price: 100")
+	}
+	page := w.sendQuery("get_player {player: %q}", seller).GetPlayer()
+	requireEqual(t, "entries and token by default", fmt.Sprint(len(page.GetEscrow()), page.GetNextPageToken()), "0")
+	if page = w.getPlayer(seller); len(page.GetEscrow()) < 100 || page.GetNextPageToken() == "" {
+		t.Errorf("include_listings gave %d entries and token=%q, expected a full page and a token", len(page.GetEscrow()), page.GetNextPageToken())
 	}
 }

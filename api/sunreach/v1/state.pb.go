@@ -84,10 +84,12 @@ type GetPlayerRequest struct {
 	// If set, available lists only these assets, and pending_requests and escrow are left out.
 	Assets []string `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
 	// The most entries of each list to return. The default is 1000.
-	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Also list the goods and deposit of each open listing in escrow.
+	IncludeListings bool `protobuf:"varint,100,opt,name=include_listings,json=includeListings,proto3" json:"include_listings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetPlayerRequest) Reset() {
@@ -148,6 +150,13 @@ func (x *GetPlayerRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *GetPlayerRequest) GetIncludeListings() bool {
+	if x != nil {
+		return x.IncludeListings
+	}
+	return false
+}
+
 // Player is the state of one player. Each page continues all of its lists.
 type Player struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -166,7 +175,7 @@ type Player struct {
 	LeaseEpoch uint64    `protobuf:"varint,8,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// Set while any of the lists has more entries.
 	NextPageToken string `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The player's value in listings, auctions, trades and draws, at most 100 entries on a page.
+	// The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.
 	Escrow        []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2189,13 +2198,14 @@ var File_sunreach_v1_state_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/state.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x17sunreach/v1/write.proto\"~\n" +
+	"\x17sunreach/v1/state.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\x1a\x17sunreach/v1/write.proto\"\xa9\x01\n" +
 	"\x10GetPlayerRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x16\n" +
 	"\x06assets\x18\x02 \x03(\tR\x06assets\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x9f\x03\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12)\n" +
+	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\"\x9f\x03\n" +
 	"\x06Player\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +

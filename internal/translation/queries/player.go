@@ -67,7 +67,7 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 		player   sunreachv1.Player
 	})
 	storage.response.Result, storage.result.Player = &storage.result, &storage.player
-	r.fillPlayer(&storage.player, owner, slices.Compact(filter), cursor, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize)))
+	r.fillPlayer(&storage.player, owner, slices.Compact(filter), cursor, request)
 	return &storage.response
 }
 

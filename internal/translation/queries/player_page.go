@@ -2,6 +2,7 @@ package queries
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"strconv"
 	"strings"
@@ -65,8 +66,8 @@ func (c *playerCursor) formatToken() string {
 	return string(bytes.TrimRight(token, "."))
 }
 
-func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, cursor playerCursor, pageSize int) {
-	value := &owner.Value
+func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player, filter []catalog.AssetID, cursor playerCursor, request *sunreachv1.GetPlayerRequest) {
+	value, pageSize := &owner.Value, int(cmp.Or(request.GetPageSize(), DefaultInventoryPageSize))
 	response.Player = r.Layout.FormatPlayer(r.GetPlayerID(owner.Key))
 	response.Version, response.Frozen, response.LeaseEpoch = value.Version, value.IsFrozen, value.LeaseEpoch
 	if cursor == (playerCursor{}) {
@@ -83,6 +84,9 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 	if len(filter) == 0 {
 		budget := newPageBudget(min(pageSize, defaultPageSize))
 		response.PendingRequests, next[cursorPending] = r.buildPendingRequests(owner, cursor[cursorPending], budget)
+		if !request.GetIncludeListings() {
+			cursor[cursorListings] = endKey // A busy seller has thousands, and most reads are of busy players.
+		}
 		response.Escrow = r.buildEscrow(owner, &cursor, &next, budget)
 	}
 	response.NextPageToken = next.formatToken()

@@ -80,7 +80,7 @@ function createPlayerPanels(player, assets) {
   const [inventory, ledger] = [createAsyncRegion(), createAsyncRegion()];
   const readPage = (query, parameters) => executeRead({ [query]: { player, page_size: PAGE_SIZE, ...parameters } }, getHomeRegion(player));
   loadPages(inventory, async (pageToken) => {
-    const { player: state } = await readPage("get_player", { page_token: pageToken });
+    const { player: state } = await readPage("get_player", { page_token: pageToken, include_listings: true });
     return { content: describeInventory(state, assets), nextPageToken: state.next_page_token };
   });
   const showLedger = ({ asset }) =>
