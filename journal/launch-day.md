@@ -83,3 +83,19 @@ twice as far. That costs about 10 GiB over the 15 nodes. Its gain is not separat
 - **One seed in three**, by 20 to 30 ms, in the drop's first two seconds.
 - **The pause.** Latency is under 150 ms from the resume on, but took 8 s to stay within 1.5 times its baseline, while leaderships returned and a healthy node was flagged as slow. In an earlier run it took 11 s: two
   handovers of one shard each stalled it for about 400 ms, for an unknown reason, while seven others cost nothing.
+
+## After the economy's new rules
+
+| Build | Where | Worst bystander p99, ms | |
+| --- | --- | --- | --- |
+| 87e6d77 | 18 machines | 885, 344, 197 | Checked: no violation. Most slow requests were on one machine, whose host withheld 1.1 cores |
+| 87e6d77 | The same, the surge | 110 to 310 for the 15 s after it | Not back at the baseline of 85 |
+| 1098c38 | `launch-day-cell` | 199, 201, 262 | Against 113, 145 and 170 before |
+| 1aa0077 | The same 18 machines | 174, 373, 135 | 53 cores instead of 56 |
+
+We had blamed ledger reads for the aged world, and [made them cheaper](ledger.md#the-size-of-a-page). A profile after about five minutes of trading then had them at 4.6% of the CPU,
+and something else at 10.8%: `get_player`, on the event loop. Its new `escrow` list had two rows for each open listing, the busiest players are both the most read and
+the largest sellers, and those rows were a third of all allocations. Listings are now in that list only on request. The first aged run predates that list, so it was not that run's cause.
+
+What the profile leaves is flat: the index's changes 16%, system calls 13%, apply 9%, searches 5%, Pebble's iterators 12% of the allocations. In the 373 ms second, only the reads of one
+machine were slow, not its writes. That machine did the same in one run before; the cause is unknown.

@@ -96,7 +96,7 @@ The share was first defined as the lowest goodput at any rate of twice the peak 
 After those four runs we changed it to the goodput at the first such rate, which is the target's wording, and weaker. An independent reviewer, on a slower
 machine with a peak of about 140,000, measured 96.5% and 93.9% by the new definition, and 82.9% and 84.2% by the first.
 
-Separate runs avoid both the drift and the choice of a definition: each offers one constant rate to a new world for 20 s. [performance.md](../docs/performance.md#beyond-the-specified-load) has
+Separate runs avoid both the drift and the choice of a definition: each offers one constant rate to a new world for 20 s. [performance.md](first-release-figures.md#beyond-the-specified-load) has
 them. The seeds' runs followed each other, and the machine was about a tenth faster for the last seed than for the first, so only a row's figures compare.
 
 ## The minimum limit under a mixed load

@@ -10,7 +10,7 @@ The rate and the p99 are met. **The CPU target is missed**: 111,000 per CPU-seco
 
 An otherwise idle 32-vCPU AMD EPYC virtual machine; nodes on cores 0-11 and the generator on the rest; 10 or 12 s of warm-up and 12 s
 measured. Versions alternate, three times each. The host has other tenants, and one binary varied by up to 30% between rounds, so each
-column below is a round and only figures in one column of one table are comparable. [docs/performance.md](../docs/performance.md#write-path) has the command.
+column below is a round and only figures in one column of one table are comparable. [docs/performance.md](first-release-figures.md#write-path) has the command.
 
 | Transfers per CPU-second | Round 1 | Round 2 | Round 3 |
 | --- | --- | --- | --- |
@@ -145,7 +145,7 @@ The changes were profiled together, and each gain is the share of the functions 
 | *Not kept:* one allocation for a batch of several outbox pages | `readMessages`, allocated bytes | 2.6% and 3.6% | 2.7% |
 
 That is about 3.5% of a node, which runs of the whole node cannot resolve. These are alternating runs of plain builds in an otherwise idle 32-vCPU
-sandbox, `transfer-peak --scale 0.05` with 8 s of warm-up and 10 s measured. Every run passed its check. The host withheld 26 and 14 CPU-seconds in the first round.
+machine, `transfer-peak --scale 0.05` with 8 s of warm-up and 10 s measured. Every run passed its check. The host withheld 26 and 14 CPU-seconds in the first round.
 
 | Transfers per CPU-second | Round 1 | Round 2 | Round 3 | Median transfers/s | Median peak RSS |
 | --- | --- | --- | --- | --- | --- |
