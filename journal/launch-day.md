@@ -99,3 +99,10 @@ the largest sellers, and those rows were a third of all allocations. Listings ar
 
 What the profile leaves is flat: the index's changes 16%, system calls 13%, apply 9%, searches 5%, Pebble's iterators 12% of the allocations. In the 373 ms second, only the reads of one
 machine were slow, not its writes. That machine did the same in one run before; the cause is unknown.
+
+**The aged world still fails at 1aa0077.** After 15 minutes the nodes used 63 cores, two of them had latencies of 8 s, and 2.9M attempts were refused. Several nodes of
+europe and southeast-asia had been flagged as slow, up to 13 times each, and one ended up with no shard. No profile was taken during that run.
+
+Two minutes later, new generators with another seed and no drop ran on the same nodes: baseline 44 ms, worst 58, 49 cores, and ledger reads at 4.3% of the CPU. So the amount of stored history is not the cause.
+Two candidates remain, and neither is tested: the state of one seed's busiest players (their inventories, listings and ledger chains), or the state of long-lived
+generators and their connections. A profile during the warm-up's last minute, and a repeat with the same seed, would separate them.
