@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 type catalogCommand struct {
@@ -26,12 +27,12 @@ func (catalogExampleCommand) Run() error {
 }
 
 func (f *connectionFlags) getCatalog(ctx context.Context) (*catalog.Catalog, error) {
-	adminClient, _, err := f.connectAdmin(ctx)
+	adminClient, world, err := f.connectAdmin(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer adminClient.Close()
-	return adminClient.GetCatalog(ctx)
+	return adminClient.ReadShardCatalog(ctx, world, admin.GetCatalogShard(world.Regions))
 }
 
 type catalogExportCommand struct{ connectionFlags }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/client"
@@ -51,7 +52,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	job := importer.Importer{
 		Layout: world.Regions, Name: c.Name, FromLine: c.FromLine, WindowSize: c.Window,
 	}
-	if job.Catalog, err = adminClient.GetCatalog(ctx); err != nil {
+	if job.Catalog, err = adminClient.ReadShardCatalog(ctx, world, selectCatalogShard(adminClient.GetBriefStatus(ctx, world))); err != nil {
 		return err
 	}
 	file, err := os.Open(c.File)
@@ -67,14 +68,30 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if _, err := file.Seek(0, io.SeekStart); err != nil || c.DryRun {
 		return err
 	}
-	if job.StartTimestamps, err = getShardTimestamps(adminClient.GetBriefStatus(ctx, world)); err != nil {
+	if job.StartTimestamps, err = getShardTimestamps(adminClient.GetBriefStatus(ctx, world), summary.Shards); err != nil {
 		return err
 	}
 	return c.importFile(ctx, &job, file, summary)
 }
 
-// getShardTimestamps returns the timestamp of each shard's leader.
-func getShardTimestamps(status *admin.WorldStatus) (map[topology.ShardID]hlc.Timestamp, error) {
+// selectCatalogShard returns the shard that executes catalog updates or, while that has no leader, the first that has one.
+func selectCatalogShard(status *admin.WorldStatus) topology.ShardID {
+	var ledShards []topology.ShardID
+	for _, node := range status.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			if replica.GetState() == admin.StateLeader {
+				ledShards = append(ledShards, topology.ShardID(replica.GetShard()))
+			}
+		}
+	}
+	if owner := admin.GetCatalogShard(status.World.Regions); len(ledShards) == 0 || slices.Contains(ledShards, owner) {
+		return owner
+	}
+	return slices.Min(ledShards)
+}
+
+// getShardTimestamps returns the timestamp of each shard's leader, or an error if one of requiredShards has none.
+func getShardTimestamps(status *admin.WorldStatus, requiredShards map[topology.ShardID]bool) (map[topology.ShardID]hlc.Timestamp, error) {
 	timestamps := map[topology.ShardID]hlc.Timestamp{}
 	for _, node := range status.Nodes {
 		for _, replica := range node.Status.GetReplicas() {
@@ -85,7 +102,7 @@ func getShardTimestamps(status *admin.WorldStatus) (map[topology.ShardID]hlc.Tim
 		}
 	}
 	for _, shard := range status.World.Regions.ListShards() {
-		if timestamps[shard] == 0 {
+		if requiredShards[shard] && timestamps[shard] == 0 {
 			return nil, fmt.Errorf("shard %s has no ready replica; nothing was imported", status.World.Regions.FormatShard(shard))
 		}
 	}
@@ -94,13 +111,16 @@ func getShardTimestamps(status *admin.WorldStatus) (map[topology.ShardID]hlc.Tim
 
 func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, file io.Reader, summary importer.Summary) error {
 	clients := make([]*client.Client, len(job.Layout))
-	for index, region := range job.Layout {
-		regionClient, err := c.connectClient(ctx, region.Name)
+	for shard := range summary.Shards {
+		if clients[shard.Region()] != nil {
+			continue
+		}
+		regionClient, err := c.connectClient(ctx, job.Layout[shard.Region()].Name)
 		if err != nil {
 			return err
 		}
 		defer regionClient.Close()
-		clients[index] = regionClient
+		clients[shard.Region()] = regionClient
 	}
 	start := time.Now()
 	job.Submit = func(region topology.RegionID, call *client.Call) { clients[region].Submit(call) }
@@ -110,10 +130,14 @@ func (c *importCommand) importFile(ctx context.Context, job *importer.Importer, 
 	}
 	progress, err := job.ImportFile(ctx, file)
 	fmt.Printf("Players paid: %d. Without assets: %d. Skipped, because they were imported as %q before or precede --from-line: %d.\n",
-		progress.PaidCount, progress.EmptyCount, c.Name, progress.PlayerCount-progress.PaidCount-progress.EmptyCount)
-	if err != nil {
-		return fmt.Errorf("%s: %w; --from-line=%d resumes at the first unfinished player, and --from-line=%d skips that player",
-			c.File, err, progress.ResumeLine, progress.ResumeLine+1)
+		progress.PaidCount, progress.EmptyCount, c.Name, progress.SkippedCount)
+	if err == nil {
+		return nil
 	}
-	return nil
+	fmt.Printf("Failed: %d. Unknown, and possibly paid: %d. Not attempted: %d.\n", progress.FailedCount, progress.UnknownCount, summary.PlayerCount-progress.PlayerCount)
+	if progress.FailedCount+progress.UnknownCount == 0 {
+		return fmt.Errorf("%s: %w; --from-line=%d resumes the import", c.File, err, progress.ResumeLine)
+	}
+	return fmt.Errorf("%s: %w; --from-line=%d resumes at the first unfinished player, and --from-line=%d skips that player",
+		c.File, err, progress.ResumeLine, progress.ResumeLine+1)
 }

@@ -58,13 +58,19 @@ func newSignalContext() context.Context {
 	return ctx
 }
 
-func main() {
-	command := kong.Parse(&commandLine{},
+func listParserOptions() []kong.Option {
+	return []kong.Option{
 		kong.Name("sunreach"),
 		kong.Description("A multi-region game economy: wallets, inventories, an auction house and limited drops."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
 		kong.Vars{"version": version.Get(), "world_directory": defaultWorldDirectory},
-		kong.BindSingletonProvider(newSignalContext))
+		kong.BindSingletonProvider(newSignalContext),
+		kong.OptionFunc(useDecimalIntegers),
+	}
+}
+
+func main() {
+	command := kong.Parse(&commandLine{}, listParserOptions()...)
 	command.FatalIfErrorf(command.Run())
 }

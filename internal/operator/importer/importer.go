@@ -3,6 +3,7 @@
 // A mint's idempotency key is made of the import's name and the mint's number
 // within its player's inventory. Such keys never expire, so an import can be
 // interrupted and repeated at any time, from any machine, and mints nothing twice.
+// A player's requests run in sequence, so a key that conflicts stops the later ones.
 package importer
 
 import (
@@ -36,10 +37,10 @@ type Importer struct {
 	Name string
 	// FromLine skips the players that start before this line.
 	FromLine int
-	// StartTimestamps has a timestamp for each shard that follows its earlier writes and
+	// StartTimestamps has a timestamp for each shard of the file's players that follows its earlier writes and
 	// precedes those of this run. An older result is thus that of an earlier run.
 	StartTimestamps map[topology.ShardID]hlc.Timestamp
-	// WindowSize is the number of outstanding requests.
+	// WindowSize is the number of outstanding requests, at most one for each player.
 	WindowSize int
 	// Submit sends a request to the given home region of its player.
 	Submit func(topology.RegionID, *client.Call)
@@ -51,15 +52,20 @@ type Importer struct {
 type Summary struct {
 	PlayerCount int
 	RowCount    int
+	// Shards has the players' shards, except for players that FromLine skips.
+	Shards map[topology.ShardID]bool
 }
 
-// Progress counts the players whose mints are all committed.
+// Progress counts the players whose requests have ended.
 type Progress struct {
 	// PlayerCount includes the players before FromLine.
 	PlayerCount int
-	// PaidCount has the players who received assets in this run, and EmptyCount those whose quantities
-	// are all zero. The others were skipped: they precede FromLine, or were imported under Name before.
-	PaidCount, EmptyCount int
+	// PaidCount has the players who received assets in this run, and EmptyCount those whose quantities are all zero.
+	// SkippedCount has those who precede FromLine, or were imported under Name before.
+	PaidCount, EmptyCount, SkippedCount int
+	// FailedCount has the players with a request that was not executed, and UnknownCount those with one
+	// that may have been. Such a player is also in PaidCount if an earlier request paid.
+	FailedCount, UnknownCount int
 	// ResumeLine is a FromLine that skips only committed players.
 	ResumeLine int
 }
@@ -70,11 +76,14 @@ func (i *Importer) CheckFile(ctx context.Context, source io.Reader) (Summary, er
 		account uint64
 		line    int
 	}
-	var summary Summary
+	summary, shards := Summary{Shards: map[topology.ShardID]bool{}}, i.Layout.GetShardMap()
 	problems, accounts := problemSet{}, make([][]accountLine, len(i.Layout))
 	err := i.readInventories(source, i.normalizeInventory, func(next *inventory) error {
 		summary.PlayerCount++
 		summary.RowCount += next.rowCount
+		if next.firstLine >= i.FromLine {
+			summary.Shards[shards.GetPlayerShard(next.player)] = true
+		}
 		accounts[next.player.Region] = append(accounts[next.player.Region], accountLine{next.player.Account, next.firstLine})
 		return ctx.Err()
 	}, func(found *lineError) error { return cmp.Or(ctx.Err(), problems.addProblem(found)) })
@@ -95,90 +104,124 @@ func (i *Importer) CheckFile(ctx context.Context, source io.Reader) (Summary, er
 	return summary, nil
 }
 
-// outstandingRequest is a slot of the window. Requests are retired in file order.
-type outstandingRequest struct {
-	call           client.Call
-	done           chan struct{}
-	line           int
-	shard          topology.ShardID
-	isLastOfPlayer bool
+// outstandingPlayer is a slot of the window. Players are retired in file order.
+type outstandingPlayer struct {
+	call client.Call
+	// unsent has the player's requests after that of call.
+	unsent          []*sunreachv1.WriteRequest
+	done            chan struct{}
+	line            int
+	region          topology.RegionID
+	startTimestamp  hlc.Timestamp
+	isEmpty, isPaid bool
+}
+
+// isCommitted reports whether the slot's last request has had its effect, in this run or an earlier one.
+func (p *outstandingPlayer) isCommitted() bool {
+	response := &p.call.WriteResponse
+	if response.Outcome == sunreachv1.Outcome_OUTCOME_OK {
+		return true
+	}
+	// After the mints, create_player only checks its key, which precedes the check for a freeze.
+	code := response.Error.GetCode()
+	return p.call.Write.GetCreatePlayer() != nil && (code == command.CodePlayerExists.String() || !p.isEmpty && code == command.CodePlayerFrozen.String())
 }
 
 type importRun struct {
 	*Importer
-	window                       []outstandingRequest
+	window                       []outstandingPlayer
 	submittedCount, retiredCount int
 	progress                     Progress
-	// isPlayerPaid is for the player whose requests are being retired.
-	isPlayerPaid bool
-	nextReport   time.Time
+	// failure is that of the first player whose requests did not all commit.
+	failure    error
+	nextReport time.Time
 }
 
-// ImportFile mints the inventories of a file that CheckFile accepted. It stops
-// at the first request that does not commit.
+// ImportFile mints the inventories of a file that CheckFile accepted. It starts no further player
+// after a request that does not commit or the end of ctx, and then waits for the outstanding ones.
 func (i *Importer) ImportFile(ctx context.Context, source io.Reader) (Progress, error) {
 	run := importRun{
-		Importer: i, window: make([]outstandingRequest, i.WindowSize),
+		Importer: i, window: make([]outstandingPlayer, i.WindowSize),
 		progress: Progress{ResumeLine: i.FromLine}, nextReport: time.Now().Add(progressInterval),
 	}
 	for index := range run.window {
 		slot := &run.window[index]
 		slot.done = make(chan struct{}, 1)
-		slot.call = client.Call{Timeout: requestTimeout, Done: func(*client.Call) { slot.done <- struct{}{} }}
+		slot.call = client.Call{Timeout: requestTimeout, Done: func(*client.Call) { run.finishRequest(slot) }}
 	}
 	err := i.readInventories(source, i.buildRequests, func(next *inventory) error { return run.submitInventory(ctx, next) },
 		func(found *lineError) error { return found })
-	for err == nil && run.retiredCount < run.submittedCount {
-		err = run.retireRequest(ctx)
+	for run.retiredCount < run.submittedCount {
+		run.retirePlayer()
 	}
-	return run.progress, err
+	return run.progress, cmp.Or(run.failure, err)
 }
 
 func (r *importRun) submitInventory(ctx context.Context, next *inventory) error {
 	if next.firstLine < r.FromLine {
 		r.progress.PlayerCount++
+		r.progress.SkippedCount++
 		return ctx.Err()
 	}
-	for index, request := range next.requests {
-		if r.submittedCount-r.retiredCount == len(r.window) {
-			if err := r.retireRequest(ctx); err != nil {
-				return err
-			}
-		}
-		slot := &r.window[r.submittedCount%len(r.window)]
-		slot.call.Write, slot.line, slot.isLastOfPlayer = request, next.firstLine, index == len(next.requests)-1
-		slot.shard = r.Layout.GetShardMap().GetPlayerShard(next.player)
-		r.submittedCount++
-		r.Submit(next.player.Region, &slot.call)
+	if r.submittedCount-r.retiredCount == len(r.window) {
+		r.retirePlayer()
 	}
-	return ctx.Err()
+	if err := cmp.Or(r.failure, ctx.Err()); err != nil {
+		return err
+	}
+	slot := &r.window[r.submittedCount%len(r.window)]
+	slot.unsent, slot.line, slot.region = next.requests, next.firstLine, next.player.Region
+	slot.startTimestamp = r.StartTimestamps[r.Layout.GetShardMap().GetPlayerShard(next.player)]
+	slot.isEmpty, slot.isPaid = len(next.rows) == 0, false
+	r.submittedCount++
+	r.submitRequest(slot)
+	return nil
 }
 
-func (r *importRun) retireRequest(ctx context.Context) error {
+func (r *importRun) submitRequest(slot *outstandingPlayer) {
+	slot.call.Write, slot.unsent = slot.unsent[0], slot.unsent[1:]
+	r.Submit(slot.region, &slot.call)
+}
+
+// finishRequest runs on any goroutine, and modifies only slot.
+func (r *importRun) finishRequest(slot *outstandingPlayer) {
+	isCommitted := slot.isCommitted()
+	if isCommitted && slot.call.Write.GetMint() != nil && hlc.Timestamp(slot.call.WriteResponse.Timestamp) > slot.startTimestamp {
+		slot.isPaid = true
+	}
+	if isCommitted && len(slot.unsent) > 0 {
+		r.submitRequest(slot)
+	} else {
+		slot.done <- struct{}{}
+	}
+}
+
+func (r *importRun) retirePlayer() {
 	slot := &r.window[r.retiredCount%len(r.window)]
-	r.progress.ResumeLine = slot.line
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-slot.done:
-	}
-	response, isEmpty := &slot.call.WriteResponse, slot.call.Write.GetCreatePlayer() != nil
-	if response.Outcome != sunreachv1.Outcome_OUTCOME_OK && (!isEmpty || response.Error.GetCode() != command.CodePlayerExists.String()) {
-		return fmt.Errorf("line %d: player %q: %s: %s: %s", slot.line, slot.call.Write.Player,
-			response.Outcome, response.Error.GetCode(), response.Error.GetMessage())
-	}
-	r.isPlayerPaid = r.isPlayerPaid || hlc.Timestamp(response.Timestamp) > r.StartTimestamps[slot.shard]
-	if r.retiredCount++; slot.isLastOfPlayer {
-		if r.progress.PlayerCount++; isEmpty {
-			r.progress.EmptyCount++
-		} else if r.isPlayerPaid {
-			r.progress.PaidCount++
+	<-slot.done
+	r.retiredCount++
+	response, isCommitted := &slot.call.WriteResponse, slot.isCommitted()
+	if r.failure == nil {
+		if r.progress.ResumeLine = slot.line; !isCommitted {
+			r.failure = fmt.Errorf("line %d: player %q: %s: %s: %s", slot.line, slot.call.Write.Player,
+				response.Outcome, response.Error.GetCode(), response.Error.GetMessage())
 		}
-		r.isPlayerPaid = false
+	}
+	if r.progress.PlayerCount++; slot.isPaid {
+		r.progress.PaidCount++
+	}
+	switch {
+	case response.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN || response.Outcome == sunreachv1.Outcome_OUTCOME_PENDING:
+		r.progress.UnknownCount++
+	case !isCommitted:
+		r.progress.FailedCount++
+	case slot.isEmpty:
+		r.progress.EmptyCount++
+	case !slot.isPaid:
+		r.progress.SkippedCount++
 	}
 	if now := time.Now(); now.After(r.nextReport) {
 		r.nextReport = now.Add(progressInterval)
 		r.ReportProgress(r.progress)
 	}
-	return nil
 }

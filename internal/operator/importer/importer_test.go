@@ -57,7 +57,7 @@ europe:3,gold,0,
 `
 
 func TestEquivalentFilesSendTheSameRequests(t *testing.T) {
-	expected := []string{"europe:1 import:test:0 gold=100 sunblade=1+1,fire", "oceania:2 import:test:0 copper_ore=5", "europe:3 import:test:0"}
+	expected := []string{"europe:1 import:test:0 gold=100 sunblade=1+1,fire", "europe:1 import:test:1", "oceania:2 import:test:0 copper_ore=5", "europe:3 import:test:0"}
 	for name, text := range map[string]string{
 		"clean":            cleanFile,
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
@@ -128,12 +128,12 @@ func TestResumeLineSkipsOnlyCommittedPlayers(t *testing.T) {
 	r := newRecorder()
 	r.failingPlayer = "oceania:2"
 	progress, err := r.importText(t, cleanFile)
-	if err == nil || progress != (Progress{PlayerCount: 1, PaidCount: 1, ResumeLine: 4}) {
+	if err == nil || progress != (Progress{PlayerCount: 3, PaidCount: 1, EmptyCount: 1, UnknownCount: 1, ResumeLine: 4}) {
 		t.Fatalf("progress = %+v, error = %v", progress, err)
 	}
 	resumed := newRecorder()
 	resumed.FromLine = progress.ResumeLine
-	if progress, err := resumed.importText(t, cleanFile); err != nil || progress.PlayerCount != 3 || !slices.Equal(resumed.requests, r.requests[1:]) {
+	if progress, err := resumed.importText(t, cleanFile); err != nil || progress.PlayerCount != 3 || !slices.Equal(resumed.requests, r.requests[2:]) {
 		t.Errorf("requests = %q, progress = %+v, error = %v", resumed.requests, progress, err)
 	}
 }
@@ -142,7 +142,7 @@ func TestLargeInventoryIsSplit(t *testing.T) {
 	r := newRecorder()
 	text := "player,asset,quantity\n" + strings.Repeat("europe:1,sunblade,1\n", 300) + "europe:1,phoenix_mount,1000\n"
 	progress, err := r.importText(t, text)
-	if err != nil || progress.PlayerCount != 1 || len(r.requests) != 3 || r.requests[2] != "europe:1 import:test:2 phoenix_mount=1000" ||
+	if err != nil || progress.PlayerCount != 1 || len(r.requests) != 4 || r.requests[2] != "europe:1 import:test:2 phoenix_mount=1000" ||
 		strings.Count(strings.Join(r.requests, ""), "sunblade=1") != 300 {
 		t.Errorf("%d requests, progress = %+v, error = %v", len(r.requests), progress, err)
 	}
@@ -160,7 +160,8 @@ func newLargeFile() (text string, expectedRequests []string) {
 		lines = append(lines, strings.Repeat(fmt.Sprintf("europe:%d,gold,1,\n", account), goldRowCount),
 			fmt.Sprintf("europe:%d,sunblade,1,\"a\n\"\"b\"\"\neurope:1,gold,1\nc\"\n", account))
 		expectedRequests = append(expectedRequests,
-			fmt.Sprintf("europe:%d import:test:0 gold=%d sunblade=1a\n\"b\"\neurope:1,gold,1\nc", account, goldRowCount))
+			fmt.Sprintf("europe:%d import:test:0 gold=%d sunblade=1a\n\"b\"\neurope:1,gold,1\nc", account, goldRowCount),
+			fmt.Sprintf("europe:%d import:test:1", account))
 	}
 	return strings.Join(lines, ""), expectedRequests
 }
@@ -171,12 +172,13 @@ func TestLargeFileIsImportedInOrderAndResumes(t *testing.T) {
 	r.failingPlayer = "europe:9000"
 	progress, err := r.importText(t, text)
 	expectedLine := 1 + strings.Count(text[:strings.Index(text, "europe:9000,")], "\n")
-	if err == nil || progress != (Progress{PlayerCount: 8999, PaidCount: 8999, ResumeLine: expectedLine}) || !slices.Equal(r.requests[:9000], expected[:9000]) {
+	if err == nil || progress != (Progress{PlayerCount: 9001, PaidCount: 9000, UnknownCount: 1, ResumeLine: expectedLine}) ||
+		!slices.Equal(r.requests[:2*8999+1], expected[:2*8999+1]) {
 		t.Fatalf("progress = %+v, error = %v, expected 8999 players in file order and line %d", progress, err, expectedLine)
 	}
 	resumed := newRecorder()
 	resumed.FromLine = progress.ResumeLine
-	if progress, err := resumed.importText(t, text); err != nil || progress.PlayerCount != len(expected) || !slices.Equal(resumed.requests, expected[8999:]) {
+	if progress, err := resumed.importText(t, text); err != nil || progress.PlayerCount != len(expected)/2 || !slices.Equal(resumed.requests, expected[2*8999:]) {
 		t.Errorf("%d requests, progress = %+v, error = %v", len(resumed.requests), progress, err)
 	}
 }

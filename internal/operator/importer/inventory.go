@@ -88,6 +88,13 @@ func (v *inventory) splitMints() [][]*sunreachv1.Amount {
 	return mints
 }
 
+// canPrecedeMint reports whether splitMints can start another mint after one with these amounts.
+func (i *Importer) canPrecedeMint(amounts []*sunreachv1.Amount) bool {
+	return len(amounts) == command.MaxAmountCount || slices.ContainsFunc(amounts, func(amount *sunreachv1.Amount) bool {
+		return i.Catalog.FindAsset(amount.GetAsset()).Kind == catalog.KindUnique
+	})
+}
+
 // buildRequests sets target.requests, unless FromLine skips the player.
 func (i *Importer) buildRequests(target *inventory) *lineError {
 	if target.firstLine < i.FromLine {
@@ -97,9 +104,14 @@ func (i *Importer) buildRequests(target *inventory) *lineError {
 		return err
 	}
 	mints, player := target.splitMints(), i.Layout.FormatPlayer(target.player)
-	for index := range max(len(mints), 1) {
+	requestCount := len(mints)
+	if requestCount == 0 || i.canPrecedeMint(mints[requestCount-1]) {
+		// The last request then only consumes the key that further rows would use, so that they get key_conflict.
+		requestCount++
+	}
+	for index := range requestCount {
 		request := &sunreachv1.WriteRequest{Player: player, IdempotencyKey: fmt.Sprintf("import:%s:%d", i.Name, index)}
-		if len(mints) == 0 {
+		if index == len(mints) {
 			request.Operation = &sunreachv1.WriteRequest_CreatePlayer{CreatePlayer: &sunreachv1.CreatePlayer{}}
 		} else {
 			request.Operation = &sunreachv1.WriteRequest_Mint{Mint: &sunreachv1.Mint{Amounts: mints[index], Reason: mintReason}}
