@@ -20,13 +20,3 @@ func GetPageEnd(key []byte) uint64 {
 	}
 	return 0
 }
-
-// ReadFirstSequence returns the first retained sequence number if the record is the ledger's header, and otherwise zero.
-func ReadFirstSequence(key, value []byte) (uint64, error) {
-	if !bytes.Equal(key, headerKey) {
-		return 0, nil
-	}
-	loaded := New()
-	err := loaded.loadHeader(nil, value)
-	return loaded.firstSequence, err
-}

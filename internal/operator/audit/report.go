@@ -86,13 +86,13 @@ type channelID struct {
 }
 
 // checkChannels verifies that each receiver's high-water mark is within the
-// sender's unacknowledged range, and collects the value beyond the marks.
+// sender's unacknowledged range and follows the same messages, and collects the value beyond the marks.
 func (r *Report) checkChannels(summaries []*ShardSummary) {
-	marks, ranges := map[channelID]uint64{}, map[channelID]outbox.Channel{}
+	marks, ranges := map[channelID]inboundChannel{}, map[channelID]outboundChannel{}
 	var channels []channelID
 	for _, summary := range summaries {
 		for _, inbound := range summary.Inbound {
-			marks[channelID{inbound.Source, summary.Shard, inbound.Lane}] = inbound.HighWaterMark
+			marks[channelID{inbound.Source, summary.Shard, inbound.Lane}] = inbound
 		}
 		for _, outbound := range summary.Outbound {
 			id := channelID{summary.Shard, outbound.Destination, outbound.Lane}
@@ -106,19 +106,22 @@ func (r *Report) checkChannels(summaries []*ShardSummary) {
 			}
 		}
 		for _, message := range summary.Messages {
-			if message.Sequence > marks[channelID{summary.Shard, message.Destination, message.Lane}] {
+			if message.Sequence > marks[channelID{summary.Shard, message.Destination, message.Lane}].HighWaterMark {
 				r.InTransit = append(r.InTransit, message)
 			}
 		}
 	}
 	for _, id := range channels {
-		mark, sent := marks[id], ranges[id]
+		mark, sent := marks[id].HighWaterMark, ranges[id]
 		if id.lane.IsStaging() {
-			sent = outbox.Channel{} // Its messages leave for another lane, and none may arrive.
+			sent = outboundChannel{} // Its messages leave for another lane, and none may arrive.
 		}
 		if mark < sent.Acknowledged || mark > sent.Last {
 			r.addViolation("channel source=%s destination=%s lane=%s: high_water_mark=%d is outside acknowledged=%d to last=%d",
 				id.source, id.destination, id.lane, mark, sent.Acknowledged, sent.Last)
+		} else if checksum := marks[id].Checksum; mark > 0 && checksum != sent.Checksums[mark-sent.Acknowledged] {
+			r.addViolation("channel source=%s destination=%s lane=%s: up to high_water_mark=%d, the applied messages have checksum=%016x, but the sent ones %016x",
+				id.source, id.destination, id.lane, mark, checksum, sent.Checksums[mark-sent.Acknowledged])
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -25,8 +26,20 @@ type ShardSummary struct {
 	Assets                                map[catalog.AssetID]*assetSums
 	Items                                 []itemLocation
 	Messages                              []economy.Holding
-	Inbound                               []outbox.InboundChannel
-	Outbound                              []outbox.Channel
+	Inbound                               []inboundChannel
+	Outbound                              []outboundChannel
+}
+
+// inboundChannel has the checksum of the messages up to its high-water mark.
+type inboundChannel struct {
+	outbox.InboundChannel
+	Checksum uint64
+}
+
+// outboundChannel has the checksum of each position from Acknowledged to Last.
+type outboundChannel struct {
+	outbox.Channel
+	Checksums []uint64
 }
 
 // replicaAudit is the state of the checks of one replica.
@@ -198,7 +211,10 @@ func (s *replicaAudit) addPart(part *economy.State) error {
 func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	s.catalog, s.retained = part.GetCatalog(), part.Ledger()
 	s.Catalog, s.AssetCount = s.catalog.Append(nil), len(s.catalog.ListAssets())
-	s.Inbound, s.Outbound = slices.Collect(part.Inbox().Channels()), slices.Collect(part.Outbox().Channels())
+	s.addChannels(part.Inbox(), part.Outbox())
+	if peer, isHalted := part.GetHaltCause(); isHalted {
+		s.addViolation("the shard has halted, because it has lost entries that shard=%s depends on", peer)
+	}
 	s.timestamp, s.history.expectedActions = part.GetTimestamp(), part.GetView().Trail.GetSummary()
 	s.OperatorActionCount = s.history.storedActions.Count
 	for hold := range part.Holds() {
@@ -221,6 +237,22 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 		}
 	}
 	return nil
+}
+
+func (s *replicaAudit) addChannels(received *outbox.Inbox, sent *outbox.Outbox) {
+	for channel := range received.Channels() {
+		s.Inbound = append(s.Inbound, inboundChannel{channel, received.GetPosition(channel.Source, channel.Lane).Checksum})
+	}
+	for channel := range sent.Channels() {
+		position := sent.Seek(channel.Destination, channel.Lane, outbox.Position{}, 0)
+		checksums, batch := []uint64{position.Checksum}, outbox.Batch{Count: 1}
+		for _, message := range sent.Messages(channel.Destination, channel.Lane) {
+			batch.Data = wire.AppendBytes(batch.Data[:0], message)
+			position = position.Extend(batch)
+			checksums = append(checksums, position.Checksum)
+		}
+		s.Outbound = append(s.Outbound, outboundChannel{channel, checksums})
+	}
 }
 
 func (s *replicaAudit) addViolation(format string, arguments ...any) {

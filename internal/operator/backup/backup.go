@@ -24,6 +24,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
 
 const (
@@ -112,12 +114,12 @@ func writeContents(ctx context.Context, client *admin.Client, world *topology.Wo
 	options := admin.ExportOptions{IncludeHistory: true, FirstLedgerSequences: map[topology.ShardID]uint64{}}
 	writeShard := func(file *ShardFile, source recordSource) error { return file.write(directory, source) }
 	if base != nil {
-		shards, err := base.listBaseShards(world)
+		shards, err := base.listBaseShards(ctx, world)
 		if err != nil {
 			return Manifest{}, err
 		}
 		for id, shard := range shards {
-			options.FirstLedgerSequences[id] = shard.getLastSequence() + 1
+			options.FirstLedgerSequences[id] = shard.pages.LastSequence + 1
 		}
 		manifest.FormatVersion = incrementalFormatVersion
 		writeShard = func(file *ShardFile, source recordSource) error {
@@ -144,12 +146,6 @@ func writeContents(ctx context.Context, client *admin.Client, world *topology.Wo
 	return manifest, saveDescription(directory, manifest, world)
 }
 
-func saveDescription(directory string, manifest Manifest, world *topology.World) error {
-	return errors.Join(
-		topology.SaveWorld(filepath.Join(directory, worldName), world),
-		tomlfile.Save(filepath.Join(directory, manifestName), manifest, 0o600))
-}
-
 // Open reads the description of the backup in directory. Each shard file is
 // checked when it is read.
 func Open(directory string) (*Backup, error) {
@@ -173,5 +169,28 @@ func Open(directory string) (*Backup, error) {
 				directory, file.DataFormatVersion, format.Latest)
 		}
 	}
+	if err := checkDescription(directory); err != nil {
+		return nil, err
+	}
 	return opened, nil
+}
+
+// readRecords is ShardFile.read, and also compares the description with what the records say about it.
+func (b *Backup) readRecords(file ShardFile, visit func(key, value []byte) error) (pages ledger.PageSummary, err error) {
+	err = file.read(b.directory, func(key, value []byte) error {
+		layout, err := economy.ReadLayout(file.Shard, key, value)
+		if err == nil && layout != nil && !slices.Equal(layout, b.World.Regions) {
+			err = fmt.Errorf("the shard has regions=%v, but %s has %v", layout, worldName, b.World.Regions)
+		}
+		if err := errors.Join(err, pages.AddRecord(key, value)); err != nil {
+			return err
+		}
+		return visit(key, value)
+	})
+	if err == nil && b.FormatVersion == incrementalFormatVersion {
+		if err = pages.CheckRetained(); err != nil {
+			err = fmt.Errorf("backup %q is damaged: with the ledger_files that %s has for shard %s, %w", b.directory, manifestName, file.Shard, err)
+		}
+	}
+	return pages, err
 }

@@ -2,11 +2,15 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -30,39 +34,37 @@ type baseShard struct {
 	appliedIndex uint64
 	files        []LedgerFile
 	paths        []string
+	pages        ledger.PageSummary
 }
 
-func (s baseShard) getLastSequence() uint64 {
-	if len(s.files) == 0 {
-		return 0
-	}
-	return s.files[len(s.files)-1].LastSequence
-}
-
-// listBaseShards checks that a backup of world can continue b.
-func (b *Backup) listBaseShards(world *topology.World) (map[topology.ShardID]baseShard, error) {
+// listBaseShards checks that a backup of world can continue b, and that b is intact.
+func (b *Backup) listBaseShards(ctx context.Context, world *topology.World) (map[topology.ShardID]baseShard, error) {
 	if world.Epoch != b.World.Epoch {
 		return nil, fmt.Errorf("base %q is a backup of epoch=%d, but the world has epoch=%d; take a backup without a base", b.directory, b.World.Epoch, world.Epoch)
 	}
 	if version := world.GetClusterVersion(); version < format.Version2 {
 		return nil, fmt.Errorf("a backup with a base needs cluster version %d, but the world has version %d", format.Version2, version)
 	}
+	summaries := make([]ledger.PageSummary, len(b.Shards))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for index, file := range b.Shards {
+		readers.Go(func() (err error) {
+			summaries[index], err = b.readRecords(file, func(_, _ []byte) error { return ctx.Err() })
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, fmt.Errorf("read the base: %w", err)
+	}
 	shards := map[topology.ShardID]baseShard{}
-	for _, file := range b.Shards {
-		shard := baseShard{appliedIndex: file.AppliedIndex, files: file.LedgerFiles}
+	for index, file := range b.Shards {
+		shard := baseShard{appliedIndex: file.AppliedIndex, files: file.LedgerFiles, pages: summaries[index]}
 		for _, part := range file.LedgerFiles {
 			shard.paths = append(shard.paths, getLedgerPath(b.directory, file.Shard, part))
 		}
 		if b.FormatVersion == fullFormatVersion {
-			whole := LedgerFile{FileSummary: file.FileSummary}
-			err := file.read(b.directory, func(key, _ []byte) error {
-				whole.LastSequence = max(whole.LastSequence, ledger.GetPageEnd(key))
-				return nil
-			})
-			if err != nil {
-				return nil, err
-			}
-			shard.files, shard.paths = []LedgerFile{whole}, []string{getShardPath(b.directory, file.Shard)}
+			shard.files, shard.paths = []LedgerFile{{shard.pages.LastSequence, file.FileSummary}}, []string{getShardPath(b.directory, file.Shard)}
 		}
 		shards[file.Shard] = shard
 	}
@@ -77,29 +79,31 @@ func (f *ShardFile) writeIncrement(directory string, base baseShard, readRecords
 	}
 	var added LedgerFile
 	addedPath := getLedgerPath(directory, f.Shard, added)
-	f.FirstSequence = 1
+	addedPages := base.pages.StartIncrement()
 	err := added.write(addedPath, func(addPage func(key, value []byte) error) error {
 		return f.write(directory, func(addRecord func(key, value []byte) error) error {
 			return readRecords(func(key, value []byte) error {
-				if end := ledger.GetPageEnd(key); end > base.getLastSequence() {
-					added.LastSequence = end
-					return addPage(key, value)
+				if end := ledger.GetPageEnd(key); end > base.pages.LastSequence {
+					return errors.Join(addedPages.AddRecord(key, value), addPage(key, value))
 				} else if end != 0 {
 					return nil
 				}
-				firstSequence, err := ledger.ReadFirstSequence(key, value)
-				f.FirstSequence = max(f.FirstSequence, firstSequence)
-				return errors.Join(err, addRecord(key, value))
+				return errors.Join(addedPages.AddRecord(key, value), addRecord(key, value))
 			})
 		})
 	})
 	if err != nil {
 		return err
 	}
+	f.FirstSequence, added.LastSequence = max(addedPages.GetFirstSequence(), 1), addedPages.LastSequence
+	// A shard that has lost entries can have the same epoch and a later index, but other pages.
+	if err := addedPages.CheckChecksum(); err != nil && base.pages.LastSequence >= f.FirstSequence {
+		return fmt.Errorf("the shard's ledger does not continue that of the base: %w; take a backup without a base", err)
+	}
 	files, paths := append(slices.Clone(base.files), added), append(slices.Clone(base.paths), addedPath)
 	for index, file := range files {
 		if file.LastSequence >= f.FirstSequence {
-			if err := linkLedgerFile(paths[index], getLedgerPath(directory, f.Shard, file), file.SizeBytes); err != nil {
+			if err := linkLedgerFile(paths[index], getLedgerPath(directory, f.Shard, file)); err != nil {
 				return err
 			}
 			f.LedgerFiles = append(f.LedgerFiles, file)
@@ -109,14 +113,7 @@ func (f *ShardFile) writeIncrement(directory string, base baseShard, readRecords
 }
 
 // linkLedgerFile leaves the sync of the directory to the manifest's write.
-func linkLedgerFile(source, target string, expectedBytes int64) error {
-	information, err := os.Stat(source)
-	if err != nil {
-		return err
-	}
-	if information.Size() != expectedBytes {
-		return fmt.Errorf("%s has size_bytes=%d, but the manifest has %d", source, information.Size(), expectedBytes)
-	}
+func linkLedgerFile(source, target string) error {
 	if err := os.Link(source, target); err != nil {
 		return fmt.Errorf("the base must be on the same file system, which must support hard links: %w", err)
 	}

@@ -90,7 +90,7 @@ func TestBackupWithBaseEqualsFullBackup(t *testing.T) {
 	})
 	requireNoError(t, err)
 
-	if _, err := latest.listBaseShards(latest.NewWorld()); err == nil || !strings.Contains(err.Error(), "is a backup of epoch") {
+	if _, err := latest.listBaseShards(t.Context(), latest.NewWorld()); err == nil || !strings.Contains(err.Error(), "is a backup of epoch") {
 		t.Errorf("a base of another epoch has error=%v; expected a refusal", err)
 	}
 	requireNoError(t, os.Truncate(getLedgerPath(latest.directory, 0, shard.LedgerFiles[0]), 10))

@@ -23,7 +23,10 @@ func (b *Backup) Audit() (*audit.Report, error) {
 	for _, file := range b.Shards {
 		err := auditor.AddReplica(audit.Replica{
 			Shard: file.Shard, Index: file.AppliedIndex,
-			ReadRecords: func(visit func(key, value []byte) error) error { return file.read(b.directory, visit) },
+			ReadRecords: func(visit func(key, value []byte) error) error {
+				_, err := b.readRecords(file, visit)
+				return err
+			},
 		})
 		if err != nil {
 			return nil, err
@@ -69,7 +72,7 @@ func (b *Backup) BootstrapNode(config node.Config) error {
 func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
 	file := b.Shards[slices.IndexFunc(b.Shards, func(file ShardFile) bool { return file.Shard == shard })]
 	batch := &kv.Batch{}
-	err := file.read(b.directory, func(key, value []byte) error {
+	_, err := b.readRecords(file, func(key, value []byte) error {
 		value, err := economy.MarkRestored(shard, key, value)
 		if err != nil {
 			return err
