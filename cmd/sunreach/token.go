@@ -42,7 +42,13 @@ func (c *tokenRotateCommand) Run() error { return c.reportKeyChange(c.Directory.
 
 type tokenRetireCommand struct{ directoryFlag }
 
-func (c *tokenRetireCommand) Run() error { return c.reportKeyChange(c.Directory.RetireTokenKeys()) }
+func (c *tokenRetireCommand) Run() error {
+	err := c.reportKeyChange(c.Directory.RetireTokenKeys())
+	if err == nil {
+		fmt.Println("Then run `sunreach status`, which names each node that still accepts the retired keys.")
+	}
+	return err
+}
 
 func (f *directoryFlag) reportKeyChange(err error) error {
 	if err == nil {

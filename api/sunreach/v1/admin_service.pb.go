@@ -150,8 +150,10 @@ type NodeStatus struct {
 	PromisedClusterVersion uint32 `protobuf:"varint,92,opt,name=promised_cluster_version,json=promisedClusterVersion,proto3" json:"promised_cluster_version,omitempty"`
 	// The cluster version that the node knows to be finalized.
 	ClusterVersion uint32 `protobuf:"varint,93,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The token keys that have been retired, but that the node accepts because its key file is outdated.
+	RetiredTokenKeyIds []string `protobuf:"bytes,150,rep,name=retired_token_key_ids,json=retiredTokenKeyIds,proto3" json:"retired_token_key_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -511,6 +513,13 @@ func (x *NodeStatus) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetRetiredTokenKeyIds() []string {
+	if x != nil {
+		return x.RetiredTokenKeyIds
+	}
+	return nil
 }
 
 // FeedStatus says how much of one region the node's search index has.
@@ -1799,7 +1808,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xc8\x0e\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xfc\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1853,7 +1862,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13min_cluster_version\x18Z \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18[ \x01(\rR\x11maxClusterVersion\x128\n" +
 	"\x18promised_cluster_version\x18\\ \x01(\rR\x16promisedClusterVersion\x12'\n" +
-	"\x0fcluster_version\x18] \x01(\rR\x0eclusterVersion\"S\n" +
+	"\x0fcluster_version\x18] \x01(\rR\x0eclusterVersion\x122\n" +
+	"\x15retired_token_key_ids\x18\x96\x01 \x03(\tR\x12retiredTokenKeyIds\"S\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +

@@ -41,6 +41,9 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	summary := summarizeShards(world, nodes, world.Regions.ListShards())
 	for index := range nodes {
 		summary.addNetworkFaults(&nodes[index])
+		if ids := nodes[index].Status.GetRetiredTokenKeyIds(); len(ids) > 0 {
+			summary.addProblem("node %s still accepts tokens of the retired keys %v; copy the current token-keys.toml to it", nodes[index].Name, ids)
+		}
 	}
 	for _, link := range summary.Links {
 		if !link.Reachable {

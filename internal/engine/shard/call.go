@@ -20,8 +20,9 @@ type Call struct {
 	// Wait is how long a pending write waits for its final result.
 	Wait     time.Duration
 	Receiver Receiver
-	// Tag is for the caller's use.
-	Tag uint64
+	// Tag and ReservedSizeBytes are for the caller's use.
+	Tag               uint64
+	ReservedSizeBytes int
 
 	// Result is the result of a write, or the reason that a read has no Response.
 	Result   command.Result

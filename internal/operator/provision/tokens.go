@@ -68,10 +68,20 @@ func (d Directory) RotateTokenKey() error {
 // RetireTokenKeys removes all keys but the active one, which revokes their
 // tokens, and renews the client profile.
 func (d Directory) RetireTokenKeys() error {
-	return d.changeKeyRing(func(ring *auth.KeyRing) error {
+	hasEarlierKeys := false
+	err := d.changeKeyRing(func(ring *auth.KeyRing) error {
+		hasEarlierKeys = len(ring.Keys) > 1
 		ring.Keys = slices.DeleteFunc(ring.Keys, func(key auth.Key) bool { return key.ID != ring.ActiveKeyID })
 		return d.RenewProfile()
 	})
+	if err == nil {
+		// Only a token of the saved ring shows a node that it has retired keys.
+		err = d.RenewProfile()
+	}
+	if err == nil && !hasEarlierKeys {
+		return errors.New("the world has only its active token key, so no token was revoked; run `sunreach token rotate` first")
+	}
+	return err
 }
 
 // changeKeyRing writes the changed ring to the authority and to every node's directory.

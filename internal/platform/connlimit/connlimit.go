@@ -1,6 +1,6 @@
 // Package connlimit bounds the connections of a port, so that callers without
-// credentials can neither exhaust the process's file descriptors nor keep
-// authenticated callers out.
+// credentials, or with few rights, can neither exhaust the process's file descriptors nor keep
+// trusted callers out.
 package connlimit
 
 import (
@@ -8,7 +8,9 @@ import (
 	"context"
 	"math"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -20,6 +22,8 @@ const (
 	// maxAnonymousCount bounds the memory of a Pool's unauthenticated connections.
 	maxAnonymousCount = 2048
 	pollInterval      = 10 * time.Millisecond
+	// ownerShareCount is the number of an untrusted owner's connections that are replaced last.
+	ownerShareCount = 16
 )
 
 // GetDescriptorShare returns the process's unreserved file descriptors divided
@@ -33,7 +37,8 @@ func GetDescriptorShare(divisor, maxCount int) int {
 }
 
 // Pool has a fixed number of slots for connections. When it is full, a new
-// connection replaces the oldest unauthenticated one, or else waits.
+// connection replaces one beyond an untrusted owner's share, or else the oldest
+// unauthenticated one, or else the least recently used untrusted one, or waits.
 type Pool struct {
 	MaxCount int
 	// GracePeriod is the time that a connection has to authenticate before a new
@@ -46,6 +51,11 @@ type Pool struct {
 	count int
 	// anonymous holds the unauthenticated *Slot values, oldest first.
 	anonymous list.List
+	// untrusted holds the *Slot values within their owners' shares, least recently
+	// used first, and excess the other untrusted ones.
+	untrusted, excess list.List
+	// shares has the elements of untrusted by owner, in the same order.
+	shares map[string][]*Slot
 }
 
 // Slot is one connection's share of a Pool.
@@ -53,9 +63,14 @@ type Slot struct {
 	pool       *Pool
 	socket     net.Conn
 	admittedAt time.Time
+	// failureCount is the number of failed authentications that no read has waited for yet.
+	failureCount atomic.Int32
 
-	// The remaining fields are guarded by pool.mutex. element is nil once the slot is authenticated or released.
+	// The remaining fields are guarded by pool.mutex. queue is the pool's list
+	// that has element. It is nil once the slot is trusted or released.
+	queue      *list.List
 	element    *list.Element
+	owner      string
 	timer      *time.Timer
 	isReleased bool
 }
@@ -63,11 +78,12 @@ type Slot struct {
 // Admit waits for a slot for socket. If ctx ends first, it closes socket and returns nil.
 func (p *Pool) Admit(ctx context.Context, socket net.Conn) *Slot {
 	for ctx.Err() == nil {
-		switch slot, oldest := p.acquireSlot(socket); {
+		switch slot, replaced := p.acquireSlot(socket); {
 		case slot != nil:
 			return slot
-		case oldest != nil && time.Since(oldest.admittedAt) >= p.GracePeriod:
-			oldest.closeIfAnonymous()
+		case replaced != nil:
+			_ = replaced.socket.Close()
+			replaced.Release()
 		default:
 			time.Sleep(pollInterval)
 		}
@@ -76,52 +92,97 @@ func (p *Pool) Admit(ctx context.Context, socket net.Conn) *Slot {
 	return nil
 }
 
-// acquireSlot returns a new slot, or else the oldest unauthenticated one, if any.
-func (p *Pool) acquireSlot(socket net.Conn) (slot, oldest *Slot) {
+// acquireSlot returns a new slot, or else one that the caller must close and release, if any.
+func (p *Pool) acquireSlot(socket net.Conn) (slot, replaced *Slot) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.count >= p.MaxCount || p.anonymous.Len() >= maxAnonymousCount {
-		if front := p.anonymous.Front(); front != nil {
-			oldest = front.Value.(*Slot)
+		if replaced = p.findReplaceable(); replaced != nil {
+			replaced.moveTo(nil)
 		}
-		return nil, oldest
+		return nil, replaced
 	}
 	p.count++
 	slot = &Slot{pool: p, socket: socket, admittedAt: time.Now()}
-	if slot.element = p.anonymous.PushBack(slot); p.AnonymousTimeout > 0 {
+	if slot.moveTo(&p.anonymous); p.AnonymousTimeout > 0 {
 		slot.timer = time.AfterFunc(p.AnonymousTimeout, slot.closeIfAnonymous)
 	}
 	return slot, nil
 }
 
+func (p *Pool) findReplaceable() *Slot {
+	switch {
+	case p.excess.Len() > 0 && p.anonymous.Len() < maxAnonymousCount:
+		return p.excess.Front().Value.(*Slot)
+	case p.anonymous.Len() > 0:
+		if oldest := p.anonymous.Front().Value.(*Slot); time.Since(oldest.admittedAt) >= p.GracePeriod {
+			return oldest
+		}
+	case p.untrusted.Len() > 0:
+		return p.untrusted.Front().Value.(*Slot)
+	}
+	return nil
+}
+
+// moveTo makes the slot the last of queue, or with nil irreplaceable. It needs the pool's mutex.
+func (s *Slot) moveTo(queue *list.List) {
+	if s.queue != nil {
+		s.queue.Remove(s.element)
+	}
+	if p := s.pool; s.queue == &p.untrusted {
+		if p.shares[s.owner] = slices.DeleteFunc(p.shares[s.owner], func(other *Slot) bool { return other == s }); len(p.shares[s.owner]) == 0 {
+			delete(p.shares, s.owner)
+		}
+	}
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	if s.queue = queue; queue != nil {
+		s.element = queue.PushBack(s)
+	}
+}
+
+func (s *Slot) isAnonymous() bool {
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	return s.queue == &s.pool.anonymous
+}
+
 func (s *Slot) closeIfAnonymous() {
-	if s.clearAnonymous() {
+	if s.isAnonymous() {
 		_ = s.socket.Close()
 		s.Release()
 	}
 }
 
-// clearAnonymous exempts the connection from replacement and from the timeout,
-// and reports whether it was subject to them.
-func (s *Slot) clearAnonymous() bool {
+// markTrusted exempts the connection from replacement and from the timeout.
+func (s *Slot) markTrusted() {
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
-	if s.element == nil {
-		return false
+	s.moveTo(nil)
+}
+
+// markUntrusted counts a connection that is not trusted as the most recently used of owner.
+func (s *Slot) markUntrusted(owner string) {
+	p := s.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if s.queue == nil {
+		return
 	}
-	s.pool.anonymous.Remove(s.element)
-	if s.element = nil; s.timer != nil {
-		s.timer.Stop()
+	if s.moveTo(&p.untrusted); p.shares == nil {
+		p.shares = map[string][]*Slot{}
 	}
-	return true
+	if s.owner, p.shares[owner] = owner, append(p.shares[owner], s); len(p.shares[owner]) > ownerShareCount {
+		p.shares[owner][0].moveTo(&p.excess)
+	}
 }
 
 // Release frees the slot without closing its connection. It may be called again.
 func (s *Slot) Release() {
-	s.clearAnonymous()
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
-	if !s.isReleased {
+	if s.moveTo(nil); !s.isReleased {
 		s.isReleased = true
 		s.pool.count--
 	}

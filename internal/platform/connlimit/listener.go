@@ -3,6 +3,15 @@ package connlimit
 import (
 	"context"
 	"net"
+	"time"
+)
+
+const (
+	// After failureBurstCount failed authentications, a connection is not read for failureDelay for each.
+	failureBurstCount = 20
+	failureDelay      = 50 * time.Millisecond
+	// maxFailureDelay is for a client that has sent many concurrent requests with an expired token.
+	maxFailureDelay = time.Second
 )
 
 type listener struct {
@@ -41,6 +50,14 @@ type connection struct {
 	slot *Slot
 }
 
+// Read first waits for the failures that RecordFailure has reported.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.slot.failureCount.Load() >= failureBurstCount {
+		time.Sleep(min(time.Duration(c.slot.failureCount.Swap(0))*failureDelay, maxFailureDelay))
+	}
+	return c.Conn.Read(buffer)
+}
+
 func (c *connection) Close() error {
 	defer c.slot.Release()
 	return c.Conn.Close()
@@ -57,6 +74,22 @@ func (c *connection) RemoteAddr() net.Addr { return slotAddress{c.Conn.RemoteAdd
 // MarkAuthenticated lets the connection of a NewListener whose RemoteAddr is remoteAddress keep its slot.
 func MarkAuthenticated(remoteAddress net.Addr) {
 	if address, hasSlot := remoteAddress.(slotAddress); hasSlot {
-		address.slot.clearAnonymous()
+		address.slot.markTrusted()
+	}
+}
+
+// MarkUntrusted is MarkAuthenticated for a caller who must not be able to take every slot.
+// The connection does not time out, but a new one may replace it when the pool is full.
+func MarkUntrusted(remoteAddress net.Addr, owner string) {
+	if address, hasSlot := remoteAddress.(slotAddress); hasSlot {
+		address.slot.markUntrusted(owner)
+	}
+}
+
+// RecordFailure reports a failed authentication on a connection. Unless that has been
+// marked, and so may carry other callers' requests, its next read is delayed.
+func RecordFailure(remoteAddress net.Addr) {
+	if address, hasSlot := remoteAddress.(slotAddress); hasSlot && address.slot.isAnonymous() {
+		address.slot.failureCount.Add(1)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,10 +62,21 @@ func newHandler(source Source) http.Handler {
 	mux.Handle("GET /readyz", newCheckHandler(source, func(status *sunreachv1.NodeStatus) error {
 		return checkReadiness(source.GetWorld(), status)
 	}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.Handle("GET /debug/pprof/", requireLoopback(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", requireLoopback(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", requireLoopback(pprof.Trace))
 	return mux
+}
+
+// requireLoopback keeps profiles, which slow the node down, from everyone who can scrape its metrics.
+func requireLoopback(next http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if caller, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !caller.Addr().IsLoopback() {
+			http.Error(response, fmt.Sprintf("profiles are served only on loopback, not to %s", request.RemoteAddr), http.StatusForbidden)
+			return
+		}
+		next(response, request)
+	}
 }
 
 func newCheckHandler(source Source, check func(*sunreachv1.NodeStatus) error) http.HandlerFunc {

@@ -88,13 +88,15 @@ func (c Claims) checkLifetime(lifetime time.Duration) error {
 type payload struct {
 	jwt.RegisteredClaims
 	Role Role `json:"role"`
+	// OldestKeyID is the first key of the issuer's ring. Any earlier one has been retired.
+	OldestKeyID string `json:"oldest_kid,omitempty"`
 }
 
-func signToken(key Key, claims Claims, expiresAt time.Time) (string, error) {
+func signToken(key Key, oldestKeyID string, claims Claims, expiresAt time.Time) (string, error) {
 	if err := claims.validate(); err != nil {
 		return "", err
 	}
-	token := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{Role: claims.Role, RegisteredClaims: jwt.RegisteredClaims{
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{Role: claims.Role, OldestKeyID: oldestKeyID, RegisteredClaims: jwt.RegisteredClaims{
 		Subject: claims.Subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expiresAt),
 	}})
 	token.Header["kid"] = key.ID

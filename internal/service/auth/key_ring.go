@@ -28,7 +28,8 @@ type Key struct {
 type KeyRing struct {
 	// ActiveKeyID selects the key that Issue signs with.
 	ActiveKeyID string `toml:"active_key_id"`
-	Keys        []Key  `toml:"keys"`
+	// Keys is in the order of creation.
+	Keys []Key `toml:"keys"`
 }
 
 type keyRingFile struct {
@@ -114,5 +115,5 @@ func (r *KeyRing) Issue(claims Claims, lifetime time.Duration) (string, error) {
 	if err := claims.checkLifetime(lifetime); err != nil {
 		return "", err
 	}
-	return signToken(*r.findKey(r.ActiveKeyID), claims, time.Now().Add(lifetime))
+	return signToken(*r.findKey(r.ActiveKeyID), r.Keys[0].ID, claims, time.Now().Add(lifetime))
 }

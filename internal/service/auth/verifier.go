@@ -37,6 +37,8 @@ type Verifier struct {
 	// reloadMutex keeps a slow reload from replacing a newer ring.
 	reloadMutex  sync.Mutex
 	earlyReloads *rate.Limiter
+	// oldestKeyIDs has the keys of the ring that a valid token has named as its issuer's oldest.
+	oldestKeyIDs sync.Map
 }
 
 // NewVerifier loads the key ring at path.
@@ -121,11 +123,27 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 	if err != nil {
 		return nil, err
 	}
+	if v.ring.Load().findKey(claims.OldestKeyID) != nil {
+		v.oldestKeyIDs.Store(claims.OldestKeyID, nil)
+	}
 	principal.Claims, principal.ExpiresAt = Claims{Role: claims.Role, Subject: claims.Subject}, claims.ExpiresAt.Time
 	if principal.caller = []byte(claims.Subject); claims.Role == RolePlayer {
 		principal.caller = []byte(command.PlayerCaller)
 	}
 	return principal, principal.validate()
+}
+
+// ListRetiredKeyIDs returns the keys that the file still has, although a
+// verified token shows that its issuer has retired them.
+func (v *Verifier) ListRetiredKeyIDs() (retired []string) {
+	var earlier []string
+	for _, key := range v.ring.Load().Keys {
+		if _, isOldest := v.oldestKeyIDs.Load(key.ID); isOldest {
+			retired = earlier
+		}
+		earlier = append(earlier, key.ID)
+	}
+	return retired
 }
 
 // Principal is the holder of a verified token. It is immutable.
@@ -164,7 +182,7 @@ func (p *Principal) IssuePlayerToken(player string, lifetime time.Duration) (str
 	if expiresAt.After(p.ExpiresAt) {
 		expiresAt = p.ExpiresAt
 	}
-	token, err := signToken(p.key, claims, expiresAt)
+	token, err := signToken(p.key, "", claims, expiresAt)
 	return token, expiresAt, err
 }
 

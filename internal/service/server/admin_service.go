@@ -16,6 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -24,11 +25,16 @@ const exportMessageSizeBytes = 512 << 10
 
 type adminService struct {
 	sunreachv1.UnsafeAdminServiceServer
-	backend Backend
+	backend  Backend
+	verifier *auth.Verifier
 }
 
 func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	return a.backend.GetStatus(ctx, request)
+	status, err := a.backend.GetStatus(ctx, request)
+	if err == nil {
+		status.RetiredTokenKeyIds = a.verifier.ListRetiredKeyIDs()
+	}
+	return status, err
 }
 
 func (a *adminService) GetWorld(context.Context, *sunreachv1.GetWorldRequest) (*sunreachv1.WorldDocument, error) {

@@ -26,6 +26,9 @@ const (
 	// measured, because measuring takes time on the event loop.
 	unmeasuredReadCount = 64
 
+	// callSizeBytes is about what a call occupies without its request and response.
+	callSizeBytes = 512
+
 	minCallSlabSize = 16
 	// maxIdleCallCount bounds the calls that a stream keeps after a burst.
 	maxIdleCallCount = 8192
@@ -40,6 +43,8 @@ const (
 type batchStream struct {
 	server *Server
 	rpc    grpc.ServerStream
+	// budget is nil unless the caller is read-only.
+	budget *callerBudget
 	// writerSignal reports completed calls, and readerSignal reports capacity.
 	writerSignal, readerSignal chan struct{}
 	// isDraining is set when the server stops or the token is no longer valid.
@@ -58,6 +63,9 @@ type batchStream struct {
 	// measuredResponse is the last one that was measured, which the next reads may share.
 	measuredResponse  *sunreachv1.ReadResponse
 	measuredSizeBytes int
+	// chargedSizeBytes is the stream's part of budget, which it returns when isClosed is set.
+	chargedSizeBytes int
+	isClosed         bool
 	// isReaderDone is set when the client half-closes, or with readerError.
 	isReaderDone bool
 	readerError  error
@@ -68,10 +76,26 @@ func (e *economyService) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequ
 }
 
 func (s *Server) serveBatchStream(rpc grpc.ServerStream) error {
-	stream := &batchStream{server: s, rpc: rpc, writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
+	stream := &batchStream{server: s, rpc: rpc, budget: getBudget(rpc.Context()), writerSignal: make(chan struct{}, 1), readerSignal: make(chan struct{}, 1)}
 	// Returning cancels the RPC's context, which ends the reader.
 	go stream.runReader()
+	defer stream.releaseBudget()
 	return stream.runWriter()
+}
+
+// chargeBudget adds sizeBytes, which may be negative, to the caller's budget. It needs the mutex.
+func (s *batchStream) chargeBudget(sizeBytes int) {
+	if s.budget != nil && !s.isClosed {
+		s.chargedSizeBytes += sizeBytes
+		s.budget.sizeBytes.Add(int64(sizeBytes))
+	}
+}
+
+func (s *batchStream) releaseBudget() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.chargeBudget(-s.chargedSizeBytes)
+	s.isClosed = true
 }
 
 func notify(signal chan struct{}) {
@@ -91,11 +115,17 @@ func (s *batchStream) Complete(calls []*shard.Call) {
 		}
 		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
 			call.Response = slowClientResponse
-		} else if s.unsentReadCount > unmeasuredReadCount {
+		} else if s.budget.isExhausted() {
+			call.Response = exhaustedBudgetResponse
+		} else if s.unsentReadCount > unmeasuredReadCount || s.budget != nil {
 			if call.Response != s.measuredResponse {
 				s.measuredResponse, s.measuredSizeBytes = call.Response, call.Response.SizeVT()
 			}
-			s.unsentReadSizeBytes += s.measuredSizeBytes
+			if s.unsentReadSizeBytes += s.measuredSizeBytes; s.budget != nil {
+				call.ReservedSizeBytes += s.measuredSizeBytes
+				s.outstandingSizeBytes += s.measuredSizeBytes
+				s.chargeBudget(s.measuredSizeBytes)
+			}
 		}
 	}
 	s.completed = append(s.completed, calls...)
@@ -106,11 +136,15 @@ func (s *batchStream) Complete(calls []*shard.Call) {
 var slowClientResponse = protocol.BuildReadError(command.CodeOverloaded,
 	"more than %d bytes of responses are waiting for the client to read them", maxUnsentReadSizeBytes)
 
+var exhaustedBudgetResponse = protocol.BuildReadError(command.CodeOverloaded,
+	"the streams of the token's subject hold more than %d bytes of requests and unread responses", maxReadOnlySizeBytes)
+
 // waitForCapacity blocks while the stream is over its bounds.
 func (s *batchStream) waitForCapacity(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
-		hasCapacity := s.outstandingCount < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes
+		hasCapacity := s.outstandingCount < maxOutstandingCount && s.outstandingSizeBytes < maxOutstandingSizeBytes &&
+			(s.outstandingCount == 0 || !s.budget.isExhausted()) // Only the stream's own responses wake its reader.
 		s.mutex.Unlock()
 		if hasCapacity {
 			return nil
@@ -158,15 +192,12 @@ func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
 	}
 }
 
-// getRequestSize returns what a call adds to outstandingSizeBytes.
-func getRequestSize(call *shard.Call) int { return len(call.Command) + call.Query.SizeVT() }
-
 // releaseCalls clears calls whose responses have been sent, along with those
 // of refusedCount shed requests.
 func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
 	sizeBytes := 0
 	for _, call := range calls {
-		sizeBytes += getRequestSize(call)
+		sizeBytes += call.ReservedSizeBytes
 		buffer := call.Command[:0]
 		if cap(buffer) > maxCommandCapacityBytes {
 			buffer = []byte{}
@@ -183,6 +214,7 @@ func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
 	}
 	s.outstandingCount -= len(calls) + refusedCount
 	s.outstandingSizeBytes -= sizeBytes
+	s.chargeBudget(-sizeBytes - len(calls)*callSizeBytes)
 	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
 		s.free = [2][]*shard.Call{}
 	}

@@ -67,12 +67,15 @@ func (r *batchReader) readMessage() error {
 				failCall(call, failure)
 				r.failedCalls = append(r.failedCalls, call)
 			}
-			sizeBytes += getRequestSize(call)
+			// The Backend may replace the command, so the size is recorded.
+			call.ReservedSizeBytes = len(call.Command) + call.Query.SizeVT()
+			sizeBytes += call.ReservedSizeBytes
 		}
 		calls = calls[len(elements):]
 	}
 	r.mutex.Lock()
 	r.outstandingSizeBytes += sizeBytes
+	r.chargeBudget(sizeBytes + len(r.calls)*callSizeBytes)
 	r.mutex.Unlock()
 
 	if len(r.backendCalls) > 0 {
@@ -102,9 +105,11 @@ func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []b
 	var failure *protocol.Error
 	var err error
 	if kind == grpccodec.KindWrite {
-		failure, err = r.buildWrite(call, element)
-	} else {
-		call.Query = &sunreachv1.ReadRequest{}
+		err = r.server.runDecoder(r.rpc.Context(), len(element), func() (err error) {
+			failure, err = r.buildWrite(call, element)
+			return err
+		})
+	} else if call.Query, failure = (&sunreachv1.ReadRequest{}), checkReadSize(len(element)); failure == nil {
 		if err = call.Query.UnmarshalVT(element); err == nil {
 			handler, failure = r.builder.buildRead(call)
 		}

@@ -77,6 +77,14 @@ func (b *callBuilder) getLogLevel(operation command.Operation) (level slog.Level
 
 func formatKeyID(key command.KeyID) string { return fmt.Sprintf("%016x%016x", key.High, key.Low) }
 
+// checkReadSize bounds a read, which may be sent to every shard of the world.
+func checkReadSize(sizeBytes int) *protocol.Error {
+	if sizeBytes > maxSmallRequestSizeBytes {
+		return protocol.NewErrorf(command.CodeInvalidArgument, "the read has %d bytes; the limit is %d", sizeBytes, maxSmallRequestSizeBytes)
+	}
+	return nil
+}
+
 // buildRead fills in call from its Query. It returns the query's handler, or
 // nil if the Backend answers it.
 func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error) {
@@ -155,6 +163,9 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 // Read executes one read for the auth.Principal of ctx. It returns a failure as
 // a gRPC error with a sunreachv1.Error detail, which a unary RPC can return.
 func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	if failure := checkReadSize(request.SizeVT()); failure != nil {
+		return nil, convertError(failure)
+	}
 	if !s.admitUnary(grpccodec.KindRead, request) {
 		return nil, newStatusError(errNodeOverloaded.BuildDetail())
 	}

@@ -40,7 +40,7 @@ func RegisterHTTPRoutes[Client any](s *Server, register func(context.Context, *r
 
 func (s *Server) newGateway() *runtime.ServeMux {
 	return runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, boundedMarshaler{jsonMarshaler}),
 		runtime.WithMiddlewares(s.guardRoute),
 		// An idempotency key in a path may contain an escaped slash or percent sign.
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
@@ -91,7 +91,9 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(auth.NewContext(r.Context(), principal))
 	// Without a RawPath, the gateway would unescape the path a second time.
 	r.URL.RawPath = r.URL.EscapedPath()
-	r.Body = http.MaxBytesReader(w, r.Body, maxBodySizeBytes)
+	r.Body = requestBody{http.MaxBytesReader(w, r.Body, maxBodySizeBytes), func(sizeBytes int, decode func() error) error {
+		return s.runDecoder(r.Context(), sizeBytes, decode)
+	}}
 	s.gateway.ServeHTTP(w, r)
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -75,7 +76,17 @@ func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			rejectRequest(w, r, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err))
 			return
 		}
-		next(w, r, pathParameters)
+		if r.Method == http.MethodGet {
+			next(w, r, pathParameters)
+			return
+		}
+		err := s.budgets.run(r.Context(), func(ctx context.Context) error {
+			next(w, r.WithContext(ctx), pathParameters)
+			return nil
+		})
+		if err != nil {
+			rejectRequest(w, r, err)
+		}
 	}
 }
 

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -21,18 +23,40 @@ import (
 
 const (
 	authorizationHeader = "authorization"
-	// Players and services have separate bounds on their open streams, so that
-	// players cannot lock game servers out.
-	maxServiceStreamCount = 8192
-	maxPlayerStreamCount  = 8192
+	maxStreamCount      = 8192
 	// maxPlayerRequestSizeBytes is far above any request that a player may make.
 	maxPlayerRequestSizeBytes = 64 << 10
 )
+
+// newStreamSlots gives players and read-only callers their own bounds on open
+// streams, so that they cannot lock game servers out.
+func newStreamSlots() map[auth.Role]*semaphore.Weighted {
+	writers := semaphore.NewWeighted(maxStreamCount)
+	return map[auth.Role]*semaphore.Weighted{
+		auth.RoleOperator: writers, auth.RoleGameServer: writers,
+		auth.RoleReadOnly: semaphore.NewWeighted(maxStreamCount), auth.RolePlayer: semaphore.NewWeighted(maxStreamCount),
+	}
+}
 
 var errNoToken = protocol.NewErrorf(command.CodeUnauthenticated, `the request has no "Authorization: Bearer TOKEN" header`)
 
 // authenticate verifies an Authorization header that arrived on the connection of ctx.
 func (s *Server) authenticate(ctx context.Context, authorization string) (*auth.Principal, error) {
+	principal, err := s.verifyAuthorization(authorization)
+	switch caller, found := peer.FromContext(ctx); {
+	case !found:
+	case err != nil:
+		connlimit.RecordFailure(caller.Addr)
+	case principal.Role == auth.RolePlayer || principal.Role == auth.RoleReadOnly:
+		// Only a player's subject has a colon, so the two roles share no owner.
+		connlimit.MarkUntrusted(caller.Addr, principal.Subject)
+	default:
+		connlimit.MarkAuthenticated(caller.Addr)
+	}
+	return principal, err
+}
+
+func (s *Server) verifyAuthorization(authorization string) (*auth.Principal, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, errNoToken
@@ -40,9 +64,6 @@ func (s *Server) authenticate(ctx context.Context, authorization string) (*auth.
 	principal, err := s.config.Verifier.Verify(strings.TrimSpace(token))
 	if err != nil {
 		return nil, protocol.NewErrorf(command.CodeUnauthenticated, "%v", err)
-	}
-	if caller, found := peer.FromContext(ctx); found {
-		connlimit.MarkAuthenticated(caller.Addr)
 	}
 	return principal, nil
 }
@@ -59,11 +80,7 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 	if auth.IsPublicMethod(fullMethod) || auth.FromContext(ctx) != nil {
 		return convertError(serve(ctx))
 	}
-	values := metadata.ValueFromIncomingContext(ctx, authorizationHeader)
-	if len(values) == 0 {
-		return convertError(errNoToken)
-	}
-	principal, err := s.authenticate(ctx, values[0])
+	principal, err := s.authenticate(ctx, cmp.Or(metadata.ValueFromIncomingContext(ctx, authorizationHeader)...))
 	if err == nil {
 		err = s.admitCaller(principal, fullMethod)
 	}
@@ -98,29 +115,42 @@ func (s *Server) releaseCaller(principal *auth.Principal) {
 	}
 }
 
-// receiveRequest reads a request for principal, which is nil for a public RPC.
+// receiveRequest reads a request for the principal of ctx, which a public RPC lacks.
 // It checks the size of an untrusted request first, because a decoded message
 // can be fifty times as large.
-func receiveRequest(principal *auth.Principal, receive func(any) error, request any) error {
-	maxSizeBytes := maxPublicRequestSizeBytes
-	if principal != nil {
-		if principal.Role != auth.RolePlayer {
-			return receive(request)
-		}
+func (s *Server) receiveRequest(ctx context.Context, receive func(any) error, request any) error {
+	principal, maxSizeBytes := auth.FromContext(ctx), grpccodec.MaxMessageSizeBytes
+	switch request := request.(type) {
+	case *grpccodec.Frame: // A batch stream decodes its own messages.
+		return receive(request)
+	case *sunreachv1.BatchRequest:
+		return receiveEncodedBatch(receive, request)
+	}
+	switch {
+	case principal == nil:
+		maxSizeBytes = maxPublicRequestSizeBytes
+	case principal.Role == auth.RolePlayer:
 		maxSizeBytes = maxPlayerRequestSizeBytes
+	case principal.Role != auth.RoleReadOnly:
+		return receive(request)
 	}
-	var frame grpccodec.Frame
-	if err := receive(&frame); err != nil {
+	err := s.budgets.run(ctx, func(ctx context.Context) error {
+		var frame grpccodec.Frame
+		if err := receive(&frame); err != nil {
+			return err
+		}
+		if len(frame.Data) > maxSizeBytes {
+			return protocol.NewErrorf(command.CodeInvalidArgument, "request size %d exceeds the caller's limit of %d bytes", len(frame.Data), maxSizeBytes)
+		}
+		return s.runDecoder(ctx, len(frame.Data), func() error {
+			if err := proto.Unmarshal(frame.Data, request.(proto.Message)); err != nil {
+				return protocol.NewErrorf(command.CodeInvalidArgument, "the request is not a valid protobuf message: %v", err)
+			}
+			return nil
+		})
+	})
+	if err != nil || principal == nil || principal.Role != auth.RolePlayer {
 		return err
-	}
-	if len(frame.Data) > maxSizeBytes {
-		return protocol.NewErrorf(command.CodeInvalidArgument, "request size %d exceeds the caller's limit of %d bytes", len(frame.Data), maxSizeBytes)
-	}
-	if err := proto.Unmarshal(frame.Data, request.(proto.Message)); err != nil {
-		return protocol.NewErrorf(command.CodeInvalidArgument, "the request is not a valid protobuf message: %v", err)
-	}
-	if principal == nil {
-		return nil
 	}
 	return checkPlayerScope(principal, request)
 }
@@ -148,7 +178,7 @@ func checkPlayerScope(principal *auth.Principal, request any) error {
 func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
 		err = s.serveAdmitted(ctx, fullMethod, func(ctx context.Context) (err error) {
-			response, err = handler(service, ctx, func(request any) error { return receiveRequest(auth.FromContext(ctx), receive, request) }, nil)
+			response, err = handler(service, ctx, func(request any) error { return s.receiveRequest(ctx, receive, request) }, nil)
 			response = hideReserves(ctx, response)
 			return err
 		})
@@ -158,39 +188,41 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	return s.serveAdmitted(stream.Context(), info.FullMethod, func(ctx context.Context) error {
-		guarded := &guardedStream{ServerStream: stream, ctx: ctx}
-		if principal := auth.FromContext(ctx); principal != nil {
-			slots := s.serviceStreamSlots
-			if principal.Role == auth.RolePlayer {
-				slots = s.playerStreamSlots
-			}
-			if !slots.TryAcquire(1) {
-				return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of open streams for role=%s", principal.Role)
-			}
-			defer slots.Release(1)
-			guarded.principal = principal
-			// A batch answers its outstanding requests before it ends for a drain or an expiry.
-			if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
-				guarded.isBatch = true
-				return handler(service, guarded)
-			}
-		}
-		var cancel context.CancelFunc
-		guarded.ctx, cancel = s.cancelOnDrain(ctx)
-		defer cancel()
-		err := handler(service, guarded)
-		if guarded.ctx.Err() != nil && s.serving.Err() != nil {
-			return errDraining
-		}
-		return err
+		return s.budgets.run(ctx, func(ctx context.Context) error {
+			return s.serveStream(service, &guardedStream{ServerStream: stream, server: s, ctx: ctx, principal: auth.FromContext(ctx)}, info, handler)
+		})
 	})
+}
+
+func (s *Server) serveStream(service any, guarded *guardedStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if principal := guarded.principal; principal != nil {
+		slots := s.streamSlots[principal.Role]
+		if !slots.TryAcquire(1) {
+			return protocol.NewErrorf(command.CodeOverloaded, "the node has reached its limit of open streams for role=%s", principal.Role)
+		}
+		defer slots.Release(1)
+		// A batch answers its outstanding requests before it ends for a drain or an expiry.
+		if info.FullMethod == sunreachv1.EconomyService_Batch_FullMethodName || info.FullMethod == sunreachv1.EconomyService_SendBatch_FullMethodName {
+			guarded.isBatch = true
+			return handler(service, guarded)
+		}
+	}
+	var cancel context.CancelFunc
+	guarded.ctx, cancel = s.cancelOnDrain(guarded.ctx)
+	defer cancel()
+	err := handler(service, guarded)
+	if guarded.ctx.Err() != nil && s.serving.Err() != nil {
+		return errDraining
+	}
+	return err
 }
 
 // guardedStream has a derived context, and checks each request. Unless it is a
 // batch, it sends nothing once the token is no longer valid.
 type guardedStream struct {
 	grpc.ServerStream
-	ctx context.Context
+	server *Server
+	ctx    context.Context
 	// principal is nil for a public RPC.
 	principal *auth.Principal
 	isBatch   bool
@@ -199,7 +231,7 @@ type guardedStream struct {
 func (g *guardedStream) Context() context.Context { return g.ctx }
 
 func (g *guardedStream) RecvMsg(message any) error {
-	return receiveRequest(g.principal, g.ServerStream.RecvMsg, message)
+	return g.server.receiveRequest(g.ctx, g.ServerStream.RecvMsg, message)
 }
 
 func (g *guardedStream) SendMsg(message any) error {

@@ -113,11 +113,13 @@ type Server struct {
 	localConnection *localConnection
 	readHandlers    map[reflect.Type]*ReadHandler
 	// handlerSlots has one element for each running ReadHandler.Read.
-	handlerSlots                          chan struct{}
-	playerLimiter                         *auth.PlayerLimiter
-	serviceStreamSlots, playerStreamSlots *semaphore.Weighted
-	shedder                               loadShedder
-	catalogChecker                        *sharedReader
+	handlerSlots                                chan struct{}
+	playerLimiter                               *auth.PlayerLimiter
+	streamSlots                                 map[auth.Role]*semaphore.Weighted
+	budgets                                     callerBudgets
+	serviceDecodingSlots, readOnlyDecodingSlots *semaphore.Weighted
+	shedder                                     loadShedder
+	catalogChecker                              *sharedReader
 	// startedAt is the origin of the shedder's time.
 	startedAt time.Time
 	// logsEveryWrite caches whether the logger has the debug level.
@@ -134,8 +136,9 @@ func New(config Config) *Server {
 
 		config: config, startedAt: time.Now(), healthServer: health.NewServer(), httpRoutes: http.NewServeMux(),
 		readHandlers: map[reflect.Type]*ReadHandler{}, handlerSlots: make(chan struct{}, maxRunningHandlerCount),
-		playerLimiter:      auth.NewPlayerLimiter(cmp.Or(config.PlayerRequestsPerSecond, defaultPlayerRequestsPerSecond)),
-		serviceStreamSlots: semaphore.NewWeighted(maxServiceStreamCount), playerStreamSlots: semaphore.NewWeighted(maxPlayerStreamCount),
+		playerLimiter: auth.NewPlayerLimiter(cmp.Or(config.PlayerRequestsPerSecond, defaultPlayerRequestsPerSecond)),
+		streamSlots:   newStreamSlots(), budgets: callerBudgets{budgets: map[string]*callerBudget{}},
+		serviceDecodingSlots: semaphore.NewWeighted(serviceDecodingSizeBytes), readOnlyDecodingSlots: semaphore.NewWeighted(readOnlyDecodingSizeBytes),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
 	s.logsEveryWrite = config.Logger.Enabled(s.serving, slog.LevelDebug)
@@ -170,7 +173,7 @@ func New(config Config) *Server {
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)
-	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend})
+	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
 	grpc_health_v1.RegisterHealthServer(s, s.healthServer)
 	reflection.Register(s.grpcServer)

@@ -11,13 +11,24 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-func (e *economyService) SendBatch(request *sunreachv1.BatchRequest, rpc grpc.ServerStreamingServer[sunreachv1.BatchResponse]) error {
-	encoded := grpccodec.AppendMessage(nil, request)
+// receiveEncodedBatch checks the request of a SendBatch RPC without decoding its
+// elements, and stores its whole encoding as the unknown fields of request.
+func receiveEncodedBatch(receive func(any) error, request *sunreachv1.BatchRequest) error {
+	var frame grpccodec.Frame
+	if err := receive(&frame); err != nil {
+		return err
+	}
 	// The stream would report this only after its first message, too late for an HTTP status.
-	if err := new(grpccodec.Batch).Decode(encoded, grpccodec.MaxBatchRequestCount); err != nil {
+	if err := new(grpccodec.Batch).Decode(frame.Data, grpccodec.MaxBatchRequestCount); err != nil {
 		return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
 	}
-	return e.server.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: encoded})
+	request.ProtoReflect().SetUnknown(frame.Data)
+	return nil
+}
+
+// SendBatch serves a request from receiveEncodedBatch.
+func (e *economyService) SendBatch(request *sunreachv1.BatchRequest, rpc grpc.ServerStreamingServer[sunreachv1.BatchResponse]) error {
+	return e.server.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: request.ProtoReflect().GetUnknown()})
 }
 
 // singleBatchStream presents a SendBatch RPC as a Batch RPC whose client

@@ -1,0 +1,70 @@
+package connlimit
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func admitUntrusted(t *testing.T, pool *Pool, owner string) (*mockSocket, *connection) {
+	socket, admitted := admitSocket(t, pool, false)
+	if admitted == nil {
+		t.Fatalf("the pool has no slot for a connection of owner=%s", owner)
+	}
+	MarkUntrusted(admitted.RemoteAddr(), owner)
+	return socket, admitted
+}
+
+func TestUntrustedOwnerDisplacesOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := &Pool{MaxCount: 4 * ownerShareCount, GracePeriod: time.Hour, AnonymousTimeout: time.Minute}
+		bystander, _ := admitUntrusted(t, pool, "europe:1")
+		trusted, shared := admitSocket(t, pool, true)
+		MarkUntrusted(shared.RemoteAddr(), "europe:2")
+		var newest *mockSocket
+		for range 2 * pool.MaxCount {
+			newest, _ = admitUntrusted(t, pool, "europe:2")
+		}
+		time.Sleep(time.Hour)
+		if _, admitted := admitSocket(t, pool, true); admitted == nil || bystander.isClosed.Load() || trusted.isClosed.Load() || newest.isClosed.Load() {
+			t.Fatal("expected new connections to replace only the oldest ones of europe:2")
+		}
+	})
+}
+
+func TestManyUntrustedOwnersCannotFillThePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := &Pool{MaxCount: 3}
+		var sockets [3]*mockSocket
+		var connections [3]*connection
+		for index := range sockets {
+			sockets[index], connections[index] = admitUntrusted(t, pool, strconv.Itoa(index))
+		}
+		MarkUntrusted(connections[0].RemoteAddr(), "0")
+		if _, admitted := admitSocket(t, pool, true); admitted == nil || sockets[0].isClosed.Load() || !sockets[1].isClosed.Load() {
+			t.Fatal("expected a new connection to replace the least recently used one")
+		}
+		if _, _ = connections[0].Close(), connections[2].Close(); len(pool.shares) != 0 {
+			t.Errorf("shares of closed connections = %v", pool.shares)
+		}
+	})
+}
+
+func (*mockSocket) Read([]byte) (int, error) { return 0, nil }
+
+func TestFailedAuthenticationsLimitAnAnonymousConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for isAuthenticated, expected := range map[bool]time.Duration{false: 5 * time.Second, true: 0} {
+			_, admitted := admitSocket(t, &Pool{MaxCount: 1}, isAuthenticated)
+			startedAt := time.Now()
+			for range 100 {
+				RecordFailure(admitted.RemoteAddr())
+				_, _ = admitted.Read(nil)
+			}
+			if elapsed := time.Since(startedAt); elapsed != expected {
+				t.Errorf("isAuthenticated=%t: 100 failures took %v of virtual time, expected %v", isAuthenticated, elapsed, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,139 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/service/auth"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	// maxReadOnlyRPCCount bounds the RPCs of one read-only subject that can hold
+	// a whole message: its streams, and the unary RPCs whose request is arriving.
+	maxReadOnlyRPCCount = 256
+	// maxReadOnlySizeBytes bounds the requests and responses in all batch streams of one read-only subject.
+	maxReadOnlySizeBytes = 128 << 20
+
+	// A decoded message can be fifty times as large as its encoding. These bound
+	// the encoded size of the large requests that are being decoded.
+	readOnlyDecodingSizeBytes = grpccodec.MaxMessageSizeBytes
+	serviceDecodingSizeBytes  = 4 * grpccodec.MaxMessageSizeBytes
+	maxSmallRequestSizeBytes  = 64 << 10
+)
+
+// callerBudget is what one read-only subject uses of a node.
+type callerBudget struct {
+	// rpcCount is guarded by the mutex of callerBudgets.
+	rpcCount  int
+	sizeBytes atomic.Int64
+}
+
+// isExhausted is false for a nil budget, which is that of the other roles.
+func (b *callerBudget) isExhausted() bool {
+	return b != nil && b.sizeBytes.Load() >= maxReadOnlySizeBytes
+}
+
+// callerBudgets has the budget of each read-only subject that has an RPC.
+type callerBudgets struct {
+	mutex   sync.Mutex
+	budgets map[string]*callerBudget
+}
+
+type budgetKey struct{}
+
+// getBudget returns the budget that callerBudgets.run has added to ctx, or nil.
+func getBudget(ctx context.Context) *callerBudget {
+	budget, _ := ctx.Value(budgetKey{}).(*callerBudget)
+	return budget
+}
+
+// run calls serve, and counts that as one RPC if ctx has a read-only principal and no budget yet.
+func (c *callerBudgets) run(ctx context.Context, serve func(context.Context) error) error {
+	principal := auth.FromContext(ctx)
+	if principal == nil || principal.Role != auth.RoleReadOnly || getBudget(ctx) != nil {
+		return serve(ctx)
+	}
+	c.mutex.Lock()
+	budget := c.budgets[principal.Subject]
+	if budget == nil {
+		budget = &callerBudget{}
+		c.budgets[principal.Subject] = budget
+	}
+	if budget.rpcCount == maxReadOnlyRPCCount {
+		c.mutex.Unlock()
+		return protocol.NewErrorf(command.CodeOverloaded, "subject=%q has reached the limit of %d open streams and incomplete requests for role=%s",
+			principal.Subject, maxReadOnlyRPCCount, principal.Role)
+	}
+	budget.rpcCount++
+	c.mutex.Unlock()
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if budget.rpcCount--; budget.rpcCount == 0 {
+			delete(c.budgets, principal.Subject)
+		}
+	}()
+	return serve(context.WithValue(ctx, budgetKey{}, budget))
+}
+
+// runDecoder calls decode for a request of sizeBytes from the caller of ctx. A
+// large one first waits until the node is decoding few enough others.
+func (s *Server) runDecoder(ctx context.Context, sizeBytes int, decode func() error) error {
+	if sizeBytes <= maxSmallRequestSizeBytes {
+		return decode()
+	}
+	slots := s.getDecodingSlots(ctx)
+	weight := int64(min(sizeBytes, grpccodec.MaxMessageSizeBytes))
+	if err := slots.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer slots.Release(weight)
+	return decode()
+}
+
+// getDecodingSlots keeps read-only callers from delaying game servers.
+func (s *Server) getDecodingSlots(ctx context.Context) *semaphore.Weighted {
+	if auth.FromContext(ctx).Role == auth.RoleReadOnly {
+		return s.readOnlyDecodingSlots
+	}
+	return s.serviceDecodingSlots
+}
+
+// requestBody is the body of an HTTP request that the gateway decodes.
+type requestBody struct {
+	io.ReadCloser
+	// runDecoder is Server.runDecoder with the request's context.
+	runDecoder func(sizeBytes int, decode func() error) error
+}
+
+// boundedMarshaler decodes a requestBody through its runDecoder.
+type boundedMarshaler struct{ *runtime.JSONPb }
+
+func (m boundedMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
+	return boundedDecoder{json.NewDecoder(body), m.JSONPb, body.(requestBody)}
+}
+
+// boundedDecoder exposes the Token method, with which the gateway finds text after the message.
+type boundedDecoder struct {
+	*json.Decoder
+	marshaler *runtime.JSONPb
+	body      requestBody
+}
+
+func (d boundedDecoder) Decode(message any) error {
+	var text json.RawMessage
+	if err := d.Decoder.Decode(&text); err != nil {
+		return err
+	}
+	return d.body.runDecoder(len(text), func() error { return d.marshaler.UnmarshalOptions.Unmarshal(text, message.(proto.Message)) })
+}
