@@ -28,7 +28,7 @@ import (
 
 // A release fixture has what a released binary wrote during a partition: the data
 // directories of killed nodes, a backup, and its answers once the partition had healed.
-var writesReleaseFixture = flag.Bool("write-release-fixture", false, "write the fixture of clustertest.ReleasedCommit, unless it exists")
+var writesReleaseFixture = flag.Bool("write-release-fixture", false, "write the fixture of the last of clustertest.Releases, unless it exists")
 
 // The retention keeps the fixture's history for as long as the tests exist.
 const fixtureCatalog = `
@@ -131,6 +131,11 @@ func (c *fixtureClient) recordWorkload() (reads []string) {
 	c.recordWrite("europe:201", "open_trade {counterparty: 'oceania:202' amounts {asset: 'ore' quantity: 1} duration_ms: 31000000000}")
 	drop := c.recordWrite("", "create_drop {item: 'sword' currency: 'gold' price: 7 stock_count: 6}").GetId()
 	c.recordWrite("oceania:103", "buy_drop {drop_id: %d}", drop)
+	c.recordWrite("europe:102", "abandon_key {}")
+	draw := c.recordWrite("", "create_drop {item: 'sword' currency: 'gold' price: 7 stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 31000000000}").GetId()
+	c.recordWrite("oceania:202", "enter_draw {drop_id: %d}", draw)
+	c.recordWrite("europe:203", "create_player {}")
+	c.recordWrite("europe:203", "freeze_player {frozen: true}")
 	return []string{fmt.Sprintf("get_listing {listing_id: %d}", sold), fmt.Sprintf("get_drop {drop_id: %d}", drop)}
 }
 
@@ -156,8 +161,8 @@ func waitForCheckpoints(sunreach *shell) {
 	}))
 }
 
-func writeReleaseFixture(t *testing.T, path string) {
-	released := &shell{t: t, executable: clustertest.BuildReleasedExecutable(t), directory: t.TempDir()}
+func writeReleaseFixture(t *testing.T, release clustertest.Release) {
+	released := &shell{t: t, executable: release.BuildExecutable(t), directory: t.TempDir()}
 	worldDirectory, staging := filepath.Join(released.directory, defaultWorldDirectory), t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(released.directory, "catalog.toml"), []byte(fixtureCatalog), 0o644))
 	released.startDev("--region europe --region oceania --catalog catalog.toml")
@@ -195,7 +200,7 @@ func writeReleaseFixture(t *testing.T, path string) {
 
 	encoded, err := json.MarshalIndent(fixtureAnswers{backupCallCount, recorder.calls}, "", " ")
 	requireNoError(t, err, os.WriteFile(filepath.Join(staging, "answers.json"), encoded, 0o644))
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile("testdata/release-"+release.Commit+".zip", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	requireNoError(t, err)
 	archive := zip.NewWriter(file)
 	requireNoError(t, archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close())
@@ -260,11 +265,11 @@ func (c *fixtureClient) requireAnswers(calls []recordedCall, ignoredFields strin
 func TestReleasedDataOpensWhole(t *testing.T) {
 	t.Parallel()
 	if *writesReleaseFixture {
-		writeReleaseFixture(t, "testdata/release-"+clustertest.ReleasedCommit+".zip")
+		writeReleaseFixture(t, clustertest.Releases[len(clustertest.Releases)-1])
 	}
 	paths, _ := filepath.Glob("testdata/release-*.zip")
-	if len(paths) == 0 {
-		t.Fatal("there is no fixture")
+	if len(paths) != len(clustertest.Releases) {
+		t.Fatalf("the fixtures are %v, expected one for each of %v", paths, clustertest.Releases)
 	}
 	for _, path := range paths {
 		archive, err := zip.OpenReader(path)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,9 +17,9 @@ import (
 
 // createReleasedWorld returns shells of the released and the current binary,
 // in a directory with a stopped world that the released one has written.
-func createReleasedWorld(t *testing.T) (released, current *shell) {
+func createReleasedWorld(t *testing.T, release clustertest.Release) (released, current *shell) {
 	current = newShell(t)
-	released = &shell{t: t, executable: clustertest.BuildReleasedExecutable(t), directory: current.directory}
+	released = &shell{t: t, executable: release.BuildExecutable(t), directory: current.directory}
 	dev, _ := released.startDev("--region europe")
 	released.runCommand("player grant europe:77 gold=5")
 	requireNoError(t, dev.stopWithSignal(syscall.SIGINT))
@@ -34,7 +35,13 @@ func requireNoError(t *testing.T, errs ...error) {
 
 func TestFinalizeUpgrade(t *testing.T) {
 	t.Parallel()
-	released, sunreach := createReleasedWorld(t)
+	clustertest.RunForEachRelease(t, checkFinalization)
+}
+
+func checkFinalization(t *testing.T, release clustertest.Release) {
+	t.Parallel()
+	oldBinaryProblem := fmt.Sprintf("node europe-1-c has a binary for cluster versions 1-%d", release.Version)
+	released, sunreach := createReleasedWorld(t, release)
 	running := clustertest.Start(t, cluster.Config{Directory: filepath.Join(sunreach.directory, defaultWorldDirectory), Executable: sunreach.executable})
 	first, last := running.GetWorld().Cells[0].Nodes[0], running.GetWorld().Cells[0].Nodes[2]
 	restartLast := func(executable string) {
@@ -46,14 +53,18 @@ func TestFinalizeUpgrade(t *testing.T) {
 	sunreach.expectFailure("upgrade finalize", "node europe-1-c does not answer")
 	restartLast(released.executable)
 	sunreach.runCommand("status --wait 2m")
-	sunreach.expectFailure("upgrade finalize", "node europe-1-c has a binary for cluster versions 1-1")
+	sunreach.expectFailure("upgrade finalize", oldBinaryProblem)
 	game := connectFixtureClient(sunreach, defaultWorldDirectory)
 	abandonment := "player: 'europe:77' idempotency_key: 'never-sent' abandon_key {}"
 	connection, err := running.GetAdmin().GetConnection(first.GRPCAddress)
 	requireNoError(t, err)
 	response, err := sunreachv1.NewEconomyServiceClient(connection).Write(t.Context(), parseRequest(t, abandonment, &sunreachv1.WriteRequest{}))
-	if response.GetError().GetCode() != "upgrade_not_finalized" {
-		t.Errorf("an operation of version 2 returned {%v} and error %v, expected upgrade_not_finalized", response, err)
+	expectedCode := "key_abandoned"
+	if release.Version < format.Version2 {
+		expectedCode = "upgrade_not_finalized"
+	}
+	if response.GetError().GetCode() != expectedCode {
+		t.Errorf("an operation of version 2 returned {%v} and error %v, expected %s", response, err, expectedCode)
 	}
 	released.runCommand("audit")
 
@@ -61,7 +72,7 @@ func TestFinalizeUpgrade(t *testing.T) {
 	service, err := running.GetAdmin().GetService(first.GRPCAddress)
 	requireNoError(t, err)
 	request := &sunreachv1.ClusterVersionRequest{ClusterVersion: uint32(format.Latest)}
-	if _, err := service.RaiseClusterVersion(t.Context(), request); err == nil || !strings.Contains(err.Error(), "has promised only cluster version 1") {
+	if _, err := service.RaiseClusterVersion(t.Context(), request); err == nil || !strings.Contains(err.Error(), fmt.Sprint("has promised only cluster version ", release.Version)) {
 		t.Errorf("the second phase without the first returned %v", err)
 	}
 	_, err = service.PromiseClusterVersion(t.Context(), request)
@@ -69,7 +80,7 @@ func TestFinalizeUpgrade(t *testing.T) {
 	released.expectFailure("node --config "+running.GetDirectory().GetConfigPath(first.Name), "data directory has a newer format")
 	requireNoError(t, running.Restart(first.ID))
 	restartLast(sunreach.executable)
-	sunreach.waitForOutput("status --wait 2m", "cluster version: 1\nhealth: ok")
+	sunreach.waitForOutput("status --wait 2m", fmt.Sprintf("cluster version: %d\nhealth: ok", release.Version))
 	sunreach.waitForOutput("upgrade status", "1 nodes can no longer roll back")
 	for range 2 {
 		sunreach.runCommand("upgrade finalize")
@@ -82,7 +93,7 @@ func TestFinalizeUpgrade(t *testing.T) {
 	requireNoError(t, running.RestoreDisk(last.ID), os.WriteFile(lastWorldPath, oldWorldFile, 0o644))
 	restartLast(released.executable)
 	output := sunreach.waitForOutput("status", "is blocked on node europe-1-c")
-	if !strings.Contains(output, "node europe-1-c has a binary for cluster versions 1-1") || strings.Contains(output, "override") {
+	if !strings.Contains(output, oldBinaryProblem) || strings.Contains(output, "override") {
 		t.Errorf("status must name the binary, and not recommend an override:\n%s", output)
 	}
 	restartLast(sunreach.executable)
@@ -97,9 +108,11 @@ func TestFinalizeUpgrade(t *testing.T) {
 
 func TestDevFinalizesReleasedWorld(t *testing.T) {
 	t.Parallel()
-	_, sunreach := createReleasedWorld(t)
-	sunreach.startDev("")
-	if output := sunreach.runCommand("upgrade status"); !strings.HasSuffix(output, "Cluster version 2 is finalized.\n") {
-		t.Errorf("upgrade status printed:\n%s", output)
-	}
+	clustertest.RunForEachRelease(t, func(t *testing.T, release clustertest.Release) {
+		_, sunreach := createReleasedWorld(t, release)
+		sunreach.startDev("")
+		if output := sunreach.runCommand("upgrade status"); !strings.HasSuffix(output, "Cluster version 3 is finalized.\n") {
+			t.Errorf("upgrade status printed:\n%s", output)
+		}
+	})
 }

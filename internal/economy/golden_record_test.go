@@ -14,9 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/prototext"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 var goldenName = flag.String("record", "", "the name of a new golden replay, such as version2")
@@ -79,15 +84,18 @@ func (l *workload) runGoldenHistory() {
 		l.players = append(l.players, l.addPlayer(l.shards[index%len(l.shards)].id, 100_000))
 	}
 	l.runGoldenScenarios()
+	l.runGoldenDraws()
 	l.getDelay = func(source, destination topology.ShardID) time.Duration {
 		return time.Duration((uint64(source)*31+uint64(destination)*17)%5) * 30 * time.Millisecond
 	}
+	dropKeys := []command.KeyID{{}}
 	for step := range 900 {
 		for _, next := range append(l.generateAttempts(), l.generateAttempts()...) {
 			l.queueWrite(next.player, next.key, "%s", next.text)
 		}
 		l.queueRareWrite()
 		l.queueMutatedWrite()
+		dropKeys = l.queueVersion2Write(l.queueVersion2Write(dropKeys))
 		if l.now = l.now.Add(time.Duration(l.choices.IntN(100)) * time.Millisecond); step%300 == 299 {
 			l.now = l.now.Add(3 * time.Minute) // Keys leave memory, and many timers are due together.
 		}
@@ -159,11 +167,73 @@ func (l *workload) queueRareWrite() {
 		shard.builder.AddCommandWithAbsentTarget(request.Append(nil), nil)
 		shard.queuedKeys = append(shard.queuedKeys, request.Key)
 	case 9:
-		if len(l.attempts) > 0 {
-			previous := choose(random, l.attempts...)
+		if previous := choose(random, l.attempts...); previous.player != operator {
 			l.queueWrite(previous.player, previous.key, "acquire_lease {}")
 		}
 	}
+}
+
+// queueVersion2Write adds a write with an operation or with fields that format.Version1 lacks.
+// Some have a player's or an operator's token, and some repeat the key of an earlier write.
+// dropKeys are the keys of the drops that it has created; it returns them with any new one.
+func (l *workload) queueVersion2Write(dropKeys []command.KeyID) []command.KeyID {
+	random := l.choices
+	drop := l.results[choose(random, dropKeys[max(0, len(dropKeys)-4):]...)].Reference
+	player, text := l.generateWrite()
+	if player == operator {
+		return dropKeys
+	}
+	key, isRepeat := choose(random, l.newKey(), l.newKey(), l.newKey(), fmt.Sprint(choose(random, "receipt-e\u0301-", "receipt-\u00e9-", "receipt-"), random.IntN(40))), false
+	switch random.IntN(16) {
+	case 0:
+		opensAt := l.now.Add(time.Duration(random.IntN(1500)) * time.Millisecond)
+		text = fmt.Sprintf(createDropFormat, fmt.Sprintf("stock_count: 2 opens_at: %d announces_at: %d %s %s", opensAt, l.now.Add(opensAt.Sub(l.now)/2),
+			choose(random, "mode: DROP_MODE_DRAW entry_duration_ms: 4000", "mode: DROP_MODE_DRAW entry_duration_ms: 4000", dropAuctionTerms),
+			choose(random, "", "limit_group: 'week'", "eligibility_asset: 'ore'", "regions: 'east' regions: 'far'")))
+	case 1, 2, 3, 4, 5:
+		text = fmt.Sprintf(choose(random, enterDrawFormat, enterDrawFormat, buyDropFormat), drop)
+	case 11:
+		text = choose(random, fmt.Sprintf(controlDropFormat, drop, choose(random, "PAUSE", "RESUME", "RESUME", "CLOSE", "CANCEL")),
+			fmt.Sprintf(rescheduleFormat, drop, l.now.Add(time.Second)))
+	case 6:
+		text = fmt.Sprintf("%s {amounts %s}", choose(random, "claim_deliveries", "discard_deliveries"), choose(random, "{asset: 'gold' quantity: 7}", l.chooseAmount(player)))
+	case 7:
+		for _, previous := range l.attempts[max(0, len(l.attempts)-200):] {
+			var soldDrop uint64
+			if _, err := fmt.Sscanf(previous.text, buyDropFormat, &soldDrop); err == nil && l.results[previous.id].Code == command.CodeOK {
+				player, text = previous.player, fmt.Sprintf(reversalFormat, soldDrop, l.results[previous.id].Reference)
+			}
+		}
+	case 8, 9:
+		text, isRepeat = fmt.Sprintf("abandon_key {include_player_writes: %t}", random.IntN(2) == 0), random.IntN(2) == 0
+	case 10:
+		isRepeat = true
+	}
+	if isRepeat {
+		previous := choose(random, l.attempts[max(0, len(l.attempts)-20):]...)
+		if player, key = previous.player, previous.key; player == operator {
+			return dropKeys
+		}
+	}
+	request := &sunreachv1.WriteRequest{}
+	requireNoError(l.t, prototext.Unmarshal([]byte(text), request))
+	request.Player, request.IdempotencyKey = player, key
+	translator := protocol.Translator{
+		Layout: l.layout, Catalog: l.shards[0].leader.state.GetCatalog(), Version: format.Latest, HasOperatorToken: random.IntN(4) == 0,
+		GetCellTime: func() time.Time { return time.UnixMicro(int64(l.now)) }, FillSeed: func(seed []byte) { copy(seed, key) },
+	}
+	translated, failure := translator.TranslateWrite(request)
+	if failure != nil {
+		return dropKeys
+	}
+	if !translator.HasOperatorToken && translated.Operation.GetDescriptor().Roles&command.RolePlayer != 0 && random.IntN(2) == 0 {
+		translated.Caller = []byte(command.PlayerCaller)
+	}
+	if translated.Operation == command.OperationCreateDrop {
+		dropKeys = append(dropKeys, translated.Key)
+	}
+	l.queueCommand(translated)
+	return dropKeys
 }
 
 // queueMutatedWrite adds a write with one field changed, also to values that the API refuses.
@@ -234,6 +304,7 @@ func (l *workload) runGoldenScenarios() {
 		l.runWrite(ana, "mint {reason: 'r' amounts %s}", hugeGems)
 		l.runWrite(ana, "transfer {recipient: %q amounts %s}", kai, hugeGems)
 	}
+	l.runWrite(kai, "discard_deliveries {amounts {asset: 'gems' quantity: 5}}")
 	l.runWrite(kai, "claim_deliveries {}")
 	l.runWrite(kai, "claim_deliveries {}")
 	l.runWrite(kai, "create_listing {item {asset: 'gems' quantity: 2} currency: 'gold' unit_price: 5 duration_ms: 31000000000}")
@@ -329,6 +400,28 @@ func (l *workload) runGoldenScenarios() {
 	l.runWrite(zoe, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1000}}")
 	l.runWrite(zoe, "mint {reason: 'r' amounts {asset: 'sword' quantity: 10}}")
 	l.runWrite(zoe, "claim_deliveries {}")
+}
+
+// runGoldenDraws takes draws through each control, with and without a cut.
+func (l *workload) runGoldenDraws() {
+	for index, action := range []string{"RESUME", "PAUSE", "CLOSE", "CANCEL", "RESUME", "PAUSE", "CLOSE", "CANCEL"} {
+		id := l.runWrite(operator, createDropFormat, "stock_count: 3 "+drawTerms).Reference
+		for _, player := range l.players {
+			l.runWrite(player, enterDrawFormat, id)
+		}
+		if index >= 4 {
+			l.isolateRegion(1, true)
+		}
+		l.runWrite(operator, controlDropFormat, id, action)
+		l.runWrite(operator, switchFormat, index%2 == 0)
+		l.advanceTime(6 * time.Second)
+		l.runWrite(l.addPlayer(l.shards[4].id, 100), enterDrawFormat, id)
+		l.runWrite(operator, controlDropFormat, id, "RESUME")
+		l.runWrite(operator, switchFormat, true)
+		l.advanceTime(6 * time.Second)
+		l.healNetwork()
+		l.advanceTime(20 * time.Second)
+	}
 }
 
 // runGoldenExpiry overloads one target, and then lets every retention pass.

@@ -48,6 +48,13 @@ type Node struct {
 // and send. A peer may have learned of a later one, so a node reads them all.
 func (w *World) GetClusterVersion() format.Version { return max(w.ClusterVersion, format.Version1) }
 
+// SetInitialClusterVersion sets the version of a world that has not started yet, as the release of that version stores it.
+func (w *World) SetInitialClusterVersion(version format.Version) {
+	if w.ClusterVersion = version; version == format.Version1 {
+		w.ClusterVersion = 0
+	}
+}
+
 // WithClusterVersion returns the same version of the topology with a cluster
 // version of at least version. The two advance independently.
 func (w *World) WithClusterVersion(version format.Version) *World {

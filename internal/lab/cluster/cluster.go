@@ -165,9 +165,7 @@ func (c *Cluster) initializeWorld() (err error) {
 	if c.world, err = topology.BuildWorld(specifications); err != nil {
 		return err
 	}
-	if c.config.ClusterVersion == format.Version1 {
-		c.world.ClusterVersion = 0
-	}
+	c.world.SetInitialClusterVersion(cmp.Or(c.config.ClusterVersion, format.Latest))
 	options := provision.Options{ConfigureNode: c.configureNode, BootstrapNode: c.config.BootstrapNode}
 	if options.BootstrapNode == nil {
 		options.BootstrapNode = provision.BootstrapEmpty(c.world, cmp.Or(c.config.Catalog, catalog.GetDefault()))

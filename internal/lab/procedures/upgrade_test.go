@@ -39,8 +39,13 @@ func restartWithExecutable(ctx context.Context, running *cluster.Cluster, region
 }
 
 func TestUpgradeRollBackAndFinalize(t *testing.T) {
-	released, current := clustertest.BuildReleasedExecutable(t), clustertest.BuildExecutable(t)
-	config := cluster.Config{Executable: released, ClusterVersion: format.Version1}
+	t.Parallel()
+	clustertest.RunForEachRelease(t, checkUpgradeUnderLoad)
+}
+
+func checkUpgradeUnderLoad(t *testing.T, release clustertest.Release) {
+	released, current := release.BuildExecutable(t), clustertest.BuildExecutable(t)
+	config := cluster.Config{Executable: released, ClusterVersion: release.Version}
 	runDuringDropOn(t, config, func(ctx context.Context, running *cluster.Cluster) error {
 		install := func(executable string, nodeIndexes ...int) func() error {
 			return func() error { return installExecutable(ctx, running, executable, nodeIndexes...) }

@@ -12,6 +12,7 @@
 package simulator
 
 import (
+	"cmp"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -24,6 +25,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
@@ -44,8 +46,8 @@ type Options struct {
 	// Log, if set, receives the faults, the clients' calls and the nodes' logs.
 	// It does not change the run.
 	Log io.Writer
-	// isUpgrade starts the world at format.Version1.
-	isUpgrade bool
+	// initialVersion is the cluster version at which the world starts. Zero means format.Latest.
+	initialVersion format.Version
 }
 
 // Result is the outcome of one run.
@@ -94,13 +96,13 @@ type simulation struct {
 
 // Run simulates one seed. A panic of a node is a failure of the run.
 func Run(options Options) *Result {
-	options.isUpgrade = options.Seed%upgradeSeedInterval == 0
+	options.initialVersion = getInitialVersion(options.Seed)
 	return runScript(options, options.drawRegions, func(s *simulation) {
 		duration := s.random.drawDuration(6*time.Second, 14*time.Second)
 		workload, faults := newWorkload(s), newFaultInjector(s)
 		workload.start(duration)
 		faults.start(duration)
-		if options.isUpgrade {
+		if options.initialVersion < format.Latest {
 			s.scheduleFinalization(duration)
 		}
 		if s.random.drawBool(0.05) {
@@ -150,7 +152,7 @@ func runScript(options Options, getRegions func(source) []topology.RegionSpecifi
 	s.logger = s.newLogger(options.Log)
 	// By seed, gateways serve no region, the regions of over three nodes, or every region.
 	s.maxDirectNodeCount = [...]int{0, 3, 1}[options.Seed%3]
-	s.buildWorld(getRegions(s.random), options.isUpgrade)
+	s.buildWorld(getRegions(s.random), cmp.Or(options.initialVersion, format.Latest))
 	s.requireWithin(recoveryTimeout, "the first start", s.findUnreadyShard)
 	script(s)
 	s.awaitRecovery()
@@ -240,7 +242,7 @@ func (o Options) drawRegions(random source) []topology.RegionSpecification {
 	regions := []topology.RegionSpecification{newRegion(0, machineCount, machineCount/3+random.IntN(2))}
 	otherCount := drawElement(random, []int{0, 0, 1, 1, 1, 2})
 	if random.drawBool(0.06) {
-		if otherCount = 4; o.isUpgrade {
+		if otherCount = 4; o.initialVersion == format.Version1 {
 			otherCount--
 		}
 	}
@@ -250,13 +252,12 @@ func (o Options) drawRegions(random source) []topology.RegionSpecification {
 	return regions
 }
 
-func (s *simulation) buildWorld(regions []topology.RegionSpecification, isUpgrade bool) {
+func (s *simulation) buildWorld(regions []topology.RegionSpecification, initialVersion format.Version) {
 	var err error
 	s.world, err = topology.BuildWorld(regions)
 	s.requireNoError(err)
-	if s.world.Epoch = 1; isUpgrade {
-		s.world.ClusterVersion = 0
-	}
+	s.world.Epoch = 1
+	s.world.SetInitialClusterVersion(initialVersion)
 	s.catalogFile = []byte(s.drawCatalogFile())
 	s.catalog, err = catalog.Parse(s.catalogFile)
 	s.requireNoError(err)

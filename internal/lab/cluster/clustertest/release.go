@@ -5,29 +5,45 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
-// ReleasedCommit is the commit of the latest release, from which a world must upgrade node by node.
-const ReleasedCommit = "0328a7b"
+// Release is a released commit, from which a world must upgrade node by node.
+type Release struct {
+	Commit string
+	// Version is the highest cluster version that its binary supports.
+	Version format.Version
+}
 
-// BuildReleasedExecutable builds the binary of ReleasedCommit from the git history,
-// once per checkout. It skips the test in a checkout without that commit.
-func BuildReleasedExecutable(t testing.TB) string {
+// Releases has every release, oldest first.
+var Releases = []Release{{"0328a7b", format.Version1}, {"7db0073", format.Version2}}
+
+// RunForEachRelease runs test as a subtest for each of Releases.
+func RunForEachRelease(t *testing.T, test func(*testing.T, Release)) {
+	for _, release := range Releases {
+		t.Run(release.Commit, func(t *testing.T) { test(t, release) })
+	}
+}
+
+// BuildExecutable builds the release's binary from the git history, once per
+// checkout. It skips the test in a checkout without that commit.
+func (r Release) BuildExecutable(t testing.TB) string {
 	t.Helper()
 	root, directory := locateBuildDirectory(t)
-	directory = filepath.Join(directory, ReleasedCommit)
+	directory = filepath.Join(directory, r.Commit)
 	defer lockDirectory(t, directory).Close()
 	path := filepath.Join(directory, "sunreach")
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
-	if output, err := exec.CommandContext(t.Context(), "git", "-C", root, "cat-file", "-e", ReleasedCommit+"^{commit}").CombinedOutput(); err != nil {
-		t.Skipf("upgrades from commit %s are NOT tested, because git does not have it; run `git fetch --unshallow`: %v: %s", ReleasedCommit, err, output)
+	if output, err := exec.CommandContext(t.Context(), "git", "-C", root, "cat-file", "-e", r.Commit+"^{commit}").CombinedOutput(); err != nil {
+		t.Skipf("upgrades from commit %s are NOT tested, because git does not have it; run `git fetch --unshallow`: %v: %s", r.Commit, err, output)
 	}
 	source := t.TempDir()
 	archive := filepath.Join(source, "source.tar")
 	for _, arguments := range [][]string{
-		{"git", "-C", root, "archive", "--output", archive, ReleasedCommit},
+		{"git", "-C", root, "archive", "--output", archive, r.Commit},
 		{"tar", "-xf", archive, "-C", source},
 		{"go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-ldflags=-w", "-o", path, "./cmd/sunreach"},
 	} {
