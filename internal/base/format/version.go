@@ -10,13 +10,15 @@ type Version uint8
 const (
 	// Version1 is the first release.
 	Version1 Version = 1
-	// Version2 has every format and rule that was added after the first release.
+	// Version2 is the second release.
 	Version2 Version = 2
+	// Version3 has every format and rule that was added after the second release.
+	Version3 Version = 3
 
 	// Oldest is the lowest version that this binary supports.
 	Oldest = Version1
 	// Latest is the highest version that this binary supports.
-	Latest = Version2
+	Latest = Version3
 )
 
 // Check returns an error unless this binary supports the version.
