@@ -141,7 +141,7 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 		return definition, command.NewResult(command.CodeDropAlreadyOpen)
 	default:
 		if definition.Terms.OpensAt = max(arguments.opensAt, s.Clock.Now); !s.IsAnnounced(target) {
-			definition.Options.AnnouncesAt += definition.Terms.OpensAt - target.Terms.OpensAt
+			definition.Options.AnnouncesAt = s.moveAnnouncement(target, arguments.opensAt)
 		}
 	}
 	return definition, command.Passed

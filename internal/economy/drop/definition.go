@@ -170,7 +170,10 @@ func readDefinition(decoder *wire.Decoder, worldLayout topology.Layout) *Definit
 		definition.Phase, definition.layout = definition.Phase&^layoutFlag, readLayout(decoder, worldLayout)
 		records.ReadInteger(decoder, &definition.createdAt)
 		options := wire.NewDecoder(decoder.ReadBytes())
-		if definition.Options.Decode(&options); options.Err() != nil || options.Len() != 0 || !definition.Options.IsValid(&definition.Terms, len(definition.layout)) {
+		definition.Options.Decode(&options)
+		checked := definition.Options
+		checked.AnnouncesAt = max(checked.AnnouncesAt, 0) // A reschedule of format.Version2 can make it negative.
+		if options.Err() != nil || options.Len() != 0 || !checked.IsValid(&definition.Terms, len(definition.layout)) {
 			decoder.Fail()
 		}
 		if definition.Options.IsDraw() {

@@ -64,3 +64,26 @@ func (s *Set) announceIfDue(target *Drop) {
 		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.AnnounceDropAuction(id) })
 	}
 }
+
+// moveAnnouncement returns the announcement time of target, which is unannounced, after a reschedule to opensAt.
+func (s *Set) moveAnnouncement(target *Drop, opensAt hlc.Timestamp) hlc.Timestamp {
+	moved := target.Options.AnnouncesAt + max(opensAt, s.Clock.Now) - target.Terms.OpensAt
+	if s.Version < format.Version3 {
+		return moved
+	}
+	return max(moved, s.Clock.Now)
+}
+
+// IsAnnouncementUnderflow reports whether a reschedule to opensAt would give target a negative
+// announcement time, which the released binary of format.Version2 cannot decode.
+func (s *Set) IsAnnouncementUnderflow(target *Drop, opensAt hlc.Timestamp) bool {
+	return !s.IsAnnounced(target) && s.moveAnnouncement(target, opensAt) < 0
+}
+
+// GetAnnouncementTime returns the announces_at that reads show, which is never negative.
+func (d *Definition) GetAnnouncementTime() hlc.Timestamp {
+	if d.Options.AnnouncesAt < 0 {
+		return d.createdAt
+	}
+	return d.Options.AnnouncesAt
+}

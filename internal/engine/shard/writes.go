@@ -74,7 +74,7 @@ func (l *leader) acceptCall(call *Call) {
 func (l *leader) enqueueWrite(write acceptedWrite) {
 	if write.isOverLimit {
 		l.shedCall(write.call)
-	} else {
+	} else if l.checkReschedule(write.call) {
 		l.queue.Enqueue(write.call, write.fairnessKey, 1+len(write.call.Command)/costUnitSizeBytes, l.engine.now)
 	}
 }

@@ -55,7 +55,7 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 		Item: r.Catalog.GetAssetName(terms.Item), Currency: r.Catalog.GetAssetName(source.Currency), Price: source.Price,
 		StockCount: terms.StockCount, PlayerLimit: terms.PlayerLimit, OpensAt: int64(terms.OpensAt), BucketsPerRegion: terms.BucketsPerRegion,
 		AuctionCount: terms.AuctionCount, Auction: buildAuctionTerms(&source.Auction), AuctionDurationMs: source.AuctionDurationMilliseconds,
-		AnnouncesAt: int64(source.Options.AnnouncesAt), LimitGroup: source.Options.LimitGroup,
+		AnnouncesAt: int64(source.GetAnnouncementTime()), LimitGroup: source.Options.LimitGroup,
 	}}
 	for index, region := range r.Layout {
 		if source.Options.Regions.Contains(topology.RegionID(index)) {
