@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 type overrideCommand struct {
@@ -17,7 +18,9 @@ type overrideCommand struct {
 
 func (c *overrideCommand) Help() string {
 	return "A restarted replica votes only after its peers confirm that its disk is not an old copy. " +
-		"Override that only if the missing peer is lost for good. If the disk is an old copy, acknowledged writes are lost."
+		"Override that only if the missing peer is lost for good. If the disk is an old copy, acknowledged writes are lost.\n\n" +
+		"If most of a shard's disks are empty, or their nodes have been replaced, the shard continues from this node's disk. " +
+		"Writes that only the lost disks had are lost."
 }
 
 func (c *overrideCommand) Run(ctx context.Context) error {
@@ -39,11 +42,19 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	var errs []error
 	for index, shard := range shards {
-		if err := adminClient.OverrideQuarantine(ctx, node, shard); err != nil {
-			return fmt.Errorf("shard %s on node %s: %w", c.Shards[index], node.Name, err)
+		if effect, err := adminClient.OverrideReplica(ctx, node, shard); err != nil {
+			errs = append(errs, fmt.Errorf("shard %s on node %s: %w", c.Shards[index], node.Name, err))
+		} else {
+			fmt.Printf("Shard %s on node %s %s.\n", c.Shards[index], node.Name, overrideEffectTexts[effect])
 		}
-		fmt.Printf("Shard %s on node %s is released.\n", c.Shards[index], node.Name)
 	}
-	return nil
+	return errors.Join(errs...)
+}
+
+var overrideEffectTexts = map[admin.OverrideEffect]string{
+	admin.OverrideNone:          "is not blocked, so nothing has changed",
+	admin.OverrideReleased:      "is released; `sunreach status` shows whether the shard has a leader",
+	admin.OverrideRemovedVoters: "continues without the lost voters, and serves once it has two replicas",
 }

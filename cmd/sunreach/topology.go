@@ -16,7 +16,7 @@ type topologyCommand struct {
 	Rebalance   rebalanceCommand    `cmd:"" help:"Move shards until a region's cells have equal shares."`
 	DrainCell   drainCellCommand    `cmd:"" help:"Move all shards off a cell."`
 	RemoveCell  removeCellCommand   `cmd:"" help:"Drain a cell and remove it."`
-	ReplaceNode replaceNodeCommand  `cmd:"" help:"Replace a lost machine, and write the new node's directory."`
+	ReplaceNode replaceNodeCommand  `cmd:"" help:"Replace a machine, and write the new node's directory."`
 }
 
 func (topologyCommand) Help() string { return "Each change is safe to interrupt and repeat." }
@@ -44,7 +44,10 @@ func (c *topologyShowCommand) Run(ctx context.Context) error {
 	defer adminClient.Close()
 	output := newTable("CELL", "SHARDS", "NODE", "ID", "FAILURE DOMAIN", "PEER", "GRPC", "HTTP")
 	for _, cell := range world.Cells {
-		for _, node := range cell.Nodes {
+		for _, node := range cell.ListPeers() {
+			if world.IsDeparting(node.ID) {
+				node.Name += " (replaced)"
+			}
 			output.addRow(cell.Name, len(cell.Shards), node.Name, node.ID, node.FailureDomain, node.PeerAddress, node.GRPCAddress, node.HTTPAddress)
 		}
 	}
@@ -113,16 +116,31 @@ func (c *removeCellCommand) Run(ctx context.Context) error {
 
 type replaceNodeCommand struct {
 	directoryFlag
-	Node    string           `arg:"" help:"Name of the lost node."`
+	Node    string           `arg:"" help:"Name of the node to replace."`
 	Machine topology.Machine `arg:"" help:"The new machine, HOST[:PORT][@FAILURE_DOMAIN]."`
+
+	Immediately    bool `xor:"removal" help:"Remove a running node before its successor votes. A cell of three tolerates no failure until then."`
+	AcceptDataLoss bool `xor:"removal" help:"Remove a lost node although its shards keep no majority. They then need an override."`
 }
 
 func (c *replaceNodeCommand) Run(ctx context.Context) error {
 	return c.editTopology(ctx, func(editor *provision.Editor) error {
-		replacement, err := editor.ReplaceNode(ctx, c.Node, c.Machine)
-		if err == nil {
-			printNodeDirectories(c.Directory, []topology.Node{*replacement})
+		mode := provision.RemovalDeferred
+		if c.Immediately {
+			mode = provision.RemovalImmediate
+		} else if c.AcceptDataLoss {
+			mode = provision.RemovalUnchecked
 		}
-		return err
+		replacement, err := editor.ReplaceNodeInMode(ctx, c.Node, c.Machine, mode)
+		if err != nil {
+			return err
+		}
+		printNodeDirectories(c.Directory, []topology.Node{*replacement})
+		if previous, _ := editor.GetWorld().FindNodeByName(c.Node); previous != nil {
+			fmt.Printf("Keep node %s running: it votes until node %s does. Then repeat this command to remove it.\n", c.Node, replacement.Name)
+		} else {
+			fmt.Printf("Node %s is removed.\n", c.Node)
+		}
+		return nil
 	})
 }

@@ -71,6 +71,9 @@ func (w *World) ReplaceNode(name string, machine Machine) (*World, error) {
 		if err != nil {
 			return err
 		}
+		if next.IsDeparting(node.ID) {
+			return fmt.Errorf("node %q is already replaced", name)
+		}
 		if machine.FailureDomain == "" {
 			machine.FailureDomain = node.FailureDomain
 		}

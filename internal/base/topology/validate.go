@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // Names become directory names, metric labels and parts of player IDs.
@@ -71,6 +73,9 @@ func (w *World) Validate() error {
 		nodeIDs: map[NodeID]bool{}, shards: map[ShardID]bool{},
 	}
 	for index := range w.Cells {
+		if version := w.GetClusterVersion(); version < format.Version3 && len(w.Cells[index].DepartingNodes) > 0 {
+			return fmt.Errorf("cell %q: departing_nodes needs cluster_version=%d, got %d", w.Cells[index].Name, format.Version3, version)
+		}
 		if err := validator.validateCell(&w.Cells[index]); err != nil {
 			return fmt.Errorf("cell %q: %w", w.Cells[index].Name, err)
 		}
@@ -133,7 +138,9 @@ func (v *worldValidator) validateCell(cell *Cell) error {
 				node.Name, node.FailureDomain)
 		}
 		failureDomains[node.FailureDomain] = true
-		if err := v.validateNode(node); err != nil {
+	}
+	for _, node := range cell.ListPeers() {
+		if err := v.validateNode(&node); err != nil {
 			return fmt.Errorf("node %q: %w", node.Name, err)
 		}
 	}

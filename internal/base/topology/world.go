@@ -32,6 +32,9 @@ type Cell struct {
 	// membership towards it.
 	Shards []ShardID `toml:"shards" json:"shards"`
 	Nodes  []Node    `toml:"nodes" json:"nodes"`
+	// DepartingNodes were replaced while they ran. No shard is placed on them, but they stay
+	// peers, so that they vote until their successors do. They exist from format.Version3.
+	DepartingNodes []Node `toml:"departing_nodes,omitempty" json:"departing_nodes,omitempty"`
 }
 
 // Node is one server process.
@@ -66,14 +69,16 @@ func (w *World) WithClusterVersion(version format.Version) *World {
 	return &raised
 }
 
-// FindNode returns the node with the given ID and its cell, or two nils. It
-// scans the world; callers on a request path cache the result.
+// FindNode returns the node with the given ID, which may be departing, and its cell, or
+// two nils. It scans the world; callers on a request path cache the result.
 func (w *World) FindNode(id NodeID) (*Node, *Cell) {
 	for cellIndex := range w.Cells {
 		cell := &w.Cells[cellIndex]
-		for nodeIndex := range cell.Nodes {
-			if cell.Nodes[nodeIndex].ID == id {
-				return &cell.Nodes[nodeIndex], cell
+		for _, nodes := range [...][]Node{cell.Nodes, cell.DepartingNodes} {
+			for nodeIndex := range nodes {
+				if nodes[nodeIndex].ID == id {
+					return &nodes[nodeIndex], cell
+				}
 			}
 		}
 	}
@@ -103,7 +108,7 @@ func (w *World) FindCellByName(name string) *Cell {
 
 // FindNodeByName returns the node with the given name and its cell, or two nils.
 func (w *World) FindNodeByName(name string) (*Node, *Cell) {
-	for _, node := range w.ListNodes() {
+	for _, node := range w.ListPeers() {
 		if node.Name == name {
 			return w.FindNode(node.ID)
 		}
@@ -111,7 +116,7 @@ func (w *World) FindNodeByName(name string) (*Node, *Cell) {
 	return nil, nil
 }
 
-// ListNodes returns every node, in the order of the cells.
+// ListNodes returns every node but the departing ones, in the order of the cells.
 func (w *World) ListNodes() []Node {
 	var nodes []Node
 	for index := range w.Cells {
@@ -137,7 +142,7 @@ func (w *World) Clone() *World {
 	clone.Regions, clone.Cells = slices.Clone(w.Regions), slices.Clone(w.Cells)
 	for index := range clone.Cells {
 		cell := &clone.Cells[index]
-		cell.Shards, cell.Nodes = slices.Clone(cell.Shards), slices.Clone(cell.Nodes)
+		cell.Shards, cell.Nodes, cell.DepartingNodes = slices.Clone(cell.Shards), slices.Clone(cell.Nodes), slices.Clone(cell.DepartingNodes)
 	}
 	return &clone
 }

@@ -122,7 +122,7 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 		if world, errs[index] = topology.ParseWorld([]byte(document)); errs[index] != nil {
 			continue
 		}
-		if clusterVersion = max(clusterVersion, world.ClusterVersion); newest == nil || world.Version > newest.Version {
+		if clusterVersion = max(clusterVersion, world.ClusterVersion); newest == nil || world.GetRank() > newest.GetRank() {
 			newest = world
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -91,19 +93,57 @@ type LinkReport struct {
 // GetStatus asks every node of world for its status. A node that does not
 // answer is a problem in the result, not an error.
 func (c *Client) GetStatus(ctx context.Context, world *topology.World) *WorldStatus {
-	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes(), withTotals))
+	return SummarizeStatus(world, c.collectPeerReports(ctx, world, world.ListPeers(), withTotals))
 }
 
 // GetBriefStatus is GetStatus without the replicas' asset totals, and so without
 // their check, for which a node scans every asset.
 func (c *Client) GetBriefStatus(ctx context.Context, world *topology.World) *WorldStatus {
-	return SummarizeStatus(world, c.collectReports(ctx, world.ListNodes(), withoutTotals))
+	return SummarizeStatus(world, c.collectPeerReports(ctx, world, world.ListPeers(), withoutTotals))
 }
 
 // GetRegionStatus is GetStatus for one region's nodes and shards. An
 // unreachable link is not a problem in it.
 func (c *Client) GetRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
-	return SummarizeRegion(world, c.collectReports(ctx, world.ListRegionNodes(region), withTotals), region)
+	return SummarizeRegion(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region)
+}
+
+// GetFreshRegionStatus is GetRegionStatus without totals, in which no report is older than
+// maxReportAge. While a silent node uses up requestTimeout, another one can fail.
+func (c *Client) GetFreshRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
+	const maxReportAge = time.Second
+	startedAt := time.Now()
+	reports := c.collectPeerReports(ctx, world, listRegionPeers(world, region), withoutTotals)
+	if time.Since(startedAt) > maxReportAge {
+		ctx, cancel := context.WithTimeout(ctx, maxReportAge)
+		defer cancel()
+		var calls sync.WaitGroup
+		for index, report := range reports {
+			if report.Status != nil {
+				calls.Go(func() {
+					if reports[index] = c.collectReports(ctx, []topology.Node{report.Node}, withoutTotals)[0]; reports[index].Status == nil {
+						reports[index].Status = &sunreachv1.NodeStatus{} // It may only be slow, so it counts as running, but without replicas.
+					}
+				})
+			}
+		}
+		calls.Wait()
+	}
+	return SummarizeRegion(world, reports, region)
+}
+
+func listRegionPeers(world *topology.World, region topology.RegionID) (nodes []topology.Node) {
+	for _, cell := range world.Cells {
+		if cell.Region == region {
+			nodes = append(nodes, cell.ListPeers()...)
+		}
+	}
+	return nodes
+}
+
+// collectPeerReports omits the departing nodes that do not answer, because their shards show whether that matters.
+func (c *Client) collectPeerReports(ctx context.Context, world *topology.World, nodes []topology.Node, request *sunreachv1.GetNodeStatusRequest) []NodeReport {
+	return slices.DeleteFunc(c.collectReports(ctx, nodes, request), func(report NodeReport) bool { return report.Status == nil && world.IsDeparting(report.ID) })
 }
 
 var (
@@ -140,10 +180,44 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, world *topology.World) er
 // WaitForRegion polls until a region has no problem, and no node is still loading
 // its search index. While it waits, it passes the problems to reportProgress at intervals.
 func (c *Client) WaitForRegion(ctx context.Context, world *topology.World, region topology.RegionID, reportProgress func(string)) error {
+	return pollWithProgress(ctx, reportProgress, func() error { return c.GetRegionStatus(ctx, world, region).checkReadiness() })
+}
+
+// WaitForUsedCells is WaitForRegion that ignores the silent nodes of the cells without shards, except for the cell named destination.
+func (c *Client) WaitForUsedCells(ctx context.Context, world *topology.World, region topology.RegionID, destination string, reportProgress func(string)) error {
+	return pollWithProgress(ctx, reportProgress, func() error {
+		reports := slices.DeleteFunc(c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), func(report NodeReport) bool {
+			_, cell := world.FindNode(report.ID)
+			return report.Status == nil && len(cell.Shards) == 0 && cell.Name != destination
+		})
+		return SummarizeRegion(world, reports, region).checkReadiness()
+	})
+}
+
+// WaitForNodes polls until all of nodes answer.
+func (c *Client) WaitForNodes(ctx context.Context, nodes []topology.Node, reportProgress func(string)) error {
+	return pollWithProgress(ctx, reportProgress, func() error {
+		status := WorldStatus{Nodes: c.collectReports(ctx, nodes, withoutTotals)}
+		return status.checkNodes(func(*NodeReport) error { return nil })
+	})
+}
+
+// WaitForReturnMoves polls until WorldStatus.ListReturnMoves succeeds.
+func (c *Client) WaitForReturnMoves(ctx context.Context, world *topology.World, cell *topology.Cell, reportProgress func(string)) (moves []topology.Move, err error) {
+	err = pollWithProgress(ctx, reportProgress, func() (err error) {
+		moves, err = c.GetRegionStatus(ctx, world, cell.Region).ListReturnMoves(cell)
+		return err
+	})
+	return moves, err
+}
+
+func (s *WorldStatus) checkReadiness() error { return cmp.Or(s.CheckHealth(), s.checkIndexes()) }
+
+// pollWithProgress is PollUntil that passes check's error to reportProgress at intervals.
+func pollWithProgress(ctx context.Context, reportProgress func(string), check func() error) error {
 	nextReport := time.Now().Add(progressInterval)
 	return PollUntil(ctx, func() error {
-		status := c.GetRegionStatus(ctx, world, region)
-		err := cmp.Or(status.CheckHealth(), status.checkIndexes())
+		err := check()
 		if err != nil && ctx.Err() == nil && time.Now().After(nextReport) {
 			reportProgress("waiting: " + err.Error())
 			nextReport = time.Now().Add(progressInterval)

@@ -77,6 +77,7 @@ func summarizeShards(world *topology.World, nodes []NodeReport, shards []topolog
 		summary.addShard(shard, replicas[shard])
 	}
 	summary.checkClocks()
+	summary.addDepartures()
 	slices.SortStableFunc(summary.HotKeys, func(a, b HotKeyReport) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
 	return summary
 }

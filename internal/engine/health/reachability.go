@@ -59,7 +59,7 @@ func NewReachability(self topology.NodeID, world *topology.World, now time.Durat
 func (r *Reachability) SetWorld(world *topology.World, now time.Duration) {
 	r.cellPeers, r.unsent = nil, nil
 	if _, cell := world.FindNode(r.self); cell != nil {
-		for _, node := range cell.Nodes {
+		for _, node := range cell.ListPeers() {
 			if node.ID != r.self {
 				r.cellPeers = append(r.cellPeers, cellPeer{node: node.ID})
 			}

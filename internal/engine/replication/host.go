@@ -110,7 +110,7 @@ func (h *Host) SetWorld(world *topology.World) {
 			}
 		}
 		for _, shard := range cell.Shards {
-			if h.groupsByShard[shard] == nil {
+			if h.groupsByShard[shard] == nil && !world.IsDeparting(h.config.Node) {
 				h.addEmptyGroup(shard)
 			}
 		}

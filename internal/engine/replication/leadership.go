@@ -128,7 +128,9 @@ func (g *group) isResponsive(replica replicaID) bool {
 	return g.hasRespondedWithin(replica, leaderTimeout)
 }
 
-func (g *group) isServing() bool {
+func (g *group) isServing() bool { return g.canPropose() && !g.data.configuration.hasOneVoter() }
+
+func (g *group) canPropose() bool {
 	return g.leadership != nil && g.data.applied.term == g.term && g.leadership.handover.target == 0
 }
 

@@ -33,7 +33,7 @@ func (g *group) isSettled() bool {
 func (g *group) reconcileMembership() {
 	current := g.data.configuration
 	switch {
-	case !g.isServing() || g.lastChangeIndex > g.data.applied.index:
+	case !g.canPropose() || g.lastChangeIndex > g.data.applied.index:
 	case g.last.index < g.leadership.settleIndex:
 		if _, err := g.propose(nil); err != nil {
 			g.logger.Warn("cannot settle the membership yet", "error", err)
@@ -80,8 +80,8 @@ func (g *group) findLearnerChange() *raftpb.ConfChangeSingle {
 		}
 	}
 	for _, node := range g.placement {
-		report, member := g.reports[node], g.getIntendedMember(node)
-		if report == nil || g.host.now-report.probedAt > reportLifetime || report.replica == member || g.isResponsive(member) {
+		report, member := g.findFreshReport(node), g.getIntendedMember(node)
+		if report == nil || report.replica == member || g.isResponsive(member) {
 			continue
 		}
 		if slices.Contains(current.learners, member) {
@@ -98,6 +98,9 @@ func (g *group) findLearnerChange() *raftpb.ConfChangeSingle {
 // or a caught-up learner. Until then it only replaces voters whose nodes have
 // lost them. The previous voters delete their data, so a majority of the next ones must have all history.
 func (g *group) listVoterChanges() []*raftpb.ConfChangeSingle {
+	if changes := g.listRegrowthChanges(); len(changes) > 0 {
+		return changes
+	}
 	current := g.data.configuration
 	getReadyMember := func(node topology.NodeID) replicaID {
 		if learner := g.findFollower(findReplica(current.learners, node)); learner != nil && g.isFollowerCaughtUp(learner) {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -245,21 +246,42 @@ func (g *group) listAwaitedNodes() []topology.NodeID {
 }
 
 // OverrideQuarantine makes the shard's replica trust its own disk without the
-// peers that it is waiting for. If that disk is an old copy, acknowledged
-// writes can be lost. It does nothing to a replica that is not waiting.
+// peers that it is waiting for, and removes the lost members of a group that has
+// lost its quorum. If that disk is an old copy, or lacks entries that only those
+// members had, acknowledged writes are lost. It does nothing to a replica that
+// has a leader, and returns an error if it can do nothing for one that has none.
 func (h *Host) OverrideQuarantine(shard topology.ShardID) error {
 	g := h.groupsByShard[shard]
 	if g == nil || g.isEmpty() {
 		return fmt.Errorf("shard=%s: %w", shard, ErrNoReplica)
 	}
-	awaited := g.listAwaitedNodes()
-	if len(awaited) == 0 {
-		return nil
+	g.processReady()
+	if g.hasUnappliedChange() && g.leader == 0 {
+		return errors.New("the replica has yet to apply a membership change; repeat the command")
 	}
-	g.logger.Warn("an operator has overridden the quarantine", "awaited_nodes", awaited)
+	if g.hasLostQuorum() {
+		if err := g.checkForcedMembership(); err != nil {
+			return fmt.Errorf("a majority of the voters is lost, but %w", err)
+		}
+		g.stopAwaitingNodes("an operator has overridden the quarantine")
+		g.forceMembership()
+	} else if !g.stopAwaitingNodes("an operator has overridden the quarantine") && g.leader == 0 {
+		return fmt.Errorf("the replica is not blocked, and has no leader; nodes %v do not answer it",
+			g.listUnreportedNodes(listNodes(g.getNewestConfiguration().listMembers())))
+	}
+	return nil
+}
+
+// stopAwaitingNodes reports whether the replica was waiting.
+func (g *group) stopAwaitingNodes(logMessage string) bool {
+	awaited := g.listAwaitedNodes()
+	if len(awaited) == 0 && !g.quarantine.isActive {
+		return false
+	}
+	g.logger.Warn(logMessage, "awaited_nodes", awaited)
 	if g.quarantine.isActive {
 		g.endQuarantine()
 	}
 	g.quarantine.floor = position{}
-	return nil
+	return true
 }

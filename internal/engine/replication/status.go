@@ -72,12 +72,14 @@ type ReplicaStatus struct {
 	// IsPlaced means that the membership equals the world's placement.
 	IsPlaced bool
 	// IsChangingMembership means that this replica leads, and that Voters may be
-	// about to change, or that a quorum may not have stored their last change.
+	// about to change, are in joint consensus, or that a quorum may not have stored their last change.
 	IsChangingMembership bool
 	// IsBlocked means that safety has kept the replica from voting for several
 	// seconds, and will until WaitingFor return or OverrideQuarantine is called.
 	IsBlocked  bool
 	WaitingFor []topology.NodeID
+	// HasLostQuorum means that the shard can elect no leader until OverrideQuarantine is called for this replica.
+	HasLostQuorum bool
 
 	CommitIndex, LastIndex, CheckpointIndex uint64
 	Voters, Learners                        []topology.NodeID
@@ -150,8 +152,9 @@ func (g *group) getStatus() ReplicaStatus {
 	}
 	status.IsReady = g.quarantine.hasRecovered && !g.lacksHistory() && (status.State == StateLeader || status.State == StateFollower)
 	status.IsBlocked = len(status.WaitingFor) > 0 && g.host.now-g.leaderContactAt >= blockedDelay
+	status.HasLostQuorum = g.host.now-g.leaderContactAt >= blockedDelay && g.hasLostQuorum() && g.checkForcedMembership() == nil
 	if g.leadership != nil {
-		status.IsChangingMembership = !g.isSettled() || g.lastChangeIndex > g.data.applied.index
+		status.IsChangingMembership = !g.isSettled() || configuration.isJoint() || g.lastChangeIndex > g.data.applied.index
 		for _, follower := range g.leadership.followers {
 			status.Followers = append(status.Followers, FollowerStatus{
 				Node:                follower.replica.getNode(),

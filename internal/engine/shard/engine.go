@@ -84,6 +84,8 @@ type Engine struct {
 	world        *topology.World
 	encodedWorld []byte
 	worldRank    uint64
+	// isWorldConfirmed is set once a peer has reported no later topology than this node has.
+	isWorldConfirmed bool
 	// cell is nil once the node has been removed from the topology.
 	cell *topology.Cell
 	// routes is indexed by region and shard index.

@@ -134,6 +134,9 @@ func (e *Engine) sendReplicationFrame(to topology.NodeID, isBulk bool, frame []b
 // Receive handles a frame from another node, and takes ownership of it.
 func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []byte) {
 	sender := e.peers[from]
+	if sender == nil && from > e.world.LastNodeID && class == transport.ClassLive {
+		e.receiveFromLaterNode(from, frame)
+	}
 	if sender == nil || len(frame) == 0 {
 		return
 	}

@@ -131,6 +131,7 @@ func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
 	if decoder.Err() != nil {
 		return
 	}
+	e.isWorldConfirmed = e.isWorldConfirmed || worldRank <= e.worldRank
 	if worldRank < e.worldRank {
 		e.sendWorld(from, e.encodedWorld)
 	}

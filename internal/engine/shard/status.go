@@ -57,10 +57,13 @@ func (e *Engine) GetState(shard topology.ShardID) *economy.State {
 func (e *Engine) GetUnreachableRegions() topology.RegionSet { return e.unreachable }
 
 // GetReadiness returns the part of the status that says whether the node can serve: its ID, whether
-// it drains, and its replicas' Raft state. It does not touch the shards' data.
+// it drains, its replicas' Raft state, and its topology version once a peer has confirmed that. It does not touch the shards' data.
 func (e *Engine) GetReadiness() *sunreachv1.NodeStatus {
 	hostStatus := e.host.GetStatus()
 	status := &sunreachv1.NodeStatus{NodeId: uint32(e.self), Draining: hostStatus.IsDraining}
+	if e.isWorldConfirmed {
+		status.TopologyVersion = e.world.Version
+	}
 	for _, replicaStatus := range hostStatus.Replicas {
 		status.Replicas = append(status.Replicas, describeRaftState(replicaStatus))
 	}
@@ -138,7 +141,9 @@ func describeRaftState(source replication.ReplicaStatus) *sunreachv1.ReplicaStat
 	for _, voter := range source.Voters {
 		status.VoterNodeIds = append(status.VoterNodeIds, uint32(voter))
 	}
-	if source.IsBlocked {
+	if source.HasLostQuorum {
+		status.BlockedReason = "a majority of the voters has lost its data or has been removed, and this replica has the most complete log"
+	} else if source.IsBlocked {
 		status.BlockedReason = fmt.Sprintf("the restarted replica cannot vote until nodes %v answer", source.WaitingFor)
 	}
 	return status

@@ -2,12 +2,13 @@ package shard
 
 import (
 	"encoding/json"
-	"hash/crc32"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/health"
+	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
 // The topology spreads by gossip on the pings that measure link health. A ping
@@ -18,23 +19,7 @@ const topologyRankBits = 56
 
 // encodeWorld returns world's encoding and rank.
 func encodeWorld(world *topology.World) (encoded []byte, rank uint64) {
-	return marshalWorld(world), uint64(world.GetClusterVersion()-format.Version1)<<topologyRankBits | rankTopology(world)
-}
-
-// rankTopology ignores the cluster version. The checksum in the low bits makes all
-// nodes agree if two operators publish the same version.
-func rankTopology(world *topology.World) uint64 {
-	placement := *world
-	placement.ClusterVersion = 0
-	return world.Version<<32 | uint64(crc32.ChecksumIEEE(marshalWorld(&placement)))
-}
-
-func marshalWorld(world *topology.World) []byte {
-	encoded, err := json.Marshal(world)
-	if err != nil {
-		panic(err) // A World has only strings, integers and slices.
-	}
-	return encoded
+	return world.EncodeJSON(), uint64(world.GetClusterVersion()-format.Version1)<<topologyRankBits | world.GetRank()
 }
 
 // GetWorld returns the current topology.
@@ -57,7 +42,7 @@ func (e *Engine) PublishWorld(world *topology.World) {
 // come from different worlds. So a topology change never undoes a finalization.
 func (e *Engine) adoptWorld(world *topology.World) {
 	clusterVersion := max(world.GetClusterVersion(), e.world.GetClusterVersion())
-	if rankTopology(world) <= e.worldRank&(1<<topologyRankBits-1) {
+	if world.GetRank() <= e.worldRank&(1<<topologyRankBits-1) {
 		world = e.world
 	}
 	if world = world.WithClusterVersion(clusterVersion); world == e.world {
@@ -86,7 +71,7 @@ func (e *Engine) installWorld(world *topology.World) {
 	for cellIndex := range world.Cells {
 		cell := &world.Cells[cellIndex]
 		var candidates []topology.NodeID
-		for _, node := range cell.Nodes {
+		for _, node := range cell.ListPeers() {
 			if node.ID == e.self {
 				continue
 			}
@@ -106,7 +91,7 @@ func (e *Engine) installWorld(world *topology.World) {
 // visitPeers visits the peers in the topology's order.
 func (e *Engine) visitPeers(visit func(*peer)) {
 	for _, cell := range e.world.Cells {
-		for _, node := range cell.Nodes {
+		for _, node := range cell.ListPeers() {
 			if node.ID != e.self {
 				visit(e.peers[node.ID])
 			}
@@ -115,15 +100,38 @@ func (e *Engine) visitPeers(visit func(*peer)) {
 }
 
 func (e *Engine) sendWorld(to *peer, encoded []byte) {
+	e.sendBuffers(to) // receiveFromLaterNode reads only a frame's first record.
 	to.live = wire.AppendBytes(e.beginRecord(to, recordWorld), encoded)
 }
 
+// receiveFromLaterNode handles a frame of a node that this node's topology has yet to add.
+// Its answer is a ping, which makes the sender send its world. So a node that has
+// missed the replacement of every node that it knows still learns of that.
+func (e *Engine) receiveFromLaterNode(from topology.NodeID, frame []byte) {
+	decoder := wire.NewDecoder(frame)
+	if recordKind(decoder.ReadUint8()) != recordWorld {
+		sender := &peer{id: from}
+		e.appendPing(sender, health.Ping{})
+		e.sendRecords(from, transport.ClassLive, sender.live)
+	} else if world := e.readWorld(&decoder); world != nil && world.Version > e.world.Version+1 {
+		// The next version comes from a known node if it is published. If it is not, it may remove a node by an outdated check.
+		e.adoptWorld(world)
+	}
+}
+
 func (e *Engine) receiveWorld(decoder *wire.Decoder) {
+	if world := e.readWorld(decoder); world != nil {
+		e.adoptWorld(world)
+	}
+}
+
+// readWorld returns nil, and fails decoder, unless the record has a valid topology of this world.
+func (e *Engine) readWorld(decoder *wire.Decoder) *topology.World {
 	world := new(topology.World)
 	if json.Unmarshal(decoder.ReadBytes(), world) != nil || world.Validate() != nil ||
 		world.Epoch != e.world.Epoch || !slices.Equal(world.Regions, e.world.Regions) {
 		decoder.Fail()
-		return
+		return nil
 	}
-	e.adoptWorld(world)
+	return world
 }

@@ -72,8 +72,9 @@ func (n *network) sendFrame(from, to *machine, class transport.Class, frame []by
 	deliver := func() {
 		switch process := to.process; {
 		case process != nil:
-			// The transport accepts only the nodes of its own topology.
-			if sender, _ := process.engine.GetWorld().FindNode(from.id); sender != nil {
+			// The transport accepts only the nodes of its own topology, and the live frames of later ones in its region.
+			world := process.engine.GetWorld()
+			if sender, _ := world.FindNode(from.id); sender != nil || from.id > world.LastNodeID && class == transport.ClassLive && from.region == to.region {
 				process.post(func() { process.engine.Receive(from.id, class, slices.Clone(frame)) })
 			}
 		case to.refusesConnections:

@@ -18,20 +18,14 @@ func (f *faultInjector) publishWorld(world *topology.World) {
 	}
 }
 
-// republishWorld is an operator who repeats a topology command, but only for a
-// node that gossip cannot reach: no node that it knows has the latest version.
+// republishWorld is an operator who repeats a topology command, but only if
+// the nodes that had accepted the latest version have lost it.
 func (f *faultInjector) republishWorld() {
-	hasLatest := func(node topology.Node) bool {
-		peer := f.machines[node.ID-1]
-		return !peer.isReplaced && peer.disk.world.Version == f.world.Version
-	}
-	for _, member := range f.machines {
-		if process := member.process; process != nil && !slices.ContainsFunc(member.disk.world.ListNodes(), hasLatest) {
-			f.result.EventCounts["topology_republished"]++
-			process.post(func() { process.engine.PublishWorld(f.world) })
-			f.scheduleAfter(time.Second, f.republishWorld)
-			return
-		}
+	hasLatest := func(peer *machine) bool { return !peer.isReplaced && peer.disk.world.Version == f.world.Version }
+	if !slices.ContainsFunc(f.machines, hasLatest) {
+		f.result.EventCounts["topology_republished"]++
+		f.publishWorld(f.world)
+		f.scheduleAfter(time.Second, f.republishWorld)
 	}
 }
 
@@ -105,17 +99,20 @@ func (f *faultInjector) newSpareMachine(offset int) topology.Machine {
 	return topology.Machine{Host: fmt.Sprintf("spare-%d.invalid", len(f.machines)+offset)}
 }
 
+func (f *faultInjector) listSpareMachines(count int) (spares []topology.Machine) {
+	for offset := range count {
+		spares = append(spares, f.newSpareMachine(offset))
+	}
+	return spares
+}
+
 // runAddCell gives the first region a second cell, unless it has one. It then
 // rebalances, or removes the first cell.
 func (f *faultInjector) runAddCell(target *machine) func() {
 	if f.drawMove() != nil {
 		return f.runRemoveCell(target)
 	}
-	var spares []topology.Machine
-	for offset := range drawElement(f.random, []int{3, 3, 5}) {
-		spares = append(spares, f.newSpareMachine(offset))
-	}
-	next, err := f.world.AddCell(0, spares)
+	next, err := f.world.AddCell(0, f.listSpareMachines(drawElement(f.random, []int{3, 3, 5})))
 	f.requireNoError(err)
 	f.publishWorld(next)
 	for _, node := range next.Cells[len(next.Cells)-1].Nodes {

@@ -13,12 +13,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 )
 
-const removalCheckTimeout = 2 * time.Second
+// defaultStartTimeout is the default of Options.StartTimeout.
+const defaultStartTimeout = time.Minute
 
 // Editor changes the topology of a running world. Every method may be
 // interrupted and repeated.
@@ -26,7 +28,7 @@ const removalCheckTimeout = 2 * time.Second
 // Nodes keep the highest version that they see, so two different topologies
 // must never have one version. The world directory is therefore the single
 // writer: an Editor locks it, records each version there before it publishes
-// it, and first publishes a version that an interrupted run recorded.
+// it, and first publishes or withdraws a version that an interrupted run recorded.
 type Editor struct {
 	directory      Directory
 	options        Options
@@ -47,7 +49,10 @@ func (d Directory) OpenEditor(ctx context.Context, options Options, reportProgre
 		return nil, err
 	}
 	editor := &Editor{directory: d, options: options, reportProgress: reportProgress, lock: lock, client: admin.NewClient(clientProfile)}
-	if err := editor.reconcileWorld(ctx); err != nil {
+	if err = editor.reconcileWorld(ctx); err == nil {
+		err = editor.completeDepartures(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, editor.Close())
 	}
 	return editor, nil
@@ -81,15 +86,47 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 	case running.Epoch != e.world.Epoch:
 		return fmt.Errorf("directory %q has epoch %d, but the running world has epoch %d", e.directory, e.world.Epoch, running.Epoch)
 	case running.Version < e.world.Version:
-		return e.client.PublishWorld(ctx, e.world, running.ListNodes())
-	case running.Version > e.world.Version:
-		e.world = running
+		e.world = e.world.WithClusterVersion(running.GetClusterVersion())
+		return e.resolveRecordedWorld(ctx, running)
+	case running.GetRank() != e.world.GetRank():
+		// Another copy of the directory has published a later version, or another topology of this one.
 		if err := e.directory.updateWorld(running); err != nil {
 			return err
 		}
 	}
+	e.world = running
 	e.updateOutdatedNodes(ctx)
 	return nil
+}
+
+// resolveRecordedWorld handles a version that the directory has and running lacks. If
+// it removes a node and no node has it, the check of that removal is out of date. A
+// silent node may have it nevertheless, so it is withdrawn by a later version.
+func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.World) error {
+	removed := slices.DeleteFunc(running.ListPeers(), func(node topology.Node) bool {
+		kept, _ := e.world.FindNode(node.ID)
+		return kept != nil
+	})
+	if len(removed) == 0 {
+		return e.client.PublishWorld(ctx, e.world, running.ListPeers())
+	}
+	_, cell := running.FindNode(removed[0].ID)
+	hasAnswer := false
+	for _, node := range e.client.GetBriefStatus(ctx, running).Nodes {
+		if node.Status.GetTopologyVersion() >= e.world.Version {
+			return e.client.PublishWorld(ctx, e.world, running.ListPeers())
+		}
+		hasAnswer = hasAnswer || node.Status.GetRegion() == running.Regions[cell.Region].Name
+	}
+	if !hasAnswer {
+		return fmt.Errorf("topology version %d removes node %s, and no node of region %s says whether that has taken effect",
+			e.world.Version, removed[0].Name, running.Regions[cell.Region].Name)
+	}
+	e.reportProgress(fmt.Sprintf("withdrawing topology version %d: an interrupted command recorded the removal of node %s, which has not taken effect",
+		e.world.Version, removed[0].Name))
+	next := running.Clone()
+	next.Version, next.LastNodeID = e.world.Version+1, e.world.LastNodeID
+	return e.commitWorld(ctx, next)
 }
 
 // updateOutdatedNodes reaches the nodes that gossip cannot: a node accepts only
@@ -122,12 +159,16 @@ func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
 	if err := e.directory.writeNodes(next, addedNodes, e.options); err != nil {
 		return err
 	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
 	if err := e.directory.updateWorld(next); err != nil {
 		return err
 	}
 	previous := e.world
 	e.world = next
-	return e.client.PublishWorld(ctx, next, previous.ListNodes())
+	// An interrupt must not leave the version recorded and unpublished.
+	return e.client.PublishWorld(context.WithoutCancel(ctx), next, previous.ListPeers())
 }
 
 func (e *Editor) findMachine(machine topology.Machine) (*topology.Node, *topology.Cell) {
@@ -159,39 +200,6 @@ func (e *Editor) AddCell(ctx context.Context, regionName string, machines []topo
 	return &next.Cells[len(next.Cells)-1], e.commitWorld(ctx, next)
 }
 
-// ReplaceNode replaces a node with a new one and returns it. The caller starts it.
-func (e *Editor) ReplaceNode(ctx context.Context, name string, machine topology.Machine) (*topology.Node, error) {
-	if previous, _ := e.world.FindNodeByName(name); previous == nil {
-		if replacement, _ := e.findMachine(machine); replacement != nil && e.wasRemoved(name) {
-			return replacement, nil
-		}
-	}
-	next, err := e.world.ReplaceNode(name, machine)
-	if err != nil {
-		return nil, err
-	}
-	if err := e.checkRemoval(ctx, name); err != nil {
-		return nil, err
-	}
-	replacement, _ := next.FindNode(next.LastNodeID)
-	return replacement, e.commitWorld(ctx, next)
-}
-
-// checkRemoval repeats a failed check for removalCheckTimeout, so that an election
-// or a step of a membership change does not fail the command.
-func (e *Editor) checkRemoval(ctx context.Context, nodeName string) error {
-	_, cell := e.world.FindNodeByName(nodeName)
-	deadline := time.Now().Add(removalCheckTimeout)
-	var refusal error
-	err := admin.PollUntil(ctx, func() error {
-		if refusal = e.client.GetRegionStatus(ctx, e.world, cell.Region).CheckNodeRemoval(nodeName); time.Now().After(deadline) {
-			return nil
-		}
-		return refusal
-	})
-	return cmp.Or(err, refusal)
-}
-
 // wasRemoved tells a repeated command from a mistyped name: a removed node keeps its directory.
 func (e *Editor) wasRemoved(nodeName string) bool {
 	_, err := os.Stat(e.directory.GetConfigPath(nodeName))
@@ -212,6 +220,16 @@ func (e *Editor) DrainCell(ctx context.Context, name string) error {
 	cell, err := e.world.ResolveCell(name)
 	if err != nil {
 		return err
+	}
+	// A move to this cell may be waiting for nodes that never answer.
+	moves, err := e.client.WaitForReturnMoves(ctx, e.world, cell, e.reportProgress)
+	if err != nil {
+		return err
+	}
+	for _, move := range moves {
+		if err := e.commitMove(ctx, move); err != nil {
+			return err
+		}
 	}
 	return e.moveShards(ctx, cell.Region, func() (*topology.Move, error) { return e.world.PlanDrain(name) })
 }
@@ -239,16 +257,45 @@ func (e *Editor) moveShards(ctx context.Context, region topology.RegionID, planM
 		if err != nil {
 			return err
 		}
-		if err := e.client.WaitForRegion(ctx, e.world, region, e.reportProgress); err != nil || move == nil {
+		if move == nil {
+			return e.client.WaitForUsedCells(ctx, e.world, region, "", e.reportProgress)
+		}
+		if err := e.checkDestination(ctx, e.world.FindCellByName(move.Cell)); err != nil {
 			return err
 		}
-		next, err := e.world.MoveShard(*move)
-		if err != nil {
+		if err := e.client.WaitForUsedCells(ctx, e.world, region, move.Cell, e.reportProgress); err != nil {
 			return err
 		}
-		e.reportProgress(fmt.Sprintf("moving shard %s to cell %s", e.world.Regions.FormatShard(move.Shard), move.Cell))
-		if err := e.commitWorld(ctx, next); err != nil {
+		if err := e.commitMove(ctx, *move); err != nil {
 			return err
 		}
 	}
+}
+
+// checkDestination returns an error if no shard may move to cell, or if it is unused and its nodes do not start.
+func (e *Editor) checkDestination(ctx context.Context, cell *topology.Cell) error {
+	// In version 1 a voter leaves without becoming a learner, so a restarted replica does not wait for its report.
+	if version := e.world.GetClusterVersion(); version < format.Version2 {
+		return fmt.Errorf("in cluster version %d a move can lose acknowledged writes; run `sunreach upgrade finalize` first", version)
+	}
+	if len(cell.Shards) > 0 {
+		return nil
+	}
+	timeout := cmp.Or(e.options.StartTimeout, defaultStartTimeout)
+	startContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := e.client.WaitForNodes(startContext, cell.Nodes, e.reportProgress)
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("cell %s has not started within %v; start or replace its nodes, or run `sunreach topology remove-cell %[1]s`: %[3]w", cell.Name, timeout, err)
+	}
+	return err
+}
+
+func (e *Editor) commitMove(ctx context.Context, move topology.Move) error {
+	next, err := e.world.MoveShard(move)
+	if err != nil {
+		return err
+	}
+	e.reportProgress(fmt.Sprintf("moving shard %s to cell %s", e.world.Regions.FormatShard(move.Shard), move.Cell))
+	return e.commitWorld(ctx, next)
 }

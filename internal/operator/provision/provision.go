@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,6 +61,8 @@ type Options struct {
 	// BootstrapNode writes a node's initial data directory. If it is nil, the
 	// node starts empty and copies its shards from their replicas.
 	BootstrapNode func(node.Config) error
+	// StartTimeout is how long a move waits for the nodes of a cell without shards. The default is one minute.
+	StartTimeout time.Duration
 }
 
 // Initialize creates the directory, which must be absent or empty. On an error it is unchanged.

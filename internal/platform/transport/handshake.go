@@ -82,21 +82,12 @@ func (t *Transport) validateHello(message hello) error {
 // adoptPeerVersion compares the version in an authenticated peer's hello with this
 // node's. A peer that is behind is refused, since it may run an older binary. If it
 // does not, it has adopted the version from this node's hello, and its redial succeeds.
-func (t *Transport) adoptPeerVersion(message hello) error {
-	if own := t.raiseClusterVersion(uint32(message.Version)); uint32(message.Version) < own {
+func (t *Transport) adoptPeerVersion(current *connection, message hello) error {
+	if own := t.raiseClusterVersion(uint32(message.Version), current); uint32(message.Version) < own {
 		return fmt.Errorf("%w: node %d has cluster version=%d, but the world is finalized at version %d",
 			errIncompatiblePeer, message.From, message.Version, own)
 	}
 	return nil
-}
-
-// raiseClusterVersion returns the resulting version.
-func (t *Transport) raiseClusterVersion(version uint32) uint32 {
-	for {
-		if current := t.clusterVersion.Load(); version <= current || t.clusterVersion.CompareAndSwap(current, version) {
-			return max(version, current)
-		}
-	}
 }
 
 // startHandshake sends the hello, or closes dialed. It does not wait for the
@@ -156,7 +147,7 @@ func (t *Transport) readHelloReply(current *connection, remote *peer) error {
 	if err := t.validateHello(message); err != nil {
 		return err
 	}
-	if err := t.adoptPeerVersion(message); err != nil {
+	if err := t.adoptPeerVersion(current, message); err != nil {
 		return err
 	}
 	current.isEstablished.Store(true)
@@ -184,10 +175,13 @@ func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
 		return nil, 0, fmt.Errorf("%w: %w", errIncompatiblePeer, err)
 	}
 	remote := t.findPeer(message.From)
+	if remote == nil && message.Class == ClassLive {
+		remote = t.addLaterPeer(message.From)
+	}
 	if remote == nil {
 		return nil, 0, fmt.Errorf("%w: node %d is not in the topology", errIncompatiblePeer, message.From)
 	}
-	if err := t.adoptPeerVersion(message); err != nil {
+	if err := t.adoptPeerVersion(current, message); err != nil {
 		return nil, 0, errors.Join(err, t.writeHelloReply(current, message))
 	}
 	t.configureSocket(current, remote, message.Class&^flagMask)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
 )
@@ -82,6 +84,8 @@ type Handler interface {
 type Config struct {
 	Node  topology.NodeID
 	World *topology.World
+	// PromisedVersion is the initial argument of SetPromisedVersion.
+	PromisedVersion format.Version
 	// Listener accepts connections from peers. The Transport closes it.
 	Listener net.Listener
 	Proxy    Proxy
@@ -132,11 +136,14 @@ type Transport struct {
 	handshakeWarnings rate.Sometimes
 	// clusterVersion is the highest of any World and of any peer's hello.
 	clusterVersion atomic.Uint32
+	finalization   finalization
 
 	// peers is replaced, never changed, so that Send takes no shared lock.
 	peers atomic.Pointer[map[topology.NodeID]*peer]
 	// mutex orders SetWorld, Close and the start of goroutines.
 	mutex sync.Mutex
+	// lastNodeID is the highest ID that the World has allocated. The mutex guards it.
+	lastNodeID topology.NodeID
 
 	sentBytes         atomic.Uint64
 	receivedBytes     atomic.Uint64
@@ -170,6 +177,7 @@ func New(config Config) *Transport {
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[topology.NodeID]*peer{})
 	t.SetWorld(config.World)
+	t.SetPromisedVersion(config.PromisedVersion)
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.monitorLinks)
 	return t
@@ -179,13 +187,14 @@ func New(config Config) *Transport {
 func (t *Transport) SetWorld(world *topology.World) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.raiseClusterVersion(uint32(world.GetClusterVersion()))
+	t.raiseClusterVersion(uint32(world.GetClusterVersion()), nil)
+	t.lastNodeID = max(world.LastNodeID, t.config.Node)
 	previousPeers := *t.peers.Load()
 	peers := map[topology.NodeID]*peer{}
 	_, ownCell := world.FindNode(t.config.Node)
 	for _, cell := range world.Cells {
 		isRemoteRegion := ownCell == nil || cell.Region != ownCell.Region
-		for _, node := range cell.Nodes {
+		for _, node := range cell.ListPeers() {
 			if previous := previousPeers[node.ID]; previous != nil && previous.address == node.PeerAddress {
 				peers[node.ID] = previous
 			} else {
@@ -199,6 +208,20 @@ func (t *Transport) SetWorld(world *topology.World) {
 			previous.cancel()
 		}
 	}
+}
+
+// addLaterPeer admits an authenticated node that a later topology has added, until the next SetWorld,
+// so that it can send that topology. It has no address to dial. The result is nil for a removed node.
+func (t *Transport) addLaterPeer(id topology.NodeID) *peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.findPeer(id) == nil && id > t.lastNodeID {
+		peers := maps.Clone(*t.peers.Load())
+		peers[id] = t.newPeer(topology.Node{ID: id}, 0, false)
+		peers[id].hasProxy = false
+		t.peers.Store(&peers)
+	}
+	return t.findPeer(id)
 }
 
 func (t *Transport) newPeer(node topology.Node, region topology.RegionID, isRemoteRegion bool) *peer {

@@ -100,8 +100,11 @@ func checkReadiness(world *topology.World, status *sunreachv1.NodeStatus) error 
 	if status.Draining {
 		return errors.New("the node is shutting down")
 	}
-	if self, _ := world.FindNode(topology.NodeID(status.NodeId)); self == nil {
+	if self, _ := world.FindNode(topology.NodeID(status.NodeId)); self == nil || world.IsDeparting(self.ID) {
 		return fmt.Errorf("node %d is not in topology version %d", status.NodeId, world.Version)
+	}
+	if len(status.Replicas) == 0 && status.TopologyVersion == 0 {
+		return fmt.Errorf("no peer has confirmed that topology version %d, which places no shard on this node, is current", world.Version)
 	}
 	for _, replica := range status.Replicas {
 		if !replica.Ready {

@@ -124,7 +124,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	n.log = disk.Log
 	n.transport = transport.New(transport.Config{
 		Node: config.NodeID, World: world, Listener: listeners[0], Proxy: config.PeerProxy, TLS: credentials.peerTLS,
-		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, Logger: logger,
+		UsesHostCongestionControl: config.UsesHostCongestionControl, Handler: n.loop, Logger: logger, PromisedVersion: disk.Log.GetVersion(),
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()

@@ -10,6 +10,7 @@ import (
 
 // PromiseClusterVersion makes every binary that lacks version refuse the data directory.
 func (n *Node) PromiseClusterVersion(version format.Version) error {
+	n.transport.SetPromisedVersion(version)
 	return n.log.RaiseVersion(version)
 }
 

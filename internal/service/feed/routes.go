@@ -51,7 +51,7 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 	}
 	home := homeCell.Region
 	builder := routeBuilder{routedShards: map[topology.ShardID]bool{}}
-	builder.addCellRoute(homeCell, slices.Index(listNodeIDs(homeCell.Nodes), node))
+	builder.addCellRoute(homeCell, slices.Index(listNodeIDs(homeCell.ListPeers()), node))
 	if !slices.Contains(ListIndexNodes(world, home), node) {
 		return builder.routes
 	}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+)
+
+func TestOverrideContinuesCellFromItsOneIntactDisk(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: sunreach.directory + "/" + defaultWorldDirectory, Regions: []cluster.Region{{Name: "europe", ShardCount: 1}},
+	})
+	const override, grant = "override --node europe-1-c --shard europe/0 --accept-data-loss", "player grant europe:7 gold=5 --key first"
+	if output := sunreach.waitForOutput(override, "Shard europe/0"); !strings.Contains(output, "nothing has changed") {
+		t.Errorf("the override of a healthy replica printed %q; expected that nothing has changed", output)
+	}
+	// With one node down, the grant is on both other disks.
+	if err := running.Wipe(1); err != nil {
+		t.Fatal(err)
+	}
+	firstResult := sunreach.runCommand(grant)
+	if err := errors.Join(running.Wipe(2), running.Restart(2)); err != nil {
+		t.Fatal(err)
+	}
+	sunreach.waitForOutput(override, "nodes [1] do not answer")
+
+	replace := "topology replace-node europe-1-a " + reserveMachines(t, 1)[0]
+	sunreach.waitForOutput(replace, "has no leader")
+	sunreach.waitForOutput(replace+" --accept-data-loss", "Node europe-1-a is removed")
+	sunreach.waitForOutput("status", "sunreach override --node europe-1-c --shard europe/0")
+	sunreach.waitForOutput(override, "continues without the lost voters")
+	sunreach.deployNode("europe-1-n4")
+	sunreach.runCommand("status --wait 2m")
+	if result := sunreach.runCommand(grant); result != firstResult {
+		t.Errorf("the repeated grant returned %s, expected %s", result, firstResult)
+	}
+	sunreach.runCommand("audit")
+}

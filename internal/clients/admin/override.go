@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+)
+
+// OverrideEffect is what an override has changed.
+type OverrideEffect int
+
+const (
+	// OverrideNone means that the replica was not blocked, and has a leader.
+	OverrideNone OverrideEffect = iota
+	// OverrideReleased means that the replica has stopped waiting for its peers.
+	OverrideReleased
+	// OverrideRemovedVoters means that the shard continues without its lost voters.
+	OverrideRemovedVoters
+)
+
+// OverrideReplica calls OverrideQuarantine, and derives the effect from the replica's
+// status before and after, because a released binary confirms the call whatever it has done.
+func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard topology.ShardID) (OverrideEffect, error) {
+	before, err := c.getReplicaStatus(ctx, node, shard)
+	if err != nil {
+		return OverrideNone, err
+	}
+	if before.HaltReason != "" {
+		return OverrideNone, errors.New("an override cannot help a shard that has stopped: " + before.HaltReason)
+	}
+	if err := c.OverrideQuarantine(ctx, node, shard); err != nil {
+		return OverrideNone, err
+	}
+	isWaiting := func(replica *sunreachv1.ReplicaStatus) bool {
+		return replica.State == "quarantined" || replica.BlockedReason != ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout)
+	defer cancel()
+	effect := OverrideNone
+	err = PollUntil(ctx, func() error {
+		after, err := c.getReplicaStatus(ctx, node, shard)
+		switch {
+		case err != nil:
+			return err
+		case after.Term >= before.Term+replication.ForcedTermStep:
+			effect = OverrideRemovedVoters
+		case isWaiting(before) && !isWaiting(after):
+			effect = OverrideReleased
+		case after.LeaderNodeId == 0:
+			return errors.New("nothing has changed, and the replica has no leader; see `sunreach status`")
+		}
+		return nil
+	})
+	return effect, err
+}
+
+func (c *Client) getReplicaStatus(ctx context.Context, node *topology.Node, shard topology.ShardID) (*sunreachv1.ReplicaStatus, error) {
+	report := c.collectReports(ctx, []topology.Node{*node}, withoutTotals)[0]
+	if report.Status == nil {
+		return nil, fmt.Errorf("the node does not answer: %s", report.Error)
+	}
+	index := slices.IndexFunc(report.Status.Replicas, func(replica *sunreachv1.ReplicaStatus) bool { return replica.Shard == uint32(shard) })
+	if index < 0 {
+		return nil, errors.New("the node has no replica of the shard")
+	}
+	return report.Status.Replicas[index], nil
+}

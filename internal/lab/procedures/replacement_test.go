@@ -1,0 +1,259 @@
+package procedures
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/lab/cluster"
+	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
+	"github.com/sulvane/sunreach/internal/operator/provision"
+)
+
+// editedWorld is one cell whose topology a test changes without starting the nodes that it adds.
+type editedWorld struct {
+	*cluster.Cluster
+	t   *testing.T
+	ctx context.Context
+	// nodes are those of the initial cell, and world is the latest topology.
+	nodes []topology.Node
+	world *topology.World
+}
+
+func startEditedWorld(t *testing.T, replicaCount int, version format.Version) *editedWorld {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Config{
+		Directory: t.TempDir(), ClusterVersion: version, Regions: []cluster.Region{{Name: "europe", ReplicaCount: replicaCount, ShardCount: 2}},
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), procedureTimeout)
+	t.Cleanup(cancel)
+	return &editedWorld{Cluster: running, t: t, ctx: ctx, nodes: running.GetWorld().ListNodes(), world: running.GetWorld()}
+}
+
+func (w *editedWorld) requireNoError(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *editedWorld) allocateMachines(count int) []topology.Machine {
+	w.t.Helper()
+	machines, err := w.AllocateMachines(count)
+	w.requireNoError(err)
+	return machines
+}
+
+func (w *editedWorld) editTopology(edit func(*provision.Editor) error) error {
+	editor, err := w.GetDirectory().OpenEditor(w.ctx, provision.Options{StartTimeout: time.Second}, func(message string) { w.t.Log(message) })
+	if err != nil {
+		return err
+	}
+	err = edit(editor)
+	w.world = editor.GetWorld()
+	return errors.Join(err, editor.Close())
+}
+
+func (w *editedWorld) replaceNode(name string, machine topology.Machine, mode provision.RemovalMode) error {
+	return w.editTopology(func(editor *provision.Editor) error {
+		_, err := editor.ReplaceNodeInMode(w.ctx, name, machine, mode)
+		return err
+	})
+}
+
+// requireReplacement repeats the command, which an election can make fail.
+func (w *editedWorld) requireReplacement(name string, mode provision.RemovalMode) {
+	w.t.Helper()
+	machine := w.allocateMachines(1)[0]
+	w.waitUntil(func() error { return w.replaceNode(name, machine, mode) })
+}
+
+func (w *editedWorld) waitUntil(check func() error) {
+	w.t.Helper()
+	w.requireNoError(admin.PollUntil(w.ctx, check))
+}
+
+func (w *editedWorld) waitForError(expected string, run func() error) {
+	w.t.Helper()
+	w.waitUntil(func() error {
+		err := run()
+		if err == nil {
+			w.t.Fatalf("the command succeeded; expected an error with %q", expected)
+		} else if strings.Contains(err.Error(), expected) {
+			return nil
+		}
+		return err
+	})
+}
+
+// waitUntilSilent waits until no peer hears from node.
+func (w *editedWorld) waitUntilSilent(node topology.Node) {
+	w.t.Helper()
+	w.waitUntil(func() error {
+		if w.GetAdmin().GetBriefStatus(w.ctx, w.world).IsRunning(node.ID) {
+			return fmt.Errorf("node %s counts as running", node.Name)
+		}
+		return nil
+	})
+}
+
+func (w *editedWorld) startAddedNodes() {
+	w.t.Helper()
+	w.requireNoError(w.EditTopology(w.ctx, func(*provision.Editor) error { return nil }))
+}
+
+// waitForVoter waits until every shard has a leader whose voters include node.
+func (w *editedWorld) waitForVoter(node topology.NodeID) {
+	w.t.Helper()
+	w.waitUntil(func() error {
+		leaderCount := 0
+		for _, report := range w.GetAdmin().GetBriefStatus(w.ctx, w.world).Nodes {
+			for _, replica := range report.Status.GetReplicas() {
+				if replica.State == admin.StateLeader && slices.Contains(replica.VoterNodeIds, uint32(node)) {
+					leaderCount++
+				}
+			}
+		}
+		if leaderCount != w.world.Regions[0].ShardCount {
+			return fmt.Errorf("%d leaders have the voter node=%d", leaderCount, node)
+		}
+		return nil
+	})
+}
+
+func TestRunningNodeVotesUntilItsSuccessorDoes(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	replaced := w.nodes[0]
+	w.requireReplacement(replaced.Name, provision.RemovalDeferred)
+	w.requireNoError(w.editTopology(func(*provision.Editor) error { return nil }))
+	if !w.world.IsDeparting(replaced.ID) {
+		t.Fatalf("node %s is removed before its successor has started", replaced.Name)
+	}
+	// The node restarts from a topology in which it is replaced.
+	w.waitUntil(func() error {
+		saved, err := topology.LoadWorld(w.GetDirectory().GetNodePath(replaced.Name) + "/world.toml")
+		if err == nil && !saved.IsDeparting(replaced.ID) {
+			err = errors.New("the node has not saved the topology")
+		}
+		return err
+	})
+	w.requireNoError(errors.Join(w.Kill(replaced.ID), w.Restart(replaced.ID)))
+	w.waitUntil(func() error {
+		for _, report := range w.GetAdmin().GetBriefStatus(w.ctx, w.world).Nodes {
+			if replicas := report.Status.GetReplicas(); report.ID == replaced.ID && len(replicas) == 2 && replicas[0].Ready && replicas[1].Ready {
+				return nil
+			}
+		}
+		return errors.New("the replaced node is not ready")
+	})
+	w.requireNoError(w.Kill(w.nodes[1].ID))
+	w.startAddedNodes()
+	w.waitForVoter(w.world.LastNodeID)
+	w.waitUntil(func() error {
+		err := w.editTopology(func(*provision.Editor) error { return nil })
+		if kept, _ := w.world.FindNode(replaced.ID); kept != nil {
+			return errors.Join(err, errors.New("the replaced node is still in the topology"))
+		}
+		return err
+	})
+}
+
+func TestRunningNodeIsNotRemovedByDefaultBeforeVersion3(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Version1)
+	machine := w.allocateMachines(1)[0]
+	w.waitForError("is running", func() error { return w.replaceNode(w.nodes[0].Name, machine, provision.RemovalDeferred) })
+	w.requireReplacement(w.nodes[0].Name, provision.RemovalImmediate)
+	w.startAddedNodes()
+	w.requireNoError(w.WaitUntilHealthy(w.ctx))
+}
+
+// A command that is killed between recording a version and publishing it leaves this directory.
+func TestRecordedRemovalIsWithdrawn(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	recorded, err := w.world.ReplaceNode(w.nodes[0].Name, w.allocateMachines(1)[0])
+	w.requireNoError(errors.Join(err, topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded), w.Kill(w.nodes[1].ID)))
+	w.requireNoError(w.editTopology(func(*provision.Editor) error { return nil }))
+	if !slices.Equal(w.world.ListNodes(), w.nodes) || w.world.Version <= recorded.Version || w.world.LastNodeID != recorded.LastNodeID {
+		t.Fatalf("got topology %+v; expected the initial nodes, after version=%d and last_node_id=%d", w.world, recorded.Version, recorded.LastNodeID)
+	}
+	w.requireReplacement(w.nodes[1].Name, provision.RemovalDeferred)
+	w.startAddedNodes()
+	w.requireNoError(w.WaitUntilHealthy(w.ctx))
+}
+
+func TestInterruptedReplacementRecordsNothing(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	w.requireNoError(w.Pause(w.nodes[0].ID))
+	w.waitUntil(func() error { return w.GetAdmin().GetRegionStatus(w.ctx, w.world, 0).CheckNodeRemoval(w.nodes[0].Name) })
+	err := w.editTopology(func(editor *provision.Editor) error {
+		// The paused node's status takes longer than this.
+		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		_, err := editor.ReplaceNode(ctx, w.nodes[0].Name, w.allocateMachines(1)[0])
+		return err
+	})
+	recorded, loadErr := topology.LoadWorld(w.GetDirectory().GetWorldPath())
+	if w.requireNoError(loadErr); err == nil || recorded.Version != 1 {
+		t.Errorf("the command returned %v and recorded version=%d; expected an error and version=1", err, recorded.Version)
+	}
+}
+
+func TestReplacementThatNeverStartedIsReplaced(t *testing.T) {
+	w := startEditedWorld(t, 5, format.Latest)
+	w.requireNoError(errors.Join(w.Kill(w.nodes[3].ID), w.Kill(w.nodes[4].ID)))
+	w.waitUntilSilent(w.nodes[3])
+	w.requireReplacement(w.nodes[3].Name, provision.RemovalDeferred)
+	w.requireReplacement(w.world.Cells[0].Nodes[3].Name, provision.RemovalDeferred)
+	w.requireReplacement(w.nodes[4].Name, provision.RemovalDeferred)
+	w.startAddedNodes()
+	w.requireNoError(w.WaitUntilHealthy(w.ctx))
+}
+
+func (w *editedWorld) addCell(machines []topology.Machine) error {
+	return w.editTopology(func(editor *provision.Editor) error {
+		_, err := editor.AddCell(w.ctx, "europe", machines)
+		return err
+	})
+}
+
+func (w *editedWorld) rebalanceRegion() error {
+	return w.editTopology(func(editor *provision.Editor) error { return editor.Rebalance(w.ctx, "europe") })
+}
+
+func TestCellThatNeverStartedIsRemoved(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	w.requireNoError(w.addCell(w.allocateMachines(3)))
+	w.waitForError("has not started", w.rebalanceRegion)
+	// As if the cell had been lost when a move to it began.
+	moving, err := w.world.MoveShard(topology.Move{Shard: 1, Cell: "europe-2"})
+	w.requireNoError(errors.Join(err, w.GetAdmin().PublishWorld(w.ctx, moving, w.nodes)))
+	w.requireNoError(w.editTopology(func(editor *provision.Editor) error { return editor.RemoveCell(w.ctx, "europe-2") }))
+	w.requireNoError(w.rebalanceRegion())
+	w.requireNoError(w.GetAdmin().WaitUntilHealthy(w.ctx, w.world))
+}
+
+func TestNoShardMovesInVersion1(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Version1)
+	w.requireNoError(w.addCell(w.allocateMachines(3)))
+	w.startAddedNodes()
+	w.waitForError("upgrade finalize", w.rebalanceRegion)
+}
+
+func TestDirectoryAdoptsAnotherCopysTopologyOfTheSameVersion(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	unpublished, err := w.world.AddCell(0, w.allocateMachines(3))
+	w.requireNoError(errors.Join(err, w.addCell(w.allocateMachines(3))))
+	published := w.world
+	w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), unpublished))
+	w.requireNoError(w.editTopology(func(*provision.Editor) error { return nil }))
+	if !slices.Equal(w.world.ListNodes(), published.ListNodes()) {
+		t.Errorf("the next version would derive from nodes %v; expected the published %v", w.world.ListNodes(), published.ListNodes())
+	}
+}

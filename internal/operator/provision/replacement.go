@@ -1,0 +1,121 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+)
+
+const removalCheckTimeout = 2 * time.Second
+
+// RemovalMode says when a replaced node loses its access.
+type RemovalMode int
+
+const (
+	// RemovalDeferred keeps a running node until its successor votes, and removes any other at once.
+	RemovalDeferred RemovalMode = iota
+	// RemovalImmediate also removes a running node at once.
+	RemovalImmediate
+	// RemovalUnchecked removes a node that is not running although its shards keep no majority.
+	RemovalUnchecked
+)
+
+// ReplaceNode is ReplaceNodeInMode with RemovalDeferred.
+func (e *Editor) ReplaceNode(ctx context.Context, name string, machine topology.Machine) (*topology.Node, error) {
+	return e.ReplaceNodeInMode(ctx, name, machine, RemovalDeferred)
+}
+
+// ReplaceNodeInMode replaces a node with a new one and returns it. The caller starts it.
+func (e *Editor) ReplaceNodeInMode(ctx context.Context, name string, machine topology.Machine, mode RemovalMode) (*topology.Node, error) {
+	previous, _ := e.world.FindNodeByName(name)
+	isDeparting := previous != nil && e.world.IsDeparting(previous.ID)
+	if isDeparting && mode != RemovalDeferred {
+		if _, err := e.checkRemoval(ctx, previous, mode); err != nil {
+			return nil, err
+		}
+		if err := e.removeDepartingNode(ctx, *previous); err != nil {
+			return nil, err
+		}
+	}
+	if replacement, _ := e.findMachine(machine); replacement != nil && (isDeparting || previous == nil && e.wasRemoved(name)) {
+		return replacement, nil
+	}
+	next, err := e.world.ReplaceNode(name, machine)
+	if err != nil {
+		return nil, err
+	}
+	isRunning, err := e.checkRemoval(ctx, previous, mode)
+	if err != nil {
+		return nil, err
+	}
+	if isRunning && mode == RemovalDeferred {
+		if next, err = e.world.ReplaceRunningNode(name, machine); err != nil {
+			return nil, fmt.Errorf("node %s is running, and must keep voting until its successor does: %w; "+
+				"or pass --immediately, and the cell tolerates no failure until then", name, err)
+		}
+	}
+	replacement, _ := next.FindNode(next.LastNodeID)
+	return replacement, e.commitWorld(ctx, next)
+}
+
+// checkRemoval reports whether the node runs, or why it must stay.
+func (e *Editor) checkRemoval(ctx context.Context, node *topology.Node, mode RemovalMode) (isRunning bool, err error) {
+	_, cell := e.world.FindNode(node.ID)
+	err = e.checkRegion(ctx, cell.Region, func(status *admin.WorldStatus) error {
+		switch isRunning = status.IsRunning(node.ID); {
+		case mode != RemovalUnchecked:
+			return status.CheckNodeRemoval(node.Name)
+		case isRunning:
+			return fmt.Errorf("node %s is running, and --accept-data-loss is only for a lost machine", node.Name)
+		default:
+			return nil
+		}
+	})
+	return isRunning, err
+}
+
+// checkRegion repeats a failed check for removalCheckTimeout, so that an election
+// or a step of a membership change does not fail the command.
+func (e *Editor) checkRegion(ctx context.Context, region topology.RegionID, check func(*admin.WorldStatus) error) error {
+	deadline := time.Now().Add(removalCheckTimeout)
+	var refusal error
+	err := admin.PollUntil(ctx, func() error {
+		if refusal = check(e.client.GetFreshRegionStatus(ctx, e.world, region)); time.Now().After(deadline) {
+			return nil
+		}
+		return refusal
+	})
+	if err != nil {
+		return err
+	}
+	// An interrupt makes every node seem silent.
+	return errors.Join(context.Cause(ctx), refusal)
+}
+
+// completeDepartures removes the departing nodes that no shard needs any more.
+func (e *Editor) completeDepartures(ctx context.Context) error {
+	for _, cell := range e.world.Cells {
+		for _, node := range cell.DepartingNodes {
+			if e.checkRegion(ctx, cell.Region, func(status *admin.WorldStatus) error { return status.CheckDeparture(node.ID) }) != nil {
+				continue
+			}
+			if err := e.removeDepartingNode(ctx, node); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *Editor) removeDepartingNode(ctx context.Context, node topology.Node) error {
+	next, err := e.world.RemoveDepartingNode(node.ID)
+	if err != nil {
+		return err
+	}
+	e.reportProgress(fmt.Sprintf("removing the replaced node %s", node.Name))
+	return e.commitWorld(ctx, next)
+}

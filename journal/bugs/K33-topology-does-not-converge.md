@@ -1,0 +1,16 @@
+# K33: a node or a world directory kept an outdated topology
+
+**Found by.** A model reading the docs and the journal.
+
+**How it showed.** A node that knew only replaced nodes refused all peers. A directory whose version had lost against another copy's kept it, and derived the next version from it,
+which dropped the other copy's nodes unchecked. The nodes themselves did converge (`TestConcurrentTopologiesOfOneVersionConverge`).
+
+**Cause.** The transport accepted only the nodes of its own topology, and the editor compared only version numbers.
+
+**Fix.** A node accepts the live connection of a certified node whose ID its topology has yet to allocate, and reads nothing from it but a topology that is at least two versions ahead.
+A removed node's ID is allocated, so it stays refused. The editor compares the checksum too, and adopts the running topology. The simulator's operator
+republishes a topology only if no node has it.
+
+**Cost.** None; the records are the existing ones.
+
+**Tests.** `TestNodeOfALaterTopologyIsAnswered`, `TestNodeLearnsTheTopologyFromNodesThatItDoesNotKnow`, `TestDirectoryAdoptsAnotherCopysTopologyOfTheSameVersion`.
