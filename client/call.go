@@ -10,8 +10,10 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/apiversion"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -87,10 +89,13 @@ type callState struct {
 	shard           topology.ShardID
 	hasShard        bool
 	waitsForPending bool
+	// minVersion is the cluster version that the fields of a write need.
+	minVersion format.Version
 	// uncertainOutcome is OUTCOME_UNKNOWN or OUTCOME_PENDING once an attempt may
 	// have taken effect. A later refusal or error does not replace it.
 	uncertainOutcome sunreachv1.Outcome
 	// Times are on the client's monotonic clock.
+	submittedAt    time.Duration
 	deadline       time.Duration
 	attemptStart   time.Duration
 	attemptTimeout time.Duration
@@ -120,7 +125,7 @@ type Attempt struct {
 // Submit starts call. It never blocks.
 func (c *Client) Submit(call *Call) {
 	now, table := c.getTime(), c.routes.Load()
-	call.callState = callState{deadline: now + cmp.Or(call.Timeout, c.options.Timeout)}
+	call.callState = callState{submittedAt: now, deadline: now + cmp.Or(call.Timeout, c.options.Timeout)}
 	call.AttemptCount, call.FirstNode, call.Key, call.ReadResponse = 0, 0, "", nil
 	var key routing.Key
 	var serverWait time.Duration
@@ -161,7 +166,7 @@ func (c *Client) Submit(call *Call) {
 
 // encodeWrite encodes the write and returns how long the server may wait for it.
 func (call *Call) encodeWrite() time.Duration {
-	call.kind = grpccodec.KindWrite
+	call.kind, call.minVersion = grpccodec.KindWrite, apiversion.GetMinVersion(call.Write)
 	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Write)
 	if call.Key = call.Write.GetIdempotencyKey(); call.Key == "" {
 		// A key stored in the request would deduplicate the caller's next use of it.

@@ -33,7 +33,8 @@ type Client struct {
 	goroutines sync.WaitGroup
 	timers     timerSet
 
-	routes atomic.Pointer[routeTable]
+	routes         atomic.Pointer[routeTable]
+	clusterVersion clusterVersion
 	// refreshSignal asks the refresh goroutine to fetch the routes again.
 	refreshSignal chan struct{}
 	callCount     atomic.Int64
@@ -60,6 +61,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	client := &Client{options: options, startTime: time.Now(), refreshSignal: make(chan struct{}, 1)}
 	client.defaultSession = &Session{client: client, isShared: true}
 	client.lifetime, client.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	client.clusterVersion.observeRoutes(routes, 0)
 	err = client.installRoutes(routes)
 	for class := laneWrite; class < laneCount && err == nil; class++ {
 		err = client.waitForStream(ctx, class)

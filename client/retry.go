@@ -29,6 +29,9 @@ const (
 
 // startAttempt sends call, or queues it if no node can take it.
 func (c *Client) startAttempt(call *Call, now time.Duration) {
+	if !c.checkClusterVersion(call, now) {
+		return
+	}
 	table := c.routes.Load()
 	if target := table.selectStream(call); target != nil && now < call.deadline && call.enqueueOn(target, now) {
 		return

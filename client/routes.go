@@ -12,6 +12,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
 
 const (
@@ -50,7 +51,7 @@ func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sun
 			connection, err := Dial(address, options)
 			if err == nil {
 				defer connection.Close()
-				answers[index], err = sunreachv1.NewEconomyServiceClient(connection).GetRoutes(ctx, &sunreachv1.GetRoutesRequest{})
+				answers[index], err = apiversion.FetchRoutes(ctx, sunreachv1.NewEconomyServiceClient(connection))
 			}
 			if err != nil {
 				failures[index] = fmt.Errorf("get routes from %s: %w", address, err)
@@ -88,8 +89,10 @@ func (c *Client) refreshRoutes() {
 		}
 		slices.Sort(addresses)
 		ctx, cancel := context.WithTimeout(c.lifetime, connectTimeout)
+		requestedAt := c.getTime()
 		routes, err := fetchRoutes(ctx, slices.Compact(addresses), c.options)
 		cancel()
+		c.clusterVersion.observeRoutes(routes, requestedAt)
 		if err == nil && routes.GetTopologyVersion() > table.version {
 			// On an error the current table stays, which is all that a client can do.
 			_ = c.installRoutes(routes)

@@ -243,10 +243,12 @@ type Routes struct {
 	// The answering node.
 	NodeId uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Indexed by region ID.
-	Regions       []*RegionRoute `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
-	Leaders       []*ShardRoute  `protobuf:"bytes,4,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Regions []*RegionRoute `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
+	Leaders []*ShardRoute  `protobuf:"bytes,4,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	// The world's cluster version. A binary that supports only versions 1 and 2 omits it.
+	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -305,6 +307,13 @@ func (x *Routes) GetLeaders() []*ShardRoute {
 		return x.Leaders
 	}
 	return nil
+}
+
+func (x *Routes) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // RegionRoute lists a region's nodes.
@@ -617,12 +626,13 @@ const file_sunreach_v1_economy_service_proto_rawDesc = "" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1a\n" +
 	"\bimpaired\x18\b \x01(\bR\bimpaired\"\x12\n" +
-	"\x10GetRoutesRequest\"\xb3\x01\n" +
+	"\x10GetRoutesRequest\"\xdc\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x122\n" +
 	"\aregions\x18\x03 \x03(\v2\x18.sunreach.v1.RegionRouteR\aregions\x121\n" +
-	"\aleaders\x18\x04 \x03(\v2\x17.sunreach.v1.ShardRouteR\aleaders\"p\n" +
+	"\aleaders\x18\x04 \x03(\v2\x17.sunreach.v1.ShardRouteR\aleaders\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"p\n" +
 	"\vRegionRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

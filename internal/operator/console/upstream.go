@@ -16,7 +16,9 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
 
 // nodeTimeout keeps a paused node from freezing the page.
@@ -125,7 +127,20 @@ func forwardWrite(r *http.Request, node *upstream) (any, error) {
 	if err := decodeMessage(r, request); err != nil {
 		return nil, err
 	}
-	response, err := sunreachv1.NewEconomyServiceClient(node.connection).Write(r.Context(), request)
+	service := sunreachv1.NewEconomyServiceClient(node.connection)
+	if minVersion := apiversion.GetMinVersion(request); minVersion > format.Oldest {
+		routes, err := apiversion.FetchRoutes(r.Context(), service)
+		if err != nil {
+			return nil, err
+		}
+		if routes.GetClusterVersion() == 0 {
+			return nil, status.Error(codes.Unavailable, "the node did not report its cluster version")
+		}
+		if format.Version(routes.GetClusterVersion()) < minVersion {
+			return encodeMessage(apiversion.BuildRefusal(minVersion))
+		}
+	}
+	response, err := service.Write(r.Context(), request)
 	if err != nil {
 		return nil, err
 	}

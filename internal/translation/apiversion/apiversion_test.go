@@ -1,0 +1,102 @@
+package apiversion_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/descriptorpb"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/translation/apiversion"
+)
+
+// ignorableFields ask for nothing that a binary without them would not do.
+var ignorableFields = []protoreflect.FullName{"sunreach.v1.UpdateCatalog.confirm_pruning"}
+
+func loadReleasedSchema(t *testing.T, commit string) *protoregistry.Files {
+	encoded, err := os.ReadFile("../../../api/released/" + commit + ".binpb")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var set descriptorpb.FileDescriptorSet
+	if err := proto.Unmarshal(encoded, &set); err != nil {
+		t.Fatal(err)
+	}
+	files, err := protodesc.FileOptions{AllowUnresolvable: true}.NewFiles(&set)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+// listNewFieldPaths returns the paths to the fields that released lacks, except whole operations.
+func listNewFieldPaths(message protoreflect.MessageDescriptor, released *protoregistry.Files) (paths [][]protoreflect.FieldDescriptor) {
+	for index := range message.Fields().Len() {
+		field := message.Fields().Get(index)
+		_, err := released.FindDescriptorByName(field.FullName())
+		isOperation := field.ContainingOneof() != nil && field.ContainingOneof().FullName() == "sunreach.v1.WriteRequest.operation"
+		if err != nil && !isOperation && !slices.Contains(ignorableFields, field.FullName()) {
+			paths = append(paths, []protoreflect.FieldDescriptor{field})
+		} else if err == nil && field.Message() != nil {
+			for _, path := range listNewFieldPaths(field.Message(), released) {
+				paths = append(paths, slices.Insert(path, 0, field))
+			}
+		}
+	}
+	return paths
+}
+
+// setField gives the field at path a value that is not its default.
+func setField(message protoreflect.Message, path []protoreflect.FieldDescriptor) {
+	field := path[0]
+	value := message.NewField(field)
+	if field.IsList() {
+		value = value.List().NewElement()
+	}
+	switch value.Interface().(type) {
+	case bool:
+		value = protoreflect.ValueOf(true)
+	case string:
+		value = protoreflect.ValueOf("text")
+	case []byte:
+		value = protoreflect.ValueOf([]byte("text"))
+	case int64:
+		value = protoreflect.ValueOf(int64(1))
+	case uint64:
+		value = protoreflect.ValueOf(uint64(1))
+	case uint32:
+		value = protoreflect.ValueOf(uint32(1))
+	case protoreflect.EnumNumber:
+		value = protoreflect.ValueOf(field.Enum().Values().Get(field.Enum().Values().Len() - 1).Number())
+	}
+	if len(path) > 1 {
+		setField(value.Message(), path[1:])
+	}
+	if field.IsList() {
+		message.Mutable(field).List().Append(value)
+	} else {
+		message.Set(field, value)
+	}
+}
+
+func TestEveryFieldThatAReleaseLacksNeedsALaterVersion(t *testing.T) {
+	var checkedCount int
+	for commit, version := range map[string]format.Version{"0328a7b": format.Version1, "7db0073": format.Version2} {
+		for _, path := range listNewFieldPaths(new(sunreachv1.WriteRequest).ProtoReflect().Descriptor(), loadReleasedSchema(t, commit)) {
+			request := &sunreachv1.WriteRequest{}
+			setField(request.ProtoReflect(), path)
+			if checkedCount++; apiversion.GetMinVersion(request) <= version {
+				t.Errorf("a node of %s ignores %s: GetMinVersion must return a version above %d for it", commit, path[len(path)-1].FullName(), version)
+			}
+		}
+	}
+	if checkedCount == 0 {
+		t.Fatal("no field was checked")
+	}
+}
