@@ -28,6 +28,7 @@ const (
 	headerTagUnconfirmedGap
 	headerTagRestored
 	headerTagHaltCause
+	headerTagPrecedingVersion
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -100,7 +101,8 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	if s.isRestored {
 		buffer = wire.AppendOptional(buffer, headerTagRestored, 1)
 	}
-	return wire.AppendOptional(buffer, headerTagHaltCause, s.haltCause)
+	buffer = wire.AppendOptional(buffer, headerTagHaltCause, s.haltCause)
+	return wire.AppendOptional(buffer, headerTagPrecedingVersion, uint64(s.precedingVersion))
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -132,6 +134,7 @@ func (s *State) loadHeader(header []byte) error {
 	s.context.Clock.Now = s.context.Clock.Timestamp - hlc.Timestamp(decoder.ReadOptional(headerTagTimestampLead))
 	s.context.Clock.UnconfirmedGap = time.Duration(decoder.ReadOptional(headerTagUnconfirmedGap))
 	s.isRestored, s.haltCause = decoder.ReadOptional(headerTagRestored) != 0, decoder.ReadOptional(headerTagHaltCause)
+	s.precedingVersion = format.Version(decoder.ReadOptional(headerTagPrecedingVersion))
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

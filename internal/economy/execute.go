@@ -14,6 +14,9 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		return
 	}
 	if *result = s.checkKey(request, evidence); result.Code != 0 {
+		if result.Code == command.CodeKeyConflict && s.context.Version >= format.Version3 {
+			s.recordFailedAttempt(request, result)
+		}
 		return
 	}
 	if request.HasCanonicalKey() {
@@ -43,7 +46,7 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		return
 	}
 	if outcome == command.OutcomeError {
-		s.recordOperatorAction(request, result)
+		s.recordFailedAttempt(request, result)
 		return
 	}
 	if owner == nil {
@@ -55,13 +58,14 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 	if result.Timestamp == 0 {
 		result.SetDecision(&s.context.Clock, s.context.Shard.Region())
 	}
+	hasPlayerWrite := s.keyCheck.playerResult.Code != 0
+	if hasPlayerWrite {
+		result.MarkPlayerWrite()
+	}
 	s.recordResult(request, result)
 	s.recordOperatorAction(request, result)
-}
-
-func (s *State) recordOperatorAction(request *command.Command, result *command.Result) {
-	if len(request.OperatorRequest) > 0 && s.context.Version >= format.Version2 {
-		s.trail.AddAction(request, *result)
+	if hasPlayerWrite && request.IsEnabled {
+		*result = s.keyCheck.playerResult
 	}
 }
 
@@ -73,7 +77,7 @@ func (s *State) checkPlayer(request *command.Command, owner *holdings.Player) co
 		version, leaseEpoch = owner.Value.Version, owner.Value.LeaseEpoch
 	}
 	switch descriptor := request.Operation.GetDescriptor(); {
-	case request.LeaseEpoch != 0 && request.LeaseEpoch != leaseEpoch && !descriptor.IsUnrestricted:
+	case request.LeaseEpoch != 0 && request.LeaseEpoch != leaseEpoch && !s.ignoresLease(request):
 		// This does not consume the key, so the new lease holder can still execute the same event.
 		return command.NewStaleLeaseResult(leaseEpoch)
 	case owner == nil && (descriptor.Player == command.PlayerMustExist || len(request.Debits) > 0):
@@ -86,6 +90,11 @@ func (s *State) checkPlayer(request *command.Command, owner *holdings.Player) co
 		return command.NewResult(command.CodeFeatureDisabled)
 	}
 	return command.Passed
+}
+
+// ignoresLease reports whether request executes with a stale lease_epoch.
+func (s *State) ignoresLease(request *command.Command) bool {
+	return request.Operation.GetDescriptor().IsUnrestricted && (request.Operation.IsOperator() || s.context.Version < format.Version3)
 }
 
 // ignoresFreeze reports whether request executes for a frozen player.

@@ -7,8 +7,15 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 )
 
-// checkKey passes only if the command's key has never been used. From
-// format.Version2 it then makes request.Fingerprint the canonical one.
+// keyCheck is what checkKey leaves for the execution of its command.
+type keyCheck struct {
+	evidence keyEvidence
+	// playerResult has a Code if checkKey has passed a service's abandon_key of a key that a player token has used.
+	playerResult command.Result
+}
+
+// checkKey passes only if request.Key has never been used, and overwrites s.keyCheck. From
+// format.Version2 it makes request.Fingerprint the canonical one. It can change request.Key; see checkAbandonment.
 func (s *State) checkKey(request *command.Command, evidence []byte) command.Result {
 	if request.Operation.GetDescriptor().Target == command.TargetLedgerEntry {
 		if len(evidence) == 0 {
@@ -16,37 +23,114 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 		}
 		evidence = evidence[1:] // See inventory.Rules.PrepareEntryLookup.
 	}
+	s.decodeKeyEvidence(&s.keyCheck.evidence, evidence)
+	s.keyCheck.playerResult.Code = 0
 	literalFingerprint := request.Fingerprint
 	if s.context.Version >= format.Version2 {
 		request.Fingerprint = s.fingerprinter.ComputeCanonical(request)
 	}
 	var record idempotency.Record
-	switch s.context.Keys.CheckInto(&record, request.Key, evidence) {
+	switch s.context.Keys.CheckInto(&record, request.Key, s.keyCheck.evidence[evidenceOwn]) {
 	case idempotency.StatusNew:
-		return command.Passed
+		return s.checkVariantKey(request)
 	case idempotency.StatusExpired:
-		return command.NewResult(command.CodeKeyExpired)
+		return s.checkExpiredKey(request)
 	case idempotency.StatusFuture:
 		return command.NewResult(command.CodeKeyInFuture)
 	case idempotency.StatusNeedsLookup:
 		return command.NewResult(command.CodeNeedsLookup)
 	}
-	isSamePayload := record.Fingerprint == request.Fingerprint || record.Fingerprint == literalFingerprint
+	isAbandonment := request.Operation == command.OperationAbandonKey
+	isSamePayload := s.hasSamePayload(&record, request, literalFingerprint)
 	switch {
 	case record.IsAlias() && !request.HasCanonicalKey():
 		// The node that encoded the command has not learned of format.Version2 yet.
 		return command.NewResult(command.CodeUnavailable)
 	case record.IsAlias():
 		return command.NewRedirectResult(request.CanonicalKey)
-	case request.Operation == command.OperationAbandonKey && request.IsEnabled:
+	case isAbandonment && record.IsByPlayer && s.context.Version >= format.Version3:
+		return s.checkAbandonment(request, &record)
+	case isAbandonment && request.IsEnabled:
 		return record.Result
 	case record.IsByPlayer && !request.IsByPlayer() && (!isSamePayload || record.Result.Code.Outcome() == command.OutcomeRejected):
 		// A service shares a player's record only if that write did, or may yet do, exactly what the service asks for.
 		return command.NewRedirectResult(request.Key.GetServiceID())
-	case isSamePayload || request.Operation == command.OperationAbandonKey || record.Result.Code == command.CodeKeyAbandoned:
+	case isSamePayload || isAbandonment || record.Result.Code == command.CodeKeyAbandoned:
 		return record.Result
 	}
 	return command.NewResult(command.CodeKeyConflict)
+}
+
+// hasSamePayload reports whether record is that of a write with the parameters of request.
+func (s *State) hasSamePayload(record *idempotency.Record, request *command.Command, literalFingerprint uint64) bool {
+	hasSameFingerprint := record.Fingerprint == request.Fingerprint || record.Fingerprint == literalFingerprint
+	switch {
+	case s.context.Version < format.Version3:
+		return hasSameFingerprint
+	case record.Result.Operation != request.Operation:
+		return false
+	case record.HasDigest():
+		// A player can choose parameters that have the fingerprint of a service's write.
+		return hasSameFingerprint && record.Digest == s.fingerprinter.ComputeDigest(request)
+	}
+	return hasSameFingerprint || record.IsFromVersion1() && s.fingerprinter.MatchesAnyOrder(request, record.Fingerprint)
+}
+
+// mayHaveVariantRecord reports whether the shard must look up a command's VariantKey.
+func (s *State) mayHaveVariantRecord(variantKey command.KeyID) bool {
+	return s.precedingVersion != 0 && variantKey != command.KeyID{}
+}
+
+// checkVariantKey passes unless format.Version1 may have recorded the command's unused key in another spelling.
+func (s *State) checkVariantKey(request *command.Command) command.Result {
+	if s.precedingVersion == format.Version1 && !request.Key.IsTimed() && !request.IsVariantKnown {
+		// The node that encoded the command still takes keys as spelled, and another may have sent the canonical spelling.
+		return command.NewResult(command.CodeUnavailable)
+	}
+	if request.HasCanonicalKey() || !s.mayHaveVariantRecord(request.VariantKey) {
+		return command.Passed
+	}
+	switch record, status := s.context.Keys.Check(request.VariantKey, s.keyCheck.evidence[evidenceVariant]); {
+	case status == idempotency.StatusNeedsLookup:
+		return command.NewResult(command.CodeNeedsLookup)
+	case status.HasRecord() && record.IsFromVersion1():
+		return command.NewRedirectResult(request.VariantKey)
+	}
+	return command.Passed
+}
+
+// checkExpiredKey redirects to a service's record that has outlasted that of the player who used the key first.
+func (s *State) checkExpiredKey(request *command.Command) command.Result {
+	if s.context.Version >= format.Version3 && (!request.IsByPlayer() || request.Operation == command.OperationAbandonKey) {
+		serviceID := request.Key.GetServiceID()
+		switch record, status := s.context.Keys.Check(serviceID, s.keyCheck.evidence[evidenceService]); {
+		case status == idempotency.StatusNeedsLookup:
+			return command.NewResult(command.CodeNeedsLookup)
+		case status.HasRecord() && !record.IsByPlayer: // The service ID of a service ID is the player's.
+			return command.NewRedirectResult(serviceID)
+		}
+	}
+	return command.NewResult(command.CodeKeyExpired)
+}
+
+// checkAbandonment is checkKey for an abandon_key of a key that has a player's record. A service's write
+// can still execute under that key, so a service's abandon_key passes under the service ID if that is unused.
+func (s *State) checkAbandonment(request *command.Command, playerRecord *idempotency.Record) command.Result {
+	includesPlayer := request.IsEnabled || request.IsByPlayer()
+	if includesPlayer && !playerRecord.IsRejected() {
+		return playerRecord.Result
+	}
+	serviceID := request.Key.GetServiceID()
+	switch record, status := s.context.Keys.Check(serviceID, s.keyCheck.evidence[evidenceService]); {
+	case status == idempotency.StatusNeedsLookup:
+		return command.NewResult(command.CodeNeedsLookup)
+	case status == idempotency.StatusNew && !request.IsByPlayer():
+		request.Key, request.CanonicalKey, s.keyCheck.playerResult = serviceID, command.KeyID{}, playerRecord.Result
+		return command.Passed
+	case !includesPlayer || status.HasRecord() && !record.IsRejected():
+		return command.NewRedirectResult(serviceID)
+	}
+	return playerRecord.Result
 }
 
 // recordResult stores result under the command's key, which checkKey has passed.
@@ -54,6 +138,9 @@ func (s *State) recordResult(request *command.Command, result *command.Result) {
 	origin := idempotency.Origin{Fingerprint: request.Fingerprint}
 	if s.context.Version >= format.Version2 {
 		origin.Account, origin.HasAccount, origin.IsByPlayer = request.Player.Account, true, request.IsByPlayer()
+	}
+	if origin.IsByPlayer && s.context.Version >= format.Version3 {
+		origin.Digest = s.fingerprinter.ComputeDigest(request)
 	}
 	if result.Code == command.CodePending {
 		s.context.Keys.InsertPending(request.Key, origin, result)
@@ -79,6 +166,9 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 	switch result := s.checkKey(&s.lookupCommand, evidence); result.Code {
 	case 0, command.CodeNeedsLookup, command.CodeKeyExpired, command.CodeKeyInFuture:
 		return command.Passed, false
+	case command.CodeKeyConflict:
+		// Only an entry can add the attempt to the trail.
+		return result, !s.isMissingFromTrail(&s.lookupCommand)
 	default:
 		return result, true
 	}
@@ -88,7 +178,7 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 // returns a function, safe to call on any goroutine, that reads the evidence
 // for EntryBuilder.AddCommand from disk.
 func (s *State) PrepareLookup(header command.Header) func(kv.Reader) ([]byte, error) {
-	lookUpKey := s.context.Keys.PrepareLookup(header.Key)
+	lookUpKey := s.prepareKeyLookup(&header)
 	if header.Operation.GetDescriptor().Target == command.TargetLedgerEntry {
 		return s.inventory.PrepareEntryLookup(header, lookUpKey)
 	}

@@ -16,9 +16,11 @@ type keyedWrite struct {
 	isByPlayer        bool
 	// isFromOldNode encodes the write as a node that still knows only format.Version1.
 	isFromOldNode bool
+	// modify, if set, changes the translated command.
+	modify func(*command.Command)
 }
 
-func (w *world) requireRedirectedWrite(expectedCode string, write keyedWrite) {
+func (w *world) requireRedirectedWrite(expectedCode string, write keyedWrite) command.Result {
 	w.t.Helper()
 	request, failure := w.translateWrite(write.player, write.key, write.text)
 	if failure != nil {
@@ -27,18 +29,26 @@ func (w *world) requireRedirectedWrite(expectedCode string, write keyedWrite) {
 	if write.isByPlayer {
 		request.Caller = []byte(command.PlayerCaller)
 	}
+	w.isNodeOutdated = write.isFromOldNode
+	defer func() { w.isNodeOutdated = false }()
 	if !write.isFromOldNode {
-		request.CanonicalKey = command.NewCanonicalKeyID(request.Player, write.key)
+		request.IsVariantKnown = !request.Key.IsTimed() && w.shards[0].builder.Version != format.Version1 && w.shards[0].builder.Version != format.Version2
+		request.CanonicalKey, request.VariantKey = command.NewCanonicalKeyID(request.Player, write.key), command.NewVariantKeyID(request.Player, write.key)
 	}
+	if write.modify != nil {
+		write.modify(request)
+	}
+	// A jump in time or in the version would outdate the lookup.
+	w.commitEntry(w.byID[w.layout.GetShardMap().GetPlayerShard(request.Player)])
 	for {
 		w.queueCommand(request)
 		w.runUntilIdle()
 		result := w.results[request.Key]
 		if result.Code != command.CodeKeyRedirect {
 			requireEqual(w.t, fmt.Sprintf("%+v", write), result.Code.String(), expectedCode)
-			return
+			return result
 		}
-		request.Key, request.CanonicalKey = result.GetRedirectKey(), command.KeyID{}
+		requireNoError(w.t, request.Decode(command.ReplaceKey(request.Append(nil), result.GetRedirectKey())))
 	}
 }
 
@@ -58,10 +68,10 @@ func TestPlayerCannotConsumeOrImitateKeyOfService(t *testing.T) {
 			requireEqual(t, "status for the store", w.getKeyStatus(ana, key, ""), "key_not_found")
 			for range 2 {
 				w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: chargeText})
-				w.requireRedirectedWrite(playerWrite[1], keyedWrite{player: ana, key: key, text: playerWrite[0], isByPlayer: true})
+				w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: playerWrite[0], isByPlayer: true})
 				w.requireAssets(ana, "gold=900")
 				requireEqual(t, "status for the store", w.getKeyStatus(ana, key, ""), "")
-				requireEqual(t, "status for the player", w.getKeyStatus(ana, key, "include_player_writes: true"), strings.TrimPrefix(playerWrite[1], "ok"))
+				requireEqual(t, "status with players' writes", w.getKeyStatus(ana, key, "include_player_writes: true"), "")
 				w.advanceTime(2 * time.Minute)
 				w.mintAsset(w.addPlayer(0, 0), "gems", 1)
 				w.restartLeaders()

@@ -16,6 +16,7 @@ package economy
 
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/apply"
@@ -59,6 +60,8 @@ type State struct {
 	isRestored bool
 	// haltCause is zero, or 1 more than the shard whose receipt halted this one.
 	haltCause uint64
+	// precedingVersion is that of the shard's last entry before format.Version3, or zero if it had none or has not reached it.
+	precedingVersion format.Version
 
 	// The remaining fields are buffers.
 
@@ -66,6 +69,7 @@ type State struct {
 	window        window
 	localMessage  message.Incoming
 	lookupCommand command.Command
+	keyCheck      keyCheck
 	fingerprinter command.Fingerprinter
 }
 

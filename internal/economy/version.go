@@ -72,6 +72,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 // It reports whether the shard has left format.Version1.
 func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 	isUpgrade = s.context.Version == format.Version1 && version > format.Version1
+	if s.context.Version < format.Version3 && version >= format.Version3 && s.context.Clock.Timestamp != 0 {
+		s.precedingVersion = s.context.Version
+	}
 	s.context.Version = version
 	s.context.Keys.SetVersion(version)
 	s.holdings.Ledger.SetVersion(version)

@@ -1,6 +1,7 @@
 package economy_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -88,6 +89,8 @@ type world struct {
 	isolated              topology.RegionSet
 	isPartitionDetected   bool
 	dropsAcknowledgements bool
+	// isNodeOutdated leaves out the mark that a node of format.Version3 gives to each opaque key.
+	isNodeOutdated bool
 	// hasFollowers is false in benchmarks.
 	hasFollowers bool
 	getDelay     func(source, destination topology.ShardID) time.Duration
@@ -235,7 +238,11 @@ func (w *world) commitEntry(shard *testShard) {
 
 // queueCommand adds request to its shard's next entry, with any evidence that it needs.
 func (w *world) queueCommand(request *command.Command) *testShard {
-	shard, encoded := w.byID[w.layout.GetShardMap().GetPlayerShard(request.Player)], request.Append(nil)
+	shard, marked := w.byID[w.layout.GetShardMap().GetPlayerShard(request.Player)], *request
+	if !w.isNodeOutdated && !request.Key.IsTimed() && cmp.Or(shard.builder.Version, format.Latest) >= format.Version3 {
+		marked.IsVariantKnown = true
+	}
+	encoded := marked.Append(nil)
 	var evidence []byte
 	if lookup := shard.leader.state.PrepareLookup(command.Peek(encoded)); lookup != nil {
 		var err error

@@ -11,8 +11,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-// An encoded command is the key, optionally canonicalKeyMarker and the canonical key, optionally operatorMarker and an
-// operator's fields, the player, the lease epoch, the caller, and
+// An encoded command is the key, optionally canonicalKeyMarker and the canonical key, optionally noVariantMarker or
+// variantKeyMarker and the variant key, optionally operatorMarker and an operator's fields, the player, the lease epoch, the caller, and
 // then the fingerprinted part: the operation and its fields. The log entry or
 // frame that contains it carries the format version.
 
@@ -20,6 +20,8 @@ import (
 const (
 	canonicalKeyMarker = 0xff
 	operatorMarker     = 0xfe
+	variantKeyMarker   = 0xfd
+	noVariantMarker    = 0xfc
 )
 
 // tagDebits precedes fieldOptionalDebits.
@@ -35,16 +37,38 @@ func readKeys(decoder *wire.Decoder) (key, canonicalKey KeyID) {
 	return key, canonicalKey
 }
 
+func readVariantKey(decoder *wire.Decoder) (variantKey KeyID, isKnown bool) {
+	if decoder.SkipTag(variantKeyMarker) {
+		return ReadKeyID(decoder), true
+	}
+	return KeyID{}, decoder.SkipTag(noVariantMarker)
+}
+
+func appendVariantKey(buffer []byte, variantKey KeyID, isKnown bool) []byte {
+	switch {
+	case !isKnown:
+		return buffer
+	case variantKey == KeyID{}:
+		return append(buffer, noVariantMarker)
+	}
+	return AppendKeyID(append(buffer, variantKeyMarker), variantKey)
+}
+
 // readOperatorFields reads what follows operatorMarker.
 func readOperatorFields(decoder *wire.Decoder) (request, catalogOmissions []byte, isPruningConfirmed bool) {
 	return decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadBool()
 }
 
-// ReplaceKey returns a copy of the encoded command that has only key.
+// ReplaceKey returns a copy of the encoded command that has been redirected to key.
+// Only the canonical key can still lead to the variant.
 func ReplaceKey(encoded []byte, key KeyID) []byte {
 	decoder := wire.NewDecoder(encoded)
-	readKeys(&decoder)
-	return append(AppendKeyID(nil, key), encoded[len(encoded)-decoder.Len():]...)
+	_, canonicalKey := readKeys(&decoder)
+	variantKey, isVariantKnown := readVariantKey(&decoder)
+	if key != canonicalKey {
+		variantKey = KeyID{}
+	}
+	return append(appendVariantKey(AppendKeyID(nil, key), variantKey, isVariantKnown), encoded[len(encoded)-decoder.Len():]...)
 }
 
 // The tags of the optional fields that follow the fingerprinted part.
@@ -68,6 +92,10 @@ type Header struct {
 	FairnessKey uint64
 	// Recipient is set for a transfer.
 	Recipient topology.PlayerID
+	// VariantKey is Command.VariantKey.
+	VariantKey KeyID
+	// AttemptKey is zero unless the command is an operator's action; see KeyID.GetAttemptID.
+	AttemptKey KeyID
 }
 
 // HasTargetKey reports whether FairnessKey is a listing or drop.
@@ -76,27 +104,36 @@ func (h Header) HasTargetKey() bool {
 	return key == RateLimitListing || key == RateLimitDrop
 }
 
-const keyIDSizeBytes = 16
-
-// readOperation reads the fields from the end of the key through the operation.
-func readOperation(decoder *wire.Decoder) (topology.PlayerID, Operation) {
-	if decoder.SkipTag(canonicalKeyMarker) {
-		decoder.ReadFixed(keyIDSizeBytes)
-	}
-	if decoder.SkipTag(operatorMarker) {
+// decodePrefix reads the fields from the key through the operation.
+func (h *Header) decodePrefix(decoder *wire.Decoder) (isOperatorAction bool) {
+	h.Key, _ = readKeys(decoder)
+	h.VariantKey, _ = readVariantKey(decoder)
+	if isOperatorAction = decoder.SkipTag(operatorMarker); isOperatorAction {
 		readOperatorFields(decoder)
 	}
-	player := ReadPlayer(decoder)
+	h.Player = ReadPlayer(decoder)
 	decoder.ReadUvarint()
 	decoder.ReadBytes()
-	return player, Operation(decoder.ReadUint8())
+	h.Operation = Operation(decoder.ReadUint8())
+	return isOperatorAction
+}
+
+// computeAttemptKey returns Header.AttemptKey, or zero if encoded is malformed.
+func computeAttemptKey(encoded []byte) KeyID {
+	var action Command
+	if action.Decode(encoded) != nil {
+		return KeyID{}
+	}
+	return action.Key.GetAttemptID(new(Fingerprinter).ComputeCanonical(&action))
 }
 
 // Peek decodes only the header. Operation is zero if encoded is malformed.
 func Peek(encoded []byte) Header {
 	decoder := wire.NewDecoder(encoded)
-	header := Header{Key: ReadKeyID(&decoder)}
-	header.Player, header.Operation = readOperation(&decoder)
+	var header Header
+	if isOperatorAction := header.decodePrefix(&decoder); isOperatorAction {
+		header.AttemptKey = computeAttemptKey(encoded)
+	}
 	descriptor := header.Operation.GetDescriptor()
 	if !header.Operation.IsKnown() {
 		return Header{}
@@ -122,6 +159,7 @@ func (c *Command) Append(buffer []byte) []byte {
 	if buffer = AppendKeyID(buffer, c.Key); c.HasCanonicalKey() {
 		buffer = AppendKeyID(append(buffer, canonicalKeyMarker), c.CanonicalKey)
 	}
+	buffer = appendVariantKey(buffer, c.VariantKey, c.IsVariantKnown)
 	if len(c.OperatorRequest) > 0 {
 		buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, operatorMarker), c.OperatorRequest), []byte(c.CatalogOmissions))
 		buffer = wire.AppendBool(buffer, c.IsPruningConfirmed)
@@ -199,6 +237,7 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 func (c *Command) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
 	c.Key, c.CanonicalKey = readKeys(&decoder)
+	c.VariantKey, c.IsVariantKnown = readVariantKey(&decoder)
 	if c.OperatorRequest, c.CatalogOmissions, c.IsPruningConfirmed = nil, nil, false; decoder.SkipTag(operatorMarker) {
 		c.OperatorRequest, c.CatalogOmissions, c.IsPruningConfirmed = readOperatorFields(&decoder)
 	}

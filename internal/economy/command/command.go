@@ -109,7 +109,11 @@ type Command struct {
 	Key       KeyID
 	// CanonicalKey is the ID of the key's canonical spelling, or zero if that is Key.
 	CanonicalKey KeyID
-	Player       topology.PlayerID
+	// VariantKey is zero, or the ID of another spelling under which format.Version1 may have recorded the write.
+	VariantKey KeyID
+	// IsVariantKnown says that a node of format.Version3 has computed VariantKey.
+	IsVariantKnown bool
+	Player         topology.PlayerID
 	// Caller names the service or operator, for the ledger. Caller and LeaseEpoch
 	// are outside the fingerprint, so that another server can retry a request.
 	Caller []byte

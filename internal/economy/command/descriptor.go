@@ -49,7 +49,7 @@ type Descriptor struct {
 	Feature      Feature
 	RateLimitKey RateLimitKey
 	Player       PlayerRule
-	// IsUnrestricted says that neither a freeze nor a stale lease stops the operation.
+	// IsUnrestricted says that no freeze stops the operation, and no stale lease an operator's action.
 	IsUnrestricted bool
 	// OnlyReturnsEscrow says that no value changes its owner, so a freeze stops only a player's token.
 	OnlyReturnsEscrow bool
@@ -306,10 +306,10 @@ func (o Operation) String() string {
 // IsOperator reports whether only an operator may issue the operation.
 func (o Operation) IsOperator() bool { return o.GetDescriptor().Roles == RoleOperator }
 
-// ChangesSupply reports whether the operation mints or sinks at its caller's request, which then gives a reason.
+// ChangesSupply reports whether the operation mints or sinks at its caller's request.
 func (o Operation) ChangesSupply() bool {
 	fields := o.GetDescriptor().fields
-	return fields.contains(fieldReason) && fields.contains(fieldDebits|fieldCredits)
+	return fields.contains(fieldReason) && fields.contains(fieldDebits|fieldCredits) || o == OperationDiscardDeliveries
 }
 
 // HasPayment reports whether the operation holds funds for a listing or drop to decide on.

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"math"
 	"slices"
 
@@ -21,11 +22,64 @@ func (f *Fingerprinter) ComputeCanonical(request *Command) uint64 {
 	if len(request.Debits) < 2 && len(request.Credits) < 2 {
 		return request.Fingerprint
 	}
+	return xxhash.Sum64(f.encodeCanonical(request))
+}
+
+// Digest is a hash of a command's meaning that, unlike a Fingerprint, a caller cannot forge.
+type Digest [DigestSizeBytes]byte
+
+// DigestSizeBytes is the size of a Digest.
+const DigestSizeBytes = 16
+
+// ComputeDigest returns the leading bytes of the SHA-256 of what ComputeCanonical hashes.
+func (f *Fingerprinter) ComputeDigest(request *Command) Digest {
+	sum := sha256.Sum256(f.encodeCanonical(request))
+	return Digest(sum[:])
+}
+
+func (f *Fingerprinter) encodeCanonical(request *Command) []byte {
 	f.debits, f.credits = normalizeAmounts(f.debits, request.Debits), normalizeAmounts(f.credits, request.Credits)
-	canonical := *request
-	canonical.Debits, canonical.Credits = f.debits, f.credits
-	f.encoded = canonical.appendPayload(f.encoded[:0])
-	return xxhash.Sum64(f.encoded)
+	return f.encodeWithAmounts(request)
+}
+
+// encodeWithAmounts returns the payload of request with f.debits and f.credits as its amounts.
+func (f *Fingerprinter) encodeWithAmounts(request *Command) []byte {
+	replaced := *request
+	replaced.Debits, replaced.Credits = f.debits, f.credits
+	f.encoded = replaced.appendPayload(f.encoded[:0])
+	return f.encoded
+}
+
+// maxPermutedAmountCount bounds MatchesAnyOrder to 720 permutations. It is a rule of format.Version3.
+const maxPermutedAmountCount = 6
+
+// MatchesAnyOrder reports whether request has fingerprint with its amounts, as they are or summed by
+// asset, in some order. format.Version1 recorded the fingerprint of the order that it was given.
+func (f *Fingerprinter) MatchesAnyOrder(request *Command, fingerprint uint64) bool {
+	hasFingerprint := func() bool { return xxhash.Sum64(f.encodeWithAmounts(request)) == fingerprint }
+	hasMatchingOrder := func() bool {
+		return len(f.debits)+len(f.credits) <= maxPermutedAmountCount &&
+			findPermutation(f.debits, func() bool { return findPermutation(f.credits, hasFingerprint) })
+	}
+	if f.debits, f.credits = append(f.debits[:0], request.Debits...), append(f.credits[:0], request.Credits...); hasMatchingOrder() {
+		return true
+	}
+	f.debits, f.credits = normalizeAmounts(f.debits, request.Debits), normalizeAmounts(f.credits, request.Credits)
+	return hasMatchingOrder()
+}
+
+// findPermutation reorders amounts in place until isMatch returns true, and reports whether it has.
+func findPermutation(amounts []Amount, isMatch func() bool) bool {
+	if len(amounts) < 2 {
+		return isMatch()
+	}
+	for index := range amounts {
+		if amounts[0], amounts[index] = amounts[index], amounts[0]; findPermutation(amounts[1:], isMatch) {
+			return true
+		}
+		amounts[0], amounts[index] = amounts[index], amounts[0]
+	}
+	return false
 }
 
 func compareAmounts(left, right Amount) int {

@@ -65,6 +65,35 @@ func NewCanonicalKeyID(player topology.PlayerID, key string) KeyID {
 	return KeyID{}
 }
 
+// keyEscaper gives the content of an RFC 8941 string.
+var keyEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+
+// NewVariantKeyID returns the ID under which format.Version1, which took each key
+// as it was spelled, may have recorded a key that is no UUIDv7: upper case for a UUID,
+// NFD for text with accents, and otherwise the escapes of an Idempotency-Key header.
+// It returns zero if key has no such other spelling.
+func NewVariantKeyID(player topology.PlayerID, key string) KeyID {
+	variant := norm.NFD.String(key)
+	if _, isUUID := parseUUID(key); isUUID {
+		variant = strings.ToUpper(key)
+	} else if norm.NFC.String(variant) == variant {
+		variant = keyEscaper.Replace(key)
+	}
+	if variant == key {
+		return KeyID{}
+	}
+	if id := NewKeyID(player, variant); !id.IsTimed() {
+		return id
+	}
+	return KeyID{}
+}
+
+// GetAttemptID returns the ID whose record says that the trail has a failed attempt
+// of the operator's action with fingerprint under k. It is neither k nor its service ID.
+func (k KeyID) GetAttemptID(fingerprint uint64) KeyID {
+	return KeyID{High: k.High, Low: k.Low ^ (fingerprint&^2 | 1)}
+}
+
 // GetServiceID returns the ID under which a service's write is recorded if a
 // player token has used k for another write. It has the time of k.
 func (k KeyID) GetServiceID() KeyID { return KeyID{High: k.High, Low: ^k.Low} }

@@ -132,3 +132,11 @@ func (r *Result) SetUnconfirmedRegions(regions topology.RegionSet) {
 func (r *Result) GetUnconfirmedRegions() topology.RegionSet {
 	return topology.RegionSet(selectIf(r.Code == CodeOK, uint64(r.Asset)))
 }
+
+// MarkPlayerWrite says, in key_abandoned or key_not_found, that a player token has used the key.
+func (r *Result) MarkPlayerWrite() { r.Value = 1 }
+
+// HasPlayerWrite reverses MarkPlayerWrite.
+func (r *Result) HasPlayerWrite() bool {
+	return (r.Code == CodeKeyAbandoned || r.Code == CodeKeyNotFound) && r.Value != 0
+}

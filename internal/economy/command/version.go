@@ -8,6 +8,9 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
+	if c.IsVariantKnown {
+		return format.Version3
+	}
 	hasOptionalDebits := c.Operation.GetDescriptor().fields.contains(fieldOptionalDebits) && len(c.Debits) > 0
 	if c.HasCanonicalKey() || c.IsAdditional || len(c.OperatorRequest) > 0 || hasOptionalDebits {
 		return format.Version2
@@ -22,7 +25,7 @@ func (c *Command) GetMinVersion() format.Version {
 // later binary can have defined it.
 func FindUnknownOperation(encoded []byte) (operation Operation, isUnknown bool) {
 	decoder := wire.NewDecoder(encoded)
-	decoder.ReadFixed(keyIDSizeBytes)
-	_, operation = readOperation(&decoder)
-	return operation, operation != 0 && !operation.IsKnown()
+	var header Header
+	header.decodePrefix(&decoder)
+	return header.Operation, header.Operation != 0 && !header.Operation.IsKnown()
 }

@@ -15,8 +15,9 @@ const (
 	// A generation's number implies the leading 5 bytes of its keys.
 	generationKeySizeBytes = 11
 	fullKeySizeBytes       = 16
-	// maxRowSizeBytes exceeds the size of any row.
-	maxRowSizeBytes = 96
+	// maxPlainRowSizeBytes exceeds the size of any row without a digest, and maxRowSizeBytes that of any row.
+	maxPlainRowSizeBytes = 96
+	maxRowSizeBytes      = maxPlainRowSizeBytes + 1 + command.DigestSizeBytes
 
 	chunkOffsetBits   = 14
 	minChunkSizeBytes = 256
@@ -139,13 +140,13 @@ func (s *keySet) growIndex() {
 	}
 }
 
-// reserveRow indexes a new row, and returns the chunk to append that row to.
-func (s *keySet) reserveRow(hash uint64) *[]byte {
+// reserveRow indexes a new row of at most maxSizeBytes, and returns the chunk to append that row to.
+func (s *keySet) reserveRow(hash uint64, maxSizeBytes int) *[]byte {
 	if 8*s.keyCount >= 5*len(s.slots) {
 		s.growIndex()
 	}
 	last := len(s.chunks) - 1
-	if last < 0 || cap(s.chunks[last])-len(s.chunks[last]) < maxRowSizeBytes {
+	if last < 0 || cap(s.chunks[last])-len(s.chunks[last]) < maxSizeBytes {
 		last++
 		shift := min(last, bits.Len(maxChunkSizeBytes/minChunkSizeBytes)-1)
 		s.chunks = append(s.chunks, make([]byte, 0, minChunkSizeBytes<<shift))
@@ -156,7 +157,11 @@ func (s *keySet) reserveRow(hash uint64) *[]byte {
 }
 
 func (s *keySet) insertRecord(key command.KeyID, origin Origin, result *command.Result) {
-	chunk := s.reserveRow(key.Hash())
+	maxSizeBytes := maxPlainRowSizeBytes
+	if origin.HasDigest() {
+		maxSizeBytes = maxRowSizeBytes
+	}
+	chunk := s.reserveRow(key.Hash(), maxSizeBytes)
 	lengthOffset := len(*chunk) + s.keySizeBytes
 	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(*chunk, key.Low), key.High)
 	data = appendRecord(data[:lengthOffset+1], key, origin, result)
@@ -170,7 +175,7 @@ func (s *keySet) loadPage(run uint32, page []byte) error {
 		if row == nil {
 			return wire.ErrMalformed
 		}
-		chunk := s.reserveRow(getRowHash(row))
+		chunk := s.reserveRow(getRowHash(row), max(len(row), maxPlainRowSizeBytes))
 		*chunk = append(*chunk, row...)
 		s.storedChunk, s.storedOffset = len(s.chunks)-1, len(*chunk)
 	}

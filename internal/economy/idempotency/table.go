@@ -78,7 +78,15 @@ type Origin struct {
 	HasAccount bool
 	// IsByPlayer says that a player token made the request. It implies HasAccount.
 	IsByPlayer bool
+	// Digest is set from format.Version3, if IsByPlayer.
+	Digest command.Digest
 }
+
+// HasDigest reports whether Digest is set.
+func (o *Origin) HasDigest() bool { return o.Digest != command.Digest{} }
+
+// IsFromVersion1 reports whether format.Version1 recorded the key, as it was spelled.
+func (o *Origin) IsFromVersion1() bool { return !o.HasAccount }
 
 // Record is what is remembered about a key.
 type Record struct {
@@ -89,8 +97,14 @@ type Record struct {
 // IsAlias reports whether the key's result is recorded under its canonical spelling.
 func (r *Record) IsAlias() bool { return r.Result.Code == command.CodeKeyRedirect }
 
-// tagByPlayer ends the record of an Origin with IsByPlayer.
-const tagByPlayer = 1
+// IsRejected reports whether the write has had no effect, and will have none.
+func (r *Record) IsRejected() bool { return r.Result.GetOutcome() == command.OutcomeRejected }
+
+// The tags that end the record of an Origin with IsByPlayer, and precede its Digest.
+const (
+	tagByPlayer = 1
+	tagDigest   = 2
+)
 
 // getBaseTimestamp returns the time that the result of key is stored relative
 // to. A UUIDv7 is usually decided within milliseconds of its own time.
@@ -109,6 +123,9 @@ func appendRecord(buffer []byte, key command.KeyID, origin Origin, result *comma
 	if origin.IsByPlayer {
 		buffer = append(buffer, tagByPlayer)
 	}
+	if origin.HasDigest() {
+		buffer = append(append(buffer, tagDigest), origin.Digest[:]...)
+	}
 	return buffer
 }
 
@@ -119,6 +136,9 @@ func decodeRecord(value []byte, key command.KeyID) (Record, error) {
 	record.Result.Timestamp += getBaseTimestamp(key)
 	if record.HasAccount = decoder.Len() > 0; record.HasAccount {
 		record.Account, record.IsByPlayer = decoder.ReadUvarint(), decoder.SkipTag(tagByPlayer)
+	}
+	if decoder.SkipTag(tagDigest) {
+		copy(record.Digest[:], decoder.ReadFixed(len(record.Digest)))
 	}
 	return record, decoder.Err()
 }
@@ -140,6 +160,9 @@ const (
 	// StatusNeedsLookup means that the evidence is missing or too old.
 	StatusNeedsLookup
 )
+
+// HasRecord reports whether the key is pending or final.
+func (s Status) HasRecord() bool { return s == StatusPending || s == StatusFinal }
 
 // watermarks is the replicated state of a Table, apart from its keys.
 type watermarks struct {
@@ -308,6 +331,9 @@ func (t *Table) checkEpochs(key command.KeyID, evidence []byte) (Record, Status)
 	}
 	return interpretValue(evidence[length:], key)
 }
+
+// IsPastRetention reports whether only a pending or permanent record of key can remain.
+func (t *Table) IsPastRetention(key command.KeyID) bool { return t.isExpired(key) }
 
 func (t *Table) isExpired(key command.KeyID) bool {
 	return key.IsTimed() && getGeneration(key) < t.firstRetained

@@ -121,11 +121,14 @@ func (r *replica) completeWaiters(key command.KeyID, result command.Result) {
 		current.call.Result = result
 		if result.Code.Outcome() == command.OutcomeRejected {
 			// A service that has waited for a player's write does not share its rejection.
-			if own, _ := r.FindResult(current.call.Command, current.call.evidence); own.Code == command.CodeKeyRedirect {
+			if own, isRecorded := r.FindResult(current.call.Command, current.call.evidence); own.Code == command.CodeKeyRedirect {
 				current.call.Result = own
+			} else if !isRecorded && command.Peek(current.call.Command).Operation == command.OperationAbandonKey {
+				// It has yet to keep a service's retry of that write from executing.
+				current.call.Result = command.NewResult(command.CodeNeedsLookup)
 			}
 		}
-		r.completedCalls = append(r.completedCalls, current.call)
+		r.resolveCall(current.call)
 		current.call = nil
 	}
 	delete(r.waitersByKey, key)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/lab/history"
@@ -37,15 +38,24 @@ func (a *attempt) Complete(calls []*shard.Call) {
 // sendCall sends call to entry, and waits 3 s for it. If entry is nil, it picks a
 // node, usually of the shard's region, and a timeout that may be too short.
 func (s *simulation) sendCall(entry *machine, call *shard.Call, done func(*shard.Call)) {
+	entry, timeout := s.selectEntry(entry, call.Shard)
+	s.submitCall(entry, timeout, call, done)
+}
+
+func (s *simulation) selectEntry(entry *machine, owner topology.ShardID) (*machine, time.Duration) {
 	timeout := 3 * time.Second
 	if entry == nil {
 		timeout = drawElement(s.random, []time.Duration{20 * time.Millisecond, time.Second, time.Second, timeout, timeout})
 	}
 	for isRoaming := s.random.drawBool(0.15); entry == nil; {
-		if candidate := drawElement(s.random, s.machines); isRoaming || candidate.region == call.Shard.Region() {
+		if candidate := drawElement(s.random, s.machines); isRoaming || candidate.region == owner.Region() {
 			entry = candidate
 		}
 	}
+	return entry, timeout
+}
+
+func (s *simulation) submitCall(entry *machine, timeout time.Duration, call *shard.Call, done func(*shard.Call)) {
 	sent := &attempt{process: entry.process, done: done}
 	if entry.process == nil {
 		timeout = time.Millisecond
@@ -80,7 +90,12 @@ func (s *simulation) startWrite(pending write) {
 }
 
 func (s *simulation) encodeWrite(request *sunreachv1.WriteRequest) (owner topology.ShardID, encoded []byte) {
-	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: s.world.GetClusterVersion(), GetCellTime: s.getWallTime().Time, HasOperatorToken: true}
+	return s.encodeWriteAt(s.world.GetClusterVersion(), request)
+}
+
+// encodeWriteAt is encodeWrite for a node that knows of version.
+func (s *simulation) encodeWriteAt(version format.Version, request *sunreachv1.WriteRequest) (owner topology.ShardID, encoded []byte) {
+	translator := protocol.Translator{Layout: s.world.Regions, Catalog: s.catalog, Version: version, GetCellTime: s.getWallTime().Time, HasOperatorToken: true}
 	translator.FillSeed = func(seed []byte) { binary.LittleEndian.PutUint64(seed, s.random.Uint64()) }
 	translated, failure := translator.TranslateWrite(request)
 	if failure != nil {
@@ -96,7 +111,12 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 	}
 	wait := cmp.Or(pending.wait, drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, 2 * time.Second}))
 	call := &shard.Call{Shard: owner, Command: encoded, Wait: wait}
-	s.sendCall(pending.entry, call, func(call *shard.Call) {
+	entry, timeout := s.selectEntry(pending.entry, owner)
+	if entry.process != nil && entry.process.engine.GetWorld().GetClusterVersion() > s.world.GetClusterVersion() {
+		// Each node translates for the version that it knows of.
+		_, call.Command = s.encodeWriteAt(entry.process.engine.GetWorld().GetClusterVersion(), pending.request)
+	}
+	s.submitCall(entry, timeout, call, func(call *shard.Call) {
 		var response *sunreachv1.WriteResponse
 		if call != nil {
 			response = protocol.BuildWriteResponse(&call.Result, s.world.Regions, s.catalog)

@@ -83,6 +83,12 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	if message := result.DescribeArgument(); message != "" {
 		return BuildError(code, message)
 	}
+	if result.HasPlayerWrite() {
+		detail := BuildError(code, "a player token has used the idempotency key, and no service's write was executed under it; "+
+			"set include_player_writes for the result of the player's write")
+		detail.Value = result.Value
+		return detail
+	}
 	var parameters []byte
 	var region, asset string
 	var value int64

@@ -52,6 +52,9 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 		// Every spelling of a UUIDv7 already has the same ID.
 		if !c.Key.IsTimed() {
 			c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
+			if c.IsVariantKnown = t.Version >= format.Version3; c.IsVariantKnown {
+				c.VariantKey = command.NewVariantKeyID(c.Player, request.GetIdempotencyKey())
+			}
 		}
 		if t.IsOperatorAction(c.Operation) {
 			c.OperatorRequest = t.encodeOperatorRequest(request)

@@ -15,44 +15,87 @@ type keyLookup struct {
 	findOnDisk func(kv.Reader) (idempotency.Record, idempotency.Status, error)
 }
 
-// queryRequestStatus visits the IDs of the key in the order in which a write would.
+// statusLookup has the lookups of every ID that a key's write can be recorded under.
+type statusLookup struct {
+	spelledID, canonicalID, variantID command.KeyID
+	byID                              map[command.KeyID]keyLookup
+	reader                            kv.Reader
+	err                               error
+}
+
 func (r *Reader) queryRequestStatus(request *sunreachv1.GetRequestStatusRequest) (*sunreachv1.ReadResponse, DiskQuery) {
 	player, failure := r.parseOwnPlayer(request.GetPlayer())
 	if failure != nil {
 		return failure, nil
 	}
 	formatter, key := r.getFormatter(), request.GetIdempotencyKey()
-	ids := []command.KeyID{command.NewKeyID(player, key)}
-	if canonical := command.NewCanonicalKeyID(player, key); canonical != (command.KeyID{}) {
-		ids = append(ids, canonical)
+	lookups := statusLookup{
+		spelledID: command.NewKeyID(player, key), canonicalID: command.NewCanonicalKeyID(player, key), variantID: command.NewVariantKeyID(player, key),
+		byID: map[command.KeyID]keyLookup{},
 	}
-	spellingCount := len(ids)
-	ids = append(ids, ids[spellingCount-1].GetServiceID())
-	lookups, needsDisk := make([]keyLookup, len(ids)), false
-	for index, id := range ids {
-		lookup := &lookups[index]
-		lookup.record, lookup.status, lookup.findOnDisk = r.Keys.Find(id)
-		needsDisk = needsDisk || lookup.findOnDisk != nil
-	}
-	query := func(reader kv.Reader) (response *sunreachv1.ReadResponse, err error) {
-		for index, lookup := range lookups {
-			if lookup.findOnDisk != nil {
-				if lookup.record, lookup.status, err = lookup.findOnDisk(reader); err != nil {
-					return nil, err
-				}
-			}
-			isOtherSpelling := index < spellingCount-1 && (lookup.status == idempotency.StatusNew || lookup.record.IsAlias())
-			if !isOtherSpelling && (!lookup.record.IsByPlayer || request.GetIncludePlayerWrites()) {
-				return formatter.buildStatusResponse(key, lookup.record, lookup.status), nil
-			}
+	needsDisk := false
+	for _, spelling := range [...]command.KeyID{lookups.spelledID, lookups.canonicalID, lookups.variantID} {
+		if spelling == (command.KeyID{}) {
+			continue
 		}
-		return formatter.buildStatusResponse(key, idempotency.Record{}, idempotency.StatusNew), nil
+		for _, id := range [...]command.KeyID{spelling, spelling.GetServiceID()} {
+			var lookup keyLookup
+			lookup.record, lookup.status, lookup.findOnDisk = r.Keys.Find(id)
+			lookups.byID[id], needsDisk = lookup, needsDisk || lookup.findOnDisk != nil
+		}
+	}
+	query := func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
+		lookups.reader = reader
+		found := lookups.findAnswer(request.GetIncludePlayerWrites())
+		switch {
+		case lookups.err != nil:
+			return nil, lookups.err
+		case found.record.IsByPlayer && !request.GetIncludePlayerWrites():
+			notFound := command.NewResult(command.CodeKeyNotFound)
+			notFound.MarkPlayerWrite()
+			return &sunreachv1.ReadResponse{Error: protocol.BuildResultError(&notFound, formatter.Layout, formatter.Catalog)}, nil
+		}
+		return formatter.buildStatusResponse(key, found.record, found.status), nil
 	}
 	if needsDisk {
 		return nil, query
 	}
 	response, _ := query(nil) // Only the disk can fail.
 	return response, nil
+}
+
+// findID returns the completed lookup of id, which has idempotency.StatusNew for an absent spelling.
+func (s *statusLookup) findID(id command.KeyID) keyLookup {
+	lookup := s.byID[id]
+	if lookup.findOnDisk != nil && s.err == nil {
+		lookup.record, lookup.status, s.err = lookup.findOnDisk(s.reader)
+	}
+	return lookup
+}
+
+// findAnswer visits the IDs of the key in the order in which abandon_key would.
+// Without includesPlayer, it returns a player's record only if the key has no service's.
+func (s *statusLookup) findAnswer(includesPlayer bool) keyLookup {
+	id := s.spelledID
+	found := s.findID(id)
+	if s.canonicalID != (command.KeyID{}) && (found.status == idempotency.StatusNew || found.record.IsAlias()) {
+		id, found = s.canonicalID, s.findID(s.canonicalID)
+	}
+	switch {
+	case found.status == idempotency.StatusNew:
+		if variant := s.findID(s.variantID); variant.status.HasRecord() && variant.record.IsFromVersion1() {
+			return variant
+		}
+	case found.status == idempotency.StatusExpired, found.record.IsByPlayer && !includesPlayer:
+		if service := s.findID(id.GetServiceID()); service.status != idempotency.StatusNew {
+			return service
+		}
+	case found.record.IsByPlayer && found.record.IsRejected():
+		if service := s.findID(id.GetServiceID()); service.status.HasRecord() && !service.record.IsRejected() {
+			return service
+		}
+	}
+	return found
 }
 
 func (f Formatter) buildStatusResponse(key string, record idempotency.Record, status idempotency.Status) *sunreachv1.ReadResponse {

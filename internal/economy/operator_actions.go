@@ -1,0 +1,49 @@
+package economy
+
+import (
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/idempotency"
+)
+
+func (s *State) recordOperatorAction(request *command.Command, result *command.Result) {
+	if len(request.OperatorRequest) > 0 && s.context.Version >= format.Version2 {
+		s.trail.AddAction(request, *result)
+	}
+}
+
+// recordFailedAttempt is recordOperatorAction for a result with command.OutcomeError. That leaves the key
+// unused, so from format.Version3 a record under the attempt ID keeps the retries out of the trail.
+// It replaces result if that record needs a lookup.
+func (s *State) recordFailedAttempt(request *command.Command, result *command.Result) {
+	if s.context.Version < format.Version3 {
+		s.recordOperatorAction(request, result)
+		return
+	}
+	if !s.isMissingFromTrail(request) {
+		return
+	}
+	if s.getAttemptStatus(request) == idempotency.StatusNeedsLookup {
+		*result = command.NewResult(command.CodeNeedsLookup)
+		return
+	}
+	attempt, failure := *request, *result
+	attempt.Key, failure.Operation = request.Key.GetAttemptID(request.Fingerprint), request.Operation
+	s.recordResult(&attempt, &failure)
+	s.recordOperatorAction(request, &failure)
+}
+
+// isMissingFromTrail reports whether request, which checkKey has seen last, is an operator's
+// action of which the trail may lack a failed attempt.
+func (s *State) isMissingFromTrail(request *command.Command) bool {
+	if len(request.OperatorRequest) == 0 || s.context.Version < format.Version3 {
+		return false
+	}
+	status := s.getAttemptStatus(request)
+	return status == idempotency.StatusNew || status == idempotency.StatusNeedsLookup
+}
+
+func (s *State) getAttemptStatus(request *command.Command) idempotency.Status {
+	_, status := s.context.Keys.Check(request.Key.GetAttemptID(request.Fingerprint), s.keyCheck.evidence[evidenceAttempt])
+	return status
+}
