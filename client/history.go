@@ -28,7 +28,7 @@ type ledgerStream = grpc.ServerStreamingClient[sunreachv1.LedgerBatch]
 // the error of ctx or of handle, or an *Error if the request is invalid or no
 // node has served it for Options.Timeout.
 func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEventsRequest, handle LedgerHandler) error {
-	return c.followLedger(ctx, request.GetCursor(), true, handle,
+	return c.followLedger(ctx, request.GetCursor(), true, false, handle,
 		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
 			return service.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: request.GetPlayers(), Cursor: cursor})
 		})
@@ -37,7 +37,7 @@ func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEve
 // ExportLedger is like StreamEvents for all retained entries. Unless request
 // has Follow set, it returns nil after the last one.
 func (c *Client) ExportLedger(ctx context.Context, request *sunreachv1.ExportLedgerRequest, handle LedgerHandler) error {
-	return c.followLedger(ctx, request.GetCursor(), request.GetFollow(), handle,
+	return c.followLedger(ctx, request.GetCursor(), request.GetFollow(), true, handle,
 		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
 			return service.ExportLedger(ctx, &sunreachv1.ExportLedgerRequest{Regions: request.GetRegions(), Follow: request.GetFollow(), Cursor: cursor})
 		})
@@ -51,17 +51,20 @@ type ledgerFollower struct {
 	cursor  string
 	// isEndless is true for a stream that has no last batch.
 	isEndless bool
+	isExport  bool
+	// hasProgressed says that the last connection moved the cursor, or outlasted its first batch, which any node sends.
+	hasProgressed bool
 	// handlerErr is the error that handle returned.
 	handlerErr error
 }
 
-func (c *Client) followLedger(ctx context.Context, cursor string, isEndless bool, handle LedgerHandler,
+func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isExport bool, handle LedgerHandler,
 	open func(context.Context, sunreachv1.HistoryServiceClient, string) (ledgerStream, error),
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, isEndless: isEndless}
+	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, isEndless: isEndless, isExport: isExport}
 	deadline := c.getTime() + c.options.Timeout
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
 		nodes := c.routes.Load().localNodes
@@ -71,7 +74,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless bool
 			return follower.handlerErr
 		case errors.Is(err, io.EOF):
 			return nil
-		case hasReceived:
+		case follower.hasProgressed:
 			deadline = c.getTime() + c.options.Timeout
 		}
 		detail := describeStreamError(err)
@@ -89,6 +92,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless bool
 
 // receiveBatches runs one stream on one node. The error is io.EOF after the last batch.
 func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (hasReceived bool, err error) {
+	f.hasProgressed = false
 	connection, err := Dial(address, f.options)
 	if err != nil {
 		return false, err
@@ -111,6 +115,12 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 			return hasReceived, err
 		}
 		silence.Stop()
+		if f.isExport {
+			if err := checkOpeningTotals(f.cursor, batch); err != nil {
+				return hasReceived, err
+			}
+		}
+		f.hasProgressed = hasReceived || batch.GetCursor() != f.cursor
 		if f.handlerErr = f.handle(batch); f.handlerErr != nil {
 			return true, f.handlerErr
 		}

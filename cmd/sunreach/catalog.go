@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
@@ -74,8 +75,9 @@ func (c *catalogUpdateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// With --key this may be a retry, whose recorded result only the shard knows.
-	if err := c.checkFile(ctx, content); err != nil && (c.DryRun || c.Key == "") {
+	// A retry gets its recorded result, whatever the catalog is now. Any other
+	// request is checked here, because a node of cluster version 1 checks less.
+	if err := c.checkFile(ctx, content); err != nil && (c.DryRun || !c.isKeyRecorded(ctx)) {
 		return fmt.Errorf("catalog %s: %w", c.File, err)
 	}
 	if c.DryRun {
@@ -84,6 +86,26 @@ func (c *catalogUpdateCommand) Run(ctx context.Context) error {
 	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{
 		UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: string(content), ConfirmPruning: c.ConfirmPruning},
 	}})
+}
+
+// isKeyRecorded reports whether the shard that executes updates has confirmed a result for --key.
+func (c *catalogUpdateCommand) isKeyRecorded(ctx context.Context) bool {
+	if c.Key == "" {
+		return false
+	}
+	adminClient, world, err := c.connectAdmin(ctx)
+	if err != nil {
+		return false
+	}
+	adminClient.Close()
+	request := &sunreachv1.GetRequestStatusRequest{Player: world.Regions.FormatPlayer(topology.PlayerID{}), IdempotencyKey: c.Key}
+	economy, err := c.connectClient(ctx, world.Regions[0].Name)
+	if err != nil {
+		return false
+	}
+	defer economy.Close()
+	_, err = economy.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: request}})
+	return err == nil
 }
 
 // checkFile prints the changes that content makes to the world's catalog, and refuses those that a node would.

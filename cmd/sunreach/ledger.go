@@ -15,6 +15,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 type ledgerCommand struct {
@@ -118,6 +119,16 @@ func (f *ledgerStreamFlags) printStream(ctx context.Context, region, selection s
 	if err != nil {
 		return err
 	}
+	if err := endIncompleteLine(os.Stdout); err != nil {
+		return err
+	}
+	if f.CursorFile != "" {
+		// The token of an event stream may not permit GetWorld, and the file then keeps its form.
+		if adminClient, world, err := f.connectAdmin(ctx); err == nil {
+			adminClient.Close()
+			cursor.isSelectionInline = world.GetClusterVersion() >= format.Version2
+		}
+	}
 	economy, err := f.connectClient(ctx, region)
 	if err != nil {
 		return err
@@ -136,9 +147,31 @@ func (f *ledgerStreamFlags) printStream(ctx context.Context, region, selection s
 		if err := printEntries(batch.GetEntries()); err != nil {
 			return err
 		}
-		return cursor.advanceCursor(batch.GetCursor())
+		if err := cursor.advanceCursor(batch.GetCursor()); err != nil || len(batch.GetOpeningTotals())+len(batch.GetEntries()) > 0 {
+			return err
+		}
+		// An empty batch may fix where a shard's export starts, which must be durable before any of that shard's output.
+		return cursor.saveCursor()
 	})
 	return errors.Join(err, cursor.saveCursor())
+}
+
+// endIncompleteLine keeps the first new entry off a line that a failed run left at the end of the output file.
+func endIncompleteLine(output *os.File) error {
+	information, err := output.Stat()
+	if err != nil || !information.Mode().IsRegular() || information.Size() == 0 {
+		return err
+	}
+	// A shell opens the output for writing only. If it cannot be read, an empty line does no harm.
+	var lastByte [1]byte
+	if reader, err := os.Open(output.Name()); err == nil {
+		defer reader.Close()
+		if _, err := reader.ReadAt(lastByte[:], information.Size()-1); err == nil && lastByte[0] == '\n' {
+			return nil
+		}
+	}
+	_, err = output.WriteString("\n")
+	return err
 }
 
 // printOpeningTotals gives each line an id, as an entry has, so that one rule removes repeated lines.

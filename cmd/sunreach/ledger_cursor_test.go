@@ -1,9 +1,11 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/durable"
@@ -36,5 +38,25 @@ func TestCursorFileWithoutASelectionIsResumed(t *testing.T) {
 	writeError := os.WriteFile(path, []byte("first\n"), 0o600)
 	if loaded, err := loadCursorFile(path, "ledger export", nil); errors.Join(writeError, err) != nil || loaded.cursor != "first" {
 		t.Errorf("loaded %+v with error=%v; expected cursor=first", loaded, errors.Join(writeError, err))
+	}
+}
+
+func TestResumedExportStartsOnANewLine(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe")
+	sunreach.runCommand("player grant europe:7 gold=1")
+	for _, earlier := range []string{"{\"id\":", "{}\n"} {
+		path := filepath.Join(sunreach.directory, "entries.jsonl")
+		sunreach.writeFile(filepath.Base(path), earlier)
+		output, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		requireNoError(t, err)
+		export := sunreach.createCommand(t.Context(), "ledger", "export")
+		export.Stdout = output
+		requireNoError(t, export.Run(), output.Close())
+		content, err := os.ReadFile(path)
+		if lines := strings.Split(string(content), "\n"); err != nil || len(lines) < 3 || !json.Valid([]byte(lines[1])) {
+			t.Errorf("after %q the file has %.200q with error=%v, expected an entry on the second line", earlier, content, err)
+		}
 	}
 }

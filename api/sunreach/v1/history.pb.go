@@ -685,7 +685,9 @@ type LedgerBatch struct {
 	// A node of version 1 omits the field.
 	IsLast *bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3,oneof" json:"is_last,omitempty"`
 	// In an export: for each shard that starts after pruned entries, their sums.
-	// They precede the shard's entries, and a resumed export does not repeat them.
+	// They precede the shard's entries, in one batch or several, and a resumed export
+	// does not repeat them. An empty batch fixes where the shard starts before that,
+	// so store the cursor of an empty batch before you process the next batch.
 	OpeningTotals []*OpeningTotals `protobuf:"bytes,5,rep,name=opening_totals,json=openingTotals,proto3" json:"opening_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -926,7 +928,13 @@ type ShardLedger struct {
 	// The size of the shard's catalog, which only grows.
 	AssetCount uint32 `protobuf:"varint,9,opt,name=asset_count,json=assetCount,proto3" json:"asset_count,omitempty"`
 	// If first_sequence is zero: the encoded sums of the pruned entries, if there are any.
-	PrunedTotals  []byte `protobuf:"bytes,10,opt,name=pruned_totals,json=prunedTotals,proto3" json:"pruned_totals,omitempty"`
+	PrunedTotals []byte `protobuf:"bytes,10,opt,name=pruned_totals,json=prunedTotals,proto3" json:"pruned_totals,omitempty"`
+	// From cluster version 3: timestamp minus the time of the shard's cell in that entry.
+	TimestampLead int64 `protobuf:"varint,11,opt,name=timestamp_lead,json=timestampLead,proto3" json:"timestamp_lead,omitempty"`
+	// From cluster version 3: no pruned entry has a later timestamp.
+	PrunedTimestamp int64 `protobuf:"varint,12,opt,name=pruned_timestamp,json=prunedTimestamp,proto3" json:"pruned_timestamp,omitempty"`
+	// From cluster version 3: the first and the end of each range of sequence numbers that a restore has skipped.
+	GapBounds     []uint64 `protobuf:"varint,13,rep,packed,name=gap_bounds,json=gapBounds,proto3" json:"gap_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1039,27 @@ func (x *ShardLedger) GetPrunedTotals() []byte {
 	return nil
 }
 
+func (x *ShardLedger) GetTimestampLead() int64 {
+	if x != nil {
+		return x.TimestampLead
+	}
+	return 0
+}
+
+func (x *ShardLedger) GetPrunedTimestamp() int64 {
+	if x != nil {
+		return x.PrunedTimestamp
+	}
+	return 0
+}
+
+func (x *ShardLedger) GetGapBounds() []uint64 {
+	if x != nil {
+		return x.GapBounds
+	}
+	return nil
+}
+
 var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
@@ -1105,7 +1134,7 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xb5\x03\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xa6\x04\n" +
 	"\vShardLedger\x12%\n" +
 	"\x0efirst_retained\x18\x01 \x01(\x04R\rfirstRetained\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x1c\n" +
@@ -1118,7 +1147,11 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\vasset_count\x18\t \x01(\rR\n" +
 	"assetCount\x12#\n" +
 	"\rpruned_totals\x18\n" +
-	" \x01(\fR\fprunedTotals2\xd6\x02\n" +
+	" \x01(\fR\fprunedTotals\x12%\n" +
+	"\x0etimestamp_lead\x18\v \x01(\x03R\rtimestampLead\x12)\n" +
+	"\x10pruned_timestamp\x18\f \x01(\x03R\x0fprunedTimestamp\x12\x1d\n" +
+	"\n" +
+	"gap_bounds\x18\r \x03(\x04R\tgapBounds2\xd6\x02\n" +
 	"\x0eHistoryService\x12X\n" +
 	"\x11ListLedgerEntries\x12%.sunreach.v1.ListLedgerEntriesRequest\x1a\x1c.sunreach.v1.LedgerEntryPage\x12N\n" +
 	"\x0eGetItemHistory\x12\".sunreach.v1.GetItemHistoryRequest\x1a\x18.sunreach.v1.ItemHistory\x12L\n" +

@@ -25,6 +25,13 @@ var (
 	itemPrefix = []byte{kv.SpaceHistory, 'U'}
 )
 
+// The tags of the header's optional fields.
+const (
+	// gapsTag is that of the number of gaps, which the gaps follow.
+	gapsTag = iota + 1
+	prunedTimestampTag
+)
+
 const (
 	pagesPerCheckpointStep = 32
 	itemsPerCheckpointStep = 1024
@@ -125,7 +132,8 @@ func (l *Ledger) encodeHeader() []byte {
 	} {
 		value = binary.AppendUvarint(value, field)
 	}
-	return appendGaps(wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data), l.gaps)
+	value = appendGaps(wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data), l.gaps)
+	return wire.AppendOptional(value, prunedTimestampTag, uint64(l.prunedTimestamp))
 }
 
 func (l *Ledger) loadHeader(_, value []byte) error {
@@ -139,7 +147,9 @@ func (l *Ledger) loadHeader(_, value []byte) error {
 	l.writer.storedFirstSequence = l.firstSequence
 	l.openTotals.AddTotals(decodeTotals(&decoder))
 	openPage := decoder.ReadBytes()
-	if l.gaps = readGaps(&decoder); len(openPage) == 0 || decoder.Err() != nil {
+	l.gaps = readGaps(&decoder)
+	l.prunedTimestamp = hlc.Timestamp(decoder.ReadOptional(prunedTimestampTag))
+	if len(openPage) == 0 || decoder.Err() != nil {
 		return decoder.Err()
 	}
 	// Encoding the entries again restores the page and the encoder's context.

@@ -6,9 +6,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-// gapsTag is that of the header's optional number of gaps, which the gaps follow.
-const gapsTag = 1
-
 // gap is a range [first, end) of sequence numbers that a restore has skipped.
 type gap struct{ first, end uint64 }
 
@@ -37,6 +34,14 @@ func (v *View) skipGaps(sequence uint64) uint64 {
 // HasAssigned reports whether sequence is that of an entry, retained or not.
 func (v *View) HasAssigned(sequence uint64) bool {
 	return sequence < v.NextSequence && v.skipGaps(sequence) == sequence
+}
+
+// ListGapBounds returns the first sequence number and the end of each gap.
+func (v *View) ListGapBounds() (bounds []uint64) {
+	for _, skipped := range v.gaps {
+		bounds = append(bounds, skipped.first, skipped.end)
+	}
+	return bounds
 }
 
 // CountEntries returns the number of retained entries.

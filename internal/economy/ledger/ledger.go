@@ -64,11 +64,14 @@ type header struct {
 	openSegmentStart, lastTimestamp hlc.Timestamp
 	// checksum covers every sealed page.
 	checksum uint32
+	// prunedTimestamp is not earlier than any pruned entry. It is zero before format.Version3.
+	prunedTimestamp hlc.Timestamp
 }
 
 // Ledger is one shard's ledger. It is not safe for concurrent use; a View is.
 type Ledger struct {
 	header
+	version           format.Version
 	pageCapacityBytes int
 	// openPage starts at openPageSequence. Its data is nil until it has an entry.
 	openPage         pageEncoder
@@ -98,9 +101,9 @@ func New() *Ledger {
 	}
 }
 
-// SetVersion selects the size of the following pages.
+// SetVersion selects the size of the following pages, and the fields of the header.
 func (l *Ledger) SetVersion(version format.Version) {
-	if version >= format.Version2 {
+	if l.version = version; version >= format.Version2 {
 		l.pageCapacityBytes = pageCapacityBytes
 	}
 }
@@ -115,6 +118,9 @@ func (l *Ledger) SetRetention(retention time.Duration, sizeLimitBytes int64) {
 // retentionTime. Call it once for each log entry, before its commands.
 func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 	l.now = now
+	if l.version >= format.Version3 && l.firstSequence > 1 && l.prunedTimestamp == 0 {
+		l.prunedTimestamp = l.lastTimestamp // An earlier version did the pruning.
+	}
 	isOld := now >= l.openSegmentStart.Add(min(l.retention/segmentsPerRetention, maxSegmentAge))
 	isLarge := l.sizeLimitBytes > 0 && l.openSegmentBytes > l.sizeLimitBytes/segmentsPerRetention
 	if len(l.openTotals.assets) > 0 && (isOld || isLarge) {
@@ -128,7 +134,9 @@ func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 		l.firstSequence = oldest.lastSequence + 1
 		l.sizeBytes -= oldest.sizeBytes
 		l.prunedTotals.AddTotals(oldest.totals)
-		l.segments = l.segments[1:]
+		if l.segments = l.segments[1:]; l.version >= format.Version3 {
+			l.prunedTimestamp = oldest.lastTimestamp
+		}
 	}
 }
 
@@ -202,6 +210,9 @@ func (l *Ledger) GetRange() (firstSequence, nextSequence uint64) {
 // GetPrunedTotals returns the sums of all pruned entries. Adding the retained
 // entries gives the shard's totals.
 func (l *Ledger) GetPrunedTotals() []AssetTotals { return l.prunedTotals.ListAssets() }
+
+// GetPrunedTimestamp returns a timestamp that no pruned entry exceeds, or zero if none is known.
+func (l *Ledger) GetPrunedTimestamp() hlc.Timestamp { return l.prunedTimestamp }
 
 // GetRetainedTotals returns the running sums of the retained entries, without reading them.
 func (l *Ledger) GetRetainedTotals() []AssetTotals {

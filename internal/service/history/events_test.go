@@ -25,7 +25,7 @@ func newFinalizedWorld(t *testing.T) *testWorld {
 
 func (w *testWorld) advanceTime(duration time.Duration) {
 	time.Sleep(duration)
-	w.restartShards(duration)
+	w.restartShards(max(duration, time.Since(w.now.Time())))
 }
 
 func (w *testWorld) mintRepeatedly(player string, count int) {

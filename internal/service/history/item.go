@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
+
+// omittedPosition is a page token's element for a shard that did not answer for an earlier page.
+const omittedPosition = math.MaxUint64
 
 // ReadItemHistory answers a validated get_item_history query. It asks every
 // shard, because an item's path crosses escrow and regions that may be
@@ -33,15 +38,21 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 	}
 	chunks, entries := s.readItemChunks(ctx, requests)
 
-	var missingRegions topology.RegionSet
+	var missingRegions, omittedRegions topology.RegionSet
 	for shard, result := range chunks {
 		if result.err != nil {
 			missingRegions = missingRegions.With(shard.Region())
+		} else if result.isInsideGap(positions[shard]) {
+			return nil, newRestoredCursorError(shard, positions[shard])
+		}
+		// The earlier entries of a shard that has missed a page could only follow later ones.
+		if result.err != nil && world.GetClusterVersion() >= format.Version3 || positions[shard] == omittedPosition {
+			positions[shard], omittedRegions = omittedPosition, omittedRegions.With(shard.Region())
 		}
 	}
 	history := &sunreachv1.ItemHistory{
 		Location: locateItem(chunks, missingRegions != 0), Entries: entries[:min(len(entries), int(pageSize))],
-		MissingRegions: listRegionNames(world.Regions, missingRegions),
+		MissingRegions: listRegionNames(world.Regions, missingRegions|omittedRegions),
 	}
 	if history.GetLocation() == nil {
 		return nil, protocol.NewErrorf(command.CodeItemNotFound, "no unique item has serial=%d", request.GetSerial())

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -95,6 +96,30 @@ func (r *shardReader) newChunk(call *shard.Call) *chunk {
 	return &chunk{err: &protocol.Error{Code: protocol.FindCode(detail.GetCode()), Message: detail.GetMessage()}}
 }
 
+func newPrunedCursorError(id topology.ShardID, position, firstRetained uint64) error {
+	return protocol.NewErrorf(command.CodeCursorExpired, "cursor is at sequence %d of shard %s, which retains entries from %d on", position, id, firstRetained)
+}
+
+func newRestoredCursorError(id topology.ShardID, position uint64) error {
+	return protocol.NewErrorf(command.CodeCursorExpired, "cursor is at sequence %d of shard %s, which is from before a restore", position, id)
+}
+
+// skipGaps returns the first sequence number from sequence on that no restore has skipped.
+func (c *chunk) skipGaps(sequence uint64) uint64 {
+	for bounds := c.GetGapBounds(); len(bounds) >= 2; bounds = bounds[2:] {
+		if sequence >= bounds[0] && sequence < bounds[1] {
+			sequence = bounds[1]
+		}
+	}
+	return sequence
+}
+
+// isInsideGap reports whether position follows an entry that the shard has never had. The world's
+// epoch does not show that if the node directories of one restore were deployed twice.
+func (c *chunk) isInsideGap(position uint64) bool {
+	return c.skipGaps(position) != position && !slices.Contains(c.GetGapBounds(), position)
+}
+
 // visitEntries visits the entries from position on, which is zero for the oldest retained one.
 // An entry is valid only during the call, and its texts alias the chunk.
 func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*ledger.Entry)) error {
@@ -102,8 +127,9 @@ func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*l
 	case c.err != nil:
 		return c.err
 	case position != 0 && position < c.GetFirstRetained():
-		return protocol.NewErrorf(command.CodeCursorExpired, "cursor is at sequence %d of shard %s, which retains entries from %d on",
-			position, id, c.GetFirstRetained())
+		return newPrunedCursorError(id, position, c.GetFirstRetained())
+	case c.isInsideGap(position):
+		return newRestoredCursorError(id, position)
 	case position > c.GetNextSequence():
 		return protocol.NewErrorf(command.CodeInvalidArgument, "cursor is at sequence %d of shard %s, which has only %d entries",
 			position, id, c.GetNextSequence()-1)

@@ -14,8 +14,13 @@ const (
 	// startTimeFlag marks a cursor's element that has a timestamp instead of a sequence
 	// number, because the shard has not answered since the stream first opened.
 	startTimeFlag = 1 << 63
-	// startTimeMargin allows for a shard's clock that is behind. An earlier start only adds entries.
+	// startTimeMargin allows for a lag of up to minClockLag, and for the error of a
+	// larger one's measurement. An earlier start only adds entries.
 	startTimeMargin = time.Second
+	// minClockLag is the least lag of a shard's clock that differs from the age of its answer.
+	minClockLag = startTimeMargin / 2
+	// entryTimeout exceeds the interval between the entries of an idle shard.
+	entryTimeout = 500 * time.Millisecond
 	// initialSearchDistance is how far from the ledger's end findSequence reads first, in entries.
 	initialSearchDistance = 2048
 )
@@ -32,10 +37,29 @@ func getStartPosition(openedAt time.Time, ends map[topology.ShardID]*chunk) uint
 	return startTimeFlag | uint64(max(0, start.Add(-startTimeMargin)))
 }
 
+// measureClockLag returns how far the shard's clock is behind this node's, or behind the
+// fastest one that the shard has heard, which may be that of a cursor. It also returns the last answer.
+func (r *shardReader) measureClockLag(ctx context.Context, shard topology.ShardID) (time.Duration, *chunk) {
+	first := r.pollPages(ctx, shard, math.MaxUint64)
+	// The first answer may have the time of an entry from before a downtime, so a lag counts only in a later entry.
+	for last, deadline := first, time.Now().Add(entryTimeout); ; last = r.pollPages(ctx, shard, math.MaxUint64) {
+		timestamp := hlc.Timestamp(last.GetTimestamp())
+		lag := max(hlc.FromTime(time.Now()), timestamp).Sub(timestamp - hlc.Timestamp(last.GetTimestampLead()))
+		if last.err != nil || lag < minClockLag {
+			return 0, last
+		}
+		if last.GetTimestamp() != first.GetTimestamp() || time.Now().After(deadline) {
+			return lag, last
+		}
+	}
+}
+
 // findSequence returns the sequence number of the shard's first entry from start on,
-// which is a pruned one if it may have been pruned.
+// which is a pruned one if it may have been pruned. A shard that is cut off dates its
+// entries by its own clock alone, so start is converted to that clock.
 func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, start hlc.Timestamp) (uint64, error) {
-	last := r.pollPages(ctx, shard, math.MaxUint64)
+	lag, last := r.measureClockLag(ctx, shard)
+	start = start.Add(-lag)
 	// The entries before low are older than start or pruned, and those from high on are not older.
 	low, high := last.GetFirstRetained(), last.GetNextSequence()
 	for distance := uint64(initialSearchDistance); last.err == nil && low < high; distance = min(4*distance, high) {
@@ -58,8 +82,9 @@ func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, 
 			high = min(high, probe)
 		}
 	}
-	if low > 1 && low <= last.GetFirstRetained() {
+	prunedAt := hlc.Timestamp(last.GetPrunedTimestamp())
+	if low > 1 && low <= last.GetFirstRetained() && (prunedAt == 0 || prunedAt >= start) {
 		return low - 1, last.err
 	}
-	return low, last.err
+	return last.skipGaps(low), last.err
 }

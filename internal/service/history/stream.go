@@ -156,6 +156,9 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 		if s.positions[shard]&startTimeFlag != 0 {
 			s.missingShards[shard] = struct{}{}
 		}
+		if s.positions[shard] != 0 && hasUnsentTotals(s.positions[shard]) && s.accounts[shard] != nil {
+			s.positions[shard] = topology.GetObjectSequence(s.positions[shard]) // The cursor is an export's.
+		}
 		go s.followShard(ctx, shard, s.positions[shard])
 	}
 	heartbeat, collection := time.NewTicker(heartbeatInterval), time.NewTimer(math.MaxInt64)
@@ -211,6 +214,9 @@ func (s *stream) followShard(ctx context.Context, shard topology.ShardID, positi
 		} else if ctx.Err() != nil {
 			return
 		}
+	}
+	if hasUnsentTotals(position) {
+		position = 0 // Only such a read returns the totals.
 	}
 	limit, isEventStream := uint64(math.MaxUint64), s.accounts[shard] != nil
 	s.reader.followPages(ctx, shard, position, s.reader.readPages, func(result *chunk) bool {
@@ -270,10 +276,11 @@ func (s *stream) applyUpdate(next update) error {
 		position = next.startSequence
 	}
 	accounts := s.accounts[next.shard]
-	if accounts == nil && position == 0 && next.GetFirstRetained() > 1 {
-		if err := s.sendOpeningTotals(next.shard, next.chunk); err != nil {
+	if accounts == nil && hasUnsentTotals(position) {
+		if err := s.startShardExport(next.shard, next.chunk); err != nil {
 			return err
 		}
+		position = s.positions[next.shard]
 	}
 	var addErr error
 	err := next.visitEntries(next.shard, position, func(entry *ledger.Entry) {

@@ -35,8 +35,10 @@ type testWorld struct {
 	states      map[topology.ShardID]*economy.State
 	stores      map[topology.ShardID]*kv.Memory
 	unreachable topology.RegionSet
-	writeCount  int
-	readCount   int
+	// clockLags has how far each region's clocks are behind now.
+	clockLags  [topology.MaxRegionCount]time.Duration
+	writeCount int
+	readCount  int
 }
 
 func newTestWorld(t testing.TB) *testWorld {
@@ -111,7 +113,7 @@ func (w *testWorld) setUnreachable(regions topology.RegionSet) {
 
 func (w *testWorld) applyEntry(id topology.ShardID, builder *economy.EntryBuilder) (output economy.Output) {
 	w.now++
-	w.states[id].Apply(0, builder.Finish(w.now, 0), &output)
+	w.states[id].Apply(0, builder.Finish(w.now.Add(-w.clockLags[id.Region()]), 0), &output)
 	return output
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -95,6 +96,10 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 	result := &sunreachv1.ShardLedger{
 		FirstRetained: query.view.FirstSequence, NextSequence: query.view.NextSequence, Timestamp: int64(r.Clock.Timestamp),
 		AssetCount: uint32(len(r.Catalog.ListAssets())),
+	}
+	if r.Version >= format.Version3 {
+		result.TimestampLead, result.PrunedTimestamp = int64(r.Clock.Timestamp-r.Clock.Now), int64(r.Holdings.Ledger.GetPrunedTimestamp())
+		result.GapBounds = query.view.ListGapBounds()
 	}
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: result}}
 	if request.GetSerial() != 0 {

@@ -268,6 +268,22 @@ test("a stream resumes after a clean end unless its last batch has arrived", asy
   }
 });
 
+test("an export refuses a node of version 1 that omits pruned entries, and retries only until its timeout", async () => {
+  const formatCursor = (...positions: number[]) =>
+    Buffer.from([1, 7, 0, 0, 0, 0, 0, 0, 0, ...positions]).toString("base64url");
+  const exportEntries = async (ids: string[]) => {
+    const batches = [{ cursor: formatCursor() }, { cursor: formatCursor(0, 3), entries: ids.map((id) => ({ id })) }];
+    const body = batches.map((result) => `${JSON.stringify({ result })}\n`).join("");
+    let attemptCount = 0;
+    const { client } = createClient([], { fetch: async () => new Response(body) });
+    for await (const _ of client.exportLedger({}, { timeoutMs: 1000 })) {
+      assert.ok(++attemptCount < 50, "the export was still retrying");
+    }
+  };
+  await exportEntries(["1", "2"]);
+  await assert.rejects(exportEntries(["2"]), /cannot report their opening totals/);
+});
+
 test("aborting ends a stream that is waiting for a batch", async () => {
   let isCancelled = false;
   const body = new ReadableStream({

@@ -1,0 +1,59 @@
+package history
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+func TestStreamThatOpensDuringACutAllowsForTheRemoteClock(t *testing.T) {
+	for _, lag := range []time.Duration{3 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newFinalizedWorld(t)
+			w.clockLags[1] = lag
+			w.setUnreachable(oceaniaOnly)
+			w.advanceTime(2 * time.Minute)
+			w.mintAsset("oceania:1", "gold", 1)
+			w.advanceTime(2 * time.Second)
+			events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
+			w.mintAsset("oceania:1", "gold", 2)
+			w.advanceTime(time.Minute)
+			w.mintAsset("oceania:1", "gold", 3)
+			w.setUnreachable(0)
+			checkQuantities(t, events.receiveEntries(2*time.Second), 2, 3)
+		})
+	}
+}
+
+func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		w.mintAsset("oceania:1", "gold", 1)
+		w.advanceTime(2 * time.Second)
+		w.setUnreachable(oceaniaOnly)
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
+		time.Sleep(time.Minute)
+		w.setUnreachable(0)
+		w.advanceTime(200 * time.Millisecond)
+		w.mintAsset("oceania:1", "gold", 2)
+		checkQuantities(t, events.receiveEntries(2*time.Second), 2)
+	})
+}
+
+func TestEntriesPrunedFromBeforeTheOpeningDoNotExpireAStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		w.mintAsset("oceania:1", "gold", 1)
+		w.advanceTime(pruningAge)
+		w.setUnreachable(oceaniaOnly)
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
+		w.mintAsset("oceania:1", "gold", 2)
+		w.advanceTime(time.Second)
+		w.setUnreachable(0)
+		if checkQuantities(t, events.receiveEntries(2*time.Second), 2); events.last.GetMissingRegions() != nil {
+			t.Errorf("the stream still has missing_regions=%v", events.last.GetMissingRegions())
+		}
+	})
+}
