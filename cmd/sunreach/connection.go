@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
@@ -21,6 +24,17 @@ type connectionFlags struct {
 	Profile   string   `env:"SUNREACH_PROFILE" placeholder:"FILE" help:"Client profile written by init or dev (default: client.toml in the world directory)."`
 	Addresses []string `name:"address" placeholder:"HOST:PORT" help:"gRPC address of a node, instead of those in the profile."`
 	Token     string   `env:"SUNREACH_TOKEN" help:"Bearer token, instead of the one in the profile."`
+}
+
+// AfterApply lets --directory prevail over SUNREACH_PROFILE, which may name another world.
+func (f *connectionFlags) AfterApply(parsed *kong.Context) error {
+	hasFlag := func(name string) bool {
+		return slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool { return element.Flag != nil && element.Flag.Name == name })
+	}
+	if hasFlag("directory") && !hasFlag("profile") {
+		f.Profile = ""
+	}
+	return nil
 }
 
 func (f *connectionFlags) loadProfile() (*profile.Profile, error) {

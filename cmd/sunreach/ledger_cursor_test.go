@@ -55,7 +55,7 @@ func TestResumedExportStartsOnANewLine(t *testing.T) {
 		export.Stdout = output
 		requireNoError(t, export.Run(), output.Close())
 		content, err := os.ReadFile(path)
-		if lines := strings.Split(string(content), "\n"); err != nil || len(lines) < 3 || !json.Valid([]byte(lines[1])) {
+		if lines := strings.Split(string(content), "\n"); err != nil || len(lines) < 3 || lines[0] != strings.TrimSpace(earlier) || !json.Valid([]byte(lines[1])) {
 			t.Errorf("after %q the file has %.200q with error=%v, expected an entry on the second line", earlier, content, err)
 		}
 	}
