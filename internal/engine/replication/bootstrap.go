@@ -88,6 +88,15 @@ func claimStore(store storage.Store, node topology.NodeID, world *topology.World
 		}
 		return store.Flush()
 	}
+	return CheckOwner(store, node, world)
+}
+
+// CheckOwner returns an error if store belongs to another node or world.
+func CheckOwner(store kv.Reader, node topology.NodeID, world *topology.World) error {
+	value, err := store.Get(identityPrefix)
+	if value == nil {
+		return err
+	}
 	decoder := wire.NewDecoder(value)
 	storedNode, storedEpoch := topology.NodeID(decoder.ReadUvarint()), int64(decoder.ReadUvarint())
 	if storedNode != node || storedEpoch != world.Epoch {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
@@ -36,6 +37,9 @@ type Options struct {
 	// corruption or cannot write in the background. The node must then stop.
 	// After ErrCorrupt it can call Open again at once.
 	OnFailure func(error)
+	// CheckOwner, if set, reads an existing store before Open changes or repairs anything.
+	// Open returns its error, unless that is ErrCorrupt.
+	CheckOwner func(kv.Reader) error
 }
 
 // Disk is an open data directory.
@@ -68,13 +72,30 @@ func Open(directory string, options Options) (*Disk, error) {
 		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", directory, err)
 	}
 	disk := &Disk{options: options, directory: directory, lock: lock}
-	if err = disk.openContents(); errors.Is(err, ErrCorrupt) {
-		err = disk.repairContents(err)
+	if err = disk.checkOwner(); err == nil || errors.Is(err, ErrCorrupt) {
+		if err = disk.openContents(); errors.Is(err, ErrCorrupt) {
+			err = disk.repairContents(err)
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return disk, nil
+}
+
+// checkOwner opens the store read-only, and without looking at the files that CheckOwner does not read.
+func (d *Disk) checkOwner() error {
+	if d.options.CheckOwner == nil {
+		return nil
+	}
+	failure := &failure{occurred: make(chan struct{})}
+	options := newPebbleOptions(checkedFileSystem{d.options.FileSystem, failure}, d.getPath(storeName), d.options.Logger, failure)
+	options.ReadOnly, options.DisableTableStats, options.DisableConsistencyCheck = true, true, true
+	store, err := openPebbleWith(d.getPath(storeName), options, failure)
+	if err != nil {
+		return classifyOpenError(err)
+	}
+	return errors.Join(d.options.CheckOwner(store), store.Close())
 }
 
 func (d *Disk) repairContents(cause error) error {
@@ -162,6 +183,7 @@ func (d *Disk) Close() error {
 
 // failure records the first error that makes a store unusable.
 type failure struct {
+	// disk is nil for a store that is opened read-only.
 	disk     *Disk
 	once     sync.Once
 	occurred chan struct{}
@@ -170,12 +192,12 @@ type failure struct {
 
 func (f *failure) report(err error) {
 	f.once.Do(func() {
-		if errors.Is(err, ErrCorrupt) {
+		if f.disk != nil && errors.Is(err, ErrCorrupt) {
 			err = errors.Join(err, f.disk.markCorrupt(err))
 		}
 		f.err = err
 		close(f.occurred)
-		if f.disk.options.OnFailure != nil {
+		if f.disk != nil && f.disk.options.OnFailure != nil {
 			f.disk.options.OnFailure(err)
 		}
 	})

@@ -17,6 +17,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/cputime"
+	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/engine/shard"
@@ -102,7 +103,10 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	}
 	loopContext, stopLoop := context.WithCancelCause(context.Background())
 	defer stopLoop(nil)
-	disk, err := storage.Open(config.DataDirectory, storage.Options{Logger: logger, OnFailure: stopLoop})
+	disk, err := storage.Open(config.DataDirectory, storage.Options{
+		Logger: logger, OnFailure: stopLoop,
+		CheckOwner: func(store kv.Reader) error { return replication.CheckOwner(store, config.NodeID, world) },
+	})
 	if err != nil {
 		return err
 	}
