@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/sulvane/sunreach/internal/process/heap"
 	"github.com/sulvane/sunreach/internal/process/node"
@@ -19,6 +21,8 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.Check {
+		// Log rotation and a closed terminal send SIGHUP, and systemd takes an exit on it for a clean one.
+		signal.Ignore(syscall.SIGHUP)
 		heap.StartTuning(ctx)
 		return node.Run(ctx, config)
 	}

@@ -26,7 +26,7 @@ const (
 type reservation struct{ start, sizeBytes uintptr }
 
 // reserveAddresses returns an empty reservation if the kernel would count it as
-// used memory.
+// used memory, or against a limit on the address space.
 //
 // The runtime maps addresses when the heap first grows into them, which discards
 // earlier advice, and it never unmaps them. So one large object is allocated,
@@ -36,6 +36,10 @@ func reserveAddresses() reservation {
 	var system unix.Sysinfo_t
 	mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	if err != nil || string(bytes.TrimSpace(mode)) == strictOvercommitMode || unix.Sysinfo(&system) != nil {
+		return reservation{}
+	}
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_AS, &limit) != nil || limit.Cur != unix.RLIM_INFINITY {
 		return reservation{}
 	}
 	sizeBytes := uintptr(min(uint64(system.Totalram)*uint64(system.Unit)/4*3, maxReservationBytes)) //nolint:unconvert // Its type depends on the architecture.

@@ -39,3 +39,17 @@ func TestHeapGrowsIntoUntouchedReservation(t *testing.T) {
 		t.Errorf("%d bytes kept their value through prefault, expected %d", count, objectSizeBytes)
 	}
 }
+
+func TestNothingIsReservedUnderAnAddressSpaceLimit(t *testing.T) {
+	var original unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_AS, &original); err != nil {
+		t.Fatal(err)
+	}
+	if err := unix.Setrlimit(unix.RLIMIT_AS, &unix.Rlimit{Cur: min(original.Cur, 1<<46), Max: original.Max}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Setrlimit(unix.RLIMIT_AS, &original) })
+	if reserved := reserveAddresses(); reserved.sizeBytes != 0 {
+		t.Errorf("%d bytes were reserved, expected none", reserved.sizeBytes)
+	}
+}
