@@ -34,12 +34,18 @@ type peerClock struct {
 
 func (c *peerClock) addSample(wall hlc.Timestamp) { c.sample = max(c.sample, wall) }
 
-func (c *peerClock) consumeSample(receivedAt, now time.Duration) {
+func (c *peerClock) consumeSample(receivedAt, now time.Duration, medianBase hlc.Timestamp) {
 	if c.sample == 0 {
 		return
 	}
 	base := c.sample.Add(-receivedAt)
-	if !c.isKnown || c.hasExpired(now) {
+	// A restarted peer sends its wall clock until it adopts the cell's time. That sample
+	// must not outlast the adoption, or it forms a majority with the next restarted peer.
+	// The same holds for a fast clock that is corrected. Any other small decrease may be a delay.
+	estimate := max(c.currentBase, c.previousBase)
+	isCorrected := estimate.Sub(medianBase) > maxClockSkew && base.Sub(medianBase) <= maxClockSkew
+	hasSteppedBack := isCorrected || estimate.Sub(base) > hlc.MaxAutomaticStep
+	if !c.isKnown || c.hasExpired(now) || hasSteppedBack {
 		c.isKnown, c.currentBase, c.windowStartedAt = true, math.MinInt64, now-clockWindow
 	}
 	if now-c.windowStartedAt >= clockWindow {
@@ -63,9 +69,12 @@ type cellClock struct {
 	// hasJoined means that a majority of the cell has agreed on the time since
 	// this process started.
 	hasJoined bool
+	// isTied means that the node has not joined, and hears two equal groups of clocks that
+	// disagree. It cannot tell which is wrong, so it must not date entries.
+	isTied bool
 }
 
-func (c *cellClock) isSkewed() bool { return c.offset.Abs() > maxClockSkew }
+func (c *cellClock) isSkewed() bool { return c.isTied || c.offset.Abs() > maxClockSkew }
 
 // updateClock dates the previous cycle's samples one step back from the
 // current time. Dating them by that cycle's own time would run the estimates
@@ -75,14 +84,13 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	clock.local.Advance(h.monotonic, wall)
 	clock.estimates = append(clock.estimates[:0], clock.local.Now())
 	for _, peer := range h.cellPeers {
-		peer.clock.consumeSample(h.monotonic-step, h.now)
+		peer.clock.consumeSample(h.monotonic-step, h.now, clock.medianBase)
 		switch {
-		case !peer.clock.isKnown:
-		case !peer.clock.hasExpired(h.now):
+		case peer.clock.isKnown && !peer.clock.hasExpired(h.now):
 			clock.estimates = append(clock.estimates, max(peer.clock.currentBase, peer.clock.previousBase).Add(h.monotonic))
 		case clock.hasJoined:
 			// A silent peer votes for no change, so its last sample cannot form a
-			// majority with a clock that goes wrong later.
+			// majority with a clock that goes wrong later. So does one that has never started.
 			clock.estimates = append(clock.estimates, clock.medianBase.Add(h.monotonic))
 		}
 	}
@@ -92,6 +100,11 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	median := clock.estimates[(len(clock.estimates)-1)/2]
 	if !clock.hasJoined {
 		clock.joinMajority(median, len(h.cellPeers)+1)
+	}
+	// A corrected clock that held its step would keep voting for the wrong time, and could
+	// form a majority with the next wrong clock.
+	if clock.hasJoined && clock.local.Now().Sub(median).Abs() > maxClockSkew && wall.Sub(median).Abs() <= maxClockSkew {
+		clock.local.AcceptStep()
 	}
 	clock.medianBase, clock.offset = median.Add(-h.monotonic), clock.local.Now().Sub(median)
 }
@@ -106,6 +119,7 @@ func (c *cellClock) joinMajority(median hlc.Timestamp, nodeCount int) {
 		}
 	}
 	c.hasJoined = agreeingCount > nodeCount/2
+	c.isTied = !c.hasJoined && c.estimates[len(c.estimates)/2].Sub(median) > maxClockSkew
 	if c.hasJoined && c.local.Now().Sub(median).Abs() > hlc.MaxAutomaticStep {
 		c.local.Adopt(median)
 	}

@@ -58,7 +58,7 @@ func (g *group) isFitToLead() bool {
 }
 
 func (g *group) canCampaign() bool {
-	return !g.quarantine.isActive && !g.isBelowFloor() && g.data.machine != nil && g.data.configuration.isVoter(g.replica)
+	return !g.quarantine.isActive && !g.isBelowFloor() && !g.host.clock.isTied && g.data.machine != nil && g.data.configuration.isVoter(g.replica)
 }
 
 func (g *group) getElectionDeadline() time.Duration {

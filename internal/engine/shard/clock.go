@@ -67,6 +67,9 @@ func (l *leader) advanceTime() hlc.EntryTime {
 		next.Continuity, l.cellTime = hlc.Accepted, next.CellTime
 	case next.CellTime.Sub(l.cellTime) > hlc.MaxGap:
 		next.Continuity = hlc.AfterGap
+	case l.lastProposedAt != 0 && !l.replica.IsInitial():
+		// A shard that is ahead of its cell runs at half speed, so that its timers fire while the clocks catch up.
+		next.CellTime = min(max(next.CellTime, l.cellTime.Add((engine.now-l.lastProposedAt)/2)), next.Timestamp)
 	}
 	l.cellTime = max(l.cellTime, next.CellTime)
 	return next

@@ -172,3 +172,64 @@ func TestCellThatStartsWithWrongDateDeletesNothing(t *testing.T) {
 		}
 	}))
 }
+
+// Each restarted node sends its wrong wall clock until it has heard its peers.
+func TestFirstSamplesOfRestartedNodesFormNoMajority(t *testing.T) {
+	runCase(t, func(s *script) {
+		followers := s.getCell()[1:]
+		for index := range 20 {
+			follower := followers[index%2]
+			follower.killProcess()
+			follower.clockOffset = clockError
+			follower.startProcess()
+			s.runFor(400 * time.Millisecond)
+		}
+		s.awaitRecovery()
+		s.requireTrueTime(s.sender)
+	})
+}
+
+// At no time do two nodes have a wrong wall clock. The correction of the first is a step,
+// and holding it would leave a second vote for the next node's wrong time.
+func TestCorrectedClockFormsNoMajorityWithNextWrongClock(t *testing.T) {
+	// The short delay tests the peers' samples from before the correction.
+	for _, delay := range []time.Duration{60 * time.Millisecond, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runCase(t, func(s *script) {
+				followers := s.getCell()[1:]
+				for index := range 10 {
+					follower := followers[index%2]
+					follower.killProcess()
+					follower.clockOffset = 3 * time.Minute
+					follower.startProcess()
+					for range 20 + index {
+						s.beginWrite(s.sender, transferFormat, s.receiver, 1)
+						s.runFor(50 * time.Millisecond)
+					}
+					follower.clockOffset = 0
+					s.runFor(delay)
+				}
+				s.awaitRecovery()
+				s.requireTrueTime(s.sender)
+			})
+		})
+	}
+}
+
+func TestTimersRunAfterCellClockStepsBack(t *testing.T) {
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		region := s.machines[6:]
+		s.restartWithClocks(region, time.Minute)
+		for _, member := range region {
+			member.clockOffset = 0
+		}
+		s.runFor(hlc.StepDelay + 2*time.Second)
+		before := s.getClock(s.receiver).Now
+		s.runFor(10 * time.Second)
+		if elapsed := s.getClock(s.receiver).Now.Sub(before); elapsed < 4*time.Second || elapsed > 6*time.Second {
+			s.failRun("the shard's time advanced by %v in 10s, expected half of that", elapsed)
+		}
+		s.runFor(2 * time.Minute)
+		s.requireTrueTime(s.receiver)
+	}))
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Files are the paths of a node's certificates: the [tls] table of node.toml.
@@ -49,7 +50,11 @@ func (f *Files) LoadPeerConfig(peerName string) (*tls.Config, error) {
 	if !config.RootCAs.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("tls.authority_file=%q does not contain a PEM certificate", f.AuthorityFile)
 	}
-	if _, err := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, DNSName: peerName}); err != nil {
+	// A node learns its cell's time over these connections, so its own clock, which may be wrong by
+	// any amount, must not prevent them. All of a world's certificates end with its authority's.
+	own := config.Certificates[0].Leaf
+	config.Time = func() time.Time { return own.NotAfter }
+	if _, err := own.Verify(x509.VerifyOptions{Roots: config.RootCAs, DNSName: peerName, CurrentTime: config.Time()}); err != nil {
 		return nil, fmt.Errorf("tls.peer_certificate_file=%q: %w", f.PeerCertificateFile, err)
 	}
 	config.ClientCAs, config.MinVersion = config.RootCAs, tls.VersionTLS13
