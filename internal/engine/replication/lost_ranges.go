@@ -10,6 +10,27 @@ import (
 // repairableKeys are those that a replica can lose and keep its identity.
 var repairableKeys = allHistory.Add(kv.NewPrefixRange(archivePagePrefix...))
 
+// ListRepairableRanges returns keys of the store whose loss costs no replica its vote.
+func (h *Host) ListRepairableRanges() (repairable kv.Ranges, err error) {
+	if !h.hasVersion2() {
+		return nil, nil
+	}
+	for _, group := range h.groups {
+		reader := group.data.reader
+		if reader == nil {
+			continue
+		}
+		sealed, err := h.config.History.ListSealedRanges(reader)
+		if err != nil {
+			return nil, err
+		}
+		for _, keys := range sealed.Add(kv.NewPrefixRange(archivePagePrefix...)) {
+			repairable = repairable.Add(kv.Range{Lower: slices.Concat(reader.prefix, keys.Lower), Upper: slices.Concat(reader.prefix, keys.Upper)})
+		}
+	}
+	return repairable, nil
+}
+
 // markLostRanges turns the store's lost ranges into the replica's missing history.
 // It reports false if the replica has lost more than sealed history and archived log.
 func (h *Host) markLostRanges(data *replicaData, storeRanges kv.Ranges) (isRepairable bool, err error) {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
 )
 
 const (
@@ -26,7 +28,16 @@ const (
 // read does, through Options.OnFailure. Without it, damage to data that is not
 // read stays hidden until a peer is rebuilt from this disk, and then the cell has
 // two bad disks at once. It must return before Close is called.
-func (d *Disk) Scrub(ctx context.Context) error {
+func (d *Disk) Scrub(ctx context.Context) error { return d.ScrubExcept(ctx, nil) }
+
+// IsScrubPaced reports whether the store is too large for Scrub to read it at full speed.
+func (d *Disk) IsScrubPaced() bool {
+	metrics := d.store.database.Metrics()
+	return metrics.Table.Local.LiveSize+metrics.BlobFiles.LiveSize > scrubBurstBytes
+}
+
+// ScrubExcept is Scrub without the tables whose keys are all in skipped.
+func (d *Disk) ScrubExcept(ctx context.Context, skipped kv.Ranges) error {
 	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes)
 	levels, err := d.store.database.SSTables()
 	if err != nil {
@@ -41,9 +52,12 @@ func (d *Disk) Scrub(ctx context.Context) error {
 	// scannedEnd is the end of the keys whose values have a task.
 	var scannedEnd []byte
 	for _, table := range tables {
+		upper := append(bytes.Clone(table.Largest.UserKey), 0)
+		if len(kv.Ranges{{Lower: table.Smallest.UserKey, Upper: upper}}.Subtract(skipped...)) == 0 {
+			continue
+		}
 		group.Go(func() error { return d.scrubTable(ctx, limiter, &table) })
 		lower := slices.MaxFunc([][]byte{table.Smallest.UserKey, scannedEnd}, bytes.Compare)
-		upper := append(bytes.Clone(table.Largest.UserKey), 0)
 		if len(table.GetBlobReferenceFiles()) > 0 && bytes.Compare(lower, upper) < 0 {
 			scannedEnd = upper
 			group.Go(func() error { return d.scrubValues(ctx, limiter, lower, upper) })

@@ -78,3 +78,26 @@ func TestScrubFindsDamageInHistoryOfEveryReplica(t *testing.T) {
 		requireNoError(t, disk.Close())
 	}
 }
+
+func TestScrubExceptSkipsOnlyTablesWithinTheRanges(t *testing.T) {
+	prefix := []byte{0, 0, 0, 1}
+	for _, testCase := range []struct {
+		skipped        kv.Range
+		expectedToFind bool
+	}{
+		{kv.NewPrefixRange(0, 0, 0, 1, 'h'), false}, {kv.NewPrefixRange(0, 0, 0, 1, 'h', 'K', '1'), true}, {kv.NewPrefixRange(0, 0, 0, 2), true},
+	} {
+		fileSystem := vfs.NewMem()
+		disk := openDisk(t, fileSystem)
+		var batch kv.Batch
+		batch.Set([]byte("hK1"), []byte("value"))
+		batch.Set([]byte("hK2"), []byte("value"))
+		requireNoError(t, errors.Join(disk.Store.Write(prefix, &batch), disk.Store.Flush(), disk.Close()))
+		getFileContents(t, fileSystem, "data/replicas/store", ".sst")[10] ^= 1
+		disk = openDisk(t, fileSystem)
+		if err := disk.ScrubExcept(t.Context(), kv.Ranges{testCase.skipped}); errors.Is(err, storage.ErrCorrupt) != testCase.expectedToFind {
+			t.Errorf("%+v: ScrubExcept returned %v", testCase, err)
+		}
+		requireNoError(t, disk.Close())
+	}
+}
