@@ -21,6 +21,7 @@ func (s *Session) ListDropWinners(ctx context.Context, dropID uint64) (*sunreach
 		}
 		page := response.GetDropWinnerPage()
 		all.Winners, all.Demand = append(all.Winners, page.GetWinners()...), page.GetDemand()
+		all.UncancelledRegions = slices.Compact(slices.Sorted(slices.Values(append(all.UncancelledRegions, page.GetUncancelledRegions()...))))
 		all.MissingRegions = slices.Compact(slices.Sorted(slices.Values(append(all.MissingRegions, page.GetMissingRegions()...))))
 		if query.PageToken = page.GetNextPageToken(); query.GetPageToken() == "" {
 			return all, nil

@@ -11,14 +11,19 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
-// runControl executes a write that any region can decide, in the first one that answers. It repeats
-// it in each region that has not confirmed it and that this machine reaches, so that a cut does not delay it.
 func (f *writeFlags) runControl(ctx context.Context, request *sunreachv1.WriteRequest) error {
+	return printWriteResult(f.executeControl(ctx, request))
+}
+
+// executeControl executes a write that any region can decide, in the first one that answers. It repeats
+// it in each region that has not confirmed it and that this machine reaches, so that a cut does not delay it.
+func (f *writeFlags) executeControl(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
 	adminClient, world, err := f.connectAdmin(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	flags := writeFlags{f.connectionFlags, cmp.Or(f.Key, client.NewKey())}
 	deciders := adminClient.ListDeciders(ctx, world, f.Addresses, flags.Key)
@@ -28,22 +33,50 @@ func (f *writeFlags) runControl(ctx context.Context, request *sunreachv1.WriteRe
 		deciders = slices.DeleteFunc(deciders, func(decider admin.Decider) bool { return !decider.HasKey })
 	}
 	if len(deciders) == 0 {
-		return flags.runWrite(ctx, request) // Its error has the cause.
+		return flags.executeWrite(ctx, request) // Its error has the cause.
 	}
-	request.Player = deciders[0].Player
-	response, err := flags.executeWrite(ctx, request)
-	for _, decider := range deciders[1:] {
-		if !slices.Contains(response.GetUnconfirmedRegions(), decider.Region) {
+	var regions []string
+	for _, region := range world.Regions {
+		regions = append(regions, region.Name)
+	}
+	return executeInRegions(request, regions, deciders, func() (*sunreachv1.WriteResponse, error) { return flags.executeWrite(ctx, request) })
+}
+
+// executeInRegions calls execute for each decider whose region may still lack the effect of request.
+// It returns the first success, or else the first rejection, with the regions that may lack it in the end.
+func executeInRegions(request *sunreachv1.WriteRequest, regions []string, deciders []admin.Decider,
+	execute func() (*sunreachv1.WriteResponse, error),
+) (result *sunreachv1.WriteResponse, resultErr error) {
+	unconfirmed, isDecided := slices.Clone(regions), false
+	for _, decider := range deciders {
+		if !slices.Contains(unconfirmed, decider.Region) {
 			continue
 		}
 		request.Player = decider.Player
-		if repeated, err := flags.executeWrite(ctx, request); err == nil {
-			response.UnconfirmedRegions = slices.DeleteFunc(response.UnconfirmedRegions, func(region string) bool {
-				return !slices.Contains(repeated.GetUnconfirmedRegions(), region)
-			})
+		response, err := execute()
+		switch code := response.GetError().GetCode(); {
+		case err == nil:
+			unconfirmed = slices.DeleteFunc(unconfirmed, func(region string) bool { return !slices.Contains(response.GetUnconfirmedRegions(), region) })
+			if !isDecided || resultErr != nil {
+				result, resultErr, isDecided = response, nil, true
+			}
+		case code == command.CodeDropClosed.String() && request.GetControlDrop().GetAction() != sunreachv1.DropAction_DROP_ACTION_RESUME:
+			// This region has stopped the drop, which says nothing of the others.
+			unconfirmed = slices.DeleteFunc(unconfirmed, func(region string) bool { return region == decider.Region })
+			if !isDecided {
+				result, resultErr, isDecided = response, err, true
+			}
+		case isDecided:
+		case response.GetOutcome() == sunreachv1.Outcome_OUTCOME_REFUSED:
+			result, resultErr = response, err // It had no effect, so another region may decide.
+		default:
+			return response, err
 		}
 	}
-	return printWriteResult(response, err)
+	if isDecided {
+		result.UnconfirmedRegions = unconfirmed
+	}
+	return result, resultErr
 }
 
 func warnOfUnconfirmedRegions(response *sunreachv1.WriteResponse) {

@@ -51,6 +51,9 @@ type dropCreateCommand struct {
 }
 
 func (c *dropCreateCommand) Run(ctx context.Context) error {
+	if c.PlayerLimit == 0 {
+		return errors.New("--player-limit=0 must be at least 1; for no limit, pass the number of copies")
+	}
 	drop := &sunreachv1.CreateDrop{
 		Item: c.Item, Currency: c.Currency, Price: c.Price, StockCount: c.Stock, PlayerLimit: c.PlayerLimit,
 		BucketsPerRegion: c.BucketsPerRegion, AuctionCount: c.Auctions,
@@ -137,9 +140,7 @@ type dropShowCommand struct {
 }
 
 func (c *dropShowCommand) Run(ctx context.Context) error {
-	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{
-		GetDrop: &sunreachv1.GetDropRequest{DropId: c.Drop},
-	}}, (*sunreachv1.ReadResponse).GetDrop)
+	return runRead(ctx, &c.connectionFlags, buildGetDropRequest(c.Drop), (*sunreachv1.ReadResponse).GetDrop)
 }
 
 // dropControlCommand sends the DropAction that has the command's name.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
@@ -30,7 +32,7 @@ type dropQueryFlags struct {
 }
 
 func (f *dropQueryFlags) runSession(ctx context.Context, run func(*client.Session) error) error {
-	economy, err := f.connectClient(ctx, "")
+	economy, err := f.connectOwner(ctx, routing.GetReadKey(buildGetDropRequest(f.Drop)).FindShard)
 	if err != nil {
 		return err
 	}
@@ -38,8 +40,12 @@ func (f *dropQueryFlags) runSession(ctx context.Context, run func(*client.Sessio
 	return explainUnreachableRegion(run(economy.NewSession()))
 }
 
+func buildGetDropRequest(id uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
+}
+
 func readDrop(ctx context.Context, session *client.Session, id uint64) (*sunreachv1.Drop, error) {
-	response, err := session.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}})
+	response, err := session.Read(ctx, buildGetDropRequest(id))
 	return response.GetDrop(), err
 }
 
@@ -100,7 +106,8 @@ func (c *dropReverseCommand) Run(ctx context.Context) error {
 			return err
 		}
 		control := &sunreachv1.ControlDrop{DropId: c.Drop, Action: sunreachv1.DropAction_DROP_ACTION_CANCEL}
-		response, err := session.Write(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
+		flags := writeFlags{connectionFlags: c.connectionFlags}
+		response, err := flags.executeControl(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
 		if err != nil && response.GetError().GetCode() != command.CodeDropClosed.String() {
 			return fmt.Errorf("cancel the drop: %w", err)
 		}
@@ -115,18 +122,30 @@ func (c *dropReverseCommand) Run(ctx context.Context) error {
 // waitForDeliveries returns the winners, with an error unless every sold copy is among them.
 func (c *dropReverseCommand) waitForDeliveries(ctx context.Context, session *client.Session) (*sunreachv1.DropWinnerPage, error) {
 	for deadline := time.Now().Add(deliveryTimeout); ; time.Sleep(deliveryPollInterval) {
-		drop, dropErr := readDrop(ctx, session, c.Drop)
+		// The drop's counts are final only if they are read after every shard has the cancellation.
 		page, err := session.ListDropWinners(ctx, c.Drop)
+		drop, dropErr := readDrop(ctx, session, c.Drop)
 		if err = errors.Join(err, dropErr, checkWinnersComplete(page)); err != nil {
 			return page, err
 		}
-		if len(page.GetWinners()) >= int(drop.GetSoldCount()+drop.GetSoldAuctionCount()) && drop.GetOpenAuctionCount() == 0 {
-			return page, nil
-		}
-		if time.Now().After(deadline) {
-			return page, fmt.Errorf("copies of drop_id=%d are still on their way to their buyers; repeat the command", c.Drop)
+		if err := checkSalesFinal(drop, page); err == nil || time.Now().After(deadline) {
+			return page, err
 		}
 	}
+}
+
+// checkSalesFinal returns an error unless drop, which was read after page, can sell no copy that page lacks.
+func checkSalesFinal(drop *sunreachv1.Drop, page *sunreachv1.DropWinnerPage) error {
+	switch {
+	case len(page.GetUncancelledRegions()) > 0:
+		return fmt.Errorf("the cancellation of drop_id=%d has not reached the regions %q, which may still sell; repeat the command",
+			drop.GetDropId(), page.GetUncancelledRegions())
+	case drop.GetStale() || slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale):
+		return fmt.Errorf("a region has not reported its sales of drop_id=%d; repeat the command when `sunreach status` shows no cut", drop.GetDropId())
+	case len(page.GetWinners()) < int(drop.GetSoldCount()+drop.GetSoldAuctionCount()) || drop.GetOpenAuctionCount() > 0:
+		return fmt.Errorf("copies of drop_id=%d are still on their way to their buyers; repeat the command", drop.GetDropId())
+	}
+	return nil
 }
 
 func (c *dropReverseCommand) reverseSales(ctx context.Context, session *client.Session, winners []*sunreachv1.DropWinner) error {

@@ -99,6 +99,7 @@ func (w *world) requireKeyedWrite(expectedCode, player, key, format string, argu
 		w.queueWrite(player, key, format, arguments...)
 		w.runUntilIdle()
 	}
+	w.repeatIfTargetIsAbsent(player, key, fmt.Sprintf(format, arguments...))
 	requireEqual(w.t, fmt.Sprintf(format, arguments...), w.results[id].Code.String(), expectedCode)
 	return w.results[id]
 }

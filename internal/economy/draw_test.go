@@ -184,6 +184,7 @@ func TestCancellationOfADrawIsAllOrNothing(t *testing.T) {
 		}
 		if isAfterReport {
 			w.advanceTime(10 * time.Second)
+			w.advanceTime(time.Second) // The south gets the seed, and reports its tickets.
 		}
 		w.isolateRegion(2, true)
 		w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")

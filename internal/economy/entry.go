@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/drop"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
@@ -26,6 +27,7 @@ const (
 	partCommandWithAbsentTarget
 	partCellTime
 	partReceipt
+	partEntropy
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -105,6 +107,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		panic(fmt.Sprintf("economy: shard %s: cannot apply the entry at index=%d: %v", s.context.Shard, index, err))
 	}
 	previousTime := s.context.Clock.Now
+	transition := drop.Transition{PreviousVersion: s.context.Version, PreviousTime: previousTime, IsRestore: s.isRestored}
 	isUpgrade := s.raiseVersion(checked.version)
 	s.context.Clock.Advance(checked.time)
 	output.reset(s.context.Clock.Timestamp)
@@ -114,6 +117,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	if s.isRestored {
 		s.startEpoch()
+		transition.Entropy = findEntropy(entry[entryHeaderSizeBytes:])
 	}
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.holdings.BeginEntry(output.ScoreChanges)
@@ -129,6 +133,8 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
+	s.drops.BeginEntry(transition)
+	s.deliverLocalMessages()
 	s.fireTimers(previousTime)
 
 	s.applyParts(entry[entryHeaderSizeBytes:])
@@ -155,6 +161,7 @@ type entryPart struct {
 	cellTime   hlc.Timestamp
 	continuity hlc.Continuity
 	receipt    outbox.Receipt
+	entropy    []byte
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -174,6 +181,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		}
 	case partReceipt:
 		p.receipt = outbox.ReadReceipt(decoder)
+	case partEntropy:
+		p.entropy = decoder.ReadBytes()
 	default:
 		decoder.Fail()
 	}

@@ -19,7 +19,7 @@ func (w *world) copyRecords(shard *testShard, isRestore bool) *kv.Batch {
 	batch := new(kv.Batch)
 	requireNoError(w.t, kv.ScanRange(shard.leader.store, []byte{0}, []byte{math.MaxUint8}, func(key, value []byte) (err error) {
 		if isRestore {
-			value, err = economy.MarkRestored(shard.id, key, value)
+			value, err = economy.MarkRestored(shard.id, key, economy.RedactRecord(key, value))
 		}
 		batch.Set(key, value)
 		return err
@@ -49,6 +49,7 @@ func (w *world) backUp() (restore func()) {
 		for index, shard := range w.shards {
 			w.installRecords(shard, backups[index])
 			requireEqual(w.t, "is initial", shard.leader.state.IsInitial(), true)
+			shard.builder.AddEntropy(shard.leader.state, w.random)
 			w.commitEntry(shard)
 		}
 		w.now = w.now.Add(time.Millisecond)

@@ -25,6 +25,7 @@ func TestRescheduleThatArrivesAfterAnAuctionClosedLeavesItClosed(t *testing.T) {
 	w.requireWrite("ok", operator, rescheduleFormat, dropID, w.now.Add(3*time.Hour))
 	w.advanceTime(time.Hour)
 	w.requireWrite("ok", bidder, bidFormat, auctionID, 10)
+	w.advanceWithEntries(time.Minute)
 	w.advanceTime(time.Hour)
 	w.healNetwork()
 	requireEqual(t, "state", w.getListing(auctionID).GetState().String(), "LISTING_STATE_SOLD")

@@ -782,7 +782,7 @@ type Drop struct {
 	// "sold_out" once every copy is sold, the auctioned ones too.
 	State string      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Terms *CreateDrop `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
-	// Copies have consecutive serials from this one.
+	// Copies have consecutive serials from this one. After a restore, unsold ones get others; a draw gets a new first_serial.
 	FirstSerial uint64 `protobuf:"varint,5,opt,name=first_serial,json=firstSerial,proto3" json:"first_serial,omitempty"`
 	// Fixed-price copies that the buckets have reported as sold.
 	SoldCount         uint32        `protobuf:"varint,6,opt,name=sold_count,json=soldCount,proto3" json:"sold_count,omitempty"`
@@ -792,14 +792,16 @@ type Drop struct {
 	Unannounced bool `protobuf:"varint,300,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
 	// Auctions that have not been reported as ended.
 	OpenAuctionCount uint32 `protobuf:"varint,301,opt,name=open_auction_count,json=openAuctionCount,proto3" json:"open_auction_count,omitempty"`
-	// In list_drops: the drop's creator did not answer, so this may be out of date.
+	// A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold.
 	Stale bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Set for DROP_MODE_DRAW.
 	Draw *Draw `protobuf:"bytes,303,opt,name=draw,proto3" json:"draw,omitempty"`
 	// Auctions that have been reported as sold.
 	SoldAuctionCount uint32 `protobuf:"varint,304,opt,name=sold_auction_count,json=soldAuctionCount,proto3" json:"sold_auction_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Between nodes only: the auctions that have ended on the answering shard.
+	ShardEndedAuctionCount uint32 `protobuf:"varint,305,opt,name=shard_ended_auction_count,json=shardEndedAuctionCount,proto3" json:"shard_ended_auction_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
@@ -923,11 +925,18 @@ func (x *Drop) GetSoldAuctionCount() uint32 {
 	return 0
 }
 
+func (x *Drop) GetShardEndedAuctionCount() uint32 {
+	if x != nil {
+		return x.ShardEndedAuctionCount
+	}
+	return 0
+}
+
 // Draw is the progress of a draw. An entry's ticket is the SHA-256 of seed
 // followed by the player's ID, and the lowest stock_count tickets win.
 type Draw struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The SHA-256 of seed.
+	// The SHA-256 of seed. A restore replaces both while a shard still takes entries.
 	SeedHash []byte `protobuf:"bytes,1,opt,name=seed_hash,json=seedHash,proto3" json:"seed_hash,omitempty"`
 	// Empty until the winners are decided.
 	Seed []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
@@ -1245,8 +1254,10 @@ type DropWinnerPage struct {
 	Demand        []*RegionDemand        `protobuf:"bytes,3,rep,name=demand,proto3" json:"demand,omitempty"`
 	// Regions of which a shard did not answer, so that winners and demand are incomplete.
 	MissingRegions []string `protobuf:"bytes,4,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Regions of which a shard has answered that it has no cancellation of the drop, so it may sell more.
+	UncancelledRegions []string `protobuf:"bytes,5,rep,name=uncancelled_regions,json=uncancelledRegions,proto3" json:"uncancelled_regions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DropWinnerPage) Reset() {
@@ -1303,6 +1314,13 @@ func (x *DropWinnerPage) GetDemand() []*RegionDemand {
 func (x *DropWinnerPage) GetMissingRegions() []string {
 	if x != nil {
 		return x.MissingRegions
+	}
+	return nil
+}
+
+func (x *DropWinnerPage) GetUncancelledRegions() []string {
+	if x != nil {
+		return x.UncancelledRegions
 	}
 	return nil
 }
@@ -1555,7 +1573,7 @@ type DropBucket struct {
 	AvailableCount uint32                 `protobuf:"varint,4,opt,name=available_count,json=availableCount,proto3" json:"available_count,omitempty"`
 	WaitingCount   uint32                 `protobuf:"varint,5,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	SoldCount      uint32                 `protobuf:"varint,6,opt,name=sold_count,json=soldCount,proto3" json:"sold_count,omitempty"`
-	// In get_drop: the bucket could not be reached, so it may have sold more.
+	// The bucket could not be reached, so it may have sold more.
 	Stale         bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2263,7 +2281,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xe3\x03\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\x9f\x04\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2278,7 +2296,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x12open_auction_count\x18\xad\x02 \x01(\rR\x10openAuctionCount\x12\x15\n" +
 	"\x05stale\x18\xae\x02 \x01(\bR\x05stale\x12&\n" +
 	"\x04draw\x18\xaf\x02 \x01(\v2\x11.sunreach.v1.DrawR\x04draw\x12-\n" +
-	"\x12sold_auction_count\x18\xb0\x02 \x01(\rR\x10soldAuctionCount\"\x9e\x01\n" +
+	"\x12sold_auction_count\x18\xb0\x02 \x01(\rR\x10soldAuctionCount\x12:\n" +
+	"\x19shard_ended_auction_count\x18\xb1\x02 \x01(\rR\x16shardEndedAuctionCount\"\x9e\x01\n" +
 	"\x04Draw\x12\x1b\n" +
 	"\tseed_hash\x18\x01 \x01(\fR\bseedHash\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1b\n" +
@@ -2301,12 +2320,13 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xc7\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xf8\x01\n" +
 	"\x0eDropWinnerPage\x121\n" +
 	"\awinners\x18\x01 \x03(\v2\x17.sunreach.v1.DropWinnerR\awinners\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x121\n" +
 	"\x06demand\x18\x03 \x03(\v2\x19.sunreach.v1.RegionDemandR\x06demand\x12'\n" +
-	"\x0fmissing_regions\x18\x04 \x03(\tR\x0emissingRegions\"n\n" +
+	"\x0fmissing_regions\x18\x04 \x03(\tR\x0emissingRegions\x12/\n" +
+	"\x13uncancelled_regions\x18\x05 \x03(\tR\x12uncancelledRegions\"n\n" +
 	"\n" +
 	"DropWinner\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x16\n" +

@@ -670,6 +670,13 @@ func (m *Drop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardEndedAuctionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardEndedAuctionCount))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SoldAuctionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoldAuctionCount))
 		i--
@@ -1084,6 +1091,15 @@ func (m *DropWinnerPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UncancelledRegions) > 0 {
+		for iNdEx := len(m.UncancelledRegions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UncancelledRegions[iNdEx])
+			copy(dAtA[i:], m.UncancelledRegions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncancelledRegions[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.MissingRegions) > 0 {
 		for iNdEx := len(m.MissingRegions) - 1; iNdEx >= 0; iNdEx-- {
@@ -2243,6 +2259,9 @@ func (m *Drop) SizeVT() (n int) {
 	if m.SoldAuctionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoldAuctionCount))
 	}
+	if m.ShardEndedAuctionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardEndedAuctionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2378,6 +2397,12 @@ func (m *DropWinnerPage) SizeVT() (n int) {
 	}
 	if len(m.MissingRegions) > 0 {
 		for _, s := range m.MissingRegions {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UncancelledRegions) > 0 {
+		for _, s := range m.UncancelledRegions {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4741,6 +4766,25 @@ func (m *Drop) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardEndedAuctionCount", wireType)
+			}
+			m.ShardEndedAuctionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardEndedAuctionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5573,6 +5617,38 @@ func (m *DropWinnerPage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MissingRegions = append(m.MissingRegions, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncancelledRegions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncancelledRegions = append(m.UncancelledRegions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9640,6 +9716,25 @@ func (m *Drop) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardEndedAuctionCount", wireType)
+			}
+			m.ShardEndedAuctionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardEndedAuctionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10494,6 +10589,42 @@ func (m *DropWinnerPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.MissingRegions = append(m.MissingRegions, stringValue)
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncancelledRegions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UncancelledRegions = append(m.UncancelledRegions, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -24,6 +24,7 @@ const (
 	TimerDropAnnouncement
 	TimerDraw
 	TimerAuctionSweep
+	TimerDropSync
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

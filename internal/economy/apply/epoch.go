@@ -62,3 +62,8 @@ func (c *Context) CheckIDs(kind objectid.Kind, count uint64) command.Result {
 func (c *Context) GetNextVersion(current uint64) uint64 {
 	return max(current, c.Epoch*versionsPerMillisecond) + 1
 }
+
+// IsBeforeEpoch reports whether timestamp, a cell time, precedes the shard's last restore.
+func (c *Context) IsBeforeEpoch(timestamp hlc.Timestamp) bool {
+	return c.Epoch != 0 && timestamp < AddMilliseconds(epochOrigin, c.Epoch)
+}

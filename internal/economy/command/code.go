@@ -149,7 +149,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeDropNotOpen:          {"drop_not_open", OutcomeRejected, "the drop has not opened yet"},
 	CodeDropPaused:           {"drop_paused", OutcomeRejected, "the drop is paused"},
 	CodeDropClosed:           {"drop_closed", OutcomeRejected, "the drop is closed or cancelled"},
-	CodeDropAlreadyOpen:      {"drop_already_open", OutcomeRejected, "a drop cannot be rescheduled after it has opened"},
+	CodeDropAlreadyOpen:      {"drop_already_open", OutcomeRejected, "a drop cannot be rescheduled after it has opened, or postponed in the last second before that"},
 	CodeSoldOut:              {"sold_out", OutcomeRejected, "every copy is sold or claimed by a funded request"},
 	CodePlayerLimit:          {"player_limit", OutcomeRejected, "the player has reached the drop's per-player limit"},
 	CodeTradeNotFound:        {"trade_not_found", OutcomeRejected, "the trade does not exist"},

@@ -1,6 +1,9 @@
 package drop
 
 import (
+	"math"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -13,7 +16,7 @@ func (s *Set) updateAuctions(target *Drop, previous *Definition, isNew bool) {
 		if isNew {
 			s.listings.OpenDropAuction(&market.Listing{
 				ID: id, DropID: target.ID, Asset: target.Terms.Item, Quantity: 1, Currency: target.Currency, Auction: target.Auction,
-				Serial: target.FirstSerial + uint64(target.Terms.StockCount) + uint64(copyIndex),
+				Serial: s.getUnusedSerial(target, target.FirstSerial+uint64(target.Terms.StockCount)+uint64(copyIndex)),
 			}, closesAt)
 		}
 		if target.Phase == PhaseCancelled {
@@ -24,9 +27,36 @@ func (s *Set) updateAuctions(target *Drop, previous *Definition, isNew bool) {
 	})
 }
 
+// CountsAuctions reports whether the auctions of target report their end to its creator.
+func (s *Set) CountsAuctions(target *Drop) bool {
+	return !target.IsOfVersion1() || s.Version >= format.Version3
+}
+
+// CountEndedAuctions returns the number of this shard's auctions of target that have ended.
+func (s *Set) CountEndedAuctions(target *Drop) (count uint32) {
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) {
+		if !s.listings.IsOpenAndDueBy(id, math.MaxInt64) {
+			count++
+		}
+	})
+	return count
+}
+
+// reportOlderAuctionEnds reports the auctions of drops of format.Version1 that ended before
+// format.Version3. Their results are only in the archive, so they count as unsold.
+func (s *Set) reportOlderAuctionEnds() {
+	for _, id := range s.ListIDs() {
+		if target := s.byID[id]; target.IsOfVersion1() {
+			for range s.CountEndedAuctions(target) {
+				s.Messages.SendNotice(s.Shards.GetObjectShard(id), &message.Notice{Kind: message.KindDropAuctionEnd, Target: id})
+			}
+		}
+	}
+}
+
 // ReportAuctionEnd implements market.Drops.
 func (s *Set) ReportAuctionEnd(listingID uint64, isSold bool) {
-	if parent := s.byListingID[listingID]; !parent.IsOfVersion1() {
+	if parent := s.byListingID[listingID]; s.CountsAuctions(parent) {
 		notice := message.Notice{Kind: message.KindDropAuctionEnd, Target: parent.ID}
 		if isSold {
 			notice.Arguments.Unsigned = 1

@@ -2,6 +2,7 @@ package drop
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -13,6 +14,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
+
+// minPostponementLead is how long before the opening a drop can last be postponed, so that every reachable region hears of it in time.
+const minPostponementLead = time.Second
 
 func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player) command.Result {
 	terms := request.Drop
@@ -53,7 +57,11 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 	if s.Version >= format.Version2 {
 		definition.Terms.BucketsPerRegion = 1 // One queue orders all of a region's buyers.
 		definition.layout, definition.Options, definition.createdAt = s.Layout, request.DropOptions, s.Clock.Now
-		if definition.Options.IsDraw() {
+		switch {
+		case !definition.Options.IsDraw():
+		case s.Version >= format.Version3:
+			s.sealDraw(&definition, request.DrawSeed)
+		default:
 			definition.seed = request.DrawSeed
 		}
 	}
@@ -115,11 +123,22 @@ func (s *Set) decideControl(request *message.Request) command.Result {
 		return result
 	}
 	definition.Version++
+	settlement := message.Settlement{Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, Setting: definition.appendSetting(nil)}
+	if s.Version >= format.Version3 && definition.Terms.OpensAt > target.Terms.OpensAt {
+		settlement.Result.Value = int64(target.Terms.OpensAt) // See settleControl.
+	}
 	s.learnDrop(&definition)
-	s.Messages.SendSettlement(&message.Settlement{
-		Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, Setting: definition.appendSetting(nil),
-	})
+	s.Messages.SendSettlement(&settlement)
 	return command.Passed
+}
+
+// settleControl does not count a region as confirmed that hears of a postponement after the
+// previous opening, because it may have sold. The creator's settlement has that time as its Value.
+func (s *Set) settleControl(hold *holds.Hold, settlement *message.Settlement) {
+	previousOpening, holdID := hlc.Timestamp(settlement.Result.Value), hold.Key
+	if s.Holds.SettleBroadcast(hold, settlement); len(settlement.Setting) > 0 && previousOpening != 0 {
+		s.Holds.LimitBroadcast(holdID, previousOpening)
+	}
 }
 
 var phasesByAction = map[command.DropAction]Phase{
@@ -137,12 +156,33 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 		if definition.Phase = phasesByAction[arguments.action]; s.Version >= format.Version2 {
 			definition.phaseChangedAt = max(s.Clock.Timestamp, definition.phaseChangedAt+1)
 		}
-	case s.Clock.Now >= definition.Terms.OpensAt:
+		if s.Version >= format.Version3 {
+			definition.pausedDuration = target.getPausedDuration(s.Clock.Now)
+			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.IsAnnounced(target)
+		}
+	case !s.mayReschedule(target, arguments.opensAt):
 		return definition, command.NewResult(command.CodeDropAlreadyOpen)
 	default:
+		if definition.isSealed() {
+			definition.round++
+		}
 		if definition.Terms.OpensAt = max(arguments.opensAt, s.Clock.Now); !s.IsAnnounced(target) {
 			definition.Options.AnnouncesAt = s.moveAnnouncement(target, arguments.opensAt)
 		}
 	}
 	return definition, command.Passed
+}
+
+// mayReschedule runs on the creator's shard.
+func (s *Set) mayReschedule(target *Drop, opensAt hlc.Timestamp) bool {
+	switch now := s.Clock.Now; {
+	case now >= target.Terms.OpensAt:
+		return false
+	case s.Version < format.Version3:
+		return true
+	case target.Draw != nil && !target.Draw.IsOpen(): // An operator has set the clock back.
+		return false
+	default:
+		return opensAt <= target.Terms.OpensAt || now.Add(minPostponementLead) <= target.Terms.OpensAt
+	}
 }

@@ -25,8 +25,17 @@ const (
 	PhaseCancelled
 )
 
-// These are set in the encoded phase of a definition that has phaseChangedAt, or its layout and options.
+// The tags of the fields that format.Version3 added to a definition.
 const (
+	definitionTagRound = iota + 1
+	definitionTagPausedDuration
+	definitionTagAnnounced
+)
+
+// These are set in the encoded phase of a definition that has a field of format.Version3,
+// phaseChangedAt, or its layout and options.
+const (
+	extensionFlag = 0x10
 	phaseTimeFlag = 0x20
 	layoutFlag    = 0x40
 )
@@ -53,8 +62,17 @@ type Definition struct {
 
 	Options   command.DropOptions
 	createdAt hlc.Timestamp
-	// seed is that of a draw. No read may show it before Draw.IsDecided.
+	// seed is that of a draw, or its hash if round is set. No read may show a seed before Draw.IsDecided.
 	seed command.DrawSeed
+
+	// Only the rules of format.Version3 set the remaining fields.
+
+	// round is positive in a sealed draw; see rounds.go.
+	round uint64
+	// pausedDuration sums the pauses between the opening and phaseChangedAt.
+	pausedDuration hlc.Timestamp
+	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
+	wasAnnounced bool
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -71,7 +89,8 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 		prevailing = other
 	}
 	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
-	return merged, other.Version > d.Version || prevailing == other
+	merged.pausedDuration, merged.wasAnnounced = max(d.pausedDuration, other.pausedDuration), d.wasAnnounced || other.wasAnnounced
+	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration || merged.wasAnnounced != d.wasAnnounced
 }
 
 // IsOfVersion1 reports whether the drop was created under the rules of format.Version1.
@@ -135,10 +154,17 @@ func (d *Definition) append(buffer []byte) []byte {
 	if d.phaseChangedAt != 0 {
 		phaseField |= phaseTimeFlag
 	}
+	extension := d.appendExtension(nil)
+	if len(extension) > 0 {
+		phaseField |= extensionFlag
+	}
 	buffer = records.AppendIntegers(buffer, d.ID, d.Version, uint64(phaseField), uint64(d.Currency), uint64(d.Price),
 		d.FirstSerial, d.firstAuctionSequence, d.AuctionDurationMilliseconds)
 	if buffer = d.Auction.Append(d.Terms.Append(buffer)); d.phaseChangedAt != 0 {
 		buffer = records.AppendIntegers(buffer, uint64(d.phaseChangedAt))
+	}
+	if len(extension) > 0 {
+		buffer = wire.AppendBytes(buffer, extension)
 	}
 	if d.layout == nil {
 		return buffer
@@ -153,6 +179,22 @@ func (d *Definition) append(buffer []byte) []byte {
 	return buffer
 }
 
+func (d *Definition) appendExtension(buffer []byte) []byte {
+	buffer = wire.AppendOptional(buffer, definitionTagRound, d.round)
+	if buffer = wire.AppendOptional(buffer, definitionTagPausedDuration, uint64(d.pausedDuration)); d.wasAnnounced {
+		buffer = append(buffer, definitionTagAnnounced)
+	}
+	return buffer
+}
+
+func (d *Definition) readExtension(decoder *wire.Decoder) {
+	fields := wire.NewDecoder(decoder.ReadBytes())
+	d.round, d.pausedDuration = fields.ReadOptional(definitionTagRound), hlc.Timestamp(fields.ReadOptional(definitionTagPausedDuration))
+	if d.wasAnnounced = fields.SkipTag(definitionTagAnnounced); fields.Err() != nil || fields.Len() != 0 {
+		decoder.Fail()
+	}
+}
+
 // readDefinition fails decoder unless insertDrop can use the result.
 func readDefinition(decoder *wire.Decoder, worldLayout topology.Layout) *Definition {
 	definition := &Definition{ID: decoder.ReadUvarint(), Version: decoder.ReadUvarint()}
@@ -165,6 +207,10 @@ func readDefinition(decoder *wire.Decoder, worldLayout topology.Layout) *Definit
 	definition.Auction.Decode(decoder)
 	if definition.Phase&phaseTimeFlag != 0 {
 		definition.Phase, definition.phaseChangedAt = definition.Phase&^phaseTimeFlag, hlc.Timestamp(decoder.ReadUvarint())
+	}
+	if definition.Phase&extensionFlag != 0 {
+		definition.Phase &^= extensionFlag
+		definition.readExtension(decoder)
 	}
 	if definition.Phase&layoutFlag != 0 {
 		definition.Phase, definition.layout = definition.Phase&^layoutFlag, readLayout(decoder, worldLayout)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/draw"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -20,12 +21,15 @@ import (
 // minBlockedInterval is the least time between the checks of a draw whose entries are blocked.
 const minBlockedInterval = 100 * time.Millisecond
 
+// maxBroadcastDelay is the age from which a definition's first arrival moves the shard's entry window.
+const maxBroadcastDelay = 5 * time.Second
+
 // stage is how far one shard has got with a draw. The values are part of the stored format.
 type stage uint8
 
 const (
 	stageOpen stage = iota
-	// stageReported has closed the entries for good, and only the creator's outcome ends it.
+	// stageReported has closed the entries. Only the creator ends it, with the outcome or another round.
 	stageReported
 	stageSettling
 	stageSettled
@@ -39,6 +43,7 @@ const (
 // reports its lowest tickets, as many as the stock. The creator decides once it has
 // every report, and tells each shard its winners. A shard that hears of a
 // cancellation before it has reported never reports, so it may refund at once.
+// A sealed draw has one more step before the reports; see rounds.go.
 type Draw struct {
 	// number identifies the draw on this shard, in the keys of its entries.
 	number uint32
@@ -46,6 +51,11 @@ type Draw struct {
 	// ClosesAt includes the time for which entries were blocked until updatedAt,
 	// when trading had been off for outageDuration in all.
 	ClosesAt, updatedAt, outageDuration hlc.Timestamp
+	// closedBlockedDuration is the blocked time that a reopening of a sealed draw would add to ClosesAt.
+	closedBlockedDuration hlc.Timestamp
+	// seed is that of a sealed draw, once the creator has sent it.
+	seed    command.DrawSeed
+	hasSeed bool
 	// The first settledCount entries have had their copy or refund, from settledFrom on.
 	EntryCount, settledCount uint32
 	settledFrom              hlc.Timestamp
@@ -57,15 +67,17 @@ type Draw struct {
 	lowest []ticket
 	dueAt  hlc.Timestamp
 	timer  flat.Handle
-	// Tally is zero, except on the creator's shard.
+	// Tally is the creator's. From format.Version3, the outcome gives the other shards its EntryCount and WinnerCount.
 	Tally Tally
 }
 
 // Tally is what a draw's creator has heard from the shards.
 type Tally struct {
 	// reportCounts is indexed by region.
-	reportCounts      [topology.MaxRegionCount]uint32
-	EntryCount        uint64
+	reportCounts [topology.MaxRegionCount]uint32
+	EntryCount   uint64
+	// roundEntryCount has the entries of the shards that have closed in a sealed draw's current round.
+	roundEntryCount   uint64
 	WinnerCount       uint32
 	settledShardCount uint32
 	// hasOutcome says that the shards have been told their winners, or that there are none.
@@ -81,14 +93,24 @@ type ticket struct {
 func compareTickets(a, b ticket) int { return bytes.Compare(a.value[:], b.value[:]) }
 
 func (s *Set) computeTicket(target *Drop, player topology.PlayerID) ticket {
-	return ticket{draw.ComputeTicket(target.seed[:], s.Layout.FormatPlayer(player)), player}
+	return ticket{draw.ComputeTicket(target.getTicketSeed(), s.Layout.FormatPlayer(player)), player}
+}
+
+func (d *Drop) getTicketSeed() []byte {
+	if d.isSealed() {
+		return d.Draw.seed[:]
+	}
+	return d.seed[:]
 }
 
 // GetSeed returns the hash of a draw's seed, and the seed itself once the winners are decided.
 func (d *Drop) GetSeed() (hash, seed []byte) {
-	digest := draw.HashSeed(d.seed[:])
+	digest := d.seed
+	if !d.isSealed() {
+		digest = draw.HashSeed(d.seed[:])
+	}
 	if d.Draw.IsDecided {
-		seed = bytes.Clone(d.seed[:])
+		seed = bytes.Clone(d.getTicketSeed())
 	}
 	return digest[:], seed
 }
@@ -153,8 +175,19 @@ func (s *Set) updateDraw(target *Drop, previous *Definition, isNew bool) {
 	if isNew {
 		state.number, state.updatedAt, state.outageDuration = s.allocateDrawNumber(), s.Clock.Now, s.listings.GetOutageDuration()
 	}
+	if target.round != previous.round {
+		s.reopenEntries(target)
+	}
 	if state.IsOpen() && (isNew || target.Terms.OpensAt != previous.Terms.OpensAt) {
 		state.ClosesAt = apply.AddMilliseconds(s.getLocalOpening(target, previous), target.Options.EntryDurationMilliseconds)
+	}
+	switch now := s.Clock.Now; {
+	case !isNew || s.Version < format.Version3:
+	case now >= min(state.ClosesAt, target.Terms.OpensAt.Add(maxBroadcastDelay)):
+		// The shard's players could not enter so far, so they get the whole duration.
+		state.ClosesAt = apply.AddMilliseconds(now, target.Options.EntryDurationMilliseconds)
+	default:
+		s.addMissedPauses(target, &target.Definition, true)
 	}
 	if target.Phase == PhaseCancelled {
 		if state.IsOpen() {
@@ -172,21 +205,54 @@ func (s *Set) updateDraw(target *Drop, previous *Definition, isNew bool) {
 // blocked entries, and closes them if they are due.
 func (s *Set) updateEntryWindow(target *Drop) {
 	state, now, outageDuration := target.Draw, s.Clock.Now, s.listings.GetOutageDuration()
-	if !state.IsOpen() {
+	if !state.IsOpen() && !s.mayReopen(target) {
 		return
 	}
-	blocked := outageDuration - state.outageDuration
-	if target.Phase == PhasePaused {
-		blocked = now - state.updatedAt
-	}
-	state.ClosesAt += max(0, min(blocked, now-target.Terms.OpensAt))
+	state.addBlockedTime(s.getUncountedBlockedTime(target))
 	state.updatedAt, state.outageDuration = now, outageDuration
-	if s.markDirty(target); target.Phase == PhaseClosed {
+	if s.markDirty(target); !state.IsOpen() {
+		return
+	}
+	if target.Phase == PhaseClosed {
 		state.ClosesAt = min(state.ClosesAt, now)
 	}
-	if now >= state.ClosesAt {
+	switch {
+	case now < state.ClosesAt:
+	case target.isSealed():
+		s.closeEntries(target, s.sendClose)
+	default:
 		s.closeEntries(target, s.sendReport)
 	}
+}
+
+// mayReopen reports whether the shard has closed its entries, and may still get another round.
+func (s *Set) mayReopen(target *Drop) bool {
+	return s.Version >= format.Version3 && target.Draw.stage == stageReported && !target.Draw.hasSeed
+}
+
+// getUncountedBlockedTime returns the time for which entries have been blocked since updateEntryWindow last ran.
+func (s *Set) getUncountedBlockedTime(target *Drop) hlc.Timestamp {
+	blocked := s.listings.GetOutageDuration() - target.Draw.outageDuration
+	if target.Phase == PhasePaused {
+		blocked = s.Clock.Now - target.Draw.updatedAt
+	}
+	return max(0, min(blocked, s.Clock.Now-target.Terms.OpensAt))
+}
+
+func (d *Draw) addBlockedTime(blocked hlc.Timestamp) {
+	if d.IsOpen() {
+		d.ClosesAt += blocked
+	} else if d.stage == stageReported {
+		d.closedBlockedDuration += blocked
+	}
+}
+
+// GetClosingTime returns when a draw's entries close on this shard, with all the time for which they have been blocked.
+func (s *Set) GetClosingTime(target *Drop) hlc.Timestamp {
+	if !target.Draw.IsOpen() {
+		return target.Draw.ClosesAt
+	}
+	return target.Draw.ClosesAt + s.getUncountedBlockedTime(target)
 }
 
 // closeEntries ends stageOpen with proceed, unless the shard takes no part in the draw.
@@ -241,13 +307,16 @@ func (s *Set) sendReport(target *Drop) {
 func (s *Set) applyDrawReport(notice *message.Notice) error {
 	target, decoder := s.byID[notice.Target], wire.NewDecoder(notice.Payload)
 	tally := &target.Draw.Tally
-	if tally.hasOutcome {
+	// Until a sealed draw's seed is sent, a report is from before the draw was sealed.
+	if tally.hasOutcome || s.hasSecretSeed(target) {
 		return nil
 	}
 	tally.lowest = s.readTickets(target, &decoder, tally.lowest)
 	slices.SortFunc(tally.lowest, compareTickets)
 	tally.lowest = tally.lowest[:min(len(tally.lowest), int(target.Terms.StockCount))]
-	tally.EntryCount += notice.Arguments.Unsigned
+	if !target.isSealed() {
+		tally.EntryCount += notice.Arguments.Unsigned
+	}
 	tally.reportCounts[notice.Source.Region()]++
 	if s.markDirty(target); len(target.ListAwaitedRegions()) == 0 {
 		s.sendOutcome(target, true)
@@ -269,10 +338,19 @@ func (s *Set) sendOutcome(target *Drop, isDecided bool) {
 		tally.WinnerCount = uint32(len(tally.lowest))
 	}
 	tally.hasOutcome, tally.lowest = true, nil
+	if secret := s.secretSeeds.Find(target.ID); secret != nil {
+		s.secretSeeds.Remove(secret)
+	}
+	definition, totals := target.Definition, message.Arguments{}
+	if s.Version >= format.Version3 && isDecided {
+		// A shard that closed the draw may not have known that another had announced it.
+		definition.wasAnnounced = definition.wasAnnounced || tally.EntryCount > 0
+		totals = message.Arguments{Unsigned: tally.EntryCount, Signed: int64(tally.WinnerCount)}
+	}
 	for _, shard := range target.ListDrawShards() {
 		// The definition makes a shard that has not reported learn of the cancellation first.
-		payload := appendSerials(wire.AppendBool(target.append(nil), isDecided), winners[shard])
-		s.Messages.SendNotice(shard, &message.Notice{Kind: message.KindDrawOutcome, Target: target.ID, Payload: payload})
+		payload := appendSerials(wire.AppendBool(definition.append(nil), isDecided), winners[shard])
+		s.Messages.SendNotice(shard, &message.Notice{Kind: message.KindDrawOutcome, Target: target.ID, Arguments: totals, Payload: payload})
 	}
 }
 
@@ -283,6 +361,9 @@ func (s *Set) applyDrawOutcome(notice *message.Notice) error {
 		return decoder.Err()
 	}
 	if target := s.learnDrop(definition); target.Draw.stage == stageReported {
+		if totals := notice.Arguments; totals.Unsigned != 0 {
+			target.Draw.Tally.EntryCount, target.Draw.Tally.WinnerCount = totals.Unsigned, uint32(totals.Signed)
+		}
 		target.Draw.IsDecided, target.Draw.serials = isDecided, serials
 		s.beginSettlement(target)
 	}
@@ -346,4 +427,16 @@ func (s *Set) loadDraw(target *Drop, decoder *wire.Decoder) {
 	state.Tally.EntryCount, state.IsDecided, state.Tally.hasOutcome = decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()
 	state.serials, state.Tally.lowest = readSerials(decoder), s.readTickets(target, decoder, nil)
 	s.setDrawTimer(target, state.dueAt)
+}
+
+// finishLoadingDraw reads the optional fields. The seed of a sealed draw follows the players whose tickets depend on it.
+func (s *Set) finishLoadingDraw(target *Drop, decoder *wire.Decoder) {
+	state := target.Draw
+	state.Tally.roundEntryCount = decoder.ReadOptional(tagRoundEntryCount)
+	if state.hasSeed = decoder.SkipTag(tagSeed); state.hasSeed {
+		copy(state.seed[:], decoder.ReadFixed(len(state.seed)))
+		for index, loaded := range state.Tally.lowest {
+			state.Tally.lowest[index] = s.computeTicket(target, loaded.player)
+		}
+	}
 }

@@ -30,6 +30,8 @@ const (
 	recordDrop    = 'd'
 	recordEntries = 'n'
 	recordSale    = 's'
+	// recordSecretSeed is used from format.Version3.
+	recordSecretSeed = 'j'
 )
 
 // The tags of a drop record's optional fields.
@@ -37,6 +39,12 @@ const (
 	tagHidden = 1
 	// tagFirstCount and the following tags are those of listOptionalCounts.
 	tagFirstCount = 16
+	// tagFirstTime and the following tags are those of listOptionalTimes.
+	tagFirstTime = 32
+
+	tagSyncRegions     = 48
+	tagRoundEntryCount = 49
+	tagSeed            = 50
 )
 
 // Bucket locates one escrow bucket.
@@ -66,6 +74,7 @@ type Drop struct {
 	// isHidden is set until this shard announces the drop, which is final.
 	isHidden          bool
 	announcementTimer flat.Handle
+	sync              pendingSync
 	// Draw is nil unless the drop is a draw.
 	Draw *Draw
 	// RequestCount is the demand of this shard's players. soldSerials has the keys of their sales, in order.
@@ -92,6 +101,7 @@ type Set struct {
 	dirty, changed    []*Drop
 	entries           records.Table[entryChunk]
 	sales             records.Table[Sale]
+	secretSeeds       records.Table[command.DrawSeed]
 	settingBuffer     []byte
 }
 
@@ -101,6 +111,7 @@ func NewSet(services module.Services, listings *market.Listings) *Set {
 	s.Records.Register(recordDrop, s)
 	s.entries.Register(&s.Records, recordEntries, records.Codec[entryChunk]{Append: appendEntryChunk, Load: s.loadEntryChunk})
 	s.sales.Register(&s.Records, recordSale, records.Codec[Sale]{Append: appendSale, Load: s.loadSale})
+	s.secretSeeds.Register(&s.Records, recordSecretSeed, records.Codec[command.DrawSeed]{Append: appendSecretSeed, Load: loadSecretSeed})
 	listings.Drops, s.Holds.EncodeTargetSetting = s, s.encodeTargetSetting
 	return s
 }
@@ -110,7 +121,7 @@ func (s *Set) ListHandlers() module.Handlers {
 	return module.Handlers{
 		Operations: map[command.Operation]module.Operation{
 			command.OperationCreateDrop:      {Reserve: s.reserveCreate, Settle: s.settleCreate},
-			command.OperationControlDrop:     {Reserve: s.reserveControl, Decide: s.decideControl, Settle: s.Holds.SettleBroadcast},
+			command.OperationControlDrop:     {Reserve: s.reserveControl, Decide: s.decideControl, Settle: s.settleControl},
 			command.OperationBuyDrop:         {Reserve: s.reserveBuy, Decide: s.decideBuy, Settle: s.settleBuy},
 			command.OperationEnterDraw:       {Execute: s.executeEntry},
 			command.OperationReverseDropSale: {Execute: s.executeReversal},
@@ -119,11 +130,12 @@ func (s *Set) ListHandlers() module.Handlers {
 			message.KindBucketReport: s.applyBucketReport, message.KindDropHint: s.applyHint,
 			message.KindDropAuctionEnd: s.applyAuctionEnd,
 			message.KindDrawReport:     s.applyDrawReport, message.KindDrawOutcome: s.applyDrawOutcome, message.KindDrawSettled: s.applyDrawSettled,
+			message.KindDrawClosed: s.applyDrawClosed, message.KindDrawSeed: s.applyDrawSeed, message.KindDropSync: s.applySync,
 		},
 		Settings: map[message.SettingKind]func([]byte) error{message.SettingDrop: s.applyDefinition},
 		Timers: map[uint8]func(uint64){
 			apply.TimerDrop: s.fireTimer, apply.TimerDropAnnouncement: func(id uint64) { s.announceIfDue(s.byID[id]) },
-			apply.TimerDraw: s.fireDrawTimer,
+			apply.TimerDraw: s.fireDrawTimer, apply.TimerDropSync: func(id uint64) { s.setSync(s.byID[id], pendingSync{}) },
 		},
 	}
 }
@@ -211,6 +223,10 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
+	hasMissedPause := !isNew && s.addMissedPauses(target, &merged, false)
+	if target.sync.deadline != 0 && merged.Phase != PhaseActive {
+		target.sync.knownUntil = max(target.sync.knownUntil, merged.phaseChangedAt)
+	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
@@ -223,13 +239,21 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		target.activeSince = s.Clock.Now
 	}
 	s.updateAuctions(target, &previous, isNew)
+	if isNew && target.Draw == nil {
+		s.addMissedPauses(target, &merged, true)
+	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
 	if target.Draw != nil {
 		s.updateDraw(target, &previous, isNew)
 	}
-	s.scheduleAnnouncement(target)
+	if s.scheduleAnnouncement(target); target.wasAnnounced {
+		s.announceIfDue(target)
+	}
 	s.markDirty(target)
 	s.serveWaitlist(target)
+	if hasMissedPause && target.Phase < PhaseClosed && s.hasSecretSeed(target) && slices.Max(target.Draw.Tally.reportCounts[:]) > 0 {
+		s.repeatRound(target)
+	}
 	return target
 }
 
@@ -247,7 +271,24 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	for index, count := range d.listOptionalCounts() {
 		buffer = wire.AppendOptional(buffer, tagFirstCount+uint8(index), uint64(*count))
 	}
+	for index, timestamp := range d.listOptionalTimes() {
+		buffer = wire.AppendOptional(buffer, tagFirstTime+uint8(index), uint64(*timestamp))
+	}
+	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.awaitedRegions)); d.Draw == nil {
+		return buffer
+	}
+	if buffer = wire.AppendOptional(buffer, tagRoundEntryCount, d.Draw.Tally.roundEntryCount); d.Draw.hasSeed {
+		buffer = append(append(buffer, tagSeed), d.Draw.seed[:]...)
+	}
 	return buffer
+}
+
+func (d *Drop) listOptionalTimes() []*hlc.Timestamp {
+	times := []*hlc.Timestamp{&d.sync.knownUntil, &d.sync.deadline}
+	if d.Draw != nil {
+		times = append(times, &d.Draw.closedBlockedDuration)
+	}
+	return times
 }
 
 func (d *Drop) listOptionalCounts() []*uint32 {
@@ -276,7 +317,14 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	for index, count := range loaded.listOptionalCounts() {
 		*count = uint32(decoder.ReadOptional(tagFirstCount + uint8(index)))
 	}
+	for index, timestamp := range loaded.listOptionalTimes() {
+		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstTime + uint8(index)))
+	}
+	if loaded.sync.awaitedRegions = topology.RegionSet(decoder.ReadOptional(tagSyncRegions)); loaded.Draw != nil {
+		s.finishLoadingDraw(loaded, decoder)
+	}
 	s.scheduleAnnouncement(loaded)
+	s.scheduleSyncTimeout(loaded)
 }
 
 // BeginCheckpoint implements records.Set.

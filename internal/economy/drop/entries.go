@@ -69,6 +69,9 @@ func (s *Set) executeEntry(request *command.Command, entrant *holdings.Player) c
 	}
 	state := target.Draw
 	if s.updateEntryWindow(target); !state.IsOpen() {
+		if target.isSealed() && s.mayReopen(target) && s.Clock.Now < state.ClosesAt+state.closedBlockedDuration {
+			return command.NewResult(command.CodeUnavailable) // The shard has closed too early, and awaits the next round.
+		}
 		return command.NewResult(command.CodeDropClosed)
 	}
 	for id := range s.Holdings.IndexedIDs(entrant, holdings.IndexDrawEntries, target.ID) {
@@ -101,7 +104,7 @@ func (s *Set) executeEntry(request *command.Command, entrant *holdings.Player) c
 func (s *Set) indexEntry(target *Drop, entrant *holdings.Player) {
 	s.Holdings.ChangeHeldFunds(entrant, target.Currency, target.Price)
 	s.Holdings.AddToIndex(entrant, holdings.IndexDrawEntries, target.ID)
-	if state := target.Draw; state.IsOpen() {
+	if state := target.Draw; state.IsOpen() && !target.isSealed() {
 		added := s.computeTicket(target, s.GetPlayerID(entrant.Key))
 		if index, _ := slices.BinarySearchFunc(state.lowest, added, compareTickets); index < int(target.Terms.StockCount) {
 			state.lowest = slices.Insert(state.lowest[:min(len(state.lowest), int(target.Terms.StockCount)-1)], index, added)

@@ -51,11 +51,8 @@ func (s *Set) GetOpensAt(listingID uint64) hlc.Timestamp {
 // CheckBid implements market.Drops.
 func (s *Set) CheckBid(listingID uint64, bidder *holdings.Player) command.Result {
 	target := s.byListingID[listingID]
-	if target == nil {
+	if target == nil || !s.IsAnnounced(target) {
 		return s.RejectUnknown(listingID, command.CodeListingNotFound)
-	}
-	if !s.IsAnnounced(target) {
-		return command.NewResult(command.CodeListingNotFound)
 	}
 	result := s.checkDropOpen(target)
 	if result.Code == 0 {
@@ -70,10 +67,8 @@ func (s *Set) CheckBid(listingID uint64, bidder *holdings.Player) command.Result
 // findOpenDrop returns the drop of a purchase or an entry, or the rejection.
 func (s *Set) findOpenDrop(id uint64, needsDraw bool) (*Drop, command.Result) {
 	switch target := s.byID[id]; {
-	case target == nil:
+	case target == nil || !s.IsAnnounced(target):
 		return nil, s.RejectUnknown(id, command.CodeDropNotFound)
-	case !s.IsAnnounced(target):
-		return nil, command.NewResult(command.CodeDropNotFound)
 	case target.Options.IsDraw() != needsDraw:
 		return nil, command.NewResult(command.CodeWrongDropMode)
 	default:
@@ -176,7 +171,7 @@ func (s *Set) serveWaitlist(target *Drop) {
 			break
 		}
 		if target.hasUnsentReport = true; target.IsOfVersion1() {
-			s.answerWaiter(target, waiter, command.NewGoodsResult(serial, target.Price))
+			s.answerWaiter(target, waiter, command.NewGoodsResult(s.getUnusedSerial(target, serial), target.Price))
 		} else {
 			queue.serials = append(queue.serials, serial)
 		}
@@ -184,7 +179,7 @@ func (s *Set) serveWaitlist(target *Drop) {
 	// A copy that has been reported as sold is delivered, also after a cancellation.
 	for len(queue.serials) > 0 && (isCancelled || queue.getNextSaleTime() <= s.Clock.Now) {
 		waiter, serial := queue.popSale()
-		s.answerWaiter(target, waiter, command.NewGoodsResult(serial, target.Price))
+		s.answerWaiter(target, waiter, command.NewGoodsResult(s.getUnusedSerial(target, serial), target.Price))
 	}
 	rejection := command.NewResult(command.CodeSoldOut)
 	if isCancelled {
@@ -229,7 +224,11 @@ func (s *Set) sellCopy(buyer *holdings.Player, target uint64, payment holdings.P
 	s.Holdings.Move(payment, holdings.InSupply(buyer), &command.Amount{Asset: parent.Currency, Quantity: price}, &cause)
 	cause.Kind = ledger.KindMint
 	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: serial}, &cause)
-	s.recordSale(parent, serial, Sale{Account: buyer.Key, Price: price})
+	sold := Sale{Account: buyer.Key, Price: price}
+	if target != parent.findTargetOfSerial(s.Layout, serial) {
+		sold.auctionID = target
+	}
+	s.recordSale(parent, serial, sold)
 }
 
 func (d *Drop) getWaitlistPosition(waiter topology.PlayerID) holdings.Position {

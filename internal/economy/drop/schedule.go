@@ -38,7 +38,7 @@ func (s *Set) getLocalOpening(target *Drop, previous *Definition) hlc.Timestamp 
 
 // IsAnnounced reports whether players may know of target. A drop that ends first is never announced.
 func (s *Set) IsAnnounced(target *Drop) bool {
-	return !target.isHidden || target.Phase < PhaseClosed && s.Clock.Now >= target.Options.AnnouncesAt
+	return !target.isHidden || target.wasAnnounced || target.Phase < PhaseClosed && s.Clock.Now >= target.Options.AnnouncesAt
 }
 
 // IsHidden implements market.Drops.

@@ -1,6 +1,7 @@
 package drop
 
 import (
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -11,7 +12,8 @@ import (
 // tell that such an ID does not exist (journal/unknown-drops.md).
 
 // FindUnknownCreator returns the shard that can tell whether id exists, if id
-// may be a drop or a drop's auction that has not reached this shard.
+// may be a drop or a drop's auction that has not reached this shard. From
+// format.Version3 an unannounced one takes the same path, so that a player cannot tell them apart.
 func (s *Set) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown bool) {
 	creator = s.Shards.GetObjectShard(id)
 	if objectid.IsDropAuction(id) {
@@ -19,11 +21,19 @@ func (s *Set) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown
 	} else if objectid.GetKind(id) != objectid.Drop {
 		return 0, false
 	}
-	return creator, creator != s.Shard && s.Layout.HasShard(creator) && s.findByTarget(id) == nil
+	target := s.findByTarget(id)
+	isUnknown = target == nil || s.Version >= format.Version3 && !s.IsAnnounced(target)
+	return creator, isUnknown && creator != s.Shard && s.Layout.HasShard(creator)
+}
+
+// HasEndedUnannounced reports whether id is a drop, or its auction, that ended before this shard announced it.
+func (s *Set) HasEndedUnannounced(id uint64) bool {
+	target := s.findByTarget(id)
+	return target != nil && target.Phase >= PhaseClosed && !s.IsAnnounced(target)
 }
 
 // RejectUnknown ends a command on a drop or a drop's auction that this shard
-// does not have. It returns notFound only if id is known not to exist.
+// does not have or has not announced. It returns notFound only if id is known not to exist.
 func (s *Set) RejectUnknown(id uint64, notFound command.Code) command.Result {
 	creator, isUnknown := s.FindUnknownCreator(id)
 	if !isUnknown || s.IsTargetAbsent {

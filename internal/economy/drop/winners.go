@@ -1,10 +1,12 @@
 package drop
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -22,6 +24,19 @@ type Sale struct {
 	Account    uint64
 	Price      int64
 	IsReversed bool
+	// auctionID is set for an auctioned copy whose serial is from after a restore.
+	auctionID uint64
+}
+
+// saleTagAuction is the tag of a sale record's optional field.
+const saleTagAuction = 1
+
+// findTargetOfSerial returns the auction that was created with serial, or else the drop's ID.
+func (d *Definition) findTargetOfSerial(worldLayout topology.Layout, serial uint64) uint64 {
+	if copyIndex := serial - d.FirstSerial - uint64(d.Terms.StockCount); copyIndex < uint64(d.Terms.AuctionCount) {
+		return d.GetAuctionListingID(worldLayout, int(copyIndex))
+	}
+	return d.ID
 }
 
 func (s *Set) countRequest(target *Drop) {
@@ -78,21 +93,18 @@ func (s *Set) executeReversal(request *command.Command, buyer *holdings.Player) 
 	cause.Kind = ledger.KindMint
 	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Currency, Quantity: sold.Value.Price}, &cause)
 	s.sales.Edit(sold).IsReversed = true
-	target := parent.ID
-	if copyIndex := int64(request.Serial-parent.FirstSerial) - int64(parent.Terms.StockCount); copyIndex >= 0 {
-		target = parent.GetAuctionListingID(s.Layout, int(copyIndex))
-	}
-	s.ChangeClaimCount(buyer, target, -1)
+	s.ChangeClaimCount(buyer, cmp.Or(sold.Value.auctionID, parent.findTargetOfSerial(s.Layout, request.Serial)), -1)
 	return command.NewGoodsResult(request.Serial, sold.Value.Price)
 }
 
 func appendSale(buffer []byte, source *records.Row[Sale]) []byte {
 	value := &source.Value
-	return wire.AppendBool(records.AppendIntegers(buffer, value.dropID, value.Account, uint64(value.Price)), value.IsReversed)
+	buffer = wire.AppendBool(records.AppendIntegers(buffer, value.dropID, value.Account, uint64(value.Price)), value.IsReversed)
+	return wire.AppendOptional(buffer, saleTagAuction, value.auctionID)
 }
 
 func (s *Set) loadSale(decoder *wire.Decoder, target *records.Row[Sale]) {
-	target.Value = Sale{decoder.ReadUvarint(), decoder.ReadUvarint(), int64(decoder.ReadUvarint()), decoder.ReadBool()}
+	target.Value = Sale{decoder.ReadUvarint(), decoder.ReadUvarint(), int64(decoder.ReadUvarint()), decoder.ReadBool(), decoder.ReadOptional(saleTagAuction)}
 	if parent := s.byID[target.Value.dropID]; parent != nil {
 		parent.indexSale(target.Key)
 	} else {

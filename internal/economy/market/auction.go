@@ -62,6 +62,9 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 		if result := l.Drops.CheckOpen(target.Key); result.Code != 0 {
 			return result
 		}
+		if closesAt := target.Value.ClosesAt; l.Clock.Now >= closesAt && l.Drops.IsCloseDeferred(target.Key, closesAt) {
+			return command.NewResult(command.CodeDropPaused)
+		}
 	}
 	amount := getBidAmount(request)
 	if minimum := target.Value.getMinimumBid(); uint64(amount) < minimum {
@@ -157,6 +160,32 @@ func (l *Listings) AnnounceDropAuction(id uint64) {
 func (l *Listings) RescheduleDropAuction(id uint64, closesAt hlc.Timestamp) {
 	if target := l.rows.Find(id); target != nil && (l.Version < format.Version2 || target.Value.HighestBid == 0 || closesAt > target.Value.ClosesAt) {
 		l.scheduleListing(l.rows.Edit(target), closesAt)
+		l.publishListing(&target.Value, nil)
+	}
+}
+
+// IsOpenAndDueBy reports whether id is an open listing whose closing time is at most deadline.
+func (l *Listings) IsOpenAndDueBy(id uint64, deadline hlc.Timestamp) bool {
+	target := l.rows.Find(id)
+	return target != nil && target.Value.ClosesAt <= deadline
+}
+
+// ExtendDropAuction adds a pause that began at pausedAt to an open auction, unless it was due by then.
+func (l *Listings) ExtendDropAuction(id uint64, pausedAt, duration hlc.Timestamp) {
+	if target := l.rows.Find(id); target != nil {
+		if l.addBlockedTime(target); target.Value.ClosesAt > pausedAt || target.Value.block.pausedAt != 0 {
+			value := l.rows.Edit(target)
+			value.latestClosesAt += duration
+			l.setDeadline(value, value.ClosesAt+duration)
+			l.publishListing(value, nil)
+		}
+	}
+}
+
+// RenewDropAuctionSerial gives the copy of an open auction a serial that has never been issued.
+func (l *Listings) RenewDropAuctionSerial(id uint64) {
+	if target := l.rows.Find(id); target != nil {
+		l.rows.Edit(target).Serial = l.IDs.AllocateIDs(objectid.Serial, 1)
 		l.publishListing(&target.Value, nil)
 	}
 }

@@ -148,6 +148,7 @@ func (l *Listings) addBlockedTime(target *Row) {
 	}
 	// An auction whose time had run out before an outage began still closes.
 	next.isSuspended = next.pausedAt != 0 || l.outages.startedAt != 0 && now < target.Value.ClosesAt+added
+	next.isSuspended = next.isSuspended || target.Value.DropID != 0 && l.Drops.IsCloseDeferred(target.Key, target.Value.ClosesAt+added)
 	if next == previous {
 		return
 	}

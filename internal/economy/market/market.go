@@ -46,6 +46,8 @@ type Drops interface {
 	CheckBid(listingID uint64, bidder *holdings.Player) command.Result
 	CheckOpen(listingID uint64) command.Result
 	IsPaused(listingID uint64) bool
+	// IsCloseDeferred reports whether the shard has been down at closesAt, and has yet to learn of any pause meanwhile.
+	IsCloseDeferred(listingID uint64, closesAt hlc.Timestamp) bool
 	// IsHidden reports whether listingID is an auction of a drop that is not announced yet.
 	IsHidden(listingID uint64) bool
 	// ReportAuctionEnd runs on the listing's shard when the auction ends.

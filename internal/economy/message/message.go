@@ -33,6 +33,11 @@ const (
 	KindDrawReport
 	KindDrawOutcome
 	KindDrawSettled
+	// KindDrawClosed tells the creator of a sealed draw that a shard has closed its entries, and KindDrawSeed
+	// gives the shard the seed once all have. KindDropSync asks for or gives a drop's definition. All need format.Version3.
+	KindDrawClosed
+	KindDrawSeed
+	KindDropSync
 	// KindCount exceeds every kind.
 	KindCount
 )

@@ -6,21 +6,22 @@ import (
 )
 
 // dropLookup is the Receiver of a read that asks a drop's creator whether the
-// target of original exists, because original's shard does not have the drop.
+// target of original exists, because original's shard does not have the drop or has not announced it.
 type dropLookup struct {
 	engine   *Engine
 	original *Call
+	lookup   *queries.DropLookup
 }
 
 func (e *Engine) startDropLookup(original *Call, lookup *queries.DropLookup) {
-	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original}, attempt: attempt{origin: e.self}})
+	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original, lookup}, attempt: attempt{origin: e.self}})
 }
 
 // Complete repeats the original call if its target does not exist, and refuses it otherwise.
 func (d *dropLookup) Complete(calls []*Call) {
 	read := calls[0]
-	switch code := read.Response.GetError().GetCode(); {
-	case code == command.CodeDropNotFound.String(), code == command.CodeListingNotFound.String():
+	switch {
+	case d.lookup.IsAbsent(read.Response):
 		d.original.isTargetAbsent = true
 		d.engine.repeatCall(d.original)
 	case read.Result.Code == command.CodeRegionUnreachable && d.original.Command == nil:

@@ -130,6 +130,7 @@ func (l *leader) propose(isTick bool) {
 	builder.Reset()
 	builder.Version = max(engine.world.GetClusterVersion(), l.replica.GetVersion())
 	l.logSuspectReceipts(builder)
+	builder.AddEntropy(l.replica.State, engine.config.Replication.Random)
 	if engine.now-l.acknowledgementsLoggedAt >= tickInterval/2 {
 		l.acknowledgementsLoggedAt = engine.now
 		l.sender.DrainAcknowledgements(builder.AddAcknowledgement)

@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
+
+// maxAnnouncementError is how far the time of a shard that ends a drop may be behind the clients'.
+const maxAnnouncementError = time.Second
 
 // drop is everything that the history says about one limited drop.
 type drop struct {
@@ -33,16 +38,40 @@ type drop struct {
 	// firstSoldOut is the sold_out rejection that completed first.
 	firstSoldOut *history.Write
 	// soldCounts and versions have the reads. In versions, -1 is a drop_not_found.
-	soldCounts, versions                 []observation
-	isCancelled, isClosed, isRescheduled bool
-	final                                *sunreachv1.Drop
+	soldCounts, versions []observation
+	isCancelled          bool
+	final                *sunreachv1.Drop
+	// reschedules and endings have the successful reschedules, and the successful closes and cancellations.
+	reschedules, endings []*history.Write
+	// firstAnnounced is the read that first completed with the drop announced.
+	firstAnnounced history.Call
 }
 
-// mayBeHidden reports whether a call may have preceded the drop's announcement on some shard. A
-// cut can hold back the action that moved the announcement, and a shard's clock can be behind.
-func (d *drop) mayBeHidden(call history.Call) bool {
-	announcesAt := hlc.Timestamp(d.terms.GetAnnouncesAt())
-	return announcesAt != 0 && (d.isRescheduled || d.isCancelled || d.isClosed || call.Invoked < announcesAt.Add(maxCloseDelay))
+// getLatestAnnouncement returns the latest announcement time that any shard can have had for the drop.
+func (d *drop) getLatestAnnouncement() hlc.Timestamp {
+	latest := max(d.terms.GetAnnouncesAt(), d.final.GetTerms().GetAnnouncesAt())
+	for _, reschedule := range d.reschedules {
+		// An announcement moves no further than the opening, or to the present.
+		latest = max(latest, reschedule.Request.GetControlDrop().GetOpensAt()+d.terms.GetAnnouncesAt()-max(d.terms.GetOpensAt(), d.terms.GetAnnouncesAt()), int64(reschedule.Completed))
+	}
+	return hlc.Timestamp(latest)
+}
+
+// mayBeHidden reports whether call may find the drop unannounced.
+func (c *checker) mayBeHidden(target *drop, call history.Call) bool {
+	if target.terms.GetAnnouncesAt() == 0 {
+		return false
+	}
+	latest := target.getLatestAnnouncement()
+	if c.history.Setup.ClusterVersion < format.Version3 {
+		// Each shard decides by itself, and a cut can hold back the action that moved the announcement.
+		return len(target.reschedules) > 0 || len(target.endings) > 0 || target.isCancelled || call.Invoked < latest.Add(maxCloseDelay)
+	}
+	// The shard that ends a drop decides whether it was announced, by its own schedule and cell time.
+	if slices.ContainsFunc(target.endings, func(ending *history.Write) bool { return ending.Invoked < latest.Add(maxAnnouncementError) }) {
+		return true
+	}
+	return call.Invoked < latest.Add(maxCloseDelay) && (target.firstAnnounced.Completed == 0 || !c.isBefore(target.firstAnnounced, call))
 }
 
 func (c *checker) addInitialDrop(source *sunreachv1.Drop) {
@@ -79,8 +108,12 @@ func (c *checker) addDropWrite(decided operation) {
 			target.terms, target.creation = request.GetCreateDrop(), decided.Call
 		default:
 			target.isCancelled = target.isCancelled || action == sunreachv1.DropAction_DROP_ACTION_CANCEL
-			target.isClosed = target.isClosed || action == sunreachv1.DropAction_DROP_ACTION_CLOSE
-			target.isRescheduled = target.isRescheduled || action == sunreachv1.DropAction_DROP_ACTION_RESCHEDULE
+			switch action {
+			case sunreachv1.DropAction_DROP_ACTION_RESCHEDULE:
+				target.reschedules = append(target.reschedules, decided.Write)
+			case sunreachv1.DropAction_DROP_ACTION_CLOSE, sunreachv1.DropAction_DROP_ACTION_CANCEL:
+				target.endings = append(target.endings, decided.Write)
+			}
 		}
 	})
 }
@@ -91,6 +124,9 @@ func (c *checker) addDropRead(id uint64, read history.Read) {
 	} else if view := read.Response.GetDrop(); view != nil {
 		c.drops.update(id, func(target *drop) {
 			target.draw.addView(view.GetDraw(), read.Call)
+			if first := target.firstAnnounced; !view.Unannounced && (first.Completed == 0 || read.Completed < first.Completed) {
+				target.firstAnnounced = read.Call
+			}
 			target.soldCounts = append(target.soldCounts, observation{read.Call, int64(view.SoldCount), int64(view.SoldCount)})
 			target.versions = append(target.versions, observation{read.Call, int64(view.Version), int64(view.Version)})
 		})
@@ -168,7 +204,7 @@ func (c *checker) settleDrop(id uint64, target *drop) {
 		}
 	}
 	c.checkOrder("sold_count of drop", id, target.soldCounts)
-	target.versions = slices.DeleteFunc(target.versions, func(read observation) bool { return read.upper < 0 && target.mayBeHidden(read.Call) })
+	target.versions = slices.DeleteFunc(target.versions, func(read observation) bool { return read.upper < 0 && c.mayBeHidden(target, read.Call) })
 	c.checkOrder("version of drop", id, append(target.versions, observation{target.creation, 0, -1}))
 }
 
@@ -189,7 +225,7 @@ func (c *checker) settlePurchases(id uint64, target *drop) (copies []soldCopy) {
 		if response.Serial-target.final.FirstSerial >= uint64(terms.StockCount) || serials[response.Serial] {
 			c.addViolation(ExactStock, "drop=%d sold a serial twice or one outside its stock: %s", id, describeWrite(purchase.Write))
 		}
-		if response.Price != terms.Price || !target.isRescheduled && int64(getCellTime(response)) < terms.OpensAt || terms.Mode == sunreachv1.DropMode_DROP_MODE_DRAW {
+		if response.Price != terms.Price || len(target.reschedules) == 0 && int64(getCellTime(response)) < terms.OpensAt || terms.Mode == sunreachv1.DropMode_DROP_MODE_DRAW {
 			c.addViolation(Rules, "drop=%d with price=%d and opens_at=%d broke its terms: %s", id, terms.Price, terms.OpensAt, describeWrite(purchase.Write))
 		}
 		serials[response.Serial], copies = true, append(copies, soldCopy{purchase.player, response.Serial})

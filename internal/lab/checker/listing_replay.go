@@ -305,7 +305,7 @@ func (r *listingReplay) findViewedState(view listingState) int {
 
 func (r *listingReplay) observeView(view listingView) {
 	if view.phase == 0 {
-		if r.drop == nil || !r.drop.mayBeHidden(view.Call) {
+		if r.drop == nil || !r.mayBeHidden(r.drop, view.Call) {
 			r.observations = append(r.observations, observation{view.Call, -1, -1})
 		}
 		return

@@ -9,6 +9,9 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
+// rescheduleLead is how much later a drop opens that the workload reschedules.
+const rescheduleLead = 2 * time.Second
+
 func (w *workload) issueDrop(actor *player) {
 	terms := &sunreachv1.CreateDrop{
 		Item: "mount", Currency: "gold", Price: w.drawQuantity(100), StockCount: uint32(w.drawQuantity(10)), PlayerLimit: uint32(w.drawQuantity(3)),
@@ -23,7 +26,21 @@ func (w *workload) issueDrop(actor *player) {
 	if w.world.GetClusterVersion() >= format.Version2 {
 		w.drawDropOptions(terms)
 	}
+	// Such a drop opens late enough to be moved either way.
+	isRescheduled := w.random.drawBool(0.3)
+	if isRescheduled {
+		if terms.OpensAt += rescheduleLead.Microseconds(); terms.AnnouncesAt != 0 {
+			terms.AnnouncesAt += rescheduleLead.Microseconds()
+		}
+	}
 	w.issueWrite(actor, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: terms}}, func(response *sunreachv1.WriteResponse) {
+		if isRescheduled {
+			control := &sunreachv1.ControlDrop{
+				DropId: response.Id, Action: sunreachv1.DropAction_DROP_ACTION_RESCHEDULE, OpensAt: int64(w.getWallTime().Add(w.random.drawDuration(0, 2*rescheduleLead))),
+			}
+			w.issueWrite(w.drawPlayer(), &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}},
+				func(*sunreachv1.WriteResponse) { w.result.EventCounts["drop_reschedule"]++ })
+		}
 		if w.random.drawBool(0.2) {
 			w.drops = append(w.drops, response.Id+1) // It does not exist until the same shard creates another drop.
 		}

@@ -58,6 +58,7 @@ type Service struct {
 	role       atomic.Pointer[role]
 	rankings   rankingCache
 	watches    watchHub
+	readDrop   func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 	queryCount atomic.Uint64
 	// lastCatalog is the last result of getCatalog.
 	lastCatalog atomic.Pointer[catalog.Catalog]

@@ -41,6 +41,11 @@ func (s *Service) StartWatch(request *sunreachv1.ReadRequest, isCancelled func()
 	}
 }
 
+// SetDropReader implements server.Market.
+func (s *Service) SetDropReader(read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
+	s.readDrop = read
+}
+
 // observeIndex returns an open listing. The index has no closed listing and no drop.
 func (s *Service) observeIndex(target watchTarget) *observation {
 	if target.isDrop || !s.role.Load().isIndexNode {
@@ -71,10 +76,10 @@ func (s *Service) observeOwner(target watchTarget) *observation {
 }
 
 func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
-	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
 	if target.isDrop {
-		request.Query = &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}
+		return s.readDrop(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: target.id}}})
 	}
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
 	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)
 	defer cancel()
 	call := &shard.Call{Shard: s.layout.GetShardMap().GetObjectShard(target.id), Query: request}

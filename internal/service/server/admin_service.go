@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -138,7 +139,7 @@ func (a *adminService) ExportShard(request *sunreachv1.ExportShardRequest, strea
 		return err
 	}
 	addRecord := func(key, value []byte) error {
-		response.Keys, response.Values = append(response.Keys, bytes.Clone(key)), append(response.Values, bytes.Clone(value))
+		response.Keys, response.Values = append(response.Keys, bytes.Clone(key)), append(response.Values, bytes.Clone(economy.RedactRecord(key, value)))
 		if sizeBytes += len(key) + len(value); sizeBytes >= exportMessageSizeBytes {
 			return sendRecords()
 		}

@@ -37,25 +37,12 @@ func (s *Server) watchVisibleDrop(ctx context.Context, request *sunreachv1.Watch
 }
 
 // readDropPage answers list_drops. The node's own region knows which drops exist, and their creators know their progress.
-func (s *Server) readDropPage(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+func (s *Server) readDropPage(ctx context.Context, drops *dropReader, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	_, cell := s.config.Backend.GetWorld().FindNode(s.config.Node)
-	response, err := s.readShard(ctx, topology.NewShardID(cell.Region, 0), request)
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	drops := response.GetDropPage().GetDrops()
-	for index, drop := range drops {
-		group.Go(func() {
-			query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: drop.GetDropId()}}
-			if current, _ := s.readShard(ctx, topology.GetObjectCreator(drop.GetDropId()), &sunreachv1.ReadRequest{Query: query}); current.GetDrop() != nil {
-				drops[index] = current.GetDrop()
-			} else {
-				drop.Stale = true
-			}
-		})
+	if cell == nil {
+		return protocol.BuildReadError(command.CodeUnavailable, "node=%d has been removed from the world", s.config.Node), nil
 	}
-	group.Wait()
-	return response, err
+	return drops.readPage(ctx, cell.Region, request)
 }
 
 // readWinnerPage answers list_drop_winners from every shard, because each has its own players' purchases.
@@ -74,6 +61,9 @@ func (s *Server) readWinnerPage(ctx context.Context, request *sunreachv1.ReadReq
 	}
 	for index, response := range responses {
 		demand, page, code := merged.GetDemand()[shards[index].Region()], response.GetDropWinnerPage(), protocol.FindCode(response.GetError().GetCode())
+		if code == command.CodeDropNotFound || len(page.GetUncancelledRegions()) > 0 {
+			merged.UncancelledRegions = slices.Compact(append(merged.UncancelledRegions, demand.GetRegion()))
+		}
 		switch {
 		case page != nil:
 			merged.Winners, hasMore = append(merged.Winners, page.GetWinners()...), hasMore || page.GetNextPageToken() != ""

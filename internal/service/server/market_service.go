@@ -18,10 +18,20 @@ type Market interface {
 	GetLeaderboard(ctx context.Context, request *sunreachv1.GetLeaderboardRequest) *sunreachv1.ReadResponse
 	// StartWatch is the ReadHandler.Start of watch_listing and watch_drop.
 	StartWatch(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
+	// SetDropReader gives watch_drop the function that answers a get_drop, before the first query.
+	SetDropReader(read func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)
+}
+
+// readSharedDrop answers a get_drop, without a check of permissions. The response is shared.
+func (s *Server) readSharedDrop(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+	responses := make(chan *sunreachv1.ReadResponse, 1)
+	s.findReadHandler(request).Start(request, nil, func(response *sunreachv1.ReadResponse) { responses <- response })
+	return cmp.Or(<-responses, &sunreachv1.ReadResponse{Error: describeError(errDraining)})
 }
 
 // RegisterMarket serves market's queries on every interface.
 func (s *Server) RegisterMarket(market Market) {
+	market.SetDropReader(s.readSharedDrop)
 	search := newMarketHandler((*sunreachv1.ReadRequest).GetSearchListings, market.SearchListings)
 	search.TryRead = func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
 		return market.TrySearchListings(request.GetSearchListings())

@@ -8,6 +8,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/routing"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -28,10 +29,14 @@ var tooManySharedCallsResponse = protocol.BuildReadError(command.CodeOverloaded,
 
 // registerSharedReads makes the load on the owner of a drop or a hot listing independent of its number of viewers.
 func (s *Server) registerSharedReads() {
-	drops := &dropReader{readShard: s.readShard}
+	drops := &dropReader{readShard: s.readShard, getShardMap: func() topology.ShardMap { return s.config.Backend.GetWorld().GetShardMap() }}
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead})
 
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{Read: s.readDropPage})
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{
+		Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+			return s.readDropPage(ctx, drops, request)
+		},
+	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.readWinnerPage})
 
 	counter := new(readCounter)

@@ -5,17 +5,29 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/drop"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // DropLookup is a read that fails with drop_not_found or listing_not_found if,
-// and only if, an ID does not exist.
+// and only if, an ID does not exist. See IsAbsent for an unannounced drop.
 type DropLookup struct {
 	Creator topology.ShardID
 	Query   *sunreachv1.ReadRequest
+	// hidesUnannounced says that an unannounced drop counts as absent, and
+	// hasEndedUnannounced that the shard will never announce its own copy.
+	hidesUnannounced, hasEndedUnannounced bool
+}
+
+// IsAbsent reports whether the creator's response, which is nil if it did not answer, shows that the ID names nothing for players.
+func (l *DropLookup) IsAbsent(response *sunreachv1.ReadResponse) bool {
+	code := protocol.FindCode(response.GetError().GetCode())
+	return code == command.CodeDropNotFound || code == command.CodeListingNotFound ||
+		l.hidesUnannounced && response.GetDrop().GetUnannounced() || l.hasEndedUnannounced && response != nil
 }
 
 // PrepareDropLookup returns nil unless id may be a drop or a drop's auction
@@ -29,7 +41,7 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 	if objectid.IsDropAuction(id) {
 		query.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
 	}
-	return &DropLookup{creator, query}
+	return &DropLookup{creator, query, r.Version >= format.Version3, r.Drops.HasEndedUnannounced(id)}
 }
 
 // ListDrops returns the drops that this shard created, by ID.
@@ -46,7 +58,9 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	if source == nil {
 		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(id).BuildDetail()}
 	}
-	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: r.buildDrop(source)}}
+	view := r.buildDrop(source)
+	view.ShardEndedAuctionCount = r.Drops.CountEndedAuctions(source)
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: view}}
 }
 
 func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
@@ -74,6 +88,9 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	if r.Clock.Now >= terms.OpensAt {
 		response.Version++
 	}
+	if r.Version >= format.Version3 && r.isCreator(source) {
+		response.Version += r.GetNextVersion(0) - 1 // This skips the versions from before a restore.
+	}
 	isSoldOut := terms.StockCount > 0 && response.SoldCount == terms.StockCount
 	for index, bucket := range source.Buckets {
 		report := source.Stock.GetReport(index)
@@ -92,8 +109,7 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	if response.Unannounced = !r.Drops.IsAnnounced(source); !response.Unannounced && source.Options.AnnouncesAt != 0 {
 		response.Version++
 	}
-	// The auctions of a drop of format.Version1 do not report their end.
-	if !source.IsOfVersion1() {
+	if r.Drops.CountsAuctions(source) {
 		response.OpenAuctionCount, response.SoldAuctionCount = terms.AuctionCount-source.EndedAuctionCount, source.SoldAuctionCount
 		response.Version += uint64(source.EndedAuctionCount)
 	}
@@ -104,15 +120,20 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	return response
 }
 
+func (r *Reader) isCreator(source *drop.Drop) bool {
+	return r.Shard == topology.GetObjectCreator(source.ID)
+}
+
 func (r *Reader) getDropState(source *drop.Drop, progress *sunreachv1.Drop) string {
 	terms := &source.Terms
-	isExhausted := progress.GetSoldCount() == terms.StockCount && progress.GetOpenAuctionCount() == 0 && (terms.StockCount > 0 || !source.IsOfVersion1())
+	isExhausted := progress.GetSoldCount() == terms.StockCount && progress.GetOpenAuctionCount() == 0 && (terms.StockCount > 0 || r.Drops.CountsAuctions(source))
+	lacksOutcome := progress.GetDraw().GetEntryCount() == 0 && !r.isCreator(source)
 	switch {
 	case source.Phase == drop.PhaseCancelled:
 		return "cancelled"
 	case source.Draw != nil && !source.Draw.IsDecided && source.Phase == drop.PhasePaused:
 		return "paused" // This shard may have closed, but the others wait for the resumption.
-	case source.Draw != nil && !source.Draw.IsOpen() && !r.Drops.IsDrawSettled(source):
+	case source.Draw != nil && !source.Draw.IsOpen() && (!r.Drops.IsDrawSettled(source) || lacksOutcome):
 		return "drawing"
 	case isExhausted && source.SoldAuctionCount == source.EndedAuctionCount:
 		return "sold_out"

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/drop"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -16,13 +15,13 @@ import (
 func (r *Reader) addDraw(source *drop.Drop, response *sunreachv1.Drop) {
 	state := source.Draw
 	response.Terms.Mode, response.Terms.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, source.Options.EntryDurationMilliseconds
-	response.SoldCount, response.Draw = state.Tally.WinnerCount, &sunreachv1.Draw{ClosesAt: int64(state.ClosesAt), EntryCount: state.Tally.EntryCount}
+	response.SoldCount, response.Draw = state.Tally.WinnerCount, &sunreachv1.Draw{ClosesAt: int64(r.Drops.GetClosingTime(source)), EntryCount: state.Tally.EntryCount}
 	if response.Draw.SeedHash, response.Draw.Seed = source.GetSeed(); state.IsOpen() {
 		return
 	}
 	if response.Version++; state.IsDecided {
 		response.Version++
-	} else if source.Phase != drop.PhaseCancelled && r.Shard == topology.GetObjectCreator(source.ID) {
+	} else if source.Phase != drop.PhaseCancelled && r.isCreator(source) {
 		for _, region := range source.ListAwaitedRegions() {
 			response.Draw.AwaitedRegions = append(response.Draw.AwaitedRegions, r.Layout[region].Name)
 		}
@@ -40,7 +39,8 @@ func (r *Reader) queryDrawEntries(query *sunreachv1.ListDrawEntriesRequest) *sun
 	switch {
 	case failure != nil:
 		return failure
-	case source == nil || !r.Drops.IsAnnounced(source):
+	// Under format.Version2, a shard that hears of the close first never announces a draw that others have.
+	case source == nil || !r.Drops.IsAnnounced(source) && (source.Draw == nil || !source.Draw.IsDecided || r.isCreator(source)):
 		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(query.GetDropId()).BuildDetail()}
 	case source.Draw == nil || !source.Draw.IsDecided && position == 0:
 		return protocol.BuildReadError(command.CodeDrawNotDecided, "drop_id=%d is not a draw whose winners have been decided", source.ID)
@@ -83,6 +83,9 @@ func (r *Reader) queryDropWinners(query *sunreachv1.ListDropWinnersRequest) *sun
 	page := &sunreachv1.DropWinnerPage{Demand: []*sunreachv1.RegionDemand{
 		{Region: r.Layout[r.Shard.Region()].Name, RequestCount: uint64(source.RequestCount), SoldCount: uint32(source.CountSales())},
 	}}
+	if source.Phase != drop.PhaseCancelled {
+		page.UncancelledRegions = []string{r.Layout[r.Shard.Region()].Name}
+	}
 	for serial, sold := range r.Drops.Sales(source, firstSerial) {
 		if len(page.GetWinners()) == int(cmp.Or(query.GetPageSize(), protocol.MaxPageSize)) {
 			page.NextPageToken = formatPageToken(serial)

@@ -1,0 +1,45 @@
+package drop
+
+import (
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+)
+
+// Transition is what has happened to a shard between its previous entry and the current one.
+type Transition struct {
+	PreviousVersion format.Version
+	PreviousTime    hlc.Timestamp
+	// IsRestore says that the entry starts an epoch. Entropy is then its leader's random bytes.
+	IsRestore bool
+	Entropy   []byte
+}
+
+// BeginEntry runs before an entry's timers.
+func (s *Set) BeginEntry(transition Transition) {
+	if s.Version < format.Version3 {
+		return
+	}
+	if transition.IsRestore {
+		s.renewDraws(transition.Entropy)
+		for _, id := range s.ListIDs() {
+			s.byID[id].visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.RenewDropAuctionSerial(id) })
+		}
+	}
+	if transition.PreviousVersion < format.Version3 {
+		s.reportOlderAuctionEnds()
+		s.sealOlderDraws()
+	}
+	if s.Clock.Now.Sub(transition.PreviousTime) >= minDowntime {
+		s.startSyncs(transition.PreviousTime)
+	}
+}
+
+// getUnusedSerial returns the serial for a copy of target that has not been sold. The world may
+// have sold it after its backup, so after a restore it gets one from this shard's new range.
+func (s *Set) getUnusedSerial(target *Drop, serial uint64) uint64 {
+	if s.Version >= format.Version3 && s.IsBeforeEpoch(target.createdAt) {
+		return s.IDs.AllocateIDs(objectid.Serial, 1)
+	}
+	return serial
+}

@@ -1,0 +1,184 @@
+package economy_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+)
+
+const buyoutAuctionTerms = "auction_count: 2 auction {starting_bid: 10 buyout_price: 50} auction_duration_ms: 600000"
+
+func TestRestoredDropIssuesNoSerialOrVersionTwice(t *testing.T) {
+	for version := format.Oldest; version <= format.Latest; version++ {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			w.setVersion(version)
+			buyers := []string{w.addPlayer(0, 1000), w.addPlayer(southShard, 1000)}
+			w.isolateRegion(1, true) // The definition is still on its way to the west at the backup.
+			id := w.createDrop("stock_count: 30 player_limit: 3 " + buyoutAuctionTerms)
+			w.requireWrite("ok", buyers[0], buyDropFormat, id)
+			restore, issued, lastVersion := w.backUp(), map[uint64]bool{}, uint64(0)
+			w.setVersion(format.Latest)
+			for range 3 {
+				w.healNetwork()
+				requireEqual(t, "version exceeds all earlier ones", w.getDrop(id).GetVersion() > lastVersion, true)
+				auctions := w.getDrop(id).GetAuctionListingIds()
+				for index, buyer := range buyers {
+					listed := w.getListing(auctions[index]).GetItem().GetSerial()
+					won, bought := w.requireWrite("ok", buyer, bidFormat, auctions[index], 50), w.requireWrite("ok", buyer, buyDropFormat, id)
+					requireEqual(t, "serial of the auctioned copy", won.GetSerial(), listed)
+					for _, serial := range []uint64{won.GetSerial(), bought.GetSerial()} {
+						requireEqual(t, fmt.Sprintf("serial %d was issued before", serial), issued[serial], false)
+						issued[serial] = true
+					}
+				}
+				lastVersion = w.getDrop(id).GetVersion()
+				w.checkInvariants()
+				w.packets = nil
+				restore()
+			}
+		})
+	}
+}
+
+func TestReversalOfRestoredAuctionFreesLimit(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, buyer := w.createDrop("stock_count: 9 "+buyoutAuctionTerms), w.addPlayer(0, 1000)
+	w.backUp()()
+	auctions := w.getDrop(id).GetAuctionListingIds()
+	for _, text := range []string{fmt.Sprintf(bidFormat, auctions[0], 50), fmt.Sprintf(buyDropFormat, id), fmt.Sprintf(bidFormat, auctions[1], 50)} {
+		sold := w.requireWrite("ok", buyer, "%s", text)
+		w.requireWrite("player_limit", buyer, buyDropFormat, id)
+		w.requireReload()
+		w.requireWrite("ok", buyer, "reverse_drop_sale {drop_id: %d serial: %d}", id, sold.GetSerial())
+	}
+	w.requireAssets(buyer, "gold=1000")
+	w.requireWrite("ok", buyer, buyDropFormat, id)
+	w.requireWrite("player_limit", buyer, bidFormat, auctions[0], 50)
+}
+
+func TestRestoredDrawGetsNewSeedAndSerials(t *testing.T) {
+	for _, version := range []format.Version{format.Version2, format.Latest} {
+		w := newCheckedWorld(t)
+		w.setVersion(version)
+		id := w.createDrop("stock_count: 2 " + drawTerms)
+		players := append(w.enterDraw(id, 0, 2), w.enterDraw(id, southShard, 2)...)
+		w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+		restore, published := w.backUp(), map[string]bool{}
+		w.setVersion(format.Latest)
+		for range 3 {
+			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+			entrants := slices.Concat(players, w.enterDraw(id, 1, 1))
+			w.advanceTime(10 * time.Second)
+			w.checkDraw(id, entrants)
+			for _, value := range []string{fmt.Sprintf("seed=%x", w.getDrop(id).GetDraw().GetSeed()), fmt.Sprint("first_serial=", w.getDrop(id).GetFirstSerial())} {
+				requireEqual(t, value+" was published before", published[value], false)
+				published[value] = true
+			}
+			restore()
+		}
+	}
+}
+
+func TestRestoredDrawWithClosedEntriesKeepsItsWinners(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("stock_count: 2 " + drawTerms)
+	players := append(w.enterDraw(id, 0, 2), w.enterDraw(id, southShard, 2)...)
+	w.now = w.now.Add(10 * time.Second)
+	for range 2 { // The shards close, and the creator sends the seed.
+		w.runCycle()
+	}
+	requireEqual(t, "state at the backup", w.getDrop(id).GetState(), "drawing")
+	restore := w.backUp()
+	w.runUntilIdle()
+	expected := fmt.Sprint(w.listDrawEntries(id, 9))
+	w.packets = nil
+	restore()
+	w.runUntilIdle()
+	w.checkDraw(id, players)
+	requireEqual(t, "entries", fmt.Sprint(w.listDrawEntries(id, 9)), expected)
+}
+
+// readRecordValues returns the concatenated values of a shard's store, or of its export.
+func (w *world) readRecordValues(shard *testShard, isExport bool) (values []byte) {
+	w.restartLeaders()
+	requireNoError(w.t, kv.ScanRange(shard.leader.store, []byte{0}, []byte{math.MaxUint8}, func(key, value []byte) error {
+		if isExport {
+			value = economy.RedactRecord(key, value)
+		}
+		values = append(values, value...)
+		return nil
+	}))
+	return values
+}
+
+func TestOnlyCreatorStoresSeedOfOpenDraw(t *testing.T) {
+	for _, version := range []format.Version{format.Version2, format.Latest} {
+		w := newCheckedWorld(t)
+		w.setVersion(version)
+		if version == format.Latest {
+			w.isolateRegion(2, true) // The creator's outbox keeps the definition.
+		}
+		id := w.createDrop("stock_count: 1 " + drawTerms)
+		w.setVersion(format.Latest)
+		creator, hash := w.byID[topology.GetObjectCreator(id)], w.getDrop(id).GetDraw().GetSeedHash()
+		w.commitEntry(creator)
+		players := w.enterDraw(id, 1, 2)
+		var readable []byte
+		for _, shard := range w.shards {
+			readable = append(readable, w.readRecordValues(shard, shard == creator)...)
+		}
+		stored := w.readRecordValues(creator, false)
+		w.healNetwork()
+		w.advanceTime(10 * time.Second)
+		w.checkDraw(id, players)
+		requireEqual(t, "seed_hash", string(w.getDrop(id).GetDraw().GetSeedHash()), string(hash))
+		seed := w.getDrop(id).GetDraw().GetSeed()
+		requireEqual(t, "an export or another shard had the seed", bytes.Contains(readable, seed), false)
+		var failure error
+		if bytes.Contains(stored, seed) {
+			failure = errors.New("the store of the creator's replicas has the seed of an open draw")
+		}
+		expectedfailure.Require(t, "K44", failure)
+	}
+}
+
+func TestDropOfVersion1CountsItsAuctionsAfterUpgrade(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version1)
+	buyer := w.addPlayer(southShard, 1000)
+	laterID, earlierID := w.createDrop("stock_count: 1 player_limit: 9 "+buyoutAuctionTerms+w.formatWeights(0, 0, 1)), w.createDrop("player_limit: 9 "+buyoutAuctionTerms)
+	w.requireWrite("ok", buyer, bidFormat, w.getDrop(earlierID).GetAuctionListingIds()[1], 50)
+	w.setVersion(format.Latest)
+	for _, shard := range w.shards {
+		w.commitEntry(shard)
+	}
+	describe := func(id uint64) string {
+		w.requireReload()
+		drop := w.getDrop(id)
+		return fmt.Sprint(drop.GetState(), " ", drop.GetOpenAuctionCount(), drop.GetSoldAuctionCount())
+	}
+	w.requireWrite("ok", buyer, buyDropFormat, laterID)
+	requireEqual(t, "drop with open auctions", describe(laterID), "open 2 0")
+	for _, auction := range w.getDrop(laterID).GetAuctionListingIds() {
+		w.requireWrite("ok", buyer, bidFormat, auction, 50)
+	}
+	requireEqual(t, "drop whose auctions have sold", describe(laterID), "sold_out 0 2")
+	requireEqual(t, "open auctions of the drop with an earlier sale", w.getDrop(earlierID).GetOpenAuctionCount(), 1)
+	w.requireWrite("ok", buyer, bidFormat, w.getDrop(earlierID).GetAuctionListingIds()[0], 50)
+	var failure error
+	if actual := describe(earlierID); actual != "sold_out 0 2" {
+		failure = fmt.Errorf("the drop with a sale before the upgrade is %q", actual)
+	}
+	expectedfailure.Require(t, "backup-3", failure)
+}

@@ -1,0 +1,44 @@
+package economy
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/sulvane/sunreach/internal/base/draw"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/drop"
+)
+
+// No export has the seed of a draw that still takes entries, and so no backup has.
+// A restored shard derives new seeds from random bytes in its first entry.
+
+// RedactRecord returns the value that an export has for a record. It does not modify value.
+func RedactRecord(key, value []byte) []byte {
+	if drop.IsSecretKey(key) {
+		return make([]byte, len(value))
+	}
+	return value
+}
+
+// AddEntropy adds bytes from random if the entry may be the first of state after a restore.
+func (b *EntryBuilder) AddEntropy(state *State, random *rand.Rand) {
+	if !state.isRestored || b.Version != 0 && b.Version < format.Version3 {
+		return
+	}
+	var entropy []byte
+	for len(entropy) < draw.SeedSizeBytes {
+		entropy = binary.LittleEndian.AppendUint64(entropy, random.Uint64())
+	}
+	b.parts = wire.AppendBytes(append(b.parts, partEntropy), entropy)
+}
+
+// findEntropy returns the bytes that AddEntropy added to the encoded parts, or nil.
+func findEntropy(encoded []byte) []byte {
+	decoder := wire.NewDecoder(encoded)
+	var part entryPart
+	for decoder.Len() > 0 && part.entropy == nil {
+		part.decode(&decoder)
+	}
+	return part.entropy
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// pageRowTimeout bounds the read of one drop of a page. It covers the wait for a bucket and for its report.
+const pageRowTimeout = 3 * bucketTimeout
+
+// lateDropStates has the states that a drop does not leave for an earlier one, in order.
+var lateDropStates = []string{"closed", "sold_out", "cancelled"}
+
+// dropProgress has the fields of a drop that never go back.
+type dropProgress struct {
+	version                                        uint64
+	state                                          string
+	soldCount, soldAuctionCount, endedAuctionCount uint32
+	// draw is set once its winners are decided.
+	draw *sunreachv1.Draw
+}
+
+// recordProgress adds drop to what the node has shown, and returns the sum.
+func (r *dropReader) recordProgress(drop *sunreachv1.Drop) dropProgress {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	known := r.progress[drop.GetDropId()]
+	known.version, known.soldCount = max(known.version, drop.GetVersion()), max(known.soldCount, drop.GetSoldCount())
+	known.soldAuctionCount = max(known.soldAuctionCount, drop.GetSoldAuctionCount())
+	known.endedAuctionCount = max(known.endedAuctionCount, drop.GetTerms().GetAuctionCount()-drop.GetOpenAuctionCount())
+	if slices.Index(lateDropStates, drop.GetState()) >= slices.Index(lateDropStates, known.state) {
+		known.state = drop.GetState()
+	}
+	if len(drop.GetDraw().GetSeed()) > 0 && drop.GetDraw().GetEntryCount() >= known.draw.GetEntryCount() {
+		known.draw = drop.GetDraw()
+	}
+	if r.progress == nil {
+		r.progress = map[uint64]dropProgress{}
+	}
+	r.progress[drop.GetDropId()] = known
+	return known
+}
+
+// readPage answers list_drops on a node of region.
+func (r *dropReader) readPage(ctx context.Context, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	response, err := r.readShard(ctx, topology.NewShardID(region, 0), request)
+	var group sync.WaitGroup
+	drops := response.GetDropPage().GetDrops()
+	for index, listed := range drops {
+		group.Go(func() { drops[index] = r.readPageRow(ctx, region, listed) })
+	}
+	group.Wait()
+	return response, err
+}
+
+// readPageRow completes listed, the view of the region's first shard. If the creator does not
+// answer, it returns what the region's bucket knows, and at least what this node has shown before.
+func (r *dropReader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) *sunreachv1.Drop {
+	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: listed.GetDropId()}}}
+	creatorContext, cancel := context.WithTimeout(ctx, pageRowTimeout)
+	defer cancel()
+	response, _ := r.readDrop(creatorContext, request)
+	row := response.GetDrop()
+	if row == nil {
+		row = r.readRegionView(ctx, region, request, listed)
+	}
+	if row.GetStale() {
+		known := r.recordProgress(row)
+		row.Version, row.State, row.SoldCount, row.SoldAuctionCount = known.version, known.state, known.soldCount, known.soldAuctionCount
+		if row.OpenAuctionCount = row.GetTerms().GetAuctionCount() - known.endedAuctionCount; known.draw != nil {
+			row.Draw = known.draw
+		}
+	}
+	return row
+}
+
+// readRegionView returns the view of the region's bucket, which hears of every bucket's sales, or else listed. It is marked stale.
+func (r *dropReader) readRegionView(ctx context.Context, region topology.RegionID, request *sunreachv1.ReadRequest, listed *sunreachv1.Drop) *sunreachv1.Drop {
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
+	for _, bucket := range listed.GetBuckets() {
+		if id := topology.ShardID(bucket.GetShard()); id.Region() == region {
+			if response, _ := r.readShard(ctx, id, request); response.GetDrop() != nil {
+				listed = response.GetDrop()
+			}
+			break
+		}
+	}
+	listed.Stale, listed.ShardEndedAuctionCount = true, 0
+	return listed
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"google.golang.org/protobuf/proto"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+)
+
+var (
+	dropTestLayout = topology.Layout{{Name: "east", ShardCount: 1}, {Name: "west", ShardCount: 2}}
+	westShards     = []topology.ShardID{topology.NewShardID(1, 0), topology.NewShardID(1, 1)}
+	getDropRequest = &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: 1}}}
+)
+
+// newDropReader returns a reader of drop 1, which shard 0 created. A shard whose view is nil does not answer.
+func newDropReader(getView func(topology.ShardID) *sunreachv1.Drop) *dropReader {
+	return &dropReader{getShardMap: dropTestLayout.GetShardMap, readShard: func(_ context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		switch view := proto.CloneOf(getView(id)); {
+		case view == nil:
+			return nil, errors.New("the shard is unreachable")
+		case request.GetListDrops() != nil:
+			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: &sunreachv1.DropPage{Drops: []*sunreachv1.Drop{view}}}}, nil
+		default:
+			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: view}}, nil
+		}
+	}}
+}
+
+// The creator has sold its own auction, and the west one that the creator hears of after laggingReadCount reads.
+func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
+	for _, test := range []struct {
+		laggingReadCount int
+		isCut            bool
+		expected         string
+	}{{0, false, "2 false"}, {3, false, "2 false"}, {1000, false, "1 true"}, {1000, true, "1 true"}} {
+		synctest.Test(t, func(t *testing.T) {
+			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+				view := &sunreachv1.Drop{
+					DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{AuctionCount: 3}, ShardEndedAuctionCount: 1, OpenAuctionCount: 1, SoldAuctionCount: 2,
+					AuctionListingIds: []uint64{objectid.NewDropAuction(0, 0, 0), objectid.NewDropAuction(westShards[0], 0, 1), objectid.NewDropAuction(0, 0, 2)},
+				}
+				if id != 0 && test.isCut {
+					return nil
+				}
+				if id == 0 && test.laggingReadCount > 0 {
+					test.laggingReadCount--
+					view.OpenAuctionCount, view.SoldAuctionCount = 2, 1
+				}
+				return view
+			})
+			response, err := reader.readDrop(t.Context(), getDropRequest)
+			if actual := fmt.Sprint(response.GetDrop().GetSoldAuctionCount(), response.GetDrop().GetStale()); err != nil || actual != test.expected {
+				t.Errorf("sold_auction_count and stale = %q with error=%v, expected %q", actual, err, test.expected)
+			}
+		})
+	}
+}
+
+// The west's first shard has no bucket, and so no counts. Its bucket has heard of one of the two sales.
+func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
+	for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
+		synctest.Test(t, func(t *testing.T) {
+			isCut := isCutFromStart
+			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+				view := &sunreachv1.Drop{DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{StockCount: 2}, Buckets: []*sunreachv1.DropBucket{{Shard: 0}, {Shard: uint32(westShards[1])}}}
+				switch {
+				case id == 0 && isCut:
+					return nil
+				case id == 0:
+					view.State, view.SoldCount = "sold_out", 2
+				case id == westShards[1]:
+					view.SoldCount = 1
+				}
+				return view
+			})
+			var actual string
+			for range 2 {
+				response, _ := reader.readPage(t.Context(), 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
+				row := response.GetDropPage().GetDrops()[0]
+				actual, isCut = fmt.Sprint(row.GetState(), " ", row.GetSoldCount(), row.GetStale()), true
+			}
+			if actual != expected {
+				t.Errorf("state, sold_count and stale = %q, expected %q", actual, expected)
+			}
+		})
+	}
+}
