@@ -168,7 +168,7 @@ func (c *Client) Submit(call *Call) {
 func (call *Call) encodeWrite() time.Duration {
 	call.kind, call.minVersion = grpccodec.KindWrite, apiversion.GetMinVersion(call.Write)
 	call.encoded = grpccodec.AppendMessage(call.encoded[:0], call.Write)
-	if call.Key = call.Write.GetIdempotencyKey(); call.Key == "" {
+	if call.Key = call.Write.GetIdempotencyKey(); call.Key == "" && call.Write.GetAbandonKey() == nil {
 		// A key stored in the request would deduplicate the caller's next use of it.
 		call.Key = NewKey()
 		call.encoded = protowire.AppendTag(call.encoded, idempotencyKeyField, protowire.BytesType)

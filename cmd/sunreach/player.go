@@ -61,6 +61,9 @@ type playerAbandonCommand struct {
 }
 
 func (c *playerAbandonCommand) Run(ctx context.Context) error {
+	if c.Key == "" {
+		return errEmptyKey
+	}
 	flags := writeFlags{connectionFlags: c.connectionFlags, Key: c.Key}
 	abandon := &sunreachv1.AbandonKey{IncludePlayerWrites: c.IncludePlayerWrites}
 	err := flags.runWrite(ctx, &sunreachv1.WriteRequest{Player: c.Player, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: abandon}})

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -83,6 +84,18 @@ func runRead[Result proto.Message](ctx context.Context, flags *connectionFlags, 
 type writeFlags struct {
 	connectionFlags
 	Key string `help:"Idempotency key. Repeat a command with the same key to be sure that it takes effect once (default: a new key)."`
+}
+
+var errEmptyKey = errors.New("the idempotency key is empty")
+
+// AfterApply rejects an empty --key, such as an unset variable, with which each repetition would take effect.
+func (f *writeFlags) AfterApply(parsed *kong.Context) error {
+	for _, element := range parsed.Path {
+		if element.Flag != nil && element.Flag.Name == "key" && f.Key == "" {
+			return fmt.Errorf("--key: %w", errEmptyKey)
+		}
+	}
+	return nil
 }
 
 func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequest) error {

@@ -92,6 +92,11 @@ func (r *batchReader) readMessage() error {
 
 func (r *batchReader) completeFailedCalls() {
 	r.Complete(slices.DeleteFunc(r.failedCalls, func(call *shard.Call) (needsCheck bool) {
+		if query := r.builder.retryChecks[call]; query != nil {
+			delete(r.builder.retryChecks, call)
+			go r.runRetryCheck(call, query)
+			return true
+		}
 		if needsCheck = hasUnknownAsset(call); needsCheck {
 			r.server.startCatalogCheck(call, r.builder.translator.Catalog, r.batchStream)
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,10 @@ type callBuilder struct {
 	translator protocol.Translator
 	// failure, if set, is the answer to every request until the next beginRequests.
 	failure *protocol.Error
+	// envelopeFailure, if set, is what is wrong with the headers or the URL of a write. It has SparesRetry.
+	envelopeFailure *protocol.Error
+	// retryChecks has the writes that buildWrite has failed with SparesRetry.
+	retryChecks map[*shard.Call]*sunreachv1.GetRequestStatusRequest
 }
 
 // loadConfiguration picks up the current layout and catalog.
@@ -44,7 +49,7 @@ func (b *callBuilder) beginRequests() {
 	}
 }
 
-// buildWrite fills in call, appending to its Command, or returns why it cannot.
+// buildWrite fills in call, overwriting its Command, or returns why it cannot.
 func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequest) *protocol.Error {
 	if b.failure != nil {
 		return b.failure
@@ -53,12 +58,16 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 		return failure
 	}
 	translated, failure := b.translator.TranslateWrite(request)
-	if failure != nil {
+	if failure = cmp.Or(b.envelopeFailure, failure); translated == nil {
 		return failure
 	}
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
-	call.Command = translated.Append(call.Command)
+	call.Command = translated.Append(call.Command[:0])
+	if failure != nil {
+		b.addRetryCheck(call, translated.Player, request.GetIdempotencyKey())
+		return failure
+	}
 	if level, isLogged := b.getLogLevel(translated.Operation); isLogged {
 		b.server.config.Logger.Log(context.Background(), level, "write received", "key_id", formatKeyID(translated.Key),
 			"player", request.GetPlayer(), "idempotency_key", request.GetIdempotencyKey(),
@@ -147,9 +156,13 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 		return newWriteRefusal(), nil
 	}
 	defer s.shedder.finishRequests(1, 0)
-	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{}
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx), envelopeFailure: getEnvelopeFailure(ctx)}, &shard.Call{}
 	builder.beginRequests()
-	if failure := builder.buildWrite(call, request); failure != nil {
+	failure := builder.buildWrite(call, request)
+	if query := builder.retryChecks[call]; query != nil {
+		failure = s.checkRetry(ctx, call.Shard, query, failure)
+	}
+	if failure != nil {
 		failCall(call, failure)
 		s.checkCatalog(call, builder.translator.Catalog)
 	} else if err := s.executeCall(ctx, call); err != nil {

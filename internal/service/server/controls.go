@@ -126,6 +126,7 @@ func mergeOperatorActions(request *sunreachv1.ReadRequest, regions []regionAnswe
 			page.Actions, page.NextPageToken = page.Actions[:index], action.GetId()
 			break
 		}
+		protocol.RepairText(action) // Earlier binaries stored each request as it was sent.
 		sizeBytes += action.SizeVT()
 	}
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_OperatorActionPage{OperatorActionPage: page}}

@@ -13,6 +13,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 
 	"github.com/sulvane/sunreach/api"
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -72,7 +73,11 @@ func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			return
 		}
 		defer s.releaseCaller(principal)
-		if err := route.checkParameters(r); err != nil {
+		if err := route.checkParameters(r); err != nil && route.fullMethod == sunreachv1.EconomyService_Write_FullMethodName {
+			r = r.WithContext(withEnvelopeFailure(r.Context(), err.Error()))
+			// The gateway would drop such a header too, and log an error for each.
+			r.Header[http.CanonicalHeaderKey(idempotencyKeyHeader)] = slices.DeleteFunc(r.Header.Values(idempotencyKeyHeader), hasNonPrintableASCII)
+		} else if err != nil {
 			rejectRequest(w, r, protocol.NewErrorf(command.CodeInvalidArgument, "%v", err))
 			return
 		}
@@ -108,9 +113,13 @@ func (route httpRoute) checkParameters(r *http.Request) error {
 		return fmt.Errorf("GET %.200q has a body; its fields belong in the query string", r.URL.Path)
 	}
 	for _, key := range r.Header.Values(idempotencyKeyHeader) {
-		if strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }) {
+		if hasNonPrintableASCII(key) {
 			return fmt.Errorf("the Idempotency-Key header %.128q is not printable ASCII; put such a key in the body", key)
 		}
 	}
 	return nil
+}
+
+func hasNonPrintableASCII(text string) bool {
+	return strings.ContainsFunc(text, func(c rune) bool { return c < ' ' || c > '~' })
 }

@@ -128,7 +128,7 @@ func (t *Translator) translateRegionWeights(weights []*sunreachv1.RegionWeight) 
 				t.failField("region_weights", " gives a share to region=%q, which regions excludes", region.Name)
 			}
 		case len(weights) > 0 && !namedRegions.Contains(id) && t.Version >= format.Version2:
-			t.failField("region_weights", " has no weight for region=%q; name every region, with 0 for one that gets no share", region.Name)
+			t.failUnlessRecorded("region_weights", " has no weight for region=%q; name every region, with 0 for one that gets no share", region.Name)
 		}
 	}
 }

@@ -29,6 +29,9 @@ const defaultRetryAfterMilliseconds = 20
 type Error struct {
 	Code    command.Code
 	Message string
+	// SparesRetry says that a released binary accepts the write, so that the
+	// failure is the answer only if the write's key has no record.
+	SparesRetry bool
 }
 
 // NewErrorf returns an Error with a formatted message.

@@ -39,6 +39,8 @@ type Translator struct {
 	uniqueMintCount int64
 	// failure is the first error. Later checks run, but do not replace it.
 	failure *Error
+	// deferredFailure is the first error of failUnlessRecorded.
+	deferredFailure *Error
 	// scope is the name of the message that the checked fields are in, if any.
 	scope string
 }
@@ -57,6 +59,16 @@ func (t *Translator) failWithCode(code command.Code, field, format string, argum
 // followed by the formatted text.
 func (t *Translator) failField(field, format string, arguments ...any) {
 	t.failWithCode(command.CodeInvalidArgument, field, format, arguments...)
+}
+
+// failUnlessRecorded is failField for a check that a released binary lacks. The command must still
+// be complete, because the retry of a write which that binary has executed gets its recorded result.
+func (t *Translator) failUnlessRecorded(field, format string, arguments ...any) {
+	if t.failure == nil && t.deferredFailure == nil {
+		t.failField(field, format, arguments...)
+		t.failure.SparesRetry = true
+		t.deferredFailure, t.failure = t.failure, nil
+	}
 }
 
 func checkRange[T int64 | uint64 | uint32](t *Translator, field string, value, minimum, maximum T) T {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -39,6 +41,10 @@ func (t *Translator) encodeOperatorRequest(request *sunreachv1.WriteRequest) []b
 			UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: string(summary), ConfirmPruning: update.GetConfirmPruning()},
 		}}
 	}
+	if HasInvalidText(request) {
+		request = proto.CloneOf(request)
+		RepairText(request)
+	}
 	encoded, _ := request.MarshalVT() // It has no failure case.
 	return encoded
 }
@@ -55,13 +61,13 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 	}
 	switch {
 	case err != nil:
+		t.failField("catalog_toml", ": %v", err)
 	case t.Version >= format.Version2:
 		c.CatalogOmissions, c.IsPruningConfirmed = omissions, update.GetConfirmPruning()
 	default:
-		err = catalog.CheckChanges(t.Catalog.ListChanges(next, omissions, t.Version), update.GetConfirmPruning(), confirmationFieldName)
-	}
-	if err != nil {
-		t.failField("catalog_toml", ": %v", err)
+		if err := catalog.CheckChanges(t.Catalog.ListChanges(next, omissions, t.Version), update.GetConfirmPruning(), confirmationFieldName); err != nil {
+			t.failUnlessRecorded("catalog_toml", ": %v", err)
+		}
 	}
 }
 

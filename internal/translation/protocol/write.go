@@ -26,10 +26,11 @@ func GetWait(request *sunreachv1.WriteRequest) time.Duration {
 
 // TranslateWrite validates request and returns its command, which is valid
 // until the next call. The shard of the command's Player executes it.
+// An error comes with a command only if it has SparesRetry.
 func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.Command, *Error) {
 	c := &t.command
 	c.Reset()
-	t.text, t.failure, t.scope, t.uniqueMintCount = t.text[:0], nil, "", 0
+	t.text, t.failure, t.deferredFailure, t.scope, t.uniqueMintCount = t.text[:0], nil, nil, "", 0
 	if !t.translateInventoryOperation(request) && !t.translateMarketOperation(request) &&
 		!t.translateTradeOperation(request) && !t.translateOperatorOperation(request) {
 		t.failField("operation", " is required: set one field such as transfer, buy or create_listing")
@@ -62,7 +63,7 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	}
 	c.LeaseEpoch = request.GetLeaseEpoch()
 	c.HasExpectedVersion, c.ExpectedVersion = request.ExpectedVersion != nil, request.GetExpectedVersion()
-	return c, nil
+	return c, t.deferredFailure
 }
 
 // beginOperation sets the operation, and returns the command to fill in.
