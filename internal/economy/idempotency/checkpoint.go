@@ -45,7 +45,7 @@ type run struct {
 func (t *Table) BeginCheckpoint(batch *kv.Batch) {
 	writer := &t.writer
 	writer.batch = batch
-	t.keyCounts.dropExpired(t.firstRetained)
+	t.keyCounts.dropExpired(t.getFirstStored())
 	batch.Set(watermarksKey, t.encode())
 	t.deleteObsoleteRecords()
 	t.pending.dirty.BeginCheckpoint()
@@ -66,6 +66,15 @@ func (t *Table) BeginCheckpoint(batch *kv.Batch) {
 	}
 }
 
+// getFirstStored returns the first generation that the store keeps. From format.Version3
+// it keeps an expired one until its whole bucket has expired, so that keyCounts covers every retained key.
+func (t *Table) getFirstStored() uint64 {
+	if t.deletesWholeBuckets {
+		return t.firstRetained / bucketGenerationCount * bucketGenerationCount
+	}
+	return t.firstRetained
+}
+
 // deleteObsoleteRecords deletes the pages of past epochs, and expired keys. An
 // expired key that a checkpoint writes afterwards goes with the next expiry.
 func (t *Table) deleteObsoleteRecords() {
@@ -79,10 +88,10 @@ func (t *Table) deleteObsoleteRecords() {
 	for len(writer.storedEpochs) > 0 && writer.storedEpochs[0] < firstEpoch {
 		writer.storedEpochs = writer.storedEpochs[1:]
 	}
-	if writer.deletedGenerations < t.firstRetained {
-		writer.deletedGenerations = t.firstRetained
-		writer.batch.DeleteRange(generationPrefix[:], makePageKey(generationPrefix, pageID{setNumber: t.firstRetained}))
-		firstKey := makeRecordKey(individualPrefix, command.KeyID{High: t.firstRetained << generationShift})
+	if firstStored := t.getFirstStored(); writer.deletedGenerations < firstStored {
+		writer.deletedGenerations = firstStored
+		writer.batch.DeleteRange(generationPrefix[:], makePageKey(generationPrefix, pageID{setNumber: firstStored}))
+		firstKey := makeRecordKey(individualPrefix, command.KeyID{High: firstStored << generationShift})
 		writer.batch.DeleteRange(individualPrefix[:], firstKey[:])
 	}
 }

@@ -184,6 +184,8 @@ type Table struct {
 	limits limits
 	// retainsFromDecision is set from format.Version2.
 	retainsFromDecision bool
+	// deletesWholeBuckets is set from format.Version3; see getFirstStored.
+	deletesWholeBuckets bool
 	pending             pendingSet
 	// generations has the non-empty generations from firstInMemory on, in order.
 	generations                 []*keySet
@@ -220,7 +222,7 @@ func (t *Table) SetRetention(retention time.Duration) { t.retention = retention 
 // key's decision: keys expire maxDecisionDelay later, and one that is decided
 // later than that also gets a record under its permanent ID.
 func (t *Table) SetVersion(version format.Version) {
-	t.retainsFromDecision = version >= format.Version2
+	t.retainsFromDecision, t.deletesWholeBuckets = version >= format.Version2, version >= format.Version3
 }
 
 // Advance moves the watermarks to retentionTime, and the limit for keys from the

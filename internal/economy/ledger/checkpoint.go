@@ -30,6 +30,7 @@ const (
 	// gapsTag is that of the number of gaps, which the gaps follow.
 	gapsTag = iota + 1
 	prunedTimestampTag
+	itemRecordCountTag
 )
 
 const (
@@ -133,7 +134,8 @@ func (l *Ledger) encodeHeader() []byte {
 		value = binary.AppendUvarint(value, field)
 	}
 	value = appendGaps(wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data), l.gaps)
-	return wire.AppendOptional(value, prunedTimestampTag, uint64(l.prunedTimestamp))
+	value = wire.AppendOptional(value, prunedTimestampTag, uint64(l.prunedTimestamp))
+	return wire.AppendOptional(value, itemRecordCountTag, l.itemRecordCount)
 }
 
 func (l *Ledger) loadHeader(_, value []byte) error {
@@ -148,7 +150,7 @@ func (l *Ledger) loadHeader(_, value []byte) error {
 	l.openTotals.AddTotals(decodeTotals(&decoder))
 	openPage := decoder.ReadBytes()
 	l.gaps = readGaps(&decoder)
-	l.prunedTimestamp = hlc.Timestamp(decoder.ReadOptional(prunedTimestampTag))
+	l.prunedTimestamp, l.itemRecordCount = hlc.Timestamp(decoder.ReadOptional(prunedTimestampTag)), decoder.ReadOptional(itemRecordCountTag)
 	if len(openPage) == 0 || decoder.Err() != nil {
 		return decoder.Err()
 	}

@@ -66,6 +66,8 @@ type header struct {
 	checksum uint32
 	// prunedTimestamp is not earlier than any pruned entry. It is zero before format.Version3.
 	prunedTimestamp hlc.Timestamp
+	// itemRecordCount has the itemRecords since format.Version3, so that an audit can tell whether a store has lost some.
+	itemRecordCount uint64
 }
 
 // Ledger is one shard's ledger. It is not safe for concurrent use; a View is.
@@ -199,6 +201,9 @@ func (l *Ledger) Append(entry *Entry, head *uint64) {
 		l.itemEncoder.startPage(entry.Sequence, itemCapacityBytes)
 		l.itemEncoder.appendEntry(entry)
 		l.items = append(l.items, itemRecord{serial: entry.Serial, sequence: entry.Sequence, page: l.itemEncoder.data})
+		if l.version >= format.Version3 {
+			l.itemRecordCount++
+		}
 	}
 }
 

@@ -13,6 +13,9 @@ func IsTotalsKey(key []byte) bool {
 	return bytes.HasPrefix(key, segmentPrefix) || bytes.Equal(key, prunedTotalsKey)
 }
 
+// GetItemRecordCount returns the number of copies of unique items' entries since format.Version3.
+func (l *Ledger) GetItemRecordCount() uint64 { return l.itemRecordCount }
+
 // CheckSegments returns an error if a segment is missing, which would make pruning lose its totals.
 func (l *Ledger) CheckSegments() error {
 	sizeBytes := l.openSegmentBytes

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,9 @@ type historyAudit struct {
 	hashes map[string]uint64
 	// provenance sums the copies of unique items' entries, which are never pruned.
 	provenance ledger.Totals
+	// provenanceCount has those copies, and retainedProvenanceCount the ones from firstPageSequence on.
+	provenanceCount, retainedProvenanceCount, firstPageSequence uint64
+	archive                                                     economy.ArchiveSummary
 	// storedActions is the operator trail in the store, and expectedActions according to the state.
 	storedActions, expectedActions trail.Summary
 }
@@ -35,8 +39,14 @@ func (h *historyAudit) addRecord(key, value []byte) error {
 	}
 	var kind string
 	switch {
+	case ledger.IsPageKey(key):
+		h.firstPageSequence = cmp.Or(h.firstPageSequence, ledger.GetFirstSequence(value))
+		return nil
 	case ledger.IsItemKey(key):
 		kind = "item_provenance"
+		if h.provenanceCount++; ledger.GetFirstSequence(value) >= h.firstPageSequence {
+			h.retainedProvenanceCount++
+		}
 		if err := ledger.VisitPage(value, h.provenance.AddEntry); err != nil {
 			return err
 		}
@@ -47,7 +57,8 @@ func (h *historyAudit) addRecord(key, value []byte) error {
 		kind = "ledger_totals"
 	case economy.IsArchiveKey(key):
 		kind = "closed_listings_and_trades"
-	case len(key) > 0 && key[0] == kv.SpaceHistory && !ledger.IsPageKey(key):
+		h.archive.AddKey(key)
+	case len(key) > 0 && key[0] == kv.SpaceHistory:
 		kind = "other_history"
 	default:
 		return nil
@@ -100,6 +111,11 @@ func (s *replicaAudit) checkHistory() {
 	if err := s.retained.CheckSegments(); err != nil {
 		s.addViolation("%v", err)
 	}
+	s.checkProvenance()
+}
+
+func (s *replicaAudit) checkProvenance() {
+	violationCount := len(s.violations)
 	provenance := map[uint32]ledger.AssetTotals{}
 	for _, totals := range s.history.provenance.ListAssets() {
 		provenance[totals.Asset] = totals
@@ -109,5 +125,14 @@ func (s *replicaAudit) checkHistory() {
 		if actual := provenance[expected.Asset]; asset != nil && asset.Kind == catalog.KindUnique && actual != expected {
 			s.addViolation("asset=%s: the provenance of its items sums to %+v, but the ledger to %+v", asset.Name, actual, expected)
 		}
+	}
+	if len(s.violations) > violationCount {
+		return
+	}
+	// Lost records can cancel in those sums.
+	if storedCount, expected := s.history.provenanceCount, s.retained.GetItemRecordCount(); storedCount < expected {
+		s.addViolation("the store has %d of at least %d provenance records", storedCount, expected)
+	} else if storedCount, expected := s.history.retainedProvenanceCount, s.replay.itemEntryCount; storedCount < expected {
+		s.addViolation("the store has %d provenance records for the ledger's %d entries of unique items", storedCount, expected)
 	}
 }

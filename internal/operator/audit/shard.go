@@ -78,6 +78,7 @@ type ledgerReplay struct {
 	totals                      ledger.Totals
 	firstSequence, nextSequence uint64
 	entryCount, misorderedCount uint64
+	itemEntryCount              uint64
 	lastKeyedWrite              hlc.Timestamp
 	// fingerprints has each account's entries minus its holdings.
 	fingerprints accountSums
@@ -92,6 +93,9 @@ func (r *ledgerReplay) addEntry(entry *ledger.Entry) {
 	r.entryCount++
 	r.nextSequence = entry.Sequence + 1
 	r.totals.AddEntry(entry)
+	if entry.Serial != 0 {
+		r.itemEntryCount++
+	}
 	if isKeyedWrite(entry) {
 		r.lastKeyedWrite = entry.Timestamp
 	}
@@ -224,8 +228,13 @@ func (s *replicaAudit) addFirstPart(part *economy.State) error {
 	}
 	if s.omitsHistory {
 		s.replay.totals.AddTotals(s.retained.GetRetainedTotals())
-	} else if err := s.retained.VisitOpenPage(s.replay.addEntry); err != nil {
-		return err
+	} else {
+		if err := s.retained.VisitOpenPage(s.replay.addEntry); err != nil {
+			return err
+		}
+		for _, loss := range part.ListArchiveLosses(&s.history.archive) {
+			s.addViolation("%s", loss)
+		}
 	}
 	for _, totals := range part.GetTotals() {
 		s.getAssetSums(totals.Asset).Totals = totals
