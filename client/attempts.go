@@ -47,13 +47,34 @@ func (t *attemptTable) add(call *Call, deadline time.Duration) uint64 {
 	return slot.generation<<slotIndexBits | uint64(index)
 }
 
+func (t *attemptTable) findSlot(id uint64) (index uint32, exists bool) {
+	index = uint32(id & (1<<slotIndexBits - 1))
+	return index, int(index) < len(t.slots) && t.slots[index].generation == id>>slotIndexBits && t.slots[index].recipient != (recipient{})
+}
+
 // remove returns the recipient of the attempt with the given ID, or the zero recipient.
 func (t *attemptTable) remove(id uint64) recipient {
-	index := uint32(id & (1<<slotIndexBits - 1))
-	if int(index) >= len(t.slots) || t.slots[index].generation != id>>slotIndexBits || t.slots[index].recipient == (recipient{}) {
-		return recipient{}
+	if index, exists := t.findSlot(id); exists {
+		return t.releaseSlot(index)
 	}
-	return t.releaseSlot(index)
+	return recipient{}
+}
+
+// checkUnsent reports whether the attempt with the given ID may still be sent. It makes that of a cancelled call expire.
+func (t *attemptTable) checkUnsent(id uint64, now time.Duration) (maySend bool) {
+	index, exists := t.findSlot(id)
+	if !exists {
+		return false
+	}
+	slot := &t.slots[index]
+	if slot.call == nil {
+		return now < slot.deadline
+	}
+	if slot.call.isCancelled.Load() {
+		slot.deadline, t.earliestDeadline = now, min(t.earliestDeadline, now)
+		return false
+	}
+	return now < slot.call.deadline
 }
 
 func (t *attemptTable) releaseSlot(index uint32) recipient {

@@ -38,6 +38,8 @@ type Client struct {
 	// refreshSignal asks the refresh goroutine to fetch the routes again.
 	refreshSignal chan struct{}
 	callCount     atomic.Int64
+	// cancelCount counts the calls whose context was cancelled.
+	cancelCount atomic.Uint64
 	// retryQueueLength counts the calls that wait to retry an overloaded refusal.
 	retryQueueLength atomic.Int64
 	retryBudget      retryBudget
@@ -86,12 +88,14 @@ func (c *Client) waitForStream(ctx context.Context, class lane) error {
 }
 
 // Close ends the client. Outstanding calls complete as if they had timed out, and
-// Close waits for their callbacks, so it must not be called from one. Afterwards,
-// Call.Done runs only inside Submit, for the call that Submit refuses.
+// Close waits for their callbacks. Afterwards, Call.Done runs only inside Submit,
+// for the call that Submit refuses. Called from a callback, Close does not wait.
 func (c *Client) Close() {
 	c.cancel()
 	c.timers.expireTimers()
-	c.goroutines.Wait()
+	if !isInCallback() {
+		c.goroutines.Wait()
+	}
 }
 
 // Write is Session.Write on a session that the whole client shares.

@@ -65,3 +65,26 @@ func TestCloseWaitsForCallbackOfTimedOutCall(t *testing.T) {
 		t.Error("Close returned before Done")
 	}
 }
+
+func TestCloseReturnsInACallback(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	for _, usesOnAttempt := range []bool{false, true} {
+		var connected *client.Client
+		var isDone atomic.Bool
+		var options client.Options
+		if usesOnAttempt {
+			options.OnAttempt = func(*client.Call, client.Attempt) { connected.Close() }
+		}
+		options.Addresses, options.Token = []string{world.Nodes[0].GRPCAddress}, world.Token
+		connected, err := client.Connect(t.Context(), options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		connected.Submit(&client.Call{Write: servertest.NewTransfer("europe:1", ""), Done: func(*client.Call) {
+			connected.Close()
+			isDone.Store(true)
+		}})
+		servertest.WaitUntil(t, "Close has returned", isDone.Load)
+		connected.Close()
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -16,6 +17,15 @@ import (
 
 // ledgerSilenceTimeout allows for a stream's start and for two lost heartbeats.
 const ledgerSilenceTimeout = 3 * time.Second
+
+// A node that is cut off from the others still sends heartbeats. So a stream whose batches
+// have had missing regions for minMissingTimeout tries another node. The timeout doubles
+// while the other nodes miss regions too, as they do during a cut between regions.
+const (
+	minMissingTimeout, maxMissingTimeout = 2 * time.Second, 16 * time.Second
+	// completeConnectionAge exceeds the time that a node takes to report a silent shard.
+	completeConnectionAge = 5 * time.Second
+)
 
 // LedgerHandler processes one batch, which may be empty. Store the batch's
 // cursor with its effects to resume after a restart. An error ends the stream.
@@ -54,6 +64,9 @@ type ledgerFollower struct {
 	isExport  bool
 	// hasProgressed says that the last connection moved the cursor, or outlasted its first batch, which any node sends.
 	hasProgressed bool
+	// mayMove is false if the region has no other node.
+	mayMove        bool
+	missingTimeout time.Duration
 	// handlerErr is the error that handle returned.
 	handlerErr error
 }
@@ -64,10 +77,11 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isE
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, isEndless: isEndless, isExport: isExport}
+	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, isEndless: isEndless, isExport: isExport, missingTimeout: minMissingTimeout}
 	deadline := c.getTime() + c.options.Timeout
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
 		nodes := c.routes.Load().localNodes
+		follower.mayMove = len(nodes) > 1
 		hasReceived, err := follower.receiveBatches(ctx, nodes[nodeIndex%len(nodes)].address)
 		switch {
 		case follower.handlerErr != nil:
@@ -76,6 +90,8 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isE
 			return nil
 		case follower.hasProgressed:
 			deadline = c.getTime() + c.options.Timeout
+			// The failed node's successor would otherwise have to catch up all of its streams.
+			nodeIndex += rand.IntN(max(len(nodes)-1, 1))
 		}
 		detail := describeStreamError(err)
 		outcome := getReadOutcome(detail)
@@ -106,7 +122,8 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 	if err != nil {
 		return false, status.Convert(err).Err()
 	}
-	for mayEnd := false; ; {
+	openedAt := time.Now()
+	for mayEnd, completeAt := false, openedAt; ; {
 		batch, err := batches.Recv()
 		if errors.Is(err, io.EOF) && !mayEnd {
 			return hasReceived, errors.New("the stream ended before its last batch")
@@ -129,6 +146,15 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 		}
 		// A node of version 1 does not mark the last batch.
 		f.cursor, hasReceived, mayEnd = batch.GetCursor(), true, batch.IsLast == nil && !f.isEndless
+		switch now := time.Now(); {
+		case len(batch.GetMissingRegions()) == 0:
+			if completeAt = now; now.Sub(openedAt) >= completeConnectionAge {
+				f.missingTimeout = minMissingTimeout
+			}
+		case f.mayMove && f.hasProgressed && now.Sub(completeAt) >= f.missingTimeout:
+			f.missingTimeout = min(addJitter(2*f.missingTimeout), maxMissingTimeout)
+			return true, fmt.Errorf("%s has no answer from the regions %q", address, batch.GetMissingRegions())
+		}
 		silence.Reset(ledgerSilenceTimeout)
 	}
 }

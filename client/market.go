@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -103,13 +104,21 @@ func (s *Session) WatchListing(ctx context.Context, listingID uint64) iter.Seq2[
 	})
 }
 
-// WatchDrop is WatchListing for a drop. It ends once the drop is sold out or cancelled, or its draw is over.
+// WatchDrop is WatchListing for a drop. It ends once the drop is sold out or cancelled,
+// or is closed and has no waiter or open auction left.
 func (s *Session) WatchDrop(ctx context.Context, dropID uint64) iter.Seq2[*sunreachv1.Drop, error] {
 	return watchVersions(dropID, func(request *sunreachv1.WatchRequest) (*sunreachv1.Drop, bool, error) {
 		response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
-		state := response.GetDrop().GetState()
-		return response.GetDrop(), state == "sold_out" || state == "cancelled" || state == "closed" && response.GetDrop().GetDraw() != nil, err
+		return response.GetDrop(), hasDropEnded(response.GetDrop()), err
 	})
+}
+
+func hasDropEnded(drop *sunreachv1.Drop) bool {
+	if drop.GetState() != "closed" {
+		return drop.GetState() == "sold_out" || drop.GetState() == "cancelled"
+	}
+	maySell := func(bucket *sunreachv1.DropBucket) bool { return bucket.GetWaitingCount() > 0 || bucket.GetStale() }
+	return drop.GetDraw() != nil || drop.GetOpenAuctionCount() == 0 && !slices.ContainsFunc(drop.GetBuckets(), maySell)
 }
 
 func watchVersions[State interface{ GetVersion() uint64 }](id uint64,
@@ -118,7 +127,7 @@ func watchVersions[State interface{ GetVersion() uint64 }](id uint64,
 	return func(yield func(State, error) bool) {
 		for version := uint64(0); ; {
 			state, isFinal, err := poll(&sunreachv1.WatchRequest{Id: id, AfterVersion: version, WaitMs: watchWaitMilliseconds})
-			if err == nil && state.GetVersion() == version {
+			if err == nil && state.GetVersion() == version && !isFinal {
 				continue
 			}
 			if version = state.GetVersion(); !yield(state, err) || err != nil || isFinal {

@@ -21,13 +21,19 @@ type mockNode struct {
 	answerRead  func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse
 	// history, if set, is the node's HistoryService.
 	history sunreachv1.HistoryServiceServer
+	// aliases are further nodes of the region, whose addresses lead to this one.
+	aliases []*sunreachv1.NodeRoute
+	// isDraining is that field of each message with responses.
+	isDraining bool
+	// configure, if set, edits the client's options.
+	configure func(*client.Options)
 }
 
 const mockAddress = "localhost:1"
 
-func (*mockNode) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
+func (n *mockNode) GetRoutes(context.Context, *sunreachv1.GetRoutesRequest) (*sunreachv1.Routes, error) {
 	return &sunreachv1.Routes{TopologyVersion: 1, NodeId: 1, Regions: []*sunreachv1.RegionRoute{
-		{Name: "europe", ShardCount: 1, Nodes: []*sunreachv1.NodeRoute{{NodeId: 1, GrpcAddress: mockAddress}}},
+		{Name: "europe", ShardCount: 1, Nodes: append([]*sunreachv1.NodeRoute{{NodeId: 1, GrpcAddress: mockAddress}}, n.aliases...)},
 	}}, nil
 }
 
@@ -40,7 +46,7 @@ func (n *mockNode) Batch(rpc grpc.BidiStreamingServer[sunreachv1.BatchRequest, s
 		if err != nil {
 			return err
 		}
-		response = &sunreachv1.BatchResponse{WriteIds: request.GetWriteIds(), ReadIds: request.GetReadIds()}
+		response = &sunreachv1.BatchResponse{WriteIds: request.GetWriteIds(), ReadIds: request.GetReadIds(), Draining: n.isDraining}
 		for _, write := range request.GetWrites() {
 			response.Writes = append(response.Writes, n.answerWrite(write))
 		}
@@ -64,9 +70,11 @@ func connectToMock(t *testing.T, node *mockNode) *client.Client {
 		serving.Wait()
 	})
 	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
-	connected, err := client.Connect(t.Context(), client.Options{
-		Addresses: []string{mockAddress}, SilenceTimeout: time.Minute, DialOptions: []grpc.DialOption{dialer},
-	})
+	options := client.Options{Addresses: []string{mockAddress}, SilenceTimeout: time.Minute, DialOptions: []grpc.DialOption{dialer}}
+	if node.configure != nil {
+		node.configure(&options)
+	}
+	connected, err := client.Connect(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}

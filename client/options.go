@@ -16,7 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
-// Options configures a Client. Only Addresses is required.
+// Options configures a Client. It needs Addresses, and Token or GetToken.
 type Options struct {
 	// Addresses are the gRPC addresses ("host:port") of one or more nodes. The
 	// client learns the others from the first that answers.

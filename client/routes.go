@@ -38,7 +38,8 @@ type routeTable struct {
 	offset int
 }
 
-// fetchRoutes asks all addresses at once and returns the first answer.
+// fetchRoutes asks all addresses at once and returns the first answer of a node
+// that is in the world, or else that of a removed node.
 func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sunreachv1.Routes, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -58,12 +59,26 @@ func fetchRoutes(ctx context.Context, addresses []string, options Options) (*sun
 			}
 		}()
 	}
+	var fallback *sunreachv1.Routes
 	for range addresses {
-		if index := <-finishedIndexes; failures[index] == nil {
-			return answers[index], nil
+		index := <-finishedIndexes
+		if failures[index] != nil {
+			continue
+		}
+		if fallback = answers[index]; options.Region != "" || isFromMember(fallback) {
+			break
 		}
 	}
-	return nil, errors.Join(failures...)
+	if fallback == nil {
+		return nil, errors.Join(failures...)
+	}
+	return fallback, nil
+}
+
+func isFromMember(routes *sunreachv1.Routes) bool {
+	return slices.ContainsFunc(routes.GetRegions(), func(region *sunreachv1.RegionRoute) bool {
+		return slices.ContainsFunc(region.GetNodes(), func(route *sunreachv1.NodeRoute) bool { return route.GetNodeId() == routes.GetNodeId() })
+	})
 }
 
 func (c *Client) requestRefresh() {
@@ -126,6 +141,9 @@ func (c *Client) installRoutes(routes *sunreachv1.Routes) error {
 		if region.GetName() == regionName {
 			table.region, table.localNodes = topology.RegionID(regionID), regionNodes
 		}
+	}
+	if regionName == "" {
+		return fmt.Errorf("only node=%d has answered, which has been removed from the world; set Options.Region, or add another address", routes.GetNodeId())
 	}
 	if len(table.localNodes) == 0 {
 		return fmt.Errorf("region=%q has no nodes in the world", regionName)

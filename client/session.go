@@ -102,5 +102,6 @@ func (s *Session) runCall(ctx context.Context, call *Call) bool {
 		return true
 	}
 	call.isCancelled.Store(true)
+	s.client.cancelCount.Add(1)
 	return false
 }

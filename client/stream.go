@@ -63,6 +63,9 @@ type sendBuffer struct {
 	// openBatchStart and openBatchCount describe the batch after them.
 	openBatchStart int
 	openBatchCount int
+	// earliestDeadline is that of the buffer's calls. cancelCount is the client's when the first was added.
+	earliestDeadline time.Duration
+	cancelCount      uint64
 }
 
 // openStream connects to member and waits for its first message.
@@ -132,6 +135,10 @@ func (s *stream) enqueue(call *Call, now time.Duration) (id uint64, isEnqueued b
 	}
 	id = s.attempts.add(call, min(now+call.attemptTimeout, call.deadline))
 	needsSignal := len(unsent.data) == 0
+	if needsSignal {
+		unsent.earliestDeadline, unsent.cancelCount = call.deadline, s.client.cancelCount.Load()
+	}
+	unsent.earliestDeadline = min(unsent.earliestDeadline, call.deadline)
 	unsent.data = grpccodec.AppendElement(unsent.data, call.kind, id, call.encoded)
 	unsent.openBatchCount++
 	if unsent.openBatchCount == batchRequestCount || len(unsent.data)-unsent.openBatchStart >= batchSizeBytes {
@@ -174,13 +181,40 @@ func (s *stream) runSender() {
 		start := 0
 		for _, end := range append(sending.batchEnds, len(sending.data)) {
 			// The receiver reports the cause of a failed send.
-			if end > start && s.rpc.SendMsg(&grpccodec.Frame{Data: sending.data[start:end]}) != nil {
+			if batch := s.prepareBatch(sending.data[start:end], &sending); len(batch) > 0 && s.rpc.SendMsg(&grpccodec.Frame{Data: batch}) != nil {
 				return
 			}
 			start = end
 		}
 	}
 	_ = s.rpc.CloseSend()
+}
+
+// prepareBatch returns batch, a part of source, without the requests whose call has
+// ended while they waited for the send window or for flow control.
+func (s *stream) prepareBatch(batch []byte, source *sendBuffer) []byte {
+	if len(batch) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := s.client.getTime(); now >= source.earliestDeadline || s.client.cancelCount.Load() != source.cancelCount {
+		var decoded grpccodec.Batch
+		_ = decoded.Decode(batch, math.MaxInt) // enqueue has encoded it.
+		batch = nil
+		for kind, elements := range decoded.Elements {
+			for index, element := range elements {
+				if id := decoded.IDs[kind][index]; s.attempts.checkUnsent(id, now) {
+					batch = grpccodec.AppendElement(batch, grpccodec.Kind(kind), id, element)
+				}
+			}
+		}
+	}
+	if len(batch) > 0 {
+		s.watchdog.isMessageDue = true
+		s.armWatchdog()
+	}
+	return batch
 }
 
 // getSendWindow returns the minimum interval between two batches. A batch costs

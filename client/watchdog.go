@@ -21,7 +21,7 @@ const (
 type watchdog struct {
 	timer   *time.Timer
 	isArmed bool
-	// isMessageDue is true if a request was enqueued after the last message.
+	// isMessageDue is true if a request was sent after the last message.
 	isMessageDue bool
 	// silence advances by one interval per tick and not by the clock, so that a
 	// pause of this process does not count as silence of the server.
@@ -31,7 +31,6 @@ type watchdog struct {
 // armWatchdog notes a new request. The caller holds s.mutex.
 func (s *stream) armWatchdog() {
 	w := &s.watchdog
-	w.isMessageDue = true
 	switch {
 	case w.isArmed:
 	case w.timer == nil:
@@ -58,6 +57,7 @@ func (s *stream) checkProgress() {
 	w := &s.watchdog
 	w.isArmed = (s.attempts.count > 0 || w.isMessageDue) && s.rpc.Context().Err() == nil
 	if !w.isArmed {
+		w.silence = 0 // Requests that ended unsent get no message.
 		s.mutex.Unlock()
 		return
 	}

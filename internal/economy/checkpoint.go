@@ -53,6 +53,7 @@ func Load(shard topology.ShardID, reader kv.Reader) (*State, error) {
 	if err := s.loadRecords(reader); err != nil {
 		return nil, fmt.Errorf("load shard %s: %w", shard, err)
 	}
+	s.holdings.ResetListingActivity()
 	return s, nil
 }
 

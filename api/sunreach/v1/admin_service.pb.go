@@ -115,6 +115,8 @@ type NodeStatus struct {
 	Condition string `protobuf:"bytes,110,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The paths to the other nodes of the cell.
 	Paths []*PathStatus `protobuf:"bytes,111,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The nodes of other cells that do not answer this one, although their regions do.
+	LostRouteNodeIds []uint32 `protobuf:"varint,151,rep,packed,name=lost_route_node_ids,json=lostRouteNodeIds,proto3" json:"lost_route_node_ids,omitempty"`
 	// Connections to other regions use the host's congestion control instead of BBR.
 	UsesHostCongestionControl bool `protobuf:"varint,112,opt,name=uses_host_congestion_control,json=usesHostCongestionControl,proto3" json:"uses_host_congestion_control,omitempty"`
 	// The parallel connections that the node has added because of packet loss.
@@ -357,6 +359,13 @@ func (x *NodeStatus) GetCondition() string {
 func (x *NodeStatus) GetPaths() []*PathStatus {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetLostRouteNodeIds() []uint32 {
+	if x != nil {
+		return x.LostRouteNodeIds
 	}
 	return nil
 }
@@ -1808,7 +1817,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xfc\x0e\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xac\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1839,7 +1848,8 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12\x12\n" +
 	"\x04slow\x18\x1d \x01(\bR\x04slow\x12\x1c\n" +
 	"\tcondition\x18n \x01(\tR\tcondition\x12-\n" +
-	"\x05paths\x18o \x03(\v2\x17.sunreach.v1.PathStatusR\x05paths\x12?\n" +
+	"\x05paths\x18o \x03(\v2\x17.sunreach.v1.PathStatusR\x05paths\x12.\n" +
+	"\x13lost_route_node_ids\x18\x97\x01 \x03(\rR\x10lostRouteNodeIds\x12?\n" +
 	"\x1cuses_host_congestion_control\x18p \x01(\bR\x19usesHostCongestionControl\x12!\n" +
 	"\fstripe_count\x18q \x01(\x04R\vstripeCount\x12&\n" +
 	"\x0flog_write_count\x18\x16 \x01(\x04R\rlogWriteCount\x12\x1b\n" +

@@ -287,9 +287,11 @@ type LedgerEntryPage struct {
 	Entries       []*LedgerEntry         `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The player has older entries that are no longer retained.
-	Pruned        bool `protobuf:"varint,3,opt,name=pruned,proto3" json:"pruned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pruned bool `protobuf:"varint,3,opt,name=pruned,proto3" json:"pruned,omitempty"`
+	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
+	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerEntryPage) Reset() {
@@ -341,6 +343,13 @@ func (x *LedgerEntryPage) GetPruned() bool {
 		return x.Pruned
 	}
 	return false
+}
+
+func (x *LedgerEntryPage) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
 }
 
 // GetItemHistoryRequest reads one page of a unique item's history.
@@ -413,8 +422,10 @@ type ItemHistory struct {
 	NextPageToken string         `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// Regions that did not answer. Their entries are left out.
 	MissingRegions []string `protobuf:"bytes,4,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
+	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ItemHistory) Reset() {
@@ -473,6 +484,13 @@ func (x *ItemHistory) GetMissingRegions() []string {
 		return x.MissingRegions
 	}
 	return nil
+}
+
+func (x *ItemHistory) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
 }
 
 // ItemLocation is where a unique item is.
@@ -1089,21 +1107,23 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\rend_timestamp\x18\x04 \x01(\x03R\fendTimestamp\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"\x85\x01\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\"\xb3\x01\n" +
 	"\x0fLedgerEntryPage\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.sunreach.v1.LedgerEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x16\n" +
-	"\x06pruned\x18\x03 \x01(\bR\x06pruned\"k\n" +
+	"\x06pruned\x18\x03 \x01(\bR\x06pruned\x12,\n" +
+	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"k\n" +
 	"\x15GetItemHistoryRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xc9\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xf7\x01\n" +
 	"\vItemHistory\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.sunreach.v1.ItemLocationR\blocation\x122\n" +
 	"\aentries\x18\x02 \x03(\v2\x18.sunreach.v1.LedgerEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x0fmissing_regions\x18\x04 \x03(\tR\x0emissingRegions\"\x88\x01\n" +
+	"\x0fmissing_regions\x18\x04 \x03(\tR\x0emissingRegions\x12,\n" +
+	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"\x88\x01\n" +
 	"\fItemLocation\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06player\x18\x02 \x01(\tR\x06player\x12!\n" +

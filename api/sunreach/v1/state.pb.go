@@ -176,9 +176,11 @@ type Player struct {
 	// Set while any of the lists has more entries.
 	NextPageToken string `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The player's value in bids, trades and draws, and with include_listings in listings. At most 100 entries on a page.
-	Escrow        []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Escrow []*Escrow `protobuf:"bytes,100,rep,name=escrow,proto3" json:"escrow,omitempty"`
+	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
+	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Player) Reset() {
@@ -279,6 +281,13 @@ func (x *Player) GetEscrow() []*Escrow {
 		return x.Escrow
 	}
 	return nil
+}
+
+func (x *Player) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
 }
 
 // Escrow is value that has left a player's inventory and not yet changed its owner.
@@ -800,8 +809,10 @@ type Drop struct {
 	SoldAuctionCount uint32 `protobuf:"varint,304,opt,name=sold_auction_count,json=soldAuctionCount,proto3" json:"sold_auction_count,omitempty"`
 	// Between nodes only: the auctions that have ended on the answering shard.
 	ShardEndedAuctionCount uint32 `protobuf:"varint,305,opt,name=shard_ended_auction_count,json=shardEndedAuctionCount,proto3" json:"shard_ended_auction_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
+	ConsistencyToken string `protobuf:"bytes,350,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
@@ -930,6 +941,13 @@ func (x *Drop) GetShardEndedAuctionCount() uint32 {
 		return x.ShardEndedAuctionCount
 	}
 	return 0
+}
+
+func (x *Drop) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
 }
 
 // Draw is the progress of a draw. An entry's ticket is the SHA-256 of seed
@@ -1516,8 +1534,10 @@ type DropPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drops         []*Drop                `protobuf:"bytes,1,rep,name=drops,proto3" json:"drops,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
+	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DropPage) Reset() {
@@ -1560,6 +1580,13 @@ func (x *DropPage) GetDrops() []*Drop {
 func (x *DropPage) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *DropPage) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
 	}
 	return ""
 }
@@ -2111,8 +2138,10 @@ type BidPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bids          []*LeadingBid          `protobuf:"bytes,1,rep,name=bids,proto3" json:"bids,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
+	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BidPage) Reset() {
@@ -2155,6 +2184,13 @@ func (x *BidPage) GetBids() []*LeadingBid {
 func (x *BidPage) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *BidPage) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
 	}
 	return ""
 }
@@ -2223,7 +2259,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12)\n" +
-	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\"\x9f\x03\n" +
+	"\x10include_listings\x18d \x01(\bR\x0fincludeListings\"\xcd\x03\n" +
 	"\x06Player\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -2235,7 +2271,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\vlease_epoch\x18\b \x01(\x04R\n" +
 	"leaseEpoch\x12&\n" +
 	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\x12+\n" +
-	"\x06escrow\x18d \x03(\v2\x13.sunreach.v1.EscrowR\x06escrow\"p\n" +
+	"\x06escrow\x18d \x03(\v2\x13.sunreach.v1.EscrowR\x06escrow\x12,\n" +
+	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"p\n" +
 	"\x06Escrow\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x04R\bobjectId\x12-\n" +
@@ -2281,7 +2318,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\x9f\x04\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xcd\x04\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2297,7 +2334,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x05stale\x18\xae\x02 \x01(\bR\x05stale\x12&\n" +
 	"\x04draw\x18\xaf\x02 \x01(\v2\x11.sunreach.v1.DrawR\x04draw\x12-\n" +
 	"\x12sold_auction_count\x18\xb0\x02 \x01(\rR\x10soldAuctionCount\x12:\n" +
-	"\x19shard_ended_auction_count\x18\xb1\x02 \x01(\rR\x16shardEndedAuctionCount\"\x9e\x01\n" +
+	"\x19shard_ended_auction_count\x18\xb1\x02 \x01(\rR\x16shardEndedAuctionCount\x12,\n" +
+	"\x11consistency_token\x18\xde\x02 \x01(\tR\x10consistencyToken\"\x9e\x01\n" +
 	"\x04Draw\x12\x1b\n" +
 	"\tseed_hash\x18\x01 \x01(\fR\bseedHash\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1b\n" +
@@ -2341,10 +2379,11 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x10ListDropsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"[\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x89\x01\n" +
 	"\bDropPage\x12'\n" +
 	"\x05drops\x18\x01 \x03(\v2\x11.sunreach.v1.DropR\x05drops\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe6\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12,\n" +
+	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"\xe6\x01\n" +
 	"\n" +
 	"DropBucket\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
@@ -2389,10 +2428,11 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"^\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x8c\x01\n" +
 	"\aBidPage\x12+\n" +
 	"\x04bids\x18\x01 \x03(\v2\x17.sunreach.v1.LeadingBidR\x04bids\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"T\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12,\n" +
+	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"T\n" +
 	"\n" +
 	"LeadingBid\x12\x1d\n" +
 	"\n" +

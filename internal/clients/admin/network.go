@@ -20,6 +20,12 @@ func (s *WorldStatus) addNetworkFaults(node *NodeReport) {
 			s.addProblem("node %s cannot reach region %s, although node %s can; check its routes and firewall", node.Name, link.Region, s.getNodeName(link.DetourNodeId))
 		}
 	}
+	for _, id := range node.Status.GetLostRouteNodeIds() {
+		// A node that is down, or that has lost a whole region, is a problem of its own.
+		if peer := s.findNodeReport(id); peer != nil && peer.Status != nil && peer.Status.GetCondition() != "disconnected" {
+			s.addProblem("node %s cannot reach node %s, and sends its traffic through others; check their routes and firewalls", node.Name, peer.Name)
+		}
+	}
 	switch node.Status.GetCondition() {
 	case "slow":
 		addNotice("node %s answers later than the others of its cell, and gives up its shards", node.Name)

@@ -13,7 +13,8 @@ func TestStatusNamesTheNodeOrLinkAtFault(t *testing.T) {
 		"node east-1-b cannot reach region west, although node east-1-a can": func(n []NodeReport) {
 			n[1].Status.Condition, n[1].Status.Links[0].DetourNodeId = "disconnected", uint32(n[0].ID)
 		},
-		"node east-1-b answers later": func(n []NodeReport) { n[1].Status.Condition = "slow" },
+		"node east-1-a cannot reach node west-1-a": func(n []NodeReport) { n[0].Status.LostRouteNodeIds = []uint32{uint32(n[3].ID)} },
+		"node east-1-b answers later":              func(n []NodeReport) { n[1].Status.Condition = "slow" },
 		"node east-1-b pauses or loses packets": func(n []NodeReport) {
 			n[1].Status.Condition, n[0].Status.Paths[0].StallMs = "stalling", 900
 		},

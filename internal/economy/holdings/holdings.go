@@ -48,6 +48,8 @@ type Holdings struct {
 	counts     flat.Pool[uint64, uint32]
 	attributes records.Blobs
 
+	activity listingActivity
+
 	// deferredPlayers has the players that are loaded on first reference.
 	deferredPlayers kv.Reader
 

@@ -97,6 +97,10 @@ func (h *Holdings) appendLedgerEntry(owner *Player, cause *Cause, holding ledger
 	entry.HasCounterparty, entry.Counterparty = cause.HasCounterparty, cause.Counterparty
 	entry.Reference, entry.Corrects, entry.Reason, entry.Service = cause.Reference, cause.Corrects, cause.Reason, h.context.Caller
 	h.Ledger.Append(entry, &owner.Value.LedgerHead)
+	// A debit for another region's listing only holds funds.
+	if cause.Reference != 0 && (sign > 0 || topology.GetObjectRegion(cause.Reference) == h.context.Shard.Region()) {
+		h.RecordListingActivity(owner, cause.Reference)
+	}
 }
 
 // LogOperatorAction begins a change of the request's player, whom it creates if

@@ -96,6 +96,10 @@ func (t *Table) SettleBroadcast(hold *Hold, settlement *message.Settlement) {
 		settlement.Result.SetUnconfirmedRegions(remaining.unreachable | remaining.getOutstandingRegions())
 	}
 	if value.acknowledgementCount == 0 || isTracked && remaining.deadline == 0 {
+		if t.context.Version >= format.Version3 {
+			// The last acknowledgement to arrive may be older than another. The result's consistency token must cover all.
+			settlement.Result.SetDecision(&t.context.Clock, t.context.Shard.Region())
+		}
 		t.Settle(hold, settlement)
 	}
 }

@@ -15,7 +15,9 @@ func (t *Table) Settle(hold *Hold, settlement *message.Settlement) {
 // BeginSettlement begins the change of hold and of its player, whom it returns.
 // The caller delivers any goods, and then calls ReleaseHold or KeepLeadingBid.
 func (t *Table) BeginSettlement(hold *Hold) *holdings.Player {
-	return t.holdings.ChangePlayer(t.holdings.FindPlayer(t.rows.Edit(hold).Account))
+	owner := t.holdings.ChangePlayer(t.holdings.FindPlayer(t.rows.Edit(hold).Account))
+	t.holdings.RecordListingActivity(owner, hold.Value.Target)
+	return owner
 }
 
 // ReleaseHold credits the refund, completes the request if it is pending, and removes hold.

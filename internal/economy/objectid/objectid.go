@@ -48,6 +48,9 @@ func NewDropAuction(shard, creator topology.ShardID, sequence uint64) uint64 {
 	return New(shard, DropAuction, uint64(creator)<<dropAuctionSequenceBits|sequence)
 }
 
+// IsListing reports whether id has the form of a listing's, a drop's auction included.
+func IsListing(id uint64) bool { return id != 0 && (GetKind(id) == Listing || IsDropAuction(id)) }
+
 // IsDropAuction reports whether id is the listing of a drop's auctioned copy.
 func IsDropAuction(id uint64) bool { return GetKind(id) == DropAuction }
 

@@ -71,6 +71,9 @@ func (e *Engine) routeSegment(segment unroutedSegment) {
 		return
 	}
 	to := e.getNextHop(segment.Destination, segment.Origin == e.self)
+	if to != nil && segment.Count == 0 {
+		e.awaitAnswer(to) // A probe follows a missing acknowledgement.
+	}
 	switch {
 	case to == nil:
 		e.deferSegment(segment)

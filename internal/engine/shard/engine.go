@@ -95,6 +95,8 @@ type Engine struct {
 	replicas []*replica
 	// unsentPeers have buffered records; forwardPeers have unanswered calls.
 	unsentPeers, forwardPeers []*peer
+	// awaitedPeers are those whose route is being checked, or is lost.
+	awaitedPeers []*peer
 	// gateways is indexed by region, and is nil for the regions of directPeers.
 	gateways, directPeers []*peer
 	largeRegions          topology.RegionSet

@@ -37,6 +37,7 @@ func (e *Engine) forwardCall(call *Call, to *peer) {
 	call.deadline = e.now + wait + forwardingTimeout
 	id := to.firstCallID + uint64(to.calls.Len())
 	to.calls.PushBack(call)
+	e.awaitAnswer(to)
 	if !to.hasCalls {
 		to.hasCalls = true
 		e.forwardPeers = append(e.forwardPeers, to)
@@ -96,6 +97,7 @@ func (e *Engine) receiveResult(from *peer, decoder *wire.Decoder) {
 	call := *from.calls.At(int(index))
 	*from.calls.At(int(index)) = nil
 	from.trimCalls()
+	from.confirmRoute()
 	call.Result, call.Response, call.Leader, call.hasWaited = result, response, leader, hasWaited
 	if e.peers[leader] != nil && e.getLocalLeader(call.Shard) == nil {
 		e.setLeaderHint(call.Shard, leader)

@@ -63,6 +63,11 @@ type peer struct {
 	sendAt time.Duration
 	// Whether the peer is in Engine.unsentPeers and Engine.forwardPeers.
 	hasUnsent, hasCalls bool
+	// isAwaited is set while the peer is in Engine.awaitedPeers. hasAnswered is about the time since the last tick.
+	isAwaited, hasAnswered bool
+	unansweredTickCount    int
+	// hasRefused is set from a refused connection until the peer's next frame.
+	hasRefused bool
 }
 
 // beginRecord returns the peer's live buffer with a record's first byte. The
@@ -140,7 +145,7 @@ func (e *Engine) Receive(from topology.NodeID, class transport.Class, frame []by
 	if sender == nil || len(frame) == 0 {
 		return
 	}
-	sender.receivedAt = e.now
+	sender.receivedAt, sender.hasRefused = e.now, false
 	body, kind := frame[:len(frame)-1], frame[len(frame)-1]
 	switch {
 	case class == transport.ClassRaft && sender.cell.Region != e.region:

@@ -34,6 +34,7 @@ func (e *Engine) checkHealth() {
 	e.updateDetours()
 	e.sendKeepalives()
 	e.probeSilentPeers()
+	e.checkRoutes()
 }
 
 // sendUrgentPing uses the connection of transport.ClassRaft, which has no other frames between regions.
@@ -54,6 +55,7 @@ func (e *Engine) receiveUrgentPing(from *peer, frame []byte) {
 	case ping.SentAt != 0:
 		e.sendUrgentPing(from.id, health.Ping{EchoedSentAt: ping.SentAt})
 	default:
+		from.confirmRoute()
 		e.health.ReceivePing(from.id, from.cell.Region, ping, e.now)
 	}
 }
@@ -107,7 +109,9 @@ func (e *Engine) sendKeepalives() {
 		if to.sentAt == 0 || e.now-to.sentAt >= keepaliveInterval {
 			e.scheduleFrame(to, e.now)
 		}
-		e.appendKeepalive(to)
+		if e.appendKeepalive(to); e.now-to.receivedAt > maxIdleSilence {
+			e.awaitAnswer(to)
+		}
 	}
 }
 
@@ -135,6 +139,9 @@ func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
 	if worldRank < e.worldRank {
 		e.sendWorld(from, e.encodedWorld)
 	}
+	if ping.EchoedSentAt != 0 {
+		from.confirmRoute()
+	}
 	e.health.ReceivePing(from.id, from.cell.Region, ping, e.now)
 	e.clearUnreachableRegions()
 }
@@ -149,6 +156,9 @@ func (e *Engine) OnConnectionReset(node topology.NodeID) {
 	for _, shard := range peer.cell.Shards {
 		e.rotateLeader(shard, node)
 	}
+	// A refusal shows that the route works.
+	peer.confirmRoute()
+	peer.hasRefused = true
 	e.health.ReportRefusal(node, peer.cell.Region, e.now)
 	e.updateGateways()
 	e.recallForwardedCalls(peer, func(*Call) bool { return true })
@@ -163,6 +173,7 @@ func (e *Engine) OnPathRestored(node topology.NodeID, class transport.Class) {
 		return
 	}
 	if class == transport.ClassLive {
+		peer.confirmRoute()
 		e.health.ConfirmPath(node, peer.cell.Region, e.now, e.now)
 		e.clearUnreachableRegions()
 		e.updateGateways()

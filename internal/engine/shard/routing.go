@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -73,6 +74,9 @@ func (e *Engine) getNextHop(shard topology.ShardID, isOrigin bool) *peer {
 			}
 		}
 		return nil
+	}
+	if presumedLeader != nil && presumedLeader.hasLostRoute() {
+		return cmp.Or(e.findBypass(route, isOrigin), presumedLeader)
 	}
 	if replica != nil && replica.knownLeader == 0 && (!isOrigin || e.now < replica.detourAt) {
 		return nil

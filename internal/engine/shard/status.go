@@ -106,6 +106,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 			status.WriteCounts = append(status.WriteCounts, &sunreachv1.CodeCount{Code: command.Code(code).String(), Count: count})
 		}
 	}
+	status.LostRouteNodeIds = e.listLostRoutes()
 	for _, path := range e.host.Comparison().ListPaths() {
 		status.Paths = append(status.Paths, &sunreachv1.PathStatus{NodeId: uint32(path.Node), RoundTripMs: toMilliseconds(path.RoundTrip), StallMs: toMilliseconds(path.Stalls)})
 	}

@@ -124,7 +124,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.engine.Submit(current.calls)
 		l.engine.Flush()
 		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
-		l.isImpaired.Store(l.engine.Host().Comparison().ShouldBeAvoided())
+		l.isImpaired.Store(l.engine.Host().Comparison().ShouldBeAvoided() || l.engine.IsIsolated())
 		l.hasSpareCapacity.Store(l.engine.Host().Comparison().HasSpareCapacity())
 		if duration := time.Since(now); duration > slowCycleDuration {
 			slowCycleWarnings.Do(func() {

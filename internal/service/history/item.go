@@ -8,10 +8,12 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -63,7 +65,21 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 		}
 		history.NextPageToken = formatCursor(positions, world)
 	}
-	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ItemHistory{ItemHistory: history}}, nil
+	return &sunreachv1.ReadResponse{ConsistencyToken: formatItemToken(chunks), Result: &sunreachv1.ReadResponse_ItemHistory{ItemHistory: history}}, nil
+}
+
+// formatItemToken covers the listings that an item has passed through. An entry
+// is not older than the change of the listing that has caused it.
+func formatItemToken(chunks map[topology.ShardID]*chunk) string {
+	var covered token.Token
+	for _, result := range chunks {
+		for _, entry := range append(slices.Clip(result.GetItemEntries()), result.GetLastItemEntry()) {
+			if id := entry.GetReferenceId(); objectid.IsListing(id) && topology.GetObjectRegion(id) < token.MaxRegionCount {
+				covered.Observe(uint8(topology.GetObjectRegion(id)), entry.GetTimestamp())
+			}
+		}
+	}
+	return covered.String()
 }
 
 // readItemChunks returns each shard's answer, and their entries in order. If the

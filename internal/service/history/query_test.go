@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -176,6 +177,12 @@ func TestItemHistoryFollowsAnItemAcrossRegions(t *testing.T) {
 		Buy: &sunreachv1.Buy{ListingId: listingID, Quantity: 1, Currency: "gold", MaxUnitPrice: 500},
 	}})
 	w.deliverMessages()
+	response, _ := w.service.ReadItemHistory(t.Context(), &sunreachv1.ReadRequest{
+		Query: &sunreachv1.ReadRequest_GetItemHistory{GetItemHistory: &sunreachv1.GetItemHistoryRequest{Serial: serial}},
+	})
+	if entries := response.GetItemHistory().GetEntries(); response.GetConsistencyToken() != token.Format(1, entries[len(entries)-1].GetTimestamp()) {
+		t.Errorf("response = %v, expected a token that covers the sale in the listing's region", response)
+	}
 	w.restartShards(pruningAge)
 	checkItem("available europe:3 | mint sent received listed bought")
 

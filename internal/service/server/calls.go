@@ -212,5 +212,24 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 	if response.GetError() != nil {
 		return nil, newStatusError(response.GetError())
 	}
+	copyConsistencyToken(response)
 	return response, nil
+}
+
+// copyConsistencyToken sets the token of a result that has it only in its envelope, which a unary RPC does not return.
+func copyConsistencyToken(response *sunreachv1.ReadResponse) {
+	switch text := response.GetConsistencyToken(); result := response.GetResult().(type) {
+	case *sunreachv1.ReadResponse_Player:
+		result.Player.ConsistencyToken = text
+	case *sunreachv1.ReadResponse_BidPage:
+		result.BidPage.ConsistencyToken = text
+	case *sunreachv1.ReadResponse_Drop:
+		result.Drop.ConsistencyToken = text
+	case *sunreachv1.ReadResponse_DropPage:
+		result.DropPage.ConsistencyToken = text
+	case *sunreachv1.ReadResponse_LedgerEntryPage:
+		result.LedgerEntryPage.ConsistencyToken = text
+	case *sunreachv1.ReadResponse_ItemHistory:
+		result.ItemHistory.ConsistencyToken = text
+	}
 }

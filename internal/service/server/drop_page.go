@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -50,22 +51,28 @@ func (r *dropReader) readPage(ctx context.Context, region topology.RegionID, req
 	response, err := r.readShard(ctx, topology.NewShardID(region, 0), request)
 	var group sync.WaitGroup
 	drops := response.GetDropPage().GetDrops()
+	tokens := make([]string, len(drops))
 	for index, listed := range drops {
-		group.Go(func() { drops[index] = r.readPageRow(ctx, region, listed) })
+		group.Go(func() { drops[index], tokens[index] = r.readPageRow(ctx, region, listed) })
 	}
 	group.Wait()
+	var covered token.Token
+	for _, text := range tokens {
+		parsed, _ := token.Parse(text) // A shard has formatted it.
+		covered.Merge(parsed)
+		response.ConsistencyToken = covered.String()
+	}
 	return response, err
 }
 
 // readPageRow completes listed, the view of the region's first shard. If the creator does not
 // answer, it returns what the region's bucket knows, and at least what this node has shown before.
-func (r *dropReader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) *sunreachv1.Drop {
+func (r *dropReader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) (row *sunreachv1.Drop, consistencyToken string) {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: listed.GetDropId()}}}
 	creatorContext, cancel := context.WithTimeout(ctx, pageRowTimeout)
 	defer cancel()
 	response, _ := r.readDrop(creatorContext, request)
-	row := response.GetDrop()
-	if row == nil {
+	if row = response.GetDrop(); row == nil {
 		row = r.readRegionView(ctx, region, request, listed)
 	}
 	if row.GetStale() {
@@ -75,7 +82,7 @@ func (r *dropReader) readPageRow(ctx context.Context, region topology.RegionID, 
 			row.Draw = known.draw
 		}
 	}
-	return row
+	return row, response.GetConsistencyToken()
 }
 
 // readRegionView returns the view of the region's bucket, which hears of every bucket's sales, or else listed. It is marked stale.

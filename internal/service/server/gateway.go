@@ -26,6 +26,9 @@ import (
 // httpWriteTimeout is how long a client may take to accept one write of a response.
 const httpWriteTimeout = 30 * time.Second
 
+// impairedHeader is BatchResponse.impaired for every HTTP route.
+const impairedHeader = "Sunreach-Impaired"
+
 // jsonMarshaler uses the schema's field names, and rejects unknown fields.
 var jsonMarshaler = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}
 
@@ -69,7 +72,7 @@ func (s *Server) registerHTTPRoutes() {
 	// Any origin may call, because browsers never attach a bearer token by themselves.
 	s.httpRoutes.Handle("/v1/", cors.New(cors.Options{
 		AllowedHeaders: []string{authorizationHeader, "content-type", idempotencyKeyHeader},
-		ExposedHeaders: []string{"Retry-After"}, MaxAge: int(time.Hour.Seconds()),
+		ExposedHeaders: []string{"Retry-After", impairedHeader}, MaxAge: int(time.Hour.Seconds()),
 	}).Handler(http.HandlerFunc(s.serveGateway)))
 }
 
@@ -79,6 +82,9 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
+	if s.config.IsImpaired != nil && s.config.IsImpaired() {
+		w.Header().Set(impairedHeader, "true")
+	}
 	principal, err := s.AuthenticateHTTP(r)
 	if err != nil {
 		rejectRequest(w, r, err)

@@ -75,6 +75,18 @@ func TestHTTPStatusReflectsOutcome(t *testing.T) {
 	}
 }
 
+func TestHTTPResponseSaysWhetherTheNodeIsImpaired(t *testing.T) {
+	for isImpaired, expected := range map[bool]string{false: "", true: "true"} {
+		world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: servertest.AnswerOK, Configure: func(config *server.Config) {
+			config.IsImpaired = func() bool { return isImpaired }
+		}})
+		header := sendHTTP(t, world, "/v1/write", transferJSON, "Idempotency-Key", "k", "Origin", "https://game.invalid").header
+		if header.Get("Sunreach-Impaired") != expected || !strings.Contains(header.Get("Access-Control-Expose-Headers"), "Sunreach-Impaired") {
+			t.Errorf("header=%v; expected Sunreach-Impaired=%q, exposed to browsers", header, expected)
+		}
+	}
+}
+
 func TestIdempotencyKeyIsTheSameInHeaderBodyAndPath(t *testing.T) {
 	keys := make(chan command.KeyID, 1)
 	player := topology.PlayerID{Account: 1}

@@ -64,7 +64,18 @@ func FillWriteResponse(response *sunreachv1.WriteResponse, result *command.Resul
 	isDecided := outcome == command.OutcomeOK || outcome == command.OutcomeRejected
 	if isDecided && result.Operation.GetDescriptor().InvolvesListing() && int(result.Region) < len(layout) {
 		response.ConsistencyToken = token.Format(uint8(result.Region), int64(result.Timestamp))
+	} else if outcome == command.OutcomeOK && changesListingsEverywhere(result.Operation) {
+		var covered token.Token
+		for region := range layout {
+			covered[region] = int64(result.Timestamp)
+		}
+		response.ConsistencyToken = covered.String()
 	}
+}
+
+// changesListingsEverywhere reports whether operation is a broadcast that can open, close or extend auctions.
+func changesListingsEverywhere(operation command.Operation) bool {
+	return operation == command.OperationCreateDrop || operation == command.OperationControlDrop || operation == command.OperationSetSwitch
 }
 
 func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Result) {

@@ -60,7 +60,7 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	}
 	view := r.buildDrop(source)
 	view.ShardEndedAuctionCount = r.Drops.CountEndedAuctions(source)
-	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: view}}
+	return &sunreachv1.ReadResponse{ConsistencyToken: r.formatDropToken(source, view), Result: &sunreachv1.ReadResponse_Drop{Drop: view}}
 }
 
 func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {

@@ -53,8 +53,13 @@ func (r *Reader) queryLedgerEntries(request *sunreachv1.ListLedgerEntriesRequest
 		return buildPageTokenError(request.GetPageToken()), nil
 	}
 	account, sequence := owner.Key, cmp.Or(sequence, owner.Value.LedgerHead)
+	consistencyToken := r.formatPlayerToken(owner)
 	return nil, func(reader kv.Reader) (*sunreachv1.ReadResponse, error) {
-		return query.readPlayerEntries(reader, request, account, sequence)
+		response, err := query.readPlayerEntries(reader, request, account, sequence)
+		if response.GetLedgerEntryPage() != nil {
+			response.ConsistencyToken = consistencyToken
+		}
+		return response, err
 	}
 }
 

@@ -67,6 +67,7 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 		player   sunreachv1.Player
 	})
 	storage.response.Result, storage.result.Player = &storage.result, &storage.player
+	storage.response.ConsistencyToken = r.formatPlayerToken(owner)
 	r.fillPlayer(&storage.player, owner, slices.Compact(filter), cursor, request)
 	return &storage.response
 }
@@ -178,6 +179,10 @@ func (r *Reader) queryPlayerBids(request *sunreachv1.ListPlayerBidsRequest) *sun
 		page.Bids = append(page.Bids, bid)
 		return getTextSize(bid.GetHeld())
 	})
+	if failure != nil {
+		return failure
+	}
+	owner, _ := r.findQueriedPlayer(request.GetPlayer()) // scanPage has found the player.
 	page.NextPageToken = nextPageToken
-	return cmp.Or(failure, &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_BidPage{BidPage: page}})
+	return &sunreachv1.ReadResponse{ConsistencyToken: r.formatPlayerToken(owner), Result: &sunreachv1.ReadResponse_BidPage{BidPage: page}}
 }

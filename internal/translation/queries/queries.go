@@ -23,6 +23,7 @@ type Reader struct {
 	skippedRowCount int
 	// encodedRows is the buffer of encodeInventoryPage.
 	encodedRows []byte
+	dropTokens  map[auctionState]string
 }
 
 // NewReader returns a reader that follows state.

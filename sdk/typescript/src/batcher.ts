@@ -5,6 +5,7 @@ import { clampDelay, watchAbort } from "./timing.js";
 import {
   type AttemptResult,
   classifyBody,
+  classifyDetail,
   describeFailure,
   type HttpCall,
   parseDetail,
@@ -25,6 +26,10 @@ interface Attempt {
   deadline: number;
   /** Only the first call has an effect. */
   finish: (result: AttemptResult | Promise<AttemptResult>) => void;
+}
+
+function hasEnded({ call, deadline }: Attempt, now: number): boolean {
+  return call.signal?.aborted || deadline <= now;
 }
 
 /** Sends concurrent attempts of one kind in one HTTP request, which costs both sides far less than one each. */
@@ -55,10 +60,9 @@ export class Batcher {
 
   #flush(): void {
     const [queued, now] = [this.#queue.splice(0), performance.now()];
-    const hasEnded = ({ call, deadline }: Attempt) => call.signal?.aborted || deadline <= now;
-    const live = queued.filter((attempt) => !hasEnded(attempt));
+    const live = queued.filter((attempt) => !hasEnded(attempt, now));
     // The transport fails these without sending them.
-    this.#sendSingly(queued.filter(hasEnded));
+    this.#sendSingly(queued.filter((attempt) => hasEnded(attempt, now)));
     while (live.length > 1) {
       void this.#sendBatch(live.splice(0, MAX_BATCH_COUNT));
     }
@@ -79,12 +83,15 @@ export class Batcher {
     const { transport, kind } = this;
     const { endpointIndex } = transport;
     const finishers = attempts.map((attempt) => this.#watchAttempt(attempt, endpointIndex));
-    const body = {
-      [`${kind}_ids`]: [...attempts.keys()],
-      [`${kind}s`]: attempts.map(({ call }) => call.element ?? null),
+    const buildBody = () => {
+      const live = [...attempts.entries()].filter(([, attempt]) => !hasEnded(attempt, performance.now()));
+      return {
+        [`${kind}_ids`]: live.map(([id]) => id),
+        [`${kind}s`]: live.map(([, { call }]) => call.element ?? null),
+      };
     };
     const timeoutMs = Math.max(...attempts.map((attempt) => attempt.deadline)) - performance.now();
-    let result: OpenResult = await transport.attempt({ path: "/v1/batch", body }, timeoutMs, openStream);
+    let result: OpenResult = await transport.attempt({ path: "/v1/batch", buildBody }, timeoutMs, openStream);
     if (result.outcome === Outcome.ERROR && result.detail?.code !== "unauthenticated") {
       // Nothing was executed. Alone, only the request at fault fails.
       this.#isPermitted &&= result.detail?.code !== "permission_denied";
@@ -139,13 +146,11 @@ export class Batcher {
   }
 }
 
-/** Classifies a ReadResponse, and gives it the body that the read's own route has. Every refusal has a retry_after_ms. */
+/** Classifies a ReadResponse, and gives it the body that the read's own route has. */
 function classifyRead({ error, consistency_token, ...result }: ResponseBody): AttemptResult {
   if (!error) {
     const body = Object.values(result)[0] as JsonObject;
     return { outcome: Outcome.OK, body: consistency_token ? { ...body, consistency_token } : body };
   }
-  const detail = parseDetail(error);
-  const outcome = detail.code === "unknown" ? Outcome.UNKNOWN : detail.retryAfterMs ? Outcome.REFUSED : Outcome.ERROR;
-  return { outcome, detail };
+  return classifyDetail(parseDetail(error));
 }

@@ -3,6 +3,7 @@ import { Batcher } from "./batcher.js";
 import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { RetryBudget } from "./retry-budget.js";
+import { Semaphore } from "./semaphore.js";
 import { clampDelay, sleep, watchAbort } from "./timing.js";
 import { type AttemptResult, describeFailure, type HttpCall, type Transport } from "./transport.js";
 
@@ -15,6 +16,8 @@ const MAX_UNREACHABLE_BACKOFF_MS = 500;
 const MAX_BUDGET_BACKOFF_MS = 1000;
 /** Bounds the calls that wait to retry after `overloaded`, so that an overload leaves no backlog behind. */
 const MAX_RETRY_QUEUE_LENGTH = 16_384;
+/** Bounds the running calls that cannot be batched, such as issuePlayerToken, because each occupies a connection. */
+const MAX_UNBATCHED_CALL_COUNT = 64;
 /** Lengthens a call's attempts after each timeout, so that a slow call makes few of them. */
 const ATTEMPT_TIMEOUT_FACTOR = 4;
 /** The errors that a request can get although an identical copy of it has just been executed. */
@@ -35,6 +38,7 @@ export class Caller {
   readonly #writes: Batcher;
   readonly #reads: Batcher;
   readonly #budget = new RetryBudget();
+  readonly #unbatchedCalls = new Semaphore(MAX_UNBATCHED_CALL_COUNT);
   #retryQueueLength = 0;
 
   constructor(readonly transport: Transport) {
@@ -48,16 +52,28 @@ export class Caller {
    */
   async execute(call: HttpCall, observeToken: (token: string) => void): Promise<JsonValue> {
     const completion = new AbortController();
+    const timeoutMs = call.timeoutMs ?? this.transport.timeoutMs;
     const execution: Execution = {
       call: { ...call, signal: completion.signal },
-      deadline: performance.now() + (call.timeoutMs ?? this.transport.timeoutMs),
+      deadline: performance.now() + timeoutMs,
       attemptTimeoutMs: this.transport.getAttemptTimeoutMs(call),
       lateResults: [],
     };
     const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
+    let holdsPermit = false;
     try {
+      if (call.element === undefined) {
+        holdsPermit = await this.#unbatchedCalls.acquirePermit(timeoutMs, completion.signal);
+        if (!holdsPermit) {
+          const { outcome, detail } = describeFailure("the call ended before it was sent", false);
+          throw new SunreachError(outcome, detail, call.key);
+        }
+      }
       return await this.#runAttempts(execution, observeToken);
     } finally {
+      if (holdsPermit) {
+        this.#unbatchedCalls.releasePermit();
+      }
       stopWatching();
       if (execution.lateResults.length > 0) {
         completion.abort();

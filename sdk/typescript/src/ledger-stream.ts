@@ -1,18 +1,27 @@
 import { SunreachError } from "./error.js";
 import { Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { type LedgerBatch, LedgerBatchSchema } from "./generated/sunreach/v1/history_pb.js";
-import { type OpenResult, openStream, readMessages } from "./message-stream.js";
+import { type OpenResult, openStream, readMessages, StreamError } from "./message-stream.js";
 import { parseResponse } from "./routes.js";
 import { sleep } from "./timing.js";
-import { type CallOptions, describeFailure, type HttpCall, type Transport } from "./transport.js";
+import { type CallOptions, classifyDetail, describeFailure, type HttpCall, type Transport } from "./transport.js";
 import { checkOpeningTotals } from "./version1-export.js";
 
 /** Allows for a stream's start and for two lost heartbeats. */
 const SILENCE_TIMEOUT_MS = 3000;
 const RECONNECT_DELAY_MS = 80;
+/**
+ * A node that is cut off from the others still sends heartbeats. So a stream whose batches have had missing regions for
+ * this long tries another node. The timeout doubles while the others miss regions too, as during a cut between regions.
+ */
+const MIN_MISSING_TIMEOUT_MS = 2000;
+const MAX_MISSING_TIMEOUT_MS = 16_000;
+/** Exceeds the time that a node takes to report a silent shard. */
+const COMPLETE_CONNECTION_AGE_MS = 5000;
 
 /**
- * Yields the batches of one logical stream over its successive connections. It ends quietly when aborted.
+ * Yields the batches of one logical stream over its successive connections. An endless one ends quietly when
+ * aborted, and any other throws, because it is incomplete.
  * exportCursor is the cursor of an export's request, and undefined for an event stream.
  */
 export async function* followLedger(
@@ -25,6 +34,8 @@ export async function* followLedger(
   const timeoutMs = options?.timeoutMs ?? transport.timeoutMs;
   let deadline = performance.now() + timeoutMs;
   let cursor = exportCursor;
+  let mayRefreshToken = transport.refreshesToken;
+  let missingTimeoutMs = MIN_MISSING_TIMEOUT_MS;
   while (!options?.signal?.aborted) {
     const { endpointIndex } = transport;
     let result: OpenResult = await transport.attempt(
@@ -32,11 +43,15 @@ export async function* followLedger(
       SILENCE_TIMEOUT_MS,
       openStream,
     );
+    const needsToken = result.detail?.code === "unauthenticated" && mayRefreshToken;
+    mayRefreshToken &&= !needsToken;
     if (result.stream) {
+      mayRefreshToken = transport.refreshesToken;
       try {
         let mayEnd = false;
         let hasReceived = false;
-        // If an error is permanent, the next connection reports it with its code.
+        const openedAt = performance.now();
+        let completeAt = openedAt;
         for await (const message of readMessages(result.stream, SILENCE_TIMEOUT_MS, options?.signal)) {
           const batch = parseResponse(LedgerBatchSchema, message);
           if (exportCursor !== undefined) {
@@ -52,8 +67,16 @@ export async function* followLedger(
           }
           // A node of version 1 does not mark the last batch.
           mayEnd = batch.isLast === undefined && !isEndless;
+          const now = performance.now();
           if (hasProgressed) {
-            deadline = performance.now() + timeoutMs;
+            deadline = now + timeoutMs;
+          }
+          if (batch.missingRegions.length === 0) {
+            completeAt = now;
+            missingTimeoutMs = now - openedAt >= COMPLETE_CONNECTION_AGE_MS ? MIN_MISSING_TIMEOUT_MS : missingTimeoutMs;
+          } else if (transport.endpointCount > 1 && hasProgressed && now - completeAt >= missingTimeoutMs) {
+            missingTimeoutMs = Math.min(missingTimeoutMs * (2 + Math.random() / 2), MAX_MISSING_TIMEOUT_MS);
+            throw new Error(`the node has no answer from the regions ${batch.missingRegions.join(", ")}`);
           }
         }
         if (mayEnd) {
@@ -61,13 +84,20 @@ export async function* followLedger(
         }
         throw new Error("the stream ended before its last batch");
       } catch (error) {
-        result = describeFailure(error, true);
+        // A node ends a stream whose token has expired; the next one may have a fresh token.
+        const detail = error instanceof StreamError ? error.detail : undefined;
+        result = detail && detail.code !== "unauthenticated" ? classifyDetail(detail) : describeFailure(error, true);
         transport.recordResult(endpointIndex, result);
       }
     }
-    if (!options?.signal?.aborted && (result.outcome === Outcome.ERROR || performance.now() >= deadline)) {
+    const isFinal = result.outcome === Outcome.ERROR && !needsToken;
+    if (!options?.signal?.aborted && (isFinal || performance.now() >= deadline)) {
       throw new SunreachError(result.outcome, result.detail);
     }
     await sleep(Math.max(result.detail?.retryAfterMs ?? 0, RECONNECT_DELAY_MS), options?.signal);
+  }
+  if (!isEndless) {
+    const { outcome, detail } = describeFailure(`the export is incomplete: ${options?.signal?.reason}`, true);
+    throw new SunreachError(outcome, detail);
   }
 }

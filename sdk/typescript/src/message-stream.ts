@@ -1,10 +1,20 @@
 import type { JsonObject } from "@bufbuild/protobuf";
-import { Outcome } from "./generated/sunreach/v1/common_pb.js";
+import { type Error as ErrorDetail, Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { watchAbort } from "./timing.js";
-import { type AttemptResult, readResult } from "./transport.js";
+import { type AttemptResult, parseDetail, readResult } from "./transport.js";
 
 /** The start of a streaming response. It has a stream if the outcome is OK. */
 export type OpenResult = AttemptResult & { stream?: ReadableStream<BufferSource> };
+
+/** The last line of a stream that has failed. It has a detail if a node has explained the failure. */
+export class StreamError extends Error {
+  constructor(
+    message: string,
+    readonly detail: ErrorDetail | undefined,
+  ) {
+    super(message);
+  }
+}
 
 export async function openStream(response: Response): Promise<OpenResult> {
   return response.status === 200 && response.body
@@ -20,9 +30,10 @@ export async function* readMessages(
 ): AsyncGenerator<JsonObject> {
   for await (const line of readLines(stream, silenceTimeoutMs, signal)) {
     signal?.throwIfAborted();
-    const { result } = JSON.parse(line) as { result?: JsonObject };
+    const { result, error } = JSON.parse(line) as { result?: JsonObject; error?: { details?: JsonObject[] } };
     if (!result) {
-      throw new Error(`the stream ended with ${line}`);
+      const detail = error?.details?.find((element) => String(element["@type"]).endsWith("/sunreach.v1.Error"));
+      throw new StreamError(`the stream ended with ${line}`, detail && parseDetail(detail));
     }
     yield result;
   }

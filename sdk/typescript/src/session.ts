@@ -7,7 +7,7 @@ import { MarketService } from "./generated/sunreach/v1/search_pb.js";
 import type { WriteRequestSchema, WriteResponse } from "./generated/sunreach/v1/write_pb.js";
 import { newKey } from "./key.js";
 import { buildCall, type Method, parseResponse } from "./routes.js";
-import { mergeTokens, removeEchoedElements } from "./token.js";
+import { isValidToken, mergeTokens, removeEchoedElements } from "./token.js";
 import type { CallOptions, HttpCall } from "./transport.js";
 
 const DEFAULT_WRITE_WAIT_MS = 2000;
@@ -83,9 +83,13 @@ export class Session {
   #bind<Input extends DescMessage, Output extends DescMessage>(method: Method<Input, Output>, route: string) {
     return async (request: MessageInitShape<Input>, options?: CallOptions): Promise<MessageShape<Output>> => {
       const fields = { ...request } as { consistencyToken?: string; waitMs?: number };
-      const untrustedToken = this.isShared ? fields.consistencyToken : "";
-      if ("consistencyToken" in method.input.field) {
-        fields.consistencyToken = mergeTokens(this.#token, fields.consistencyToken ?? "");
+      const requestToken = fields.consistencyToken ?? "";
+      // A malformed token stays as it is, for the node to reject.
+      const isValid = isValidToken(requestToken);
+      const untrustedToken = this.isShared && isValid ? requestToken : "";
+      // With the token of a write, a leaderboard would wait for its next update.
+      if ("consistencyToken" in method.input.field && method.localName !== "getLeaderboard" && isValid) {
+        fields.consistencyToken = mergeTokens(this.#token, requestToken);
       }
       const waitMs = "waitMs" in method.input.field ? fields.waitMs || DEFAULT_WATCH_WAIT_MS : 0;
       const timeoutMs = options?.timeoutMs ?? this.caller.transport.timeoutMs + waitMs;

@@ -10,8 +10,12 @@ export function mergeTokens(first: string, second: string): string {
   }).join(".");
 }
 
+export function isValidToken(token: string): boolean {
+  return /^[0-9a-z]{0,13}(\.[0-9a-z]{0,13}){0,15}$/i.test(token);
+}
+
 function parseToken(token: string): string[] {
-  if (!/^[0-9a-z]{0,13}(\.[0-9a-z]{0,13}){0,15}$/i.test(token)) {
+  if (!isValidToken(token)) {
     throw new SyntaxError(`consistency token ${JSON.stringify(token)} is malformed`);
   }
   return token.split(".").map((element) => element.toLowerCase().replace(/^0+/, ""));

@@ -35,6 +35,8 @@ export interface HttpCall extends CallOptions {
   path: string;
   /** The body of a POST. */
   body?: JsonValue;
+  /** Replaces body with one that is built just before it is sent, after the wait for a token. */
+  buildBody?: () => JsonValue;
   /** The request as an element of a batch, if it can be one. */
   element?: JsonValue;
   /** The idempotency key, for a write. */
@@ -53,12 +55,15 @@ export interface AttemptResult {
 }
 
 const ATTEMPT_TIMEOUT_MARGIN_MS = 1000;
+/** How long the client avoids a node that has said that it is impaired. It then returns, which evens the load again. */
+const AVOIDANCE_DURATION_MS = 30_000;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
 /** Sends single attempts to one of several nodes. */
 export class Transport {
   readonly #options: ClientOptions;
   #endpointIndex: number;
+  #avoidedEndpoint: { index: number; until: number } | undefined;
 
   constructor(options: ClientOptions) {
     if (options.endpoints.length === 0) {
@@ -84,6 +89,10 @@ export class Transport {
     return this.#options.resendsRequests ?? (navigator !== undefined && !navigator.userAgent?.startsWith("Node.js/"));
   }
 
+  get endpointCount(): number {
+    return this.#options.endpoints.length;
+  }
+
   /** Whether the next attempt may have another token. */
   get refreshesToken(): boolean {
     return typeof this.#options.token !== "string";
@@ -104,7 +113,7 @@ export class Transport {
     consume: (response: Response) => Promise<Result>,
   ): Promise<Result | AttemptResult> {
     const { endpoints, token, fetch: send = fetch } = this.#options;
-    const [index, timeout] = [this.#endpointIndex, new AbortController()];
+    const [index, timeout] = [this.endpointIndex, new AbortController()];
     const { signal } = timeout;
     const expire = () => timeout.abort(new Error("no response before the timeout"));
     const timer = timeoutMs > 0 ? setTimeout(expire, clampDelay(timeoutMs)) : void expire();
@@ -119,16 +128,21 @@ export class Transport {
       const authorization = `Bearer ${bearer}`;
       signal.throwIfAborted();
       isSent = true;
+      const body = call.buildBody?.() ?? call.body;
       const request: RequestInit =
-        call.body === undefined
+        body === undefined
           ? { headers: { authorization } }
           : {
               method: "POST",
               headers: { authorization, "content-type": "application/json" },
-              body: JSON.stringify(call.body),
+              body: JSON.stringify(body),
             };
       // Nodes forbid caching. The option cache: "no-store" would also bypass a browser's preflight cache.
-      result = await consume(await send(endpoints[index] + call.path, { ...request, signal }));
+      const response = await send(endpoints[index] + call.path, { ...request, signal });
+      if (response.headers.has("Sunreach-Impaired")) {
+        this.#avoidEndpoint(index);
+      }
+      result = await consume(response);
     } catch (error) {
       result = describeFailure(error, isSent);
     } finally {
@@ -143,7 +157,19 @@ export class Transport {
 
   /** The index of the endpoint that the next attempt goes to. */
   get endpointIndex(): number {
+    if (this.#avoidedEndpoint && performance.now() >= this.#avoidedEndpoint.until) {
+      [this.#endpointIndex, this.#avoidedEndpoint] = [this.#avoidedEndpoint.index, undefined];
+    }
     return this.#endpointIndex;
+  }
+
+  /** Moves to a random other endpoint, because the next one would get all clients of the one with the given index. */
+  #avoidEndpoint(index: number): void {
+    const { length } = this.#options.endpoints;
+    if (index === this.#endpointIndex) {
+      this.#avoidedEndpoint ??= { index, until: performance.now() + AVOIDANCE_DURATION_MS };
+      this.#endpointIndex = (index + 1 + Math.floor(Math.random() * (length - 1))) % length;
+    }
   }
 
   /** Moves on from the endpoint with the given index if it could not answer, once however many calls failed on it. */
@@ -175,6 +201,12 @@ export function classifyBody(body: ResponseBody): AttemptResult {
     throw new Error("the response has no outcome");
   }
   return { outcome, body, detail: body.error ? parseDetail(body.error) : undefined };
+}
+
+/** Classifies the error of a read or a stream. Every refusal has a retry_after_ms. */
+export function classifyDetail(detail: ErrorDetail): AttemptResult {
+  const outcome = detail.code === "unknown" ? Outcome.UNKNOWN : detail.retryAfterMs ? Outcome.REFUSED : Outcome.ERROR;
+  return { outcome, detail };
 }
 
 export function parseDetail(json: JsonValue): ErrorDetail {

@@ -66,6 +66,32 @@ test("the outcome reflects every attempt, and all attempts have one key", async 
   }
 });
 
+test("clients spread over the peers of an impaired node, and return to it later", async (context) => {
+  const hosts: string[] = [];
+  let isImpaired = true;
+  const send: typeof fetch = async (url) => {
+    const { host } = new URL(String(url));
+    hosts.push(host);
+    const headers: Record<string, string> = isImpaired && host === "a.invalid" ? { "Sunreach-Impaired": "true" } : {};
+    return new Response(JSON.stringify(OK[1]), { headers });
+  };
+  const endpoints = ["a", "b", "c"].map((name) => `https://${name}.invalid`);
+  const listWriteHosts = async (clients: Client[]) => {
+    for (const client of clients) {
+      await client.write(purchase);
+    }
+    return hosts.splice(0);
+  };
+  const clients = Array.from({ length: 200 }, () => new Client({ endpoints, token: "t", fetch: send }));
+  const firstHosts = await listWriteHosts(clients);
+  const movedClients = clients.filter((_, index) => firstHosts[index] === "a.invalid");
+  assert.deepEqual(new Set(await listWriteHosts(movedClients)), new Set(["b.invalid", "c.invalid"]));
+  isImpaired = false;
+  const laterTime = performance.now() + 60_000;
+  context.mock.method(performance, "now", () => laterTime);
+  assert.deepEqual(new Set(await listWriteHosts(movedClients)), new Set(["a.invalid"]));
+});
+
 test("a silent node is left for another, with a fresh token", async () => {
   let tokenCount = 0;
   const { client, requests } = createClient(["silence", OK], { attemptTimeoutMs: 50, token: () => `t${++tokenCount}` });
@@ -127,6 +153,19 @@ test("a session merges the tokens of responses into its searches", async () => {
   await client.searchListings({});
   assert.equal(requests[2]?.url.search, "?assets=a+b&assets=c&consistency_token=10.10.5");
   assert.equal(requests[3]?.url.search, "");
+});
+
+test("a leaderboard gets only the request's token, and a node judges a malformed one", async () => {
+  const invalid: Reply = [400, { outcome: "OUTCOME_ERROR", error: { code: "invalid_argument" } }];
+  const { client, requests } = createClient([[200, {}], [200, {}], invalid]);
+  client.mergeToken("z");
+  await client.getLeaderboard({ kind: "richest" });
+  await client.getLeaderboard({ kind: "richest", consistencyToken: ".5" });
+  await assert.rejects(client.searchListings({ consistencyToken: "?" }), { code: "invalid_argument" });
+  assert.deepEqual(
+    requests.map((request) => request.url.searchParams.get("consistency_token")),
+    [null, ".5", "?"],
+  );
 });
 
 test("a request's own token does not enter the client's shared session", async () => {
@@ -307,4 +346,104 @@ test("deriveKey equals the Go client's", async () => {
 
 test("a token is not sent in plaintext beyond loopback", () => {
   assert.throws(() => createClient([], { endpoints: ["http://node.invalid"] }), /must use https/);
+});
+
+test("concurrent token requests are bounded", async (context) => {
+  const [requestLimit, callCount, request] = [64, 500, { player: "europe:1" }];
+  const replies: Reply[] = [];
+  const { client, requests } = createClient(replies, { attemptTimeoutMs: Infinity });
+  // The second burst fails if a call that ended in the queue has kept or added a permit.
+  for (const previousCount of [0, callCount]) {
+    let sendReply = (_: Answer) => {};
+    const reply = new Promise<Answer>((resolve) => {
+      sendReply = resolve;
+    });
+    replies.push(...Array(callCount).fill(reply));
+    const calls = Array.from({ length: callCount }, () => client.issuePlayerToken(request));
+    context.after(() => sendReply(OK)); // Outstanding calls would keep the process running after a failure.
+    await new Promise((resolve) => setTimeout(resolve));
+    assert.equal(requests.length, previousCount + requestLimit);
+    for (const options of [{ signal: AbortSignal.timeout(50) }, { timeoutMs: 50 }]) {
+      await assert.rejects(client.issuePlayerToken(request, options), { outcome: Outcome.REFUSED });
+    }
+    assert.equal(requests.length, previousCount + requestLimit);
+    sendReply([200, { token: "issued" }]);
+    await Promise.all(calls);
+    assert.equal(requests.length, previousCount + callCount);
+  }
+});
+
+function createStreamReply(...lines: unknown[]): Reply {
+  return [200, lines.map((line) => `${JSON.stringify(line)}\n`).join("")];
+}
+
+async function listCursors(batches: AsyncIterable<{ cursor: string }>, onBatch = () => {}): Promise<string[]> {
+  const cursors: string[] = [];
+  for await (const { cursor } of batches) {
+    cursors.push(cursor);
+    onBatch();
+  }
+  return cursors;
+}
+
+const LAST_BATCH = createStreamReply({ result: { cursor: "last", is_last: true } });
+
+test("a stream asks a token function once more after unauthenticated", async () => {
+  let tokenCount = 0;
+  const token = () => `t${++tokenCount}`;
+  const { client, requests } = createClient([UNAUTHENTICATED, LAST_BATCH, UNAUTHENTICATED, UNAUTHENTICATED], { token });
+  assert.deepEqual(await listCursors(client.exportLedger({})), ["last"]);
+  assert.equal(requests[1]?.authorization, "Bearer t2");
+  await assert.rejects(listCursors(client.exportLedger({})), { code: "unauthenticated" });
+  assert.equal(tokenCount, 4);
+});
+
+test("a stream reports a final error that follows its first batch", async () => {
+  const failAfterBatch = (detail: object) =>
+    createStreamReply(
+      { result: { cursor: "1", is_last: false } },
+      { error: { details: [{ "@type": "type.googleapis.com/sunreach.v1.Error", ...detail }] } },
+    );
+  const details = [{ code: "unavailable", retry_after_ms: 1 }, { code: "unauthenticated" }, { code: "cursor_expired" }];
+  const { client, requests } = createClient([...details.map(failAfterBatch), LAST_BATCH]);
+  await assert.rejects(listCursors(client.exportLedger({ cursor: "1" })), { code: "cursor_expired" });
+  assert.equal(requests.length, 3);
+});
+
+test("aborting an export that has an end is an error", async () => {
+  const controller = new AbortController();
+  const { client } = createClient([createStreamReply({ result: { cursor: "1", is_last: false } })]);
+  const batches = client.exportLedger({}, { signal: controller.signal });
+  await assert.rejects(
+    listCursors(batches, () => controller.abort()),
+    { outcome: Outcome.UNKNOWN },
+  );
+});
+
+test("a stream leaves a node whose batches keep missing a region", async (context) => {
+  let time = performance.now();
+  context.mock.method(performance, "now", () => time);
+  const heartbeats = Array(10).fill({ result: { cursor: "1", is_last: false, missing_regions: ["europe"] } });
+  const { client, requests } = createClient([createStreamReply(...heartbeats), LAST_BATCH]);
+  const cursors = await listCursors(client.exportLedger({ follow: true }), () => {
+    time += 1100;
+  });
+  assert.deepEqual(cursors, ["1", "1", "last"]);
+  assert.notEqual(requests[0]?.url.host, requests[1]?.url.host);
+});
+
+test("a batch leaves out the writes that ended during the wait for a token", async () => {
+  const controller = new AbortController();
+  const token = async () => {
+    controller.abort();
+    return "t";
+  };
+  const reply = createStreamReply({ result: { write_ids: ["1"], writes: [OK[1]] } });
+  const { client, requests } = createClient([reply], { token });
+  await Promise.all([
+    assert.rejects(client.write({ ...purchase, idempotencyKey: "ended" }, { signal: controller.signal })),
+    client.write({ ...purchase, idempotencyKey: "live" }),
+  ]);
+  assert.deepEqual(requests[0]?.body.write_ids, [1]);
+  assert.doesNotMatch(JSON.stringify(requests[0]?.body), /ended/);
 });
