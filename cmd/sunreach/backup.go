@@ -86,8 +86,15 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 // selectWorld returns a world on the machines that the flags name, or on the backup's.
 func (c *restoreCommand) selectWorld(source *backup.Backup) (*topology.World, error) {
 	regions, err := c.listRegions()
-	if err != nil || len(regions) == 0 {
-		return source.NewWorld(), err
+	switch {
+	case err != nil:
+		return nil, err
+	case len(regions) == 0 && c.Machines != "":
+		return nil, fmt.Errorf("--machines=%q has no regions; omit it to use the backup's machines", c.Machines)
+	case len(regions) == 0 && c.ReplicaCount != 0:
+		return nil, fmt.Errorf("--replica-count=%d needs --machines or --region", c.ReplicaCount)
+	case len(regions) == 0:
+		return source.NewWorld(), nil
 	}
 	for index := range regions {
 		if id, found := source.World.Regions.FindRegion(regions[index].Name); found && regions[index].ShardCount == 0 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// before the cut does. It doubles with each attempt.
 	firstCutDelay      = 500 * time.Millisecond
 	maxCutAttemptCount = 4
+	// maxMoveRetryCount bounds the further attempts that shard moves cause.
+	maxMoveRetryCount = 100
 	// exportSilenceTimeout ends the export from a node that has stopped sending.
 	exportSilenceTimeout     = time.Minute
 	defaultExportConcurrency = 8
@@ -79,14 +82,24 @@ func (c *Client) ExportWorld(ctx context.Context, world *topology.World, options
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A group's agreement takes round trips too.
-	delay := 2 * firstCutDelay
+	delay, moveRetryCount := 2*firstCutDelay, maxMoveRetryCount
 	if options.Group == nil {
 		delay, options.Group = firstCutDelay, soleExporter{}
+	} else if _, isAlone := options.Group.(singleShardExporter); !isAlone {
+		moveRetryCount = 0 // All processes must make the same number of attempts.
 	}
-	exports, cut, err := c.captureWorld(ctx, world, options, delay)
-	for attempt := 1; err != nil && ctx.Err() == nil && attempt < maxCutAttemptCount; attempt++ {
+	status := c.collectExportReports(ctx, world, options.Group)
+	exports, cut, err := c.captureWorld(ctx, status, options, delay)
+	for attemptCount := 1; err != nil && ctx.Err() == nil; {
 		time.Sleep(firstCutDelay)
-		exports, cut, err = c.captureWorld(ctx, world, options, delay<<attempt)
+		previous := status
+		// A replica that moves before the cut fails the attempt, and a longer delay would make that likelier.
+		if status = c.collectExportReports(ctx, world, options.Group); moveRetryCount > 0 && !maps.Equal(status.listReplicas(), previous.listReplicas()) {
+			moveRetryCount--
+		} else if attemptCount++; attemptCount > maxCutAttemptCount {
+			break
+		}
+		exports, cut, err = c.captureWorld(ctx, status, options, delay<<(attemptCount-1))
 	}
 	if err != nil {
 		return 0, err
@@ -103,9 +116,30 @@ func (c *Client) ExportWorld(ctx context.Context, world *topology.World, options
 	return cut, consumers.Wait()
 }
 
-// captureWorld returns once every selected replica holds a snapshot at the cut.
-func (c *Client) captureWorld(ctx context.Context, world *topology.World, options ExportOptions, delay time.Duration) ([]*ShardExport, hlc.Timestamp, error) {
-	shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return !options.Group.OwnsShard(shard) })
+// exportReports has the status of the regions of the exported shards.
+type exportReports struct {
+	*WorldStatus
+	shards      []topology.ShardID
+	requestedAt time.Time
+}
+
+type replicaID struct {
+	node  topology.NodeID
+	shard uint32
+}
+
+func (r exportReports) listReplicas() map[replicaID]bool {
+	replicas := map[replicaID]bool{}
+	for _, node := range r.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			replicas[replicaID{node.ID, replica.GetShard()}] = true
+		}
+	}
+	return replicas
+}
+
+func (c *Client) collectExportReports(ctx context.Context, world *topology.World, group ExportGroup) exportReports {
+	shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return !group.OwnsShard(shard) })
 	// A shard that is moving can have its only ready replicas in another cell of its region.
 	var nodes []topology.Node
 	for index, shard := range shards {
@@ -114,8 +148,12 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 		}
 	}
 	requestedAt := time.Now()
-	status := &WorldStatus{World: world, Nodes: c.collectReports(ctx, nodes, withoutTotals)}
-	exports, err := selectReplicas(status, shards, options.AllReplicas)
+	return exportReports{&WorldStatus{World: world, Nodes: c.collectReports(ctx, nodes, withoutTotals)}, shards, requestedAt}
+}
+
+// captureWorld returns once every selected replica holds a snapshot at the cut.
+func (c *Client) captureWorld(ctx context.Context, status exportReports, options ExportOptions, delay time.Duration) ([]*ShardExport, hlc.Timestamp, error) {
+	exports, err := selectReplicas(status.WorldStatus, status.shards, options.AllReplicas)
 	var cut hlc.Timestamp
 	for _, node := range status.Nodes {
 		// A node without a ready replica may not have heard its cell's clocks.
@@ -123,7 +161,7 @@ func (c *Client) captureWorld(ctx context.Context, world *topology.World, option
 			cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
 		}
 	}
-	if cut, err = options.Group.AgreeOnCut(ctx, cut.Add(time.Since(requestedAt)+delay), err); err != nil {
+	if cut, err = options.Group.AgreeOnCut(ctx, cut.Add(time.Since(status.requestedAt)+delay), err); err != nil {
 		return nil, 0, err
 	}
 
