@@ -154,8 +154,13 @@ type NodeStatus struct {
 	ClusterVersion uint32 `protobuf:"varint,93,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The token keys that have been retired, but that the node accepts because its key file is outdated.
 	RetiredTokenKeyIds []string `protobuf:"bytes,150,rep,name=retired_token_key_ids,json=retiredTokenKeyIds,proto3" json:"retired_token_key_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The free space and the size of the data directory's file system.
+	DiskAvailableBytes uint64 `protobuf:"varint,170,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	DiskSizeBytes      uint64 `protobuf:"varint,171,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
+	// Only the reserve is free, so the shards that the node leads refuse all writes but operators' actions.
+	DiskNearlyFull bool `protobuf:"varint,172,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -529,6 +534,27 @@ func (x *NodeStatus) GetRetiredTokenKeyIds() []string {
 		return x.RetiredTokenKeyIds
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDiskAvailableBytes() uint64 {
+	if x != nil {
+		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskSizeBytes() uint64 {
+	if x != nil {
+		return x.DiskSizeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskNearlyFull() bool {
+	if x != nil {
+		return x.DiskNearlyFull
+	}
+	return false
 }
 
 // FeedStatus says how much of one region the node's search index has.
@@ -1817,7 +1843,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xac\x0f\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xb3\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1873,7 +1899,10 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18[ \x01(\rR\x11maxClusterVersion\x128\n" +
 	"\x18promised_cluster_version\x18\\ \x01(\rR\x16promisedClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18] \x01(\rR\x0eclusterVersion\x122\n" +
-	"\x15retired_token_key_ids\x18\x96\x01 \x03(\tR\x12retiredTokenKeyIds\"S\n" +
+	"\x15retired_token_key_ids\x18\x96\x01 \x03(\tR\x12retiredTokenKeyIds\x121\n" +
+	"\x14disk_available_bytes\x18\xaa\x01 \x01(\x04R\x12diskAvailableBytes\x12'\n" +
+	"\x0fdisk_size_bytes\x18\xab\x01 \x01(\x04R\rdiskSizeBytes\x12)\n" +
+	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\"S\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
