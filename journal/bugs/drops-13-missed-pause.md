@@ -12,6 +12,8 @@ postponement had no entries in the new window, and one that heard of a draw afte
 - The definition carries the paused time. A shard adds what it has not counted to each deadline that had not passed before the pause.
 - A sale is final, so a shard whose entries are over a second apart first asks every region for the definition of each drop with an auction that is about to close.
   A cancellation or a postponement during the downtime then counts too.
+- An announcement waits in the same way, also where the definition arrives over 5 s late. A drop that was cancelled first during an outage was otherwise announced for good,
+  which the tester had suspected and `TestDropCancelledBeforeItsAnnouncementStaysHiddenAfterOutage` showed.
 - A draw's close is not final until its seed is sent. If a shard has closed under an older definition, the creator starts another round, in which every shard reopens for the time that it has left.
 - A shard that hears of a draw late takes entries for the whole duration.
 
@@ -19,7 +21,7 @@ Adding every downtime to the deadlines was rejected on paper: each failover woul
 
 A region that keeps running behind a cut still closes its auctions on time. Its bidders were not blocked, and the pause's result names it as unconfirmed.
 
-**Cost.** After downtime such an auction closes one round trip later, or 10 s later if a region does not answer; a late bid meanwhile gets `drop_paused`. A draw waits for the whole window
+**Cost.** After downtime such an announcement or auction comes one round trip later, or 10 s later if a region does not answer; a late bid meanwhile gets `drop_paused`. A draw waits for the whole window
 of a region that heard of it late. A message kind and optional fields.
 
 **Tests.** `TestPauseDuringDowntimeStopsAuction`, `TestActionDuringDowntimeAffectsAuctionOnlyBeforeItsClose`, `TestAuctionClosesAfterDowntimeThoughRegionsDoNotAnswer`,

@@ -102,7 +102,7 @@ func (s *Set) PublishChanges() {
 			}
 		}
 		s.sendHint(target)
-		target.isChanged, target.hasUnsentReport = false, false
+		target.isChanged, target.hasUnsentReport, target.wasSoldOut = false, false, false
 	}
 	s.changed = s.changed[:0]
 }
@@ -167,7 +167,7 @@ func (s *Set) applyBucketReport(notice *message.Notice) error {
 }
 
 func (s *Set) sendHint(target *Drop) {
-	hint := stockHint{target.Stock.IsSoldOut(), target.getStockRegions(), target.queue.getLastArrival()}
+	hint := stockHint{target.wasSoldOut || target.Stock.IsSoldOut(), target.getStockRegions(), target.queue.getLastArrival()}
 	if target.sentHint.isSoldOut || !hint.isSoldOut && hint.stockRegions == target.sentHint.stockRegions {
 		return
 	}

@@ -158,7 +158,8 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 		}
 		if s.Version >= format.Version3 {
 			definition.pausedDuration = target.getPausedDuration(s.Clock.Now)
-			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.IsAnnounced(target)
+			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 &&
+				(s.IsAnnounced(target) || target.isAnnouncedBy(s.Clock.Now))
 		}
 	case !s.mayReschedule(target, arguments.opensAt):
 		return definition, command.NewResult(command.CodeDropAlreadyOpen)

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -87,6 +88,8 @@ type Drop struct {
 	// isDirty is for the next checkpoint. isChanged is for PublishChanges,
 	// which sends reports only if hasUnsentReport.
 	isDirty, isChanged, hasUnsentReport bool
+	// wasSoldOut says that the own bucket has been sold out during the current entry.
+	wasSoldOut bool
 }
 
 func (d *Drop) findBucket(shard topology.ShardID) int {
@@ -220,6 +223,9 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	merged, isChanged := target.merge(definition)
 	if !isNew && !isChanged {
 		return target
+	}
+	if isNew && s.Version >= format.Version3 && s.Clock.Now.Sub(target.createdAt) > maxBroadcastDelay && target.isAnnouncedBy(s.Clock.Now) {
+		s.startSync(target, 0) // A cancellation or a postponement may follow the definition.
 	}
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)

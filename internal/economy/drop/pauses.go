@@ -13,12 +13,12 @@ import (
 )
 
 // From format.Version3 a pause counts from its decision, however late a shard hears of it.
-// An auction's close is final, so a shard that has been down first asks for the drop's state.
+// An announcement and an auction's close are final, so a shard that has been down first asks for the drop's state.
 
 const (
 	// minDowntime is the interval between two entries from which a shard was down. A serving one logs ten a second.
 	minDowntime = time.Second
-	// syncTimeout is how long a shard defers the close of auctions for a region that does not answer.
+	// syncTimeout is how long a shard defers them for a region that does not answer.
 	syncTimeout = 10 * time.Second
 )
 
@@ -73,29 +73,45 @@ func (s *Set) IsCloseDeferred(listingID uint64, closesAt hlc.Timestamp) bool {
 	return sync.deadline != 0 && closesAt > sync.knownUntil
 }
 
-// startSyncs asks every region for the state of each drop with an auction that would close before an answer.
+// isAnnouncementDeferred is IsCloseDeferred for the announcement.
+func (d *Drop) isAnnouncementDeferred() bool {
+	return d.sync.deadline != 0 && d.Options.AnnouncesAt > d.sync.knownUntil
+}
+
+// isAnnouncedBy reports whether the drop is hidden, and its schedule announces it by deadline.
+func (d *Drop) isAnnouncedBy(deadline hlc.Timestamp) bool {
+	return d.isHidden && d.Phase < PhaseClosed && d.Options.AnnouncesAt <= deadline
+}
+
+// startSyncs follows downtime, for each drop whose announcement or auction would be due before an answer.
 func (s *Set) startSyncs(downSince hlc.Timestamp) {
 	deadline := s.Clock.Now.Add(syncTimeout)
 	for _, id := range s.ListIDs() {
-		target, isClosing := s.byID[id], false
-		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { isClosing = isClosing || s.listings.IsOpenAndDueBy(id, deadline) })
-		if !isClosing || target.sync.deadline != 0 && s.Clock.Now.Sub(downSince) <= syncTimeout {
-			continue
+		target := s.byID[id]
+		isDue := target.isAnnouncedBy(deadline)
+		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { isDue = isDue || s.listings.IsOpenAndDueBy(id, deadline) })
+		switch {
+		case !isDue:
+		case target.sync.deadline == 0:
+			s.startSync(target, downSince)
+		case s.Clock.Now.Sub(downSince) > syncTimeout:
+			s.startSync(target, target.sync.knownUntil)
 		}
-		sync := pendingSync{knownUntil: downSince, deadline: deadline}
-		if target.sync.deadline != 0 {
-			sync.knownUntil = target.sync.knownUntil
+	}
+}
+
+// startSync asks every region for the state of target.
+func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
+	sync := pendingSync{knownUntil: knownUntil, deadline: s.Clock.Now.Add(syncTimeout)}
+	for region := range topology.RegionID(len(s.Layout)) {
+		// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
+		if peer := s.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != s.Shard {
+			sync.awaitedRegions = sync.awaitedRegions.With(region)
+			s.sendSync(target, peer, syncRequest, sync.deadline)
 		}
-		for region := range topology.RegionID(len(s.Layout)) {
-			// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
-			if peer := s.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != s.Shard {
-				sync.awaitedRegions = sync.awaitedRegions.With(region)
-				s.sendSync(target, peer, syncRequest, deadline)
-			}
-		}
-		if sync.awaitedRegions != 0 {
-			s.setSync(target, sync)
-		}
+	}
+	if sync.awaitedRegions != 0 {
+		s.setSync(target, sync)
 	}
 }
 
@@ -123,11 +139,12 @@ func (s *Set) applySync(notice *message.Notice) error {
 	return nil
 }
 
-// setSync replaces the pending request, and suspends or continues the drop's auctions.
+// setSync replaces the pending request, and suspends or continues the drop's announcement and auctions.
 func (s *Set) setSync(target *Drop, sync pendingSync) {
 	s.Timers.Remove(target.sync.timer)
 	target.sync = sync
 	s.scheduleSyncTimeout(target)
+	s.scheduleAnnouncement(target)
 	s.markDirty(target)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
 }

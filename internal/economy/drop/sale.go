@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -138,7 +139,7 @@ func (s *Set) decideBuy(request *message.Request) command.Result {
 		return result
 	}
 	// A copy that passes through on its way to other waiters does not reopen the bucket.
-	isSoldOut := target.sentHint.isSoldOut || target.Stock.IsSoldOut()
+	isSoldOut := target.sentHint.isSoldOut || target.wasSoldOut || target.Stock.IsSoldOut()
 	if isSoldOut && queued.receivedAt >= target.queue.getLastArrival() {
 		return command.NewResult(command.CodeSoldOut)
 	}
@@ -191,6 +192,7 @@ func (s *Set) serveWaitlist(target *Drop) {
 		}
 		s.answerWaiter(target, waiter, rejection)
 	}
+	target.wasSoldOut = target.wasSoldOut || s.Version >= format.Version3 && target.Stock.IsSoldOut()
 }
 
 // answerWaiter returns the payment of a waiter who has left the waitlist, with result.

@@ -38,7 +38,7 @@ func (s *Set) getLocalOpening(target *Drop, previous *Definition) hlc.Timestamp 
 
 // IsAnnounced reports whether players may know of target. A drop that ends first is never announced.
 func (s *Set) IsAnnounced(target *Drop) bool {
-	return !target.isHidden || target.wasAnnounced || target.Phase < PhaseClosed && s.Clock.Now >= target.Options.AnnouncesAt
+	return !target.isHidden || target.wasAnnounced || target.isAnnouncedBy(s.Clock.Now) && !target.isAnnouncementDeferred()
 }
 
 // IsHidden implements market.Drops.
@@ -50,7 +50,7 @@ func (s *Set) IsHidden(listingID uint64) bool {
 // scheduleAnnouncement replaces the announcement's timer.
 func (s *Set) scheduleAnnouncement(target *Drop) {
 	s.Timers.Remove(target.announcementTimer)
-	if target.announcementTimer = 0; target.isHidden && target.Phase < PhaseClosed {
+	if target.announcementTimer = 0; target.isHidden && target.Phase < PhaseClosed && !target.isAnnouncementDeferred() {
 		target.announcementTimer = s.Timers.Add(flat.Timer{Deadline: target.Options.AnnouncesAt, ID: target.ID, Kind: apply.TimerDropAnnouncement})
 	}
 }

@@ -35,6 +35,9 @@ func (s *Set) HasEndedUnannounced(id uint64) bool {
 // RejectUnknown ends a command on a drop or a drop's auction that this shard
 // does not have or has not announced. It returns notFound only if id is known not to exist.
 func (s *Set) RejectUnknown(id uint64, notFound command.Code) command.Result {
+	if target := s.findByTarget(id); target != nil && target.isAnnouncedBy(s.Clock.Now) {
+		return command.NewResult(command.CodeUnavailable) // The announcement is deferred.
+	}
 	creator, isUnknown := s.FindUnknownCreator(id)
 	if !isUnknown || s.IsTargetAbsent {
 		return command.NewResult(notFound)
