@@ -222,6 +222,17 @@ func (c *cluster) submitLoad() {
 	c.schedule(loadInterval, c.submitLoad)
 }
 
+func (c *cluster) queueFrame(from *node, to topology.NodeID, isBulk bool, frame []byte) {
+	target := c.getNode(to)
+	if !isBulk || target.bulkBytesPerSecond == 0 {
+		c.sendFrame(from, to, frame)
+		return
+	}
+	target.receivedBulkBytes += len(frame)
+	target.bulkIdleAt = max(target.bulkIdleAt, c.now) + time.Duration(len(frame))*time.Second/time.Duration(target.bulkBytesPerSecond)
+	c.schedule(target.bulkIdleAt-c.now, func() { c.sendFrame(from, to, frame) })
+}
+
 func (c *cluster) sendFrame(from *node, to topology.NodeID, frame []byte) {
 	c.frameCount++
 	c.getNode(to).frameCount++

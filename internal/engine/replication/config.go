@@ -60,6 +60,8 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 	Tuning Tuning
+	// PreviousRun is set if this process has closed the same data directory.
+	PreviousRun RunSummary
 
 	// Send takes ownership of frame. isBulk marks snapshot data, which must not
 	// delay other frames. It is also called off the event loop, after a log write.

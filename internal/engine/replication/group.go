@@ -147,6 +147,7 @@ func (g *group) tick() {
 		g.laggedCommit, g.recentCommit = g.recentCommit, max(g.commit, g.leaderCommit)
 	}
 	g.processReady()
+	g.trustCurrentLog()
 	g.checkRecovery()
 	if g.leadership != nil {
 		g.tickLeadership()

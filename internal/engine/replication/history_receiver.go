@@ -16,7 +16,7 @@ const (
 	// maxHistoryRequestCount bounds a node's requests in flight, as snapshotWindow does chunks.
 	maxHistoryRequestCount = 2
 	maxHistoryWriteCount   = 2
-	// historyRequestTimeout is the silence after which a replica asks the next member.
+	// historyRequestTimeout is the least silence after which a replica asks the next member.
 	historyRequestTimeout = 500 * time.Millisecond
 )
 
@@ -48,10 +48,11 @@ type historyReceiver struct {
 	node   topology.NodeID
 	source uint64
 	// isAwaiting is set from a request until its answer or dueAt.
-	isAwaiting  bool
-	dueAt       time.Duration
-	writeCount  int
-	isFinishing bool
+	// isRepeated means that the request follows one that has timed out.
+	isAwaiting, isRepeated bool
+	requestedAt, dueAt     time.Duration
+	writeCount             int
+	isFinishing            bool
 }
 
 // setMissingHistory takes what loadMissingHistory has returned.
@@ -82,11 +83,14 @@ func (h *Host) requestHistory() {
 	})
 	for _, g := range due[:min(len(due), max(freeCount, 0))] {
 		receiver := g.data.historyReceiver
+		if receiver.isRepeated = receiver.isAwaiting; receiver.isRepeated {
+			h.historyTimer.recordTimeout(historyRequestTimeout)
+		}
 		if receiver.isAwaiting || receiver.node == 0 {
 			g.selectNextSource()
 		}
 		if receiver.node != 0 {
-			receiver.isAwaiting, receiver.dueAt = true, h.now+historyRequestTimeout
+			receiver.isAwaiting, receiver.requestedAt, receiver.dueAt = true, h.now, h.now+h.historyTimer.getDelay(historyRequestTimeout)
 			h.getPeer(receiver.node).send(&historyRequest{shard: g.shard, minIndex: receiver.index, keys: receiver.ranges[0]})
 		}
 	}
@@ -116,6 +120,9 @@ func (c *historyChunk) deliver(host *Host, from *peer) {
 		g.selectNextSource()
 		receiver.isAwaiting, receiver.dueAt = false, host.now+tickInterval
 	case c.index >= receiver.index && receiver.startsAt(c.keys.Lower):
+		if receiver.isAwaiting && !receiver.isRepeated {
+			host.historyTimer.recordAnswer(host.now - receiver.requestedAt)
+		}
 		receiver.node, receiver.isAwaiting, receiver.dueAt = from.node, false, host.now
 		if c.source != receiver.source {
 			receiver.source = c.source

@@ -65,6 +65,8 @@ type Host struct {
 	snapshotSenders []*snapshotSender
 	// historyRequests wait for the budget.
 	historyRequests []*historyRequest
+	// historyTimer is for this node's own requests, whose answers share its link.
+	historyTimer retransmitTimer
 	// bulkBudgetBytes is what the senders of snapshots, archived log and history may still read in this tick.
 	bulkBudgetBytes int
 	applyTasks      []applyTask

@@ -30,6 +30,10 @@ type logSender struct {
 	pageEnds      []uint64
 	isReading     bool
 	transmittedAt time.Duration
+	// pageEnd is that of the last page that was sent, and isProbing is set once a probe has followed it.
+	pageEnd    position
+	isProbing  bool
+	probeDelay time.Duration
 }
 
 // startCatchUp handles Raft's request to send a snapshot.
@@ -50,13 +54,21 @@ func (s *logSender) tick() {
 		s.group.finishCatchUp(s.follower, raft.SnapshotFailure)
 		return
 	}
-	if s.group.host.now-s.transmittedAt >= snapshotRetransmitDelay && (!s.hasMatch || s.sentIndex > s.matchIndex) {
-		s.sentIndex = s.matchIndex
-		s.pageEnds = slices.DeleteFunc(s.pageEnds, func(end uint64) bool { return end > s.matchIndex })
+	switch {
+	case s.group.host.now-s.transmittedAt < s.probeDelay:
+	case !s.hasMatch:
 		// A follower answers an append before its commit index with that index.
-		s.transmit(archivePage{})
+		s.transmitProbe(position{})
+	case s.sentIndex > s.matchIndex:
+		// The page may only be queued. An empty append behind it is rejected if it is lost.
+		s.transmitProbe(s.pageEnd)
 	}
 	s.readNextPage()
+}
+
+func (s *logSender) transmitProbe(previous position) {
+	s.transmit(archivePage{previous: previous})
+	s.isProbing, s.probeDelay = true, min(max(2*s.probeDelay, snapshotRetransmitDelay), maxRetransmitDelay)
 }
 
 func (s *logSender) transmit(page archivePage) {
@@ -73,6 +85,10 @@ func (s *logSender) receiveResponse(response *raftpb.Message) {
 	if response.GetReject() {
 		if index == s.gapEnd && index > s.matchIndex {
 			s.switchToSnapshot()
+		} else if s.isProbing && index == s.sentIndex && index > s.matchIndex {
+			s.sentIndex = s.matchIndex
+			s.pageEnds = slices.DeleteFunc(s.pageEnds, func(end uint64) bool { return end > s.matchIndex })
+			s.readNextPage()
 		}
 		return
 	}
@@ -118,6 +134,7 @@ func (s *logSender) readNextPage() {
 		case len(page.entries) > 0:
 			s.gapEnd, s.sentIndex = page.previous.index, page.getLast().index
 			s.pageEnds = append(s.pageEnds, s.sentIndex)
+			s.pageEnd, s.isProbing, s.probeDelay = page.getLast(), false, snapshotRetransmitDelay
 			host.bulkBudgetBytes -= sumDataBytes(page.entries)
 			s.transmit(page)
 		default:

@@ -171,3 +171,27 @@ func TestOverrideContinuesAtEachStepOfAMove(t *testing.T) {
 		}
 	}
 }
+
+// Nodes 1 to 3 commit. Node 2 forgets that, and would elect node 4 or 5 while node 3 answers it.
+func TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 5)
+	damaged, current := c.getNode(2), c.getNode(3)
+	oldDisk := damaged.disk.copySynced()
+	c.isolate(c.getNode(4))
+	c.isolate(c.getNode(5))
+	c.runFor(time.Second)
+	c.getNode(1).kill()
+	current.kill()
+	damaged.kill()
+	damaged.disk = oldDisk
+	current.start()
+	damaged.start()
+	clear(c.cutLinks)
+	c.runFor(time.Second)
+	c.requireNoError(damaged.overrideQuarantine())
+	c.requireNoLeaderFor(10 * time.Second)
+	damaged.requireOverrideError("nodes [3] answer and have a longer log")
+	c.requireNoError(current.overrideQuarantine())
+	c.waitUntilWritable()
+}

@@ -51,8 +51,14 @@ type node struct {
 	process                   *process
 	// queueLatencies delay both the work of a queue's tasks and their completion.
 	queueLatencies [executor.QueueCount]time.Duration
+	// If reopensInProcess is set, each start gets the previousRun.
+	reopensInProcess bool
+	previousRun      replication.RunSummary
 	// frameCount counts the frames sent to the node.
 	frameCount int
+	// If bulkBytesPerSecond is set, the bulk frames to the node share one queue of that rate, which is empty at bulkIdleAt.
+	bulkBytesPerSecond, receivedBulkBytes int
+	bulkIdleAt                            time.Duration
 }
 
 // process is one run of a node, and its executor.
@@ -84,8 +90,8 @@ func (n *node) start() {
 	p.host, err = replication.NewHost(replication.Config{
 		Node: n.id, World: n.world, Log: log, Store: c.wrapStore(n), Executor: p, Tuning: c.tuning, Logger: c.newLogger(n.id),
 		Random:      rand.New(rand.NewPCG(c.random.Uint64(), 0)),
-		Send:        func(to topology.NodeID, _ bool, frame []byte) { c.sendFrame(n, to, frame) },
-		LoadMachine: c.loadMachine, History: rowLayout{},
+		Send:        func(to topology.NodeID, isBulk bool, frame []byte) { c.queueFrame(n, to, isBulk, frame) },
+		LoadMachine: c.loadMachine, History: rowLayout{}, PreviousRun: n.previousRun,
 		OnMachine: func(shard topology.ShardID, machine replication.Machine) {
 			p.machines[shard], _ = machine.(*registerMachine)
 		},
@@ -96,7 +102,12 @@ func (n *node) start() {
 }
 
 // cutPower stops the node silently and drops its unsynced writes.
-func (n *node) cutPower() { n.process, n.disk = nil, n.disk.copySynced() }
+func (n *node) cutPower() {
+	if n.reopensInProcess && n.process != nil {
+		n.previousRun = n.process.host.SummarizeRun()
+	}
+	n.process, n.disk = nil, n.disk.copySynced()
+}
 
 // kill is cutPower with connection resets.
 func (n *node) kill() {

@@ -34,6 +34,8 @@ type quarantine struct {
 	// hasRecovered means that the group no longer depends on anything that this
 	// node's disk may have lost before this run.
 	hasRecovered bool
+	// hasCurrentLog means that a RunSummary has ruled out an old copy of the log.
+	hasCurrentLog bool
 }
 
 func (g *group) isBelowFloor() bool { return g.last.isBefore(g.quarantine.floor) }
@@ -176,11 +178,13 @@ func (g *group) isStateLossCredible(newest configuration) bool {
 
 // getReportedFloor ignores a learner's log unless it leads: it may be the only
 // copy of an entry, and then no voter could ever reach the floor.
-func (g *group) getReportedFloor() position {
+func (g *group) getReportedFloor() position { return g.findFloor(func(*report) bool { return true }) }
+
+func (g *group) findFloor(isCounted func(*report) bool) position {
 	var floor position
 	newest := g.getNewestConfiguration()
 	for _, report := range g.reports {
-		if (report.isLeader || newest.isVoter(report.replica)) && floor.isBefore(report.last) {
+		if isCounted(report) && (report.isLeader || newest.isVoter(report.replica)) && floor.isBefore(report.last) {
 			floor = report.last
 		}
 	}
@@ -265,23 +269,36 @@ func (h *Host) OverrideQuarantine(shard topology.ShardID) error {
 		}
 		g.stopAwaitingNodes("an operator has overridden the quarantine")
 		g.forceMembership()
-	} else if !g.stopAwaitingNodes("an operator has overridden the quarantine") && g.leader == 0 {
+		return nil
+	}
+	switch {
+	case g.stopAwaitingNodes("an operator has overridden the quarantine") || g.leader != 0:
+		return nil
+	case g.isBelowFloor():
+		return fmt.Errorf("nodes %v answer and have a longer log; override their replicas, or stop them", g.listAwaitedNodes())
+	default:
 		return fmt.Errorf("the replica is not blocked, and has no leader; nodes %v do not answer it",
 			g.listUnreportedNodes(listNodes(g.getNewestConfiguration().listMembers())))
 	}
-	return nil
 }
 
-// stopAwaitingNodes reports whether the replica was waiting.
+// stopAwaitingNodes reports whether the replica was waiting for a silent node. The
+// logs of those that answer stay its floor, so an old disk loses nothing that they have.
 func (g *group) stopAwaitingNodes(logMessage string) bool {
-	awaited := g.listAwaitedNodes()
-	if len(awaited) == 0 && !g.quarantine.isActive {
+	awaited, wasActive := g.listAwaitedNodes(), g.quarantine.isActive
+	if len(awaited) == 0 && !wasActive {
 		return false
 	}
-	g.logger.Warn(logMessage, "awaited_nodes", awaited)
-	if g.quarantine.isActive {
+	if wasActive {
 		g.endQuarantine()
 	}
-	g.quarantine.floor = position{}
-	return true
+	floor := g.findFloor(func(report *report) bool { return g.host.now-report.probedAt <= reportLifetime })
+	isLowered := floor.isBefore(g.quarantine.floor)
+	if isLowered {
+		g.quarantine.floor = floor
+	}
+	if wasActive || isLowered {
+		g.logger.Warn(logMessage, "awaited_nodes", awaited)
+	}
+	return wasActive || isLowered
 }

@@ -49,11 +49,14 @@ func TestSeedDeterminesRun(t *testing.T) {
 	}
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *cluster {
+func runRandomFaults(t *testing.T, seed uint64, options ...func(*cluster)) *cluster {
 	cellSizes := [][]int{{3}, {5}, {3, 3}, {3, 5}}[seed%4]
 	injector := &faultInjector{cluster: newCluster(t, seed, 2, cellSizes...), diskCopies: map[*node][]disk{}}
 	c := injector.cluster
 	c.tuning.ArchivedLogBytes, c.tuning.RetainedLogBytes = []int{1, 4 << 10, 1 << 20}[c.random.IntN(3)], []int{1, 8 << 10}[c.random.IntN(2)]
+	for _, apply := range options {
+		apply(c)
+	}
 	c.restartNodes()
 	c.disorderRate = []float64{0, 0.01, 0.1}[c.random.IntN(3)]
 	c.networkLatency, c.diskLatency = 1+c.drawDuration(20*time.Millisecond), 1+c.drawDuration(20*time.Millisecond)

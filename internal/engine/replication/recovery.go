@@ -147,7 +147,7 @@ func (h *Host) recoverGroup(log *recoveredLog, lost kv.Ranges) error {
 	}
 	group := newGroup(h, state, data, start, entries)
 	group.logUsage, group.mustResetLog = log.usage, mustResetLog
-	group.quarantine.isActive = true
+	group.quarantine.isActive, group.quarantine.hasCurrentLog = true, !mustResetLog && group.isLogCurrent()
 	h.addGroup(group)
 	return nil
 }

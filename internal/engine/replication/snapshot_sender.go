@@ -73,6 +73,9 @@ type snapshotSender struct {
 
 	isActive, isReading, isClosed              bool
 	activatedAt, acknowledgedAt, transmittedAt time.Duration
+	// The chunks from retransmittedCount on were sent once.
+	retransmittedCount uint64
+	timer              retransmitTimer
 }
 
 func (g *group) startSnapshotSender(follower *follower) {
@@ -218,10 +221,10 @@ func (s *snapshotSender) tick() {
 	} else if now-s.acknowledgedAt >= snapshotTimeout {
 		s.group.finishCatchUp(s.follower, raft.SnapshotFailure)
 		return
-	} else if now-s.transmittedAt >= snapshotRetransmitDelay {
-		for _, chunk := range s.unacknowledged {
-			s.transmit(chunk)
-		}
+	} else if now-s.transmittedAt >= s.timer.getDelay(snapshotRetransmitDelay) {
+		s.timer.recordTimeout(snapshotRetransmitDelay)
+		s.retransmittedCount = s.next.sequence
+		s.transmit(s.unacknowledged[0])
 	}
 	s.readNextChunk()
 }
@@ -238,6 +241,9 @@ func (s *snapshotSender) acknowledge(nextSequence uint64) {
 	}
 	s.acknowledgedAt = s.group.host.now
 	if nextSequence > firstSequence {
+		if firstSequence >= s.retransmittedCount {
+			s.timer.recordAnswer(s.group.host.now - s.transmittedAt)
+		}
 		s.unacknowledged, s.transmittedAt = s.unacknowledged[nextSequence-firstSequence:], s.group.host.now
 	}
 	if s.next.isLast && len(s.unacknowledged) == 0 {

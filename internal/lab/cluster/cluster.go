@@ -15,6 +15,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -138,7 +139,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) reopenWorld() error {
-	if err := c.ports.reserveNodes(c.world.ListNodes()); err != nil {
+	if err := c.ports.reserveNodes(c.world.ListPeers()); err != nil {
 		return err
 	}
 	return c.directory.RenewProfile()
@@ -199,7 +200,7 @@ func (c *Cluster) setInitialConditions() {
 func (c *Cluster) startNewNodes(world *topology.World) error {
 	var added []*member
 	for _, cell := range world.Cells {
-		for _, description := range cell.Nodes {
+		for _, description := range cell.ListPeers() {
 			if _, err := c.findMember(description.ID); err == nil {
 				continue
 			}
@@ -208,7 +209,7 @@ func (c *Cluster) startNewNodes(world *topology.World) error {
 				return err
 			}
 			newMember.coreCount = c.config.Tunings[world.Regions[cell.Region].Name].CoreCount
-			if _, err := c.emulator.AddNode(description, cell.Region, getProxyAddress(description)); err != nil {
+			if err := c.startProxy(newMember, cell.Region); err != nil {
 				return err
 			}
 			c.mutex.Lock()
@@ -223,6 +224,27 @@ func (c *Cluster) startNewNodes(world *topology.World) error {
 		}
 	}
 	return nil
+}
+
+// startProxy puts a node behind the emulator. One that a `sunreach topology` command has
+// added has no port reserved for that, so its configuration gets a free one at each start.
+func (c *Cluster) startProxy(target *member, region topology.RegionID) error {
+	if address := getProxyAddress(target.node); target.config.PeerProxy.Address == address {
+		_, err := c.emulator.AddNode(target.node, region, address)
+		return err
+	}
+	address, err := c.emulator.AddNode(target.node, region, formatLoopbackAddress(0))
+	if err != nil {
+		return err
+	}
+	// target.config has absolute paths, which would keep the directory from being moved.
+	path, stored := c.directory.GetConfigPath(target.node.Name), node.NewConfig(0)
+	if err := tomlfile.LoadVersioned(path, node.ConfigFormatVersion, &stored); err != nil {
+		return err
+	}
+	stored.PeerProxy = transport.Proxy{Address: address, IncludeOwnRegion: c.config.EmulateOwnRegion}
+	target.config.PeerProxy = stored.PeerProxy
+	return tomlfile.Save(path, stored, 0o644)
 }
 
 // AllocateMachines reserves loopback ports for count nodes.

@@ -83,19 +83,29 @@ func (n *Node) OverrideQuarantine(ctx context.Context, id topology.ShardID) erro
 	return n.executeWithError(ctx, func() error { return n.loop.engine.Host().OverrideQuarantine(id) })
 }
 
-// UpdateWorld publishes the successor of the current topology.
+// UpdateWorld publishes the successor of the current topology, and waits for installWorld to save it.
 func (n *Node) UpdateWorld(world *topology.World) error {
-	return n.executeWithError(context.Background(), func() error {
-		world = world.WithClusterVersion(n.GetWorld().GetClusterVersion())
-		if reflect.DeepEqual(world, n.GetWorld()) {
-			return nil // Gossip was faster than the caller.
+	saved := make(chan struct{})
+	err := n.executeWithError(context.Background(), func() error {
+		// Gossip may have been faster than the caller.
+		if world = world.WithClusterVersion(n.GetWorld().GetClusterVersion()); !reflect.DeepEqual(world, n.GetWorld()) {
+			if err := n.GetWorld().ValidateSuccessor(world); err != nil {
+				return err
+			}
+			n.loop.engine.PublishWorld(world)
 		}
-		if err := n.GetWorld().ValidateSuccessor(world); err != nil {
-			return err
-		}
-		n.loop.engine.PublishWorld(world)
+		n.workers.Run(executor.QueueStore, func() { close(saved) }, func() {})
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-saved:
+		return nil
+	case <-n.loop.stopped:
+		return ErrStopped
+	}
 }
 
 func (n *Node) executeWithError(ctx context.Context, task func() error) error {

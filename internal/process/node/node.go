@@ -83,8 +83,9 @@ func BootstrapFrom(config Config, world *topology.World, source replication.Shar
 func Run(ctx context.Context, config Config) error {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.NodeID)
 	governor := parallelism.StartGovernor(ctx, cputime.GetProcessTime)
+	var previousRun replication.RunSummary
 	for {
-		err := runOnce(ctx, config, governor, logger)
+		err := runOnce(ctx, config, governor, logger, &previousRun)
 		if !errors.Is(err, storage.ErrCorrupt) || ctx.Err() != nil {
 			return err
 		}
@@ -92,7 +93,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger) error {
+// runOnce reads previousRun, and replaces it with this run's summary.
+func runOnce(ctx context.Context, config Config, governor *parallelism.Governor, logger *slog.Logger, previousRun *replication.RunSummary) error {
 	world, err := config.LoadWorld()
 	if err != nil {
 		return err
@@ -140,11 +142,12 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	n.apiServer = apiServer
 	n.registerHistory(apiServer)
 	apiServer.RegisterMarket(n.derived)
-	if n.loop.engine, err = n.newEngine(disk, stopLoop, []shard.Observer{n.derived}); err != nil {
+	if n.loop.engine, err = n.newEngine(disk, *previousRun, stopLoop, []shard.Observer{n.derived}); err != nil {
 		n.workers.close()
 		return err
 	}
 	defer n.loop.engine.Host().Close()
+	defer func() { *previousRun = n.loop.engine.Host().SummarizeRun() }()
 	defer n.workers.close()
 	defer n.startFeeds()()
 	defer n.startCatalogPolling()()
@@ -197,7 +200,7 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 	return n
 }
 
-func (n *Node) newEngine(disk *storage.Disk, fail func(error), observers []shard.Observer) (*shard.Engine, error) {
+func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary, fail func(error), observers []shard.Observer) (*shard.Engine, error) {
 	availableBytes, err := disk.GetAvailableBytes()
 	if err != nil {
 		return nil, fmt.Errorf("read the free space of data_directory=%s: %w", n.config.DataDirectory, err)
@@ -205,7 +208,7 @@ func (n *Node) newEngine(disk *storage.Disk, fail func(error), observers []shard
 	return shard.NewEngine(shard.Config{
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
-			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger, Fatal: fail,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger, Fatal: fail, PreviousRun: previousRun,
 			Tuning: replication.Tuning{ArchivedLogBytes: replication.GetArchivedLogBytes(availableBytes)},
 		},
 		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),

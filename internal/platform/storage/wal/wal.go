@@ -202,6 +202,19 @@ func (l *Log) Append(payload []byte) (segment uint64, err error) {
 	return l.header.number, l.appendError
 }
 
+// End identifies the end of a log. It includes the segment's random salt, so only copies of one log have equal values.
+type End struct {
+	header segmentHeader
+	length int
+}
+
+// GetEnd returns the position after the last batch.
+func (l *Log) GetEnd() End {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	return End{l.header, l.length}
+}
+
 // GetVersion returns the cluster version of the whole data directory. The log is
 // opened first, so its segment headers carry the version for the store too.
 func (l *Log) GetVersion() format.Version { return format.Version(l.version.Load()) }

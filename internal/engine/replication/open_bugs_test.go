@@ -1,0 +1,67 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+)
+
+func TestMajorityServesAfterRestartsWhileOneNodeIsDown(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		c := newSingleShardCluster(t, nodeCount)
+		c.getNode(1).kill()
+		for _, n := range c.nodes[1 : nodeCount/2+1] {
+			n.kill()
+			n.start()
+		}
+		var failure error
+		if c.runFor(30 * time.Second); c.findLeader(c.shards[0]) == nil {
+			failure = fmt.Errorf("%d of %d nodes run on their current disks, and the shard has no leader", nodeCount-1, nodeCount)
+		}
+		expectedfailure.Require(t, "K27", failure)
+	}
+}
+
+func TestOverrideOnOldDiskKeepsAcknowledgedEntries(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	leader, damaged, lagging := c.getNode(1), c.getNode(2), c.getNode(3)
+	oldDisk := damaged.disk.copySynced()
+	c.isolate(lagging)
+	c.runFor(time.Second)
+	leader.kill()
+	damaged.kill()
+	damaged.disk = oldDisk
+	damaged.start()
+	clear(c.cutLinks)
+	c.runFor(10 * time.Second)
+	// The cluster does not run on, because its comparison of the replicas would fail the test.
+	var failure error
+	lastIndex, acknowledgedIndex := max(damaged.getReplicaStatus().LastIndex, lagging.getReplicaStatus().LastIndex), c.histories[c.shards[0]].lastIndex
+	if damaged.overrideQuarantine() == nil && lastIndex < acknowledgedIndex {
+		failure = fmt.Errorf("the override releases a majority with last_index=%d, below acknowledged_index=%d", lastIndex, acknowledgedIndex)
+	}
+	expectedfailure.Require(t, "K6", failure)
+}
+
+func TestReplicaThatMissedTheArchiveKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	const pageCount = 5000
+	c := newArchivingCluster(t, 3, 1)
+	c.addHistoryPages(c.shards[0], pageCount)
+	restarted, writtenBytes := c.getNode(3), 0
+	restarted.kill()
+	c.runFor(5 * time.Second)
+	c.wrapStore = func(n *node) storage.Store { return countingStore{n.disk.store, &writtenBytes} }
+	restarted.start()
+	c.waitUntilHealthy()
+	var failure error
+	if historyBytes := pageCount * historyPageSizeBytes; writtenBytes > historyBytes/2 {
+		failure = fmt.Errorf("the replica stored written_bytes=%d, although it had history_bytes=%d", writtenBytes, historyBytes)
+	}
+	expectedfailure.Require(t, "K36", failure)
+}

@@ -1,0 +1,15 @@
+# K27: restarts beside an absent node stop a cell (open)
+
+**Found by.** A model reading the journal.
+
+**How it showed.** With one node down, one restart stops a cell of three and two stop a cell of five, until an `override`.
+
+**Cause.** A restarted replica cannot tell its disk from an old copy, and only the absent node may know.
+
+**Fix.** None in general. For three nodes the model checker loses an entry under each rule that does without the report (`one-report-of-two`, `vector-of-three`,
+`barrier-pre-vote-of-three`). Without a learner's report it finds two leaders (`voters-only`). For five nodes crash vectors are safe, but change the log and every message, and
+are unchecked with membership changes; that risk to data was not taken for an outage that one command ends. A node that only [reopens its store](reopened-store-stops-cell.md) does not wait.
+
+**Cost.** None.
+
+**Tests.** `TestMajorityServesAfterRestartsWhileOneNodeIsDown` is the expected failure.
