@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -29,6 +30,7 @@ const (
 	headerTagRestored
 	headerTagHaltCause
 	headerTagPrecedingVersion
+	headerTagEpochClock
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -103,7 +105,8 @@ func (s *State) appendHeader(buffer []byte) []byte {
 		buffer = wire.AppendOptional(buffer, headerTagRestored, 1)
 	}
 	buffer = wire.AppendOptional(buffer, headerTagHaltCause, s.haltCause)
-	return wire.AppendOptional(buffer, headerTagPrecedingVersion, uint64(s.precedingVersion))
+	buffer = wire.AppendOptional(buffer, headerTagPrecedingVersion, uint64(s.precedingVersion))
+	return s.context.EpochClock.Append(buffer, headerTagEpochClock)
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -136,6 +139,7 @@ func (s *State) loadHeader(header []byte) error {
 	s.context.Clock.UnconfirmedGap = time.Duration(decoder.ReadOptional(headerTagUnconfirmedGap))
 	s.isRestored, s.haltCause = decoder.ReadOptional(headerTagRestored) != 0, decoder.ReadOptional(headerTagHaltCause)
 	s.precedingVersion = format.Version(decoder.ReadOptional(headerTagPrecedingVersion))
+	s.context.EpochClock = apply.ReadEpochClock(&decoder, headerTagEpochClock)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

@@ -116,9 +116,10 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		return
 	}
 	if s.isRestored {
-		s.startEpoch()
+		s.startEpoch(checked.time.CellTime)
 		transition.Entropy = findEntropy(entry[entryHeaderSizeBytes:])
 	}
+	s.context.EpochClock.Advance(checked.time.CellTime)
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges

@@ -3,7 +3,9 @@ package economy
 import (
 	"bytes"
 	"fmt"
+	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -17,7 +19,7 @@ import (
 // MarkRestored returns the value to store for a record of a shard's backup. The
 // marked shard starts a new epoch with its first entry. It keeps its version until
 // then, so that a backup of format.Version1 goes through the steps of an upgrade.
-func MarkRestored(shard topology.ShardID, key, value []byte) ([]byte, error) {
+func MarkRestored(shard topology.ShardID, restoredAt hlc.Timestamp, key, value []byte) ([]byte, error) {
 	if !bytes.Equal(key, headerKey) {
 		return value, nil
 	}
@@ -25,17 +27,27 @@ func MarkRestored(shard topology.ShardID, key, value []byte) ([]byte, error) {
 	if err := s.loadHeader(value); err != nil {
 		return nil, fmt.Errorf("restore shard %s: %w", shard, err)
 	}
-	s.isRestored = true
+	s.isRestored, s.context.EpochClock.RestoredAt = true, restoredAt
 	return s.appendHeader(nil), nil
 }
 
 // IsInitial reports whether the shard has applied no entry since its genesis or restore.
 func (s *State) IsInitial() bool { return s.isRestored || s.context.Clock.Timestamp == 0 }
 
-func (s *State) startEpoch() {
-	ledgerSequence, holdID := s.context.StartEpoch()
+func (s *State) startEpoch(cellTime hlc.Timestamp) {
+	ledgerSequence, holdID := s.context.StartEpoch(cellTime)
 	s.holdings.Ledger.SkipTo(ledgerSequence)
 	s.holds.LastID, s.isRestored = max(s.holds.LastID, holdID), false
+}
+
+// GetEntryDelay returns how far a restored shard's ledger is ahead of its range of positions.
+// Messages and timers cannot be refused, so the leader delays its next entry by that much.
+func (s *State) GetEntryDelay() time.Duration {
+	if s.isRestored {
+		return 0
+	}
+	_, nextSequence := s.holdings.Ledger.GetRange()
+	return s.context.GetLedgerDelay(nextSequence)
 }
 
 // AddReceipt adds another shard's receipt, which halts the shard if it is ahead

@@ -19,7 +19,7 @@ func (w *world) copyRecords(shard *testShard, isRestore bool) *kv.Batch {
 	batch := new(kv.Batch)
 	requireNoError(w.t, kv.ScanRange(shard.leader.store, []byte{0}, []byte{math.MaxUint8}, func(key, value []byte) (err error) {
 		if isRestore {
-			value, err = economy.MarkRestored(shard.id, key, economy.RedactRecord(key, value))
+			value, err = economy.MarkRestored(shard.id, w.now, key, economy.RedactRecord(key, value))
 		}
 		batch.Set(key, value)
 		return err

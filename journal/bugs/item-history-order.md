@@ -4,7 +4,7 @@
 
 **Cause.** The page token had no position for a shard that had not answered, so the next page began with that shard's oldest entries, after newer ones.
 
-**Fix.** The token marks such a shard. The following pages leave it out too, and name its region in `missing_regions`.
+**Fix.** The token marks that shard's region. The following pages leave it out too, and name it in `missing_regions`.
 
 **Cost.** The whole history then needs a new query. The mark needs cluster version 3.
 

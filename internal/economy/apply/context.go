@@ -37,9 +37,10 @@ type Context struct {
 	// omit a field that is zero, and only the rules of its version set it.
 	Version format.Version
 	// Epoch is zero, or the time of the shard's last restore; see StartEpoch.
-	Epoch   uint64
-	Clock   hlc.LogClock
-	Catalog *catalog.Catalog
+	Epoch      uint64
+	EpochClock EpochClock
+	Clock      hlc.LogClock
+	Catalog    *catalog.Catalog
 	// Currencies caches the catalog's currency IDs.
 	Currencies []catalog.AssetID
 

@@ -1,8 +1,10 @@
 package apply
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -26,8 +28,16 @@ const (
 	versionsPerMillisecond = 1000
 )
 
-func (c *Context) getElapsedMilliseconds() uint64 {
-	return uint64(max(c.Clock.Now-epochOrigin, 0)) / uint64(time.Millisecond/time.Microsecond)
+func toEpochMilliseconds(timestamp hlc.Timestamp) uint64 {
+	return uint64(max(timestamp-epochOrigin, 0)) / uint64(time.Millisecond/time.Microsecond)
+}
+
+// getLastMillisecond returns the last millisecond whose ranges the shard may use.
+func (c *Context) getLastMillisecond() uint64 {
+	if c.EpochClock.isRunning() {
+		return c.Epoch + uint64(c.EpochClock.age.Milliseconds())
+	}
+	return toEpochMilliseconds(c.Clock.Now)
 }
 
 // getSequenceLimit returns the last sequence number of kind that the given number of milliseconds own.
@@ -40,18 +50,47 @@ func getSequenceLimit(kind objectid.Kind, milliseconds uint64) uint64 {
 
 // StartEpoch makes a restored shard skip the object IDs, versions and lease epochs that
 // an earlier life may have issued. It returns the ledger sequence and hold ID to skip to.
-func (c *Context) StartEpoch() (ledgerSequence, holdID uint64) {
-	c.Epoch = max(c.Epoch+1, min(c.getElapsedMilliseconds(), maxEpoch))
+func (c *Context) StartEpoch(cellTime hlc.Timestamp) (ledgerSequence, holdID uint64) {
+	if c.Version >= format.Version3 {
+		c.selectEpoch(cellTime)
+	} else {
+		c.Epoch = max(c.Epoch+1, min(c.getLastMillisecond(), maxEpoch))
+	}
 	for kind, last := range c.IDs.LastSequences {
 		c.IDs.LastSequences[kind] = max(last, getSequenceLimit(objectid.Kind(kind), c.Epoch))
 	}
 	return c.Epoch*ledgerEntriesPerMillisecond + 1, c.Epoch * holdsPerMillisecond
 }
 
+// selectEpoch takes the later of two machines' times, because one of them may be behind the previous world's end.
+func (c *Context) selectEpoch(cellTime hlc.Timestamp) {
+	previous := c.EpochClock
+	start, lastUsed := toEpochMilliseconds(max(cellTime, previous.RestoredAt)), c.Epoch
+	if c.Epoch != 0 {
+		lastUsed = max(c.Epoch, c.getLastMillisecond())
+	}
+	if start <= lastUsed {
+		// The previous restore had a clock that was ahead, so the lost numbers are as far ahead.
+		start += previous.lead
+	}
+	c.Epoch = max(c.Epoch+1, min(max(lastUsed+1, start), maxEpoch))
+	lead := c.Epoch - min(c.Epoch, toEpochMilliseconds(min(cellTime, cmp.Or(previous.RestoredAt, cellTime))))
+	c.EpochClock = EpochClock{startedAt: c.Clock.Now, lead: lead, cellTime: cellTime}
+}
+
+// GetLedgerDelay returns how long a restored shard needs until it owns every ledger sequence below nextSequence.
+func (c *Context) GetLedgerDelay(nextSequence uint64) time.Duration {
+	limit := c.getLastMillisecond()*ledgerEntriesPerMillisecond + 1
+	if !c.EpochClock.isRunning() || nextSequence <= limit {
+		return 0
+	}
+	return time.Duration((nextSequence-limit-1)/ledgerEntriesPerMillisecond+1) * time.Millisecond
+}
+
 // CheckIDs passes if the shard may allocate count IDs of kind now. A shard that was
 // never restored starts at zero, too far behind the present to reach it.
 func (c *Context) CheckIDs(kind objectid.Kind, count uint64) command.Result {
-	if c.Epoch != 0 && count > 0 && c.IDs.LastSequences[kind]+count > getSequenceLimit(kind, c.getElapsedMilliseconds()) {
+	if c.Epoch != 0 && count > 0 && c.IDs.LastSequences[kind]+count > getSequenceLimit(kind, c.getLastMillisecond()) {
 		return command.NewResult(command.CodeIDRateLimited)
 	}
 	return command.Passed
@@ -65,5 +104,5 @@ func (c *Context) GetNextVersion(current uint64) uint64 {
 
 // IsBeforeEpoch reports whether timestamp, a cell time, precedes the shard's last restore.
 func (c *Context) IsBeforeEpoch(timestamp hlc.Timestamp) bool {
-	return c.Epoch != 0 && timestamp < AddMilliseconds(epochOrigin, c.Epoch)
+	return c.Epoch != 0 && timestamp < cmp.Or(c.EpochClock.startedAt, AddMilliseconds(epochOrigin, c.Epoch))
 }

@@ -101,7 +101,8 @@ func (l *leader) hasWork() bool {
 }
 
 func (l *leader) canPropose() bool {
-	return l.isServing && l.proposals.Len() < maxProposalCount && !l.isAwaitingReceipts()
+	return l.isServing && l.proposals.Len() < maxProposalCount && !l.isAwaitingReceipts() &&
+		l.engine.now-l.lastProposedAt >= l.replica.GetEntryDelay()
 }
 
 func (l *leader) needsEntry() bool {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
@@ -64,6 +65,8 @@ type Backup struct {
 	Manifest
 	World     *topology.World
 	directory string
+	// openedAt is the time of a restore, which must be the same for every replica.
+	openedAt hlc.Timestamp
 }
 
 // GetSizeBytes returns the total size of the files, those shared with other backups included.
@@ -149,7 +152,7 @@ func writeContents(ctx context.Context, client *admin.Client, world *topology.Wo
 // Open reads the description of the backup in directory. Each shard file is
 // checked when it is read.
 func Open(directory string) (*Backup, error) {
-	opened := &Backup{directory: directory}
+	opened := &Backup{directory: directory, openedAt: hlc.FromTime(time.Now())}
 	err := tomlfile.LoadVersioned(filepath.Join(directory, manifestName), incrementalFormatVersion, &opened.Manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%q is not a complete backup: %w", directory, err)

@@ -73,7 +73,7 @@ func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) 
 	file := b.Shards[slices.IndexFunc(b.Shards, func(file ShardFile) bool { return file.Shard == shard })]
 	batch := &kv.Batch{}
 	_, err := b.readRecords(file, func(key, value []byte) error {
-		value, err := economy.MarkRestored(shard, key, value)
+		value, err := economy.MarkRestored(shard, b.openedAt, key, value)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,8 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// omittedPosition is a page token's element for a shard that did not answer for an earlier page.
+// omittedPosition is a page token's element for the first shard of a region that was missing on an earlier
+// page, from format.Version3. That region's older entries could only follow newer ones, so they are all left out.
 const omittedPosition = math.MaxUint64
 
 // ReadItemHistory answers a validated get_item_history query. It asks every
@@ -35,21 +36,20 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 	}
 	pageSize := cmp.Or(request.GetPageSize(), protocol.DefaultLedgerPageSize)
 	requests := map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest{}
+	var missingRegions, omittedRegions topology.RegionSet
 	for _, shard := range world.Regions.ListShards() {
 		requests[shard] = &sunreachv1.ReadShardLedgerRequest{Serial: request.GetSerial(), FirstSequence: positions[shard], MaxCount: pageSize + 1}
+		if positions[topology.NewShardID(shard.Region(), 0)] == omittedPosition {
+			requests[shard].FirstSequence, omittedRegions = omittedPosition, omittedRegions.With(shard.Region())
+		}
 	}
 	chunks, entries := s.readItemChunks(ctx, requests)
 
-	var missingRegions, omittedRegions topology.RegionSet
 	for shard, result := range chunks {
 		if result.err != nil {
 			missingRegions = missingRegions.With(shard.Region())
 		} else if result.isInsideGap(positions[shard]) {
 			return nil, newRestoredCursorError(shard, positions[shard])
-		}
-		// The earlier entries of a shard that has missed a page could only follow later ones.
-		if result.err != nil && world.GetClusterVersion() >= format.Version3 || positions[shard] == omittedPosition {
-			positions[shard], omittedRegions = omittedPosition, omittedRegions.With(shard.Region())
 		}
 	}
 	history := &sunreachv1.ItemHistory{
@@ -62,6 +62,11 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 	if len(entries) > int(pageSize) {
 		for _, entry := range history.GetEntries() {
 			positions[topology.GetObjectCreator(entry.GetId())] = topology.GetObjectSequence(entry.GetId()) + 1
+		}
+		for index := range world.Regions {
+			if region := topology.RegionID(index); missingRegions.Contains(region) && world.GetClusterVersion() >= format.Version3 {
+				positions[topology.NewShardID(region, 0)] = omittedPosition
+			}
 		}
 		history.NextPageToken = formatCursor(positions, world)
 	}

@@ -100,7 +100,7 @@ func TestCursorOfAnEarlierDeploymentOfOneRestoreExpires(t *testing.T) {
 		w.restartShards(0)
 		restored := kv.NewMemory()
 		err := kv.ScanRange(w.stores[oceaniaShard], []byte{0}, []byte{255}, func(key, value []byte) error {
-			value, err := economy.MarkRestored(oceaniaShard, key, value)
+			value, err := economy.MarkRestored(oceaniaShard, w.now, key, value)
 			restored.Set(slices.Clone(key), slices.Clone(value))
 			return err
 		})
