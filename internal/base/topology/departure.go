@@ -23,6 +23,14 @@ func (w *World) ListPeers() (nodes []Node) {
 	return nodes
 }
 
+// ListRemovedPeers returns the peers that next lacks.
+func (w *World) ListRemovedPeers(next *World) []Node {
+	return slices.DeleteFunc(w.ListPeers(), func(node Node) bool {
+		kept, _ := next.FindNode(node.ID)
+		return kept != nil
+	})
+}
+
 // IsDeparting reports whether the node is one of a cell's DepartingNodes.
 func (w *World) IsDeparting(id NodeID) bool {
 	_, cell := w.FindNode(id)

@@ -113,8 +113,8 @@ func (e *Engine) receiveFromLaterNode(from topology.NodeID, frame []byte) {
 		sender := &peer{id: from}
 		e.appendPing(sender, health.Ping{})
 		e.sendRecords(from, transport.ClassLive, sender.live)
-	} else if world := e.readWorld(&decoder); world != nil && world.Version > e.world.Version+1 {
-		// The next version comes from a known node if it is published. If it is not, it may remove a node by an outdated check.
+	} else if world := e.readWorld(&decoder); world != nil && (world.Version > e.world.Version+1 || len(e.world.ListRemovedPeers(world)) == 0) {
+		// The next version may never have been published, and a removal must not take effect long after its check.
 		e.adoptWorld(world)
 	}
 }

@@ -49,7 +49,9 @@ type machine struct {
 	// refusesConnections is false for a machine without power, which is silent.
 	refusesConnections bool
 	// isReplaced means that the machine has left the topology for good, alone or with its cell.
-	isReplaced     bool
+	isReplaced bool
+	// initialVersion is that of the topology in the machine's first directory.
+	initialVersion uint64
 	clockOffset    time.Duration
 	isDiskStalled  bool
 	maxSyncLatency time.Duration
@@ -61,7 +63,7 @@ type machine struct {
 func (s *simulation) addMachine(id topology.NodeID) *machine {
 	_, cell := s.world.FindNode(id)
 	added := &machine{
-		simulation: s, id: id, region: cell.Region, disk: newDisk(s.world), refusesConnections: true,
+		simulation: s, id: id, region: cell.Region, disk: newDisk(s.world), initialVersion: s.world.Version, refusesConnections: true,
 		clockOffset:    s.random.drawDuration(-20*time.Millisecond, 20*time.Millisecond),
 		maxSyncLatency: drawElement(s.random, []time.Duration{time.Millisecond, 5 * time.Millisecond, 30 * time.Millisecond}),
 	}

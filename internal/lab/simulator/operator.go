@@ -18,13 +18,17 @@ func (f *faultInjector) publishWorld(world *topology.World) {
 	}
 }
 
-// republishWorld is an operator who repeats a topology command, but only if
-// the nodes that had accepted the latest version have lost it.
+// republishWorld is an operator who repeats a topology command, but only if the nodes that
+// had accepted the latest version are lost. The nodes that it adds have it without a publication.
 func (f *faultInjector) republishWorld() {
-	hasLatest := func(peer *machine) bool { return !peer.isReplaced && peer.disk.world.Version == f.world.Version }
-	if !slices.ContainsFunc(f.machines, hasLatest) {
+	hasAccepted := func(peer *machine) bool {
+		return !peer.isReplaced && peer.disk.world.Version == f.world.Version && peer.initialVersion < f.world.Version
+	}
+	isOutdated := func(peer *machine) bool { return peer.process != nil && peer.disk.world.Version < f.world.Version }
+	if outdated := f.listMachines(isOutdated); len(outdated) > 0 && !slices.ContainsFunc(f.machines, hasAccepted) {
 		f.result.EventCounts["topology_republished"]++
-		f.publishWorld(f.world)
+		process := outdated[0].process
+		process.post(func() { process.engine.PublishWorld(f.world) })
 		f.scheduleAfter(time.Second, f.republishWorld)
 	}
 }

@@ -103,10 +103,7 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 // it removes a node and no node has it, the check of that removal is out of date. A
 // silent node may have it nevertheless, so it is withdrawn by a later version.
 func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.World) error {
-	removed := slices.DeleteFunc(running.ListPeers(), func(node topology.Node) bool {
-		kept, _ := e.world.FindNode(node.ID)
-		return kept != nil
-	})
+	removed := running.ListRemovedPeers(e.world)
 	if len(removed) == 0 {
 		return e.client.PublishWorld(ctx, e.world, running.ListPeers())
 	}
