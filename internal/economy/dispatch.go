@@ -3,6 +3,7 @@ package economy
 import (
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -106,7 +107,9 @@ func (s *State) applyRequest(request *message.Request) error {
 			return err
 		}
 	}
-	if rejection := decide(request); rejection.Code != 0 {
+	if s.context.Version >= format.Version3 && s.settings.IsRequestBlocked(request.Operation) {
+		s.messages.SendDecision(request, command.NewResult(command.CodeFeatureDisabled))
+	} else if rejection := decide(request); rejection.Code != 0 {
 		s.messages.SendDecision(request, rejection)
 	}
 	return nil

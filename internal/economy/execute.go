@@ -37,6 +37,10 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		s.holds.EndCommand(result)
 	}
 
+	if result.Code == command.CodeUnknownAsset && s.context.Version >= format.Version3 && s.context.Catalog.GetAsset(result.Asset) == nil {
+		// The ID is from the catalog of a node or of a drop's creator, so this shard has yet to receive an update.
+		*result = command.NewResult(command.CodeUnavailable)
+	}
 	result.Operation = request.Operation
 	if s.context.Version >= format.Version2 && request.IsReceipt() {
 		result.MarkRetryable()

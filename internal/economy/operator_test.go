@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
@@ -96,6 +97,7 @@ func TestCatalogUpdateKeepsListingTerms(t *testing.T) {
 
 func TestTransferOvertakesCatalogUpdate(t *testing.T) {
 	w := newCheckedWorld(t)
+	w.setVersion(format.Version2)
 	ana, kai := w.addPlayer(1, 0), w.addPlayer(westShard, 0)
 	w.getDelay = func(source, destination topology.ShardID) time.Duration {
 		if source == w.layout.GetShardMap().GetPlayerShard(topology.PlayerID{}) && destination == westShard {

@@ -95,13 +95,20 @@ type Rules struct {
 // denseIDCount bounds the table that resolves small IDs without hashing.
 const denseIDCount = 1 << 18
 
+// contents is what the encoding of a catalog or a patch has.
+type contents struct {
+	rules Rules
+	// assets is sorted by ID.
+	assets   []Asset
+	revision uint64
+}
+
 // Catalog is an immutable, validated set of assets and rules. It is safe for
 // concurrent use. Callers must not modify what its methods return.
 type Catalog struct {
-	rules Rules
-	// assets is sorted by ID. ids has the same order.
-	assets []Asset
-	ids    []AssetID
+	contents
+	// ids has the order of assets.
+	ids []AssetID
 	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
 	byDenseID     []int32
 	bySparseID    map[AssetID]int32
@@ -124,8 +131,7 @@ func New(rules Rules, assets []Asset) (*Catalog, error) {
 		return nil, err
 	}
 	catalog := &Catalog{
-		rules:      rules,
-		assets:     slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) }),
+		contents:   contents{rules: rules, assets: slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) })},
 		ids:        make([]AssetID, len(assets)),
 		bySparseID: map[AssetID]int32{},
 		byName:     make(map[string]*Asset, len(assets)),

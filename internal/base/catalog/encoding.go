@@ -12,11 +12,17 @@ import (
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
-const encodingVersion = 1
+const (
+	encodingVersion = 1
+	// tagRevision is that of the optional field that ends the encoding.
+	tagRevision = 1
+)
 
 // Append appends the catalog's binary encoding to buffer. Catalogs with equal
-// contents have equal encodings, whatever the order of their source files.
-func (c *Catalog) Append(buffer []byte) []byte {
+// contents and revisions have equal encodings, whatever the order of their source files.
+func (c *Catalog) Append(buffer []byte) []byte { return c.append(buffer) }
+
+func (c *contents) append(buffer []byte) []byte {
 	buffer = append(buffer, encodingVersion)
 	for _, value := range [...]int64{
 		int64(c.rules.ListingDeposit), int64(c.rules.SaleFee), int64(c.rules.MaxListingDuration),
@@ -33,7 +39,7 @@ func (c *Catalog) Append(buffer []byte) []byte {
 		buffer = wire.AppendBool(append(buffer, byte(asset.Kind)), asset.IsSoulbound)
 		buffer = binary.AppendUvarint(buffer, uint64(asset.BalanceLimit))
 	}
-	return buffer
+	return wire.AppendOptional(buffer, tagRevision, c.revision)
 }
 
 // latestDecoded lets a node's shards share one Catalog. A copy for each would take as
@@ -61,6 +67,18 @@ func Decode(data []byte) (*Catalog, error) {
 }
 
 func decodeCatalog(data []byte) (*Catalog, error) {
+	decoded, err := decodeContents(data)
+	if err != nil {
+		return nil, err
+	}
+	created, err := New(decoded.rules, decoded.assets)
+	if err == nil {
+		created.revision = decoded.revision
+	}
+	return created, err
+}
+
+func decodeContents(data []byte) (*contents, error) {
 	// All names are parts of text, which is one object for the collector.
 	decoder, text := wire.NewDecoder(data), string(data)
 	readText := func() string {
@@ -100,8 +118,9 @@ func decodeCatalog(data []byte) (*Catalog, error) {
 			BalanceLimit: int64(decoder.ReadUvarint()),
 		}
 	}
+	revision := decoder.ReadOptional(tagRevision)
 	if decoder.Err() != nil || decoder.Len() != 0 {
 		return nil, fmt.Errorf("decode catalog: %w", wire.ErrMalformed)
 	}
-	return New(rules, assets)
+	return &contents{rules, assets, revision}, nil
 }

@@ -21,7 +21,7 @@ func (e singleShardExporter) OwnsShard(shard topology.ShardID) bool { return sha
 
 // GetCatalogShard returns the shard that executes catalog updates, and so has each before any other shard.
 func GetCatalogShard(layout topology.Layout) topology.ShardID {
-	return layout.GetShardMap().GetPlayerShard(topology.PlayerID{})
+	return settings.GetCatalogShard(layout)
 }
 
 // ReadShardCatalog returns a catalog with every update that shard had applied before the call, whereas GetCatalog

@@ -53,6 +53,8 @@ const (
 	SettingSwitch
 	SettingDrop
 	SettingFreeze
+	// SettingCatalogPatch replaces SettingCatalog from format.Version3.
+	SettingCatalogPatch
 	// SettingKindCount exceeds every kind.
 	SettingKindCount
 )

@@ -1,6 +1,8 @@
 package settings
 
 import (
+	"slices"
+
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
@@ -9,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 const recordCatalog = 'c'
@@ -19,7 +22,7 @@ var CatalogKey = []byte{kv.SpaceState, recordCatalog}
 // reserveCatalog runs on one shard only, whose channels keep updates in order.
 // Two writers could give one asset ID two meanings.
 func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.Player) command.Result {
-	if r.Shard != r.Shards.GetPlayerShard(topology.PlayerID{}) {
+	if r.Shard != GetCatalogShard(r.Layout) {
 		return command.NewResult(command.CodeInvalidArgument)
 	}
 	next, err := catalog.Decode(request.Text)
@@ -30,10 +33,43 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 		catalog.CheckChanges(r.Catalog.ListChanges(next, request.CatalogOmissions, r.Version), request.IsPruningConfirmed, "") != nil {
 		return command.NewArgumentResult(command.RuleCatalogChangeIsUnconfirmed, 0)
 	}
-	return r.Holds.Broadcast(request, operator, 0, "", append([]byte{byte(message.SettingCatalog)}, request.Text...))
+	if r.Version < format.Version3 {
+		return r.Holds.Broadcast(request, operator, 0, "", append([]byte{byte(message.SettingCatalog)}, request.Text...))
+	}
+	return r.Holds.Broadcast(request, operator, 0, "", r.Catalog.AppendPatch([]byte{byte(message.SettingCatalogPatch)}, next, r.mayHaveUndeliveredCatalog()))
 }
 
+// mayHaveUndeliveredCatalog reports whether a shard may lack an update from before format.Version3, which a relayed patch can overtake.
+func (r *Registers) mayHaveUndeliveredCatalog() bool {
+	return r.Catalog.GetRevision() == 0 && slices.ContainsFunc(r.Layout.ListShards(), func(shard topology.ShardID) bool {
+		for encoded := range r.Messages.Outbox.Read(shard, outbox.LaneMarket, 0, 0).Messages() {
+			if version, _ := outbox.SplitMessageVersion(encoded); version < format.Version3 {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// applyCatalogPatch gets each revision from several channels, each of which has them all in order.
+func (r *Registers) applyCatalogPatch(patch []byte) error {
+	encoded, err := r.Catalog.ApplyPatch(patch)
+	if encoded == nil {
+		return err
+	}
+	r.relaySetting(GetCatalogShard(r.Layout), message.SettingCatalogPatch, patch)
+	return r.storeCatalog(encoded)
+}
+
+// applyCatalog ignores an update from before format.Version3 that a patch has overtaken.
 func (r *Registers) applyCatalog(encoded []byte) error {
+	if r.Catalog.GetRevision() > 0 {
+		return nil
+	}
+	return r.storeCatalog(encoded)
+}
+
+func (r *Registers) storeCatalog(encoded []byte) error {
 	r.Records.Next.Set(CatalogKey, encoded)
 	return r.installCatalog(encoded)
 }
@@ -64,7 +100,7 @@ func (c catalogRecord) LoadRecord(key []byte, decoder *wire.Decoder) {
 	}
 }
 
-// BeginCheckpoint has nothing to add, because applyCatalog writes each change.
+// BeginCheckpoint has nothing to add, because storeCatalog writes each change.
 func (c catalogRecord) BeginCheckpoint(*kv.Batch) {}
 
 func (c catalogRecord) VisitRecords(visit func(key, value []byte)) {

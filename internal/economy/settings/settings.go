@@ -24,6 +24,11 @@ func NewRegisters(services module.Services) *Registers {
 	return r
 }
 
+// IsRequestBlocked reports whether this shard's switches disable a request with operation that it must decide.
+func (r *Registers) IsRequestBlocked(operation command.Operation) bool {
+	return len(r.switches) > 0 && r.switches.isBlocked(&command.Command{Operation: operation})
+}
+
 // ListHandlers implements module.Module.
 func (r *Registers) ListHandlers() module.Handlers {
 	return module.Handlers{
@@ -31,6 +36,8 @@ func (r *Registers) ListHandlers() module.Handlers {
 			command.OperationSetSwitch:     {Reserve: r.reserveSwitch, Settle: r.Holds.SettleBroadcast},
 			command.OperationUpdateCatalog: {Reserve: r.reserveCatalog, Settle: r.Holds.SettleBroadcast},
 		},
-		Settings: map[message.SettingKind]func([]byte) error{message.SettingCatalog: r.applyCatalog, message.SettingSwitch: r.applySwitch},
+		Settings: map[message.SettingKind]func([]byte) error{
+			message.SettingCatalog: r.applyCatalog, message.SettingCatalogPatch: r.applyCatalogPatch, message.SettingSwitch: r.applySwitch,
+		},
 	}
 }

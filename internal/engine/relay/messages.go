@@ -28,7 +28,12 @@ type Segment struct {
 	// StartChecksum is that of the channel's position before FirstSequence.
 	// Append and Decode leave it to the frame.
 	StartChecksum uint64
+	// CatalogRevision is the least that the destination needs before it applies the messages. It is zero before format.Version3.
+	CatalogRevision uint64
 }
+
+// originBitCount is the width of Origin, which shares its field with CatalogRevision.
+const originBitCount = 16
 
 func (s *Segment) getStart() outbox.Position {
 	return outbox.Position{Sequence: s.FirstSequence - 1, Checksum: s.StartChecksum}
@@ -36,13 +41,14 @@ func (s *Segment) getStart() outbox.Position {
 
 // Append appends the segment's encoding to buffer.
 func (s *Segment) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(s.Origin)), s.Generation)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.CatalogRevision<<originBitCount|uint64(s.Origin)), s.Generation)
 	return s.Batch.Append(binary.LittleEndian.AppendUint64(buffer, uint64(s.Timestamp)))
 }
 
 // Decode reads a value written by Append.
 func (s *Segment) Decode(decoder *wire.Decoder) {
-	s.Origin, s.Generation = topology.NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()
+	field := decoder.ReadUvarint()
+	s.Origin, s.CatalogRevision, s.Generation = topology.NodeID(field), field>>originBitCount, decoder.ReadUvarint()
 	s.Timestamp = hlc.Timestamp(decoder.ReadUint64())
 	if s.Batch.Decode(decoder); s.Lane.IsStaging() {
 		decoder.Fail()

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/deque"
@@ -36,6 +37,8 @@ type inboundChannel struct {
 	generation          uint64
 	// timestamp is the greatest of the channel's segments.
 	timestamp hlc.Timestamp
+	// catalogRevision is the greatest of the channel's queued segments.
+	catalogRevision uint64
 	// needsReply asks for an acknowledgement even if the mark has not advanced.
 	needsReply, hasGap bool
 	isUnreported       bool
@@ -44,13 +47,14 @@ type inboundChannel struct {
 // queuedBatch is a batch and the position that it starts at.
 type queuedBatch struct {
 	outbox.Batch
-	start outbox.Position
+	start           outbox.Position
+	catalogRevision uint64
 }
 
 // split returns the first maxCount messages and the remaining ones.
 func (q queuedBatch) split(maxCount int) (outbox.Batch, queuedBatch) {
 	head, tail := q.Split(maxCount)
-	return head, queuedBatch{tail, q.start.Extend(head)}
+	return head, queuedBatch{tail, q.start.Extend(head), q.catalogRevision}
 }
 
 // Receiver queues incoming messages, in channel order, for one shard's log.
@@ -59,9 +63,12 @@ type Receiver struct {
 	inbox       *outbox.Inbox
 	channels    map[channelKey]*inboundChannel
 	// The senders' windows bound the queues.
-	queues     [outbox.LaneCount]deque.Deque[queuedBatch]
-	unreported []*inboundChannel
-	congestion admission.Congestion
+	queues [outbox.LaneCount]deque.Deque[queuedBatch]
+	// waiting has, in order of arrival, the batches that need a later catalog than catalogRevision.
+	waiting         []queuedBatch
+	catalogRevision uint64
+	unreported      []*inboundChannel
+	congestion      admission.Congestion
 }
 
 // NewReceiver returns a Receiver that continues from inbox's high-water marks.
@@ -85,7 +92,7 @@ func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
 		channel.needsReply = true
 		return
 	}
-	batch := queuedBatch{segment.Batch, segment.getStart()}
+	batch := queuedBatch{segment.Batch, segment.getStart(), max(segment.CatalogRevision, channel.catalogRevision)}
 	if duplicateCount := int(channel.queued.Sequence - batch.start.Sequence); duplicateCount > 0 {
 		_, batch = batch.split(duplicateCount)
 	}
@@ -94,8 +101,27 @@ func (r *Receiver) Receive(segment Segment, previousHop topology.NodeID) {
 		channel.needsReply = true
 		return
 	}
-	channel.queued = batch.start.Extend(batch.Batch)
-	r.queues[key.lane].PushBack(batch)
+	channel.queued, channel.catalogRevision = batch.start.Extend(batch.Batch), batch.catalogRevision
+	r.queueBatch(batch)
+}
+
+func (r *Receiver) queueBatch(batch queuedBatch) {
+	if batch.catalogRevision > r.catalogRevision {
+		r.waiting = append(r.waiting, batch)
+	} else {
+		r.queues[batch.Lane].PushBack(batch)
+	}
+}
+
+// SetCatalogRevision releases the messages that wait for the shard to have revision.
+func (r *Receiver) SetCatalogRevision(revision uint64) {
+	if revision > r.catalogRevision {
+		waiting := r.waiting
+		r.waiting, r.catalogRevision = nil, revision
+		for _, batch := range waiting {
+			r.queueBatch(batch)
+		}
+	}
 }
 
 // HasMessages reports whether Dequeue would return anything.
@@ -137,13 +163,14 @@ func (r *Receiver) dequeueLane(lane outbox.Lane, maxCount int, add func(outbox.B
 	return count
 }
 
-// Drain removes the queued messages, for the shard's next leader.
+// Drain removes the queued messages, for the shard's next leader. It is the Receiver's last use.
 func (r *Receiver) Drain(visit func(segment Segment, previousHop topology.NodeID)) {
+	r.SetCatalogRevision(math.MaxUint64)
 	for lane := range r.queues {
 		for queue := &r.queues[lane]; queue.Len() > 0; {
 			batch := queue.PopFront()
 			channel := r.channels[channelKey{batch.Source, batch.Lane}]
-			visit(Segment{batch.Batch, channel.origin, channel.generation, channel.timestamp, batch.start.Checksum}, channel.previousHop)
+			visit(Segment{batch.Batch, channel.origin, channel.generation, channel.timestamp, batch.start.Checksum, batch.catalogRevision}, channel.previousHop)
 		}
 	}
 }

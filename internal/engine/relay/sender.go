@@ -34,6 +34,8 @@ type Network interface {
 	GetAcknowledgementDelay(destination topology.ShardID) time.Duration
 	// ReportUnresponsive says that the presumed leader of destination does not answer.
 	ReportUnresponsive(destination topology.ShardID)
+	// SendsCatalogPatches reports whether the channel has the catalog updates among its messages, so that it must not wait for them.
+	SendsCatalogPatches(source, destination topology.ShardID, lane outbox.Lane) bool
 }
 
 type sentSegment struct {
@@ -65,6 +67,7 @@ type Sender struct {
 	// ready channels may have something to send, active ones have messages in
 	// flight, and unlogged ones an acknowledgement that the log lacks.
 	ready, active, unlogged []*outboundChannel
+	catalogRevision         uint64
 }
 
 // NewSender returns a Sender that starts with all of the unacknowledged messages.
@@ -77,6 +80,9 @@ func NewSender(source topology.ShardID, messages *outbox.Outbox, network Network
 	}
 	return s
 }
+
+// SetCatalogRevision gives the shard's revision to later segments, also to those that repeat older messages.
+func (s *Sender) SetCatalogRevision(revision uint64) { s.catalogRevision = revision }
 
 func (s *Sender) markChanged(destination topology.ShardID, lane outbox.Lane) {
 	key := channelKey{destination, lane}
@@ -117,7 +123,11 @@ func (s *Sender) fillWindow(channel *outboundChannel, now time.Duration, timesta
 		channel.inFlight.PushBack(sentSegment{batch.GetLastSequence(), len(batch.Data)})
 		channel.inFlightBytes += len(batch.Data)
 		addOnce(&s.active, channel, &channel.isActive)
-		s.network.SendSegment(Segment{Batch: batch, Generation: channel.generation, Timestamp: timestamp, StartChecksum: start.Checksum})
+		segment := Segment{Batch: batch, Generation: channel.generation, Timestamp: timestamp, StartChecksum: start.Checksum}
+		if s.catalogRevision != 0 && !s.network.SendsCatalogPatches(s.source, channel.remote, channel.lane) {
+			segment.CatalogRevision = s.catalogRevision
+		}
+		s.network.SendSegment(segment)
 	}
 }
 

@@ -44,6 +44,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 	}
 	if replica.leader == nil && status.IsServing {
 		replica.leader = newLeader(e, replica, status.Term)
+		replica.leader.updateCatalogRevision()
 		e.announceLeadership(replica.shard, status.Term)
 		replica.leader.startReceiptCheck()
 	}

@@ -78,6 +78,7 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 		r.drain.recordEntry(r.output.Timestamp)
 	}
 	if r.leader != nil {
+		r.leader.updateCatalogRevision()
 		if calls, isOwn := r.leader.takeProposal(index, term); isOwn {
 			for callIndex, call := range IterateCalls(calls, false) {
 				call.Result = r.output.Results[callIndex]

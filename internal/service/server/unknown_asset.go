@@ -7,16 +7,16 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/settings"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // A node's catalog may be behind, for example after a pause. unknown_asset is
-// final, so a node answers it only once a shard's leader has confirmed, after the
-// request arrived, that the region's catalog has no more assets than the node's had.
+// final, so a node answers it only once the shard that orders the updates has confirmed,
+// after the request arrived, that its catalog has no more assets than the node's had.
 
 // catalogCheckInterval is the least time between the starts of two such checks.
 const catalogCheckInterval = 20 * time.Millisecond
@@ -31,11 +31,7 @@ var errCatalogBehind = protocol.NewErrorf(command.CodeUnavailable,
 
 func (s *Server) newCatalogChecker() *sharedReader {
 	return s.newSharedReader(catalogCheckInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-		var region topology.RegionID
-		if _, cell := s.config.Backend.GetWorld().FindNode(s.config.Node); cell != nil {
-			region = cell.Region
-		}
-		return s.readShard(ctx, topology.NewShardID(region, 0), request)
+		return s.readShard(ctx, settings.GetCatalogShard(s.config.Backend.GetWorld().Regions), request)
 	})
 }
 
@@ -47,9 +43,7 @@ func hasUnknownAsset(call *shard.Call) bool {
 // receiver. It replaces the failure by a refusal unless used is confirmed as current.
 func (s *Server) startCatalogCheck(call *shard.Call, used *catalog.Catalog, receiver shard.Receiver) {
 	s.catalogChecker.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) {
-		// Updates come from the first region, so behind a cut the whole region's catalog may be outdated.
-		isCutOff := s.config.Backend.GetUnreachableRegions().Contains(0)
-		if current := response.GetShardLedger(); isCutOff || current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) {
+		if current := response.GetShardLedger(); current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) {
 			failCall(call, errCatalogBehind)
 		}
 		receiver.Complete([]*shard.Call{call})

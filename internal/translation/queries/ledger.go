@@ -70,6 +70,9 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 	page, pageSize := &sunreachv1.LedgerEntryPage{}, int(cmp.Or(request.GetPageSize(), protocol.DefaultLedgerPageSize))
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_LedgerEntryPage{LedgerEntryPage: page}}
 	asset := q.Catalog.FindAsset(request.GetAsset())
+	if asset == nil && request.GetAsset() != "" {
+		return buildOutdatedCatalogError(request.GetAsset()), nil
+	}
 	var cost uint64
 	err := q.view.WalkChain(reader, account, sequence, func(entry *ledger.Entry) bool {
 		if entry.Account != account {
@@ -80,7 +83,7 @@ func (q *ledgerQuery) readPlayerEntries(reader kv.Reader, request *sunreachv1.Li
 		if timestamp < request.GetStartTimestamp() {
 			return false
 		}
-		isAssetSelected := request.GetAsset() == "" || asset != nil && entry.Asset == uint32(asset.ID)
+		isAssetSelected := asset == nil || entry.Asset == uint32(asset.ID)
 		if isAssetSelected && (request.GetEndTimestamp() == 0 || timestamp < request.GetEndTimestamp()) {
 			page.Entries = append(page.Entries, q.buildEntry(entry))
 		}

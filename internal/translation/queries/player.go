@@ -42,6 +42,11 @@ func getTextSize(amount *sunreachv1.Amount) int {
 	return len(amount.GetAsset()) + len(amount.GetAttributes())
 }
 
+// buildOutdatedCatalogError refuses a read of an asset that the shard lacks. The node that received the read has it.
+func buildOutdatedCatalogError(name string) *sunreachv1.ReadResponse {
+	return protocol.BuildReadError(command.CodeUnavailable, "the player's shard has not received the catalog update that adds asset %q", name)
+}
+
 func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.ReadResponse {
 	owner, failure := r.findQueriedPlayer(request.GetPlayer())
 	if failure != nil {
@@ -55,7 +60,7 @@ func (r *Reader) queryPlayer(request *sunreachv1.GetPlayerRequest) *sunreachv1.R
 	for _, name := range request.GetAssets() {
 		asset := r.Catalog.FindAsset(name)
 		if asset == nil {
-			return protocol.BuildReadError(command.CodeUnknownAsset, "assets has %q, which is not in the catalog", name)
+			return buildOutdatedCatalogError(name)
 		}
 		filter = append(filter, asset.ID)
 	}
