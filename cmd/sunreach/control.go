@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -26,11 +28,20 @@ func (f *writeFlags) executeControl(ctx context.Context, request *sunreachv1.Wri
 		return nil, err
 	}
 	flags := writeFlags{f.connectionFlags, cmp.Or(f.Key, client.NewKey())}
+	defer adminClient.Close()
 	deciders := adminClient.ListDeciders(ctx, world, f.Addresses, flags.Key)
-	adminClient.Close()
-	// A retry gets the recorded results, and executes nowhere else.
-	if slices.ContainsFunc(deciders, func(decider admin.Decider) bool { return decider.HasKey }) {
+	attempts := controlAttempts{request: request, hasDeadlines: world.GetClusterVersion() >= format.Version3}
+	if slices.ContainsFunc(deciders, hasKey) {
+		// A retry gets the recorded results, and executes nowhere else.
 		deciders = slices.DeleteFunc(deciders, func(decider admin.Decider) bool { return !decider.HasKey })
+	} else if isReversible(request) {
+		startKey := formatStartKey(flags.Key)
+		if f.Key != "" && len(deciders) < len(world.Regions) {
+			if witnesses := adminClient.ListDeciders(ctx, world, f.Addresses, startKey); len(witnesses) < max(len(deciders), 1) || slices.ContainsFunc(witnesses, hasKey) {
+				return nil, fmt.Errorf("--key=%s: %w", f.Key, errMayHaveExecuted)
+			}
+		}
+		attempts.observeTimestamp(adminClient.RecordKey(ctx, world, f.Addresses, deciders, startKey))
 	}
 	if len(deciders) == 0 {
 		return flags.executeWrite(ctx, request) // Its error has the cause.
@@ -39,8 +50,13 @@ func (f *writeFlags) executeControl(ctx context.Context, request *sunreachv1.Wri
 	for _, region := range world.Regions {
 		regions = append(regions, region.Name)
 	}
-	return executeInRegions(request, regions, deciders, func() (*sunreachv1.WriteResponse, error) { return flags.executeWrite(ctx, request) })
+	response, err := executeInRegions(request, regions, deciders, func() (*sunreachv1.WriteResponse, error) {
+		return attempts.executeNext(func() (*sunreachv1.WriteResponse, error) { return flags.executeWrite(ctx, request) })
+	})
+	return response, errors.Join(err, attempts.waitForExpiry(ctx))
 }
+
+func hasKey(decider admin.Decider) bool { return decider.HasKey }
 
 // executeInRegions calls execute for each decider whose region may still lack the effect of request.
 // It returns the first success, or else the first rejection, with the regions that may lack it in the end.

@@ -86,7 +86,10 @@ type writeFlags struct {
 	Key string `help:"Idempotency key. Repeat a command with the same key to be sure that it takes effect once (default: a new key)."`
 }
 
-var errEmptyKey = errors.New("the idempotency key is empty")
+var (
+	errEmptyKey       = errors.New("the idempotency key is empty")
+	errUncertainWrite = errors.New("the write may take effect")
+)
 
 // AfterApply rejects an empty --key, such as an unset variable, with which each repetition would take effect.
 func (f *writeFlags) AfterApply(parsed *kong.Context) error {
@@ -95,7 +98,7 @@ func (f *writeFlags) AfterApply(parsed *kong.Context) error {
 			return fmt.Errorf("--key: %w", errEmptyKey)
 		}
 	}
-	return nil
+	return f.connectionFlags.AfterApply(parsed)
 }
 
 func (f *writeFlags) runWrite(ctx context.Context, request *sunreachv1.WriteRequest) error {
@@ -127,7 +130,7 @@ func (f *writeFlags) executeWrite(ctx context.Context, request *sunreachv1.Write
 	request.IdempotencyKey = cmp.Or(f.Key, client.NewKey())
 	response, err := economy.Write(ctx, request)
 	if outcome := response.Outcome; outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN || outcome == sunreachv1.Outcome_OUTCOME_PENDING {
-		return nil, fmt.Errorf("%w; the write may take effect, so repeat it only with --key=%s", err, request.IdempotencyKey)
+		return nil, fmt.Errorf("%w; %w, so repeat it only with --key=%s", err, errUncertainWrite, request.IdempotencyKey)
 	}
 	return response, explainUnreachableRegion(err)
 }

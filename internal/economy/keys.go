@@ -32,6 +32,9 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 	var record idempotency.Record
 	switch s.context.Keys.CheckInto(&record, request.Key, s.keyCheck.evidence[evidenceOwn]) {
 	case idempotency.StatusNew:
+		if request.NotAfter != 0 && s.context.Clock.Timestamp > request.NotAfter {
+			return command.NewResult(command.CodeUnavailable)
+		}
 		return s.checkVariantKey(request)
 	case idempotency.StatusExpired:
 		return s.checkExpiredKey(request)

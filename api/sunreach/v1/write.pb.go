@@ -206,6 +206,10 @@ type WriteRequest struct {
 	// How long the server waits for a pending request's final result. The default
 	// is 2000.
 	WaitMs *uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	// For set_switch and control_drop. If set, an attempt that its shard would give a later
+	// timestamp is refused as unavailable, so that a delayed one cannot undo a later action.
+	// It is not part of the payload that key_conflict compares.
+	NotAfter int64 `protobuf:"varint,400,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*WriteRequest_Transfer
@@ -301,6 +305,13 @@ func (x *WriteRequest) GetLeaseEpoch() uint64 {
 func (x *WriteRequest) GetWaitMs() uint32 {
 	if x != nil && x.WaitMs != nil {
 		return *x.WaitMs
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetNotAfter() int64 {
+	if x != nil {
+		return x.NotAfter
 	}
 	return 0
 }
@@ -2621,14 +2632,15 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xc5\x0e\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xe3\x0e\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x01R\x0fexpectedVersion\x88\x01\x01\x12\x1f\n" +
 	"\vlease_epoch\x18\x04 \x01(\x04R\n" +
 	"leaseEpoch\x12\x1c\n" +
-	"\await_ms\x18\x05 \x01(\rH\x02R\x06waitMs\x88\x01\x01\x123\n" +
+	"\await_ms\x18\x05 \x01(\rH\x02R\x06waitMs\x88\x01\x01\x12\x1c\n" +
+	"\tnot_after\x18\x90\x03 \x01(\x03R\bnotAfter\x123\n" +
 	"\btransfer\x18\x06 \x01(\v2\x15.sunreach.v1.TransferH\x00R\btransfer\x123\n" +
 	"\bexchange\x18\a \x01(\v2\x15.sunreach.v1.ExchangeH\x00R\bexchange\x12'\n" +
 	"\x04mint\x18\b \x01(\v2\x11.sunreach.v1.MintH\x00R\x04mint\x12'\n" +

@@ -59,6 +59,13 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.NotAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotAfter))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.WaitMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WaitMs))
 		i--
@@ -2588,6 +2595,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.NotAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotAfter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4865,6 +4875,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &WriteRequest_ReverseDropSale{ReverseDropSale: v}
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotAfter", wireType)
+			}
+			m.NotAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9949,6 +9978,25 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &WriteRequest_ReverseDropSale{ReverseDropSale: v}
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotAfter", wireType)
+			}
+			m.NotAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,11 +25,43 @@ type Decider struct {
 	Player string `json:"player"`
 	// HasKey says that Player has a result for the key that was probed.
 	HasKey bool `json:"-"`
+	// recordedAt is set by RecordKey.
+	recordedAt int64
 }
 
 // ListDeciders returns, in the world's order, the regions whose account 0 answers whether it
 // has key. It asks through addresses or, if that is empty, through each region's own nodes.
-func (c *Client) ListDeciders(ctx context.Context, world *topology.World, addresses []string, key string) (deciders []Decider) {
+func (c *Client) ListDeciders(ctx context.Context, world *topology.World, addresses []string, key string) []Decider {
+	return c.probeRegions(ctx, world, addresses, func(ctx context.Context, service sunreachv1.EconomyServiceClient, candidate *Decider) bool {
+		_, err := service.GetRequestStatus(ctx, &sunreachv1.GetRequestStatusRequest{Player: candidate.Player, IdempotencyKey: key})
+		candidate.HasKey = err == nil
+		return err == nil || status.Code(err) == codes.NotFound
+	})
+}
+
+// RecordKey abandons key under account 0 of each of deciders, so that ListDeciders finds it there. It
+// returns the latest timestamp of those records. It leaves out a region that does not commit in time.
+func (c *Client) RecordKey(ctx context.Context, world *topology.World, addresses []string, deciders []Decider, key string) (timestamp int64) {
+	recorded := c.probeRegions(ctx, world, addresses, func(ctx context.Context, service sunreachv1.EconomyServiceClient, candidate *Decider) bool {
+		if !slices.ContainsFunc(deciders, func(decider Decider) bool { return decider.Region == candidate.Region }) {
+			return false
+		}
+		response, _ := service.Write(ctx, &sunreachv1.WriteRequest{ // After an error, the response is nil.
+			Player: candidate.Player, IdempotencyKey: key, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}},
+		})
+		candidate.recordedAt = response.GetTimestamp()
+		return response.GetOutcome() == sunreachv1.Outcome_OUTCOME_REJECTED
+	})
+	for _, decider := range recorded {
+		timestamp = max(timestamp, decider.recordedAt)
+	}
+	return timestamp
+}
+
+// regionProbe sends one request for candidate, which it may change, and reports whether that was answered.
+type regionProbe func(ctx context.Context, service sunreachv1.EconomyServiceClient, candidate *Decider) bool
+
+func (c *Client) probeRegions(ctx context.Context, world *topology.World, addresses []string, probe regionProbe) (deciders []Decider) {
 	answers := make([]*Decider, len(world.Regions))
 	var probes sync.WaitGroup
 	for index, region := range world.Regions {
@@ -40,7 +73,7 @@ func (c *Client) ListDeciders(ctx context.Context, world *topology.World, addres
 		}
 		candidate := Decider{Region: region.Name, Player: world.Regions.FormatPlayer(topology.PlayerID{Region: id})}
 		probes.Go(func() {
-			answers[index] = c.probeDecider(ctx, candidate, regionAddresses[:min(len(regionAddresses), maxProbedNodeCount)], key)
+			answers[index] = c.probeDecider(ctx, candidate, regionAddresses[:min(len(regionAddresses), maxProbedNodeCount)], probe)
 		})
 	}
 	probes.Wait()
@@ -53,24 +86,23 @@ func (c *Client) ListDeciders(ctx context.Context, world *topology.World, addres
 }
 
 // probeDecider returns nil unless one of addresses gets an answer.
-func (c *Client) probeDecider(ctx context.Context, candidate Decider, addresses []string, key string) *Decider {
+func (c *Client) probeDecider(ctx context.Context, candidate Decider, addresses []string, probe regionProbe) *Decider {
 	ctx, cancel := context.WithTimeout(ctx, regionProbeTimeout)
 	defer cancel()
-	results := make(chan error, len(addresses))
+	results := make(chan *Decider, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			connection, err := c.GetConnection(address)
-			if err == nil {
-				_, err = sunreachv1.NewEconomyServiceClient(connection).GetRequestStatus(ctx,
-					&sunreachv1.GetRequestStatusRequest{Player: candidate.Player, IdempotencyKey: key})
+			answer := candidate
+			if connection, err := c.GetConnection(address); err == nil && probe(ctx, sunreachv1.NewEconomyServiceClient(connection), &answer) {
+				results <- &answer
+			} else {
+				results <- nil
 			}
-			results <- err
 		}()
 	}
 	for range addresses {
-		if err := <-results; err == nil || status.Code(err) == codes.NotFound {
-			candidate.HasKey = err == nil
-			return &candidate
+		if answer := <-results; answer != nil {
+			return answer
 		}
 	}
 	return nil

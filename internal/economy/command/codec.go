@@ -73,6 +73,7 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 
 // The tags of the optional fields that follow the fingerprinted part.
 const (
+	tagNotAfter   = 46
 	tagDrawSeed   = 47
 	tagReceivedAt = 48
 )
@@ -168,6 +169,7 @@ func (c *Command) Append(buffer []byte) []byte {
 	if c.hasDrawSeed() {
 		buffer = append(append(buffer, tagDrawSeed), c.DrawSeed[:]...)
 	}
+	buffer = wire.AppendOptional(buffer, tagNotAfter, uint64(c.NotAfter))
 	return wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt))
 }
 
@@ -313,6 +315,7 @@ func (c *Command) Decode(encoded []byte) error {
 		}
 		copy(c.DrawSeed[:], decoder.ReadFixed(len(c.DrawSeed)))
 	}
+	c.NotAfter = hlc.Timestamp(decoder.ReadOptional(tagNotAfter))
 	if c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt)); decoder.Len() != 0 {
 		decoder.Fail()
 	}

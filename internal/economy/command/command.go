@@ -120,6 +120,8 @@ type Command struct {
 	// ReceivedAt is the cell time at which this attempt of a buy_drop reached a node, or zero.
 	// It is outside the fingerprint too.
 	ReceivedAt hlc.Timestamp
+	// NotAfter is zero, or the last timestamp at which this attempt may execute. It is outside the fingerprint.
+	NotAfter hlc.Timestamp
 	// DrawSeed is the node's random choice for this attempt to create a draw, and outside the fingerprint.
 	DrawSeed DrawSeed
 	// LeaseEpoch is zero for a write that is not fenced.

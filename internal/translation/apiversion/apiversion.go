@@ -19,6 +19,9 @@ import (
 // GetMinVersion returns the first cluster version whose binaries all know the fields that request sets.
 // It ignores the operation itself, because a node executes nothing of one that it does not know.
 func GetMinVersion(request *sunreachv1.WriteRequest) format.Version {
+	if request.GetNotAfter() != 0 {
+		return format.Version3
+	}
 	drop := request.GetCreateDrop()
 	if drop.GetAnnouncesAt() != 0 || drop.GetMode() > sunreachv1.DropMode_DROP_MODE_FIRST_COME || drop.GetEntryDurationMs() != 0 ||
 		drop.GetEligibilityAsset() != "" || len(drop.GetRegions()) > 0 || drop.GetLimitGroup() != "" ||

@@ -7,6 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -45,6 +46,10 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	}
 	t.checkRequiredText("idempotency_key", request.GetIdempotencyKey(), command.MaxKeySizeBytes)
 	checkRange(t, "wait_ms", request.GetWaitMs(), 0, maxWaitMilliseconds)
+	c.NotAfter = hlc.Timestamp(checkRange(t, "not_after", request.GetNotAfter(), 0, int64(command.MaxOpensAt)))
+	if c.NotAfter != 0 && c.Operation != command.OperationSetSwitch && c.Operation != command.OperationControlDrop {
+		t.failField("not_after", "=%d is set, but %s does not use it", request.GetNotAfter(), c.Operation)
+	}
 	if t.failure != nil {
 		return nil, t.failure
 	}

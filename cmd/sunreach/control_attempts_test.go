@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/clients/admin"
+)
+
+func TestUncertainRepetitionCannotExecuteAfterTheCommandSucceeds(t *testing.T) {
+	for _, hasDeadlines := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: &sunreachv1.SetSwitch{}}}
+			attempts := controlAttempts{request: request, hasDeadlines: hasDeadlines}
+			_, _ = attempts.executeNext(func() (*sunreachv1.WriteResponse, error) {
+				return &sunreachv1.WriteResponse{Timestamp: time.Now().UnixMicro()}, nil
+			})
+			_, _ = attempts.executeNext(func() (*sunreachv1.WriteResponse, error) { return nil, errUncertainWrite })
+			err := attempts.waitForExpiry(context.Background())
+			hasExpired := request.GetNotAfter() != 0 && request.GetNotAfter() < time.Now().UnixMicro()
+			if hasExpired != hasDeadlines || errors.Is(err, errUncertainWrite) == hasDeadlines {
+				t.Errorf("has_deadlines=%t: not_after=%d error=%v", hasDeadlines, request.GetNotAfter(), err)
+			}
+		})
+	}
+}
+
+func TestRetryDoesNotUndoALaterSwitchWhileItsRegionIsDown(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe --region oceania")
+	world := sunreach.loadWorld()
+	adminClient := admin.NewClient(sunreach.loadOperatorProfile())
+	defer adminClient.Close()
+	// On an overloaded machine a region can miss a command's probes, and then takes no part in it.
+	var key string
+	waitForText(t, "europe=true oceania=false; europe=true oceania=true", func() string {
+		key = client.NewKey()
+		sunreach.runCommand("switch trading off --key " + key)
+		var states []string
+		for _, probedKey := range []string{key, formatStartKey(key)} {
+			var regions []string
+			for _, decider := range adminClient.ListDeciders(t.Context(), world, nil, probedKey) {
+				regions = append(regions, fmt.Sprintf("%s=%t", decider.Region, decider.HasKey))
+			}
+			states = append(states, strings.Join(regions, " "))
+		}
+		return strings.Join(states, "; ")
+	})
+	sunreach.runCommand("switch trading on")
+	waitForText(t, "europe=on oceania=on", func() string { return sunreach.getTradingStates("") })
+	for _, node := range world.ListRegionNodes(0) {
+		sunreach.runCommand("dev fault kill " + node.Name)
+	}
+	sunreach.expectFailure("switch trading off --key "+key, errMayHaveExecuted.Error())
+	waitForText(t, "oceania=on", func() string { return sunreach.getTradingStates("") })
+}
