@@ -176,9 +176,28 @@ func TestDropOfVersion1CountsItsAuctionsAfterUpgrade(t *testing.T) {
 	requireEqual(t, "drop whose auctions have sold", describe(laterID), "sold_out 0 2")
 	requireEqual(t, "open auctions of the drop with an earlier sale", w.getDrop(earlierID).GetOpenAuctionCount(), 1)
 	w.requireWrite("ok", buyer, bidFormat, w.getDrop(earlierID).GetAuctionListingIds()[0], 50)
-	var failure error
-	if actual := describe(earlierID); actual != "sold_out 0 2" {
-		failure = fmt.Errorf("the drop with a sale before the upgrade is %q", actual)
+	requireEqual(t, "drop with a sale before the upgrade", describe(earlierID), "sold_out 0 2")
+}
+
+// At the upgrade one auction has expired, one copy is on its way to its winner, and one auction has a leading bid.
+func TestUpgradeCountsEachSaleOfVersion1AuctionOnce(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version1)
+	buyer := w.addPlayer(southShard, 1000)
+	expiredID := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 1000")
+	inTransitID, openID := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 2000"), w.createDrop(buyoutAuctionTerms)
+	for _, id := range []uint64{inTransitID, openID} {
+		w.requireWrite("ok", buyer, bidFormat, w.getDrop(id).GetAuctionListingIds()[0], 10)
 	}
-	expectedfailure.Require(t, "backup-3", failure)
+	w.isolateRegion(2, true)
+	w.advanceTime(2 * time.Second)
+	w.setVersion(format.Latest)
+	for _, shard := range w.shards {
+		w.commitEntry(shard)
+	}
+	w.healNetwork()
+	for id, expected := range map[uint64]string{expiredID: "closed 0 0", inTransitID: "sold_out 0 1", openID: "open 2 0"} {
+		drop := w.getDrop(id)
+		requireEqual(t, "state and auction counts", fmt.Sprint(drop.GetState(), " ", drop.GetOpenAuctionCount(), drop.GetSoldAuctionCount()), expected)
+	}
 }

@@ -6,11 +6,11 @@
 
 **Cause.** Its auctions never reported their end to the creator.
 
-**Fix.** From version 3 they do. On reaching that version, each shard also reports those that have already ended.
+**Fix.** From version 3 they do. On reaching that version, each shard also reports its auctions that have already ended, and the copies that its players have won, which their counts for the
+per-player limit still show. A copy that is on its way then is reported on delivery.
 
-**Still open.** The auctions that ended earlier count as unsold, so a drop whose copies all sold can be `closed` instead of `sold_out`. Their results are only in the archive on disk, which
-apply cannot read and which is pruned after the retention. A read could consult it, but its counts would then decrease with the pruning.
+The first fix counted the earlier auctions as unsold, because their results are only in the archive, which apply cannot read and which is pruned. A drop that had sold everything was then `closed`.
 
-**Cost.** One message for each ended auction of such a drop, once.
+**Cost.** In a world with such auctions, each shard visits all its players once, in the entry that raises its version; we did not time it. Up to two messages for each ended auction.
 
-**Test.** `TestDropOfVersion1CountsItsAuctionsAfterUpgrade`, which also has the expected failure.
+**Tests.** `TestDropOfVersion1CountsItsAuctionsAfterUpgrade` and `TestUpgradeCountsEachSaleOfVersion1AuctionOnce`.

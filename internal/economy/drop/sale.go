@@ -217,6 +217,9 @@ func (s *Set) settleBuy(hold *holds.Hold, settlement *message.Settlement) {
 func (s *Set) DeliverCopy(buyer *holdings.Player, target uint64, settlement *message.Settlement) {
 	settlement.Refund[0].Quantity -= settlement.Result.GetPrice()
 	s.sellCopy(buyer, target, holdings.InMessage(settlement.Player), settlement.Result.GetSerial(), settlement.Result.GetPrice())
+	if parent := s.byListingID[target]; parent != nil && parent.IsOfVersion1() && s.Version >= format.Version3 && settlement.Version < format.Version3 {
+		s.sendAuctionReport(parent, reportOlderSale) // The copy was on its way during reportOlderAuctionEnds.
+	}
 }
 
 // sellCopy sinks price out of payment, and mints a copy. target is the drop or its auction.

@@ -111,7 +111,9 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	}
 	if r.Drops.CountsAuctions(source) {
 		response.OpenAuctionCount, response.SoldAuctionCount = terms.AuctionCount-source.EndedAuctionCount, source.SoldAuctionCount
-		response.Version += uint64(source.EndedAuctionCount)
+		if response.Version += uint64(source.EndedAuctionCount); source.IsOfVersion1() {
+			response.Version += uint64(source.SoldAuctionCount) // A sale from before the upgrade is reported separately.
+		}
 	}
 	if source.Draw != nil {
 		r.addDraw(source, response)
