@@ -20,7 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/process/node"
 )
 
-const historyBytes = 16 << 20
+const historyBytes = 64 << 20
 
 // agedCell is a cell whose nodes start with historyBytes each. target is the one that fails.
 type agedCell struct {
@@ -78,7 +78,7 @@ func TestRejoinAgedWorld(t *testing.T) {
 		if err = errors.Join(err, cell.Restart(cell.target.ID)); err != nil {
 			return err
 		}
-		return cell.checkRecovery(ctx, 0, 1, historyBytes/4)
+		return cell.checkRecovery(ctx, 0, 1, historyBytes/16)
 	})
 }
 
