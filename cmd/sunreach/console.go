@@ -13,9 +13,6 @@ import (
 	"github.com/sulvane/sunreach/internal/operator/console"
 )
 
-// defaultConsolePort is just below the ports of a development world's nodes.
-const defaultConsolePort = 7399
-
 type consoleCommand struct {
 	connectionFlags
 	Port uint16 `default:"7399" help:"Loopback port to listen on; 0 picks a free one."`
@@ -45,12 +42,13 @@ func formatConsoleURL(listener net.Listener, token string) string {
 }
 
 // startDevelopmentConsole serves the console of a development world until stop is called.
-func startDevelopmentConsole(ctx context.Context, running *cluster.Cluster) (consoleURL string, stop func(), err error) {
+// It listens just below firstNodePort, or on any port if that one is in use.
+func startDevelopmentConsole(ctx context.Context, running *cluster.Cluster, firstNodePort int) (consoleURL string, stop func(), err error) {
 	controls, err := playground.Start(ctx, running)
 	if err != nil {
 		return "", nil, err
 	}
-	listener, err := listenOnLoopback(defaultConsolePort)
+	listener, err := listenOnLoopback(uint16(max(firstNodePort-1, 0)))
 	if err != nil {
 		listener, err = listenOnLoopback(0)
 	}

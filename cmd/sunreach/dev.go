@@ -20,7 +20,7 @@ type devStartCommand struct {
 	directoryFlag
 	catalogFlag
 	Regions []string `name:"region" placeholder:"NAME" help:"Regions of a new world (default: the five of Sunreach Online)."`
-	Port    int      `default:"7400" help:"Port at which a new world starts to look for free ones."`
+	Port    int      `default:"7400" help:"Port at which a new world starts to look for free ones. The console takes the one below it."`
 }
 
 func (c *devStartCommand) Run(ctx context.Context) (err error) {
@@ -51,7 +51,7 @@ func (c *devStartCommand) Run(ctx context.Context) (err error) {
 	if err := running.ServeFaults(); err != nil {
 		return err
 	}
-	consoleURL, stopConsole, err := startDevelopmentConsole(ctx, running)
+	consoleURL, stopConsole, err := startDevelopmentConsole(ctx, running, c.Port)
 	if err != nil {
 		return fmt.Errorf("start the console: %w", err)
 	}

@@ -29,12 +29,16 @@ type statistics struct {
 }
 
 func (s *statistics) recordCall(call *Call, now time.Duration) {
+	// A refusal takes no time, so counting it would make a dead region look busiest and fastest.
+	isRefused := call.Result.GetOutcome() == command.OutcomeRefused
 	if call.Command == nil {
-		s.readCount++
+		if !isRefused {
+			s.readCount++
+		}
 		return
 	}
 	s.writeCounts[call.Result.Code%command.CodeCount]++
-	if call.hasWaited {
+	if call.hasWaited || isRefused {
 		return
 	}
 	if latency := now - call.submittedAt; latency != s.lastLatency {

@@ -18,7 +18,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
-	"github.com/sulvane/sunreach/internal/operator/console"
 )
 
 const (
@@ -41,7 +40,7 @@ const (
 
 // Playground implements console.Development. It is safe for concurrent use.
 type Playground struct {
-	faults cluster.FaultInjector
+	running *cluster.Cluster
 	// clients has one client per region, like the region's game servers.
 	clients          map[string]*client.Client
 	layout           topology.Layout
@@ -49,6 +48,7 @@ type Playground struct {
 	items, uniques   []string
 	listingDuration  time.Duration
 	isTrafficRunning atomic.Bool
+	isDropRunning    atomic.Bool
 	// listings has recently created listings, for buyers to pick from.
 	listings [recentListingCount]atomic.Pointer[sampleListing]
 
@@ -70,7 +70,7 @@ func Start(ctx context.Context, running *cluster.Cluster) (*Playground, error) {
 		}
 	}
 	p := &Playground{
-		faults: running, clients: map[string]*client.Client{}, layout: running.GetWorld().Regions,
+		running: running, clients: map[string]*client.Client{}, layout: running.GetWorld().Regions,
 		items: names[catalog.KindStackable], uniques: names[catalog.KindUnique],
 		listingDuration: min(time.Hour, assets.GetRules().MaxListingDuration),
 	}
@@ -107,11 +107,6 @@ func (p *Playground) getClient(player string) *client.Client {
 	return p.clients[region]
 }
 
-// InjectFault applies a fault to the world.
-func (p *Playground) InjectFault(ctx context.Context, fault console.Fault) error {
-	return p.faults.InjectFault(ctx, cluster.Fault{Kind: cluster.FaultKind(fault.Kind), Target: fault.Target, Peer: fault.Peer})
-}
-
 // SetTrafficRunning starts or stops the sample traffic.
 func (p *Playground) SetTrafficRunning(isRunning bool) error {
 	if p.currency == "" || len(p.items) == 0 {
@@ -145,14 +140,19 @@ func (p *Playground) StartDrop(ctx context.Context) error {
 	if p.currency == "" || len(p.uniques) == 0 {
 		return errors.New("a sample drop needs a currency and a unique item type that are not soulbound")
 	}
+	if p.isDropRunning.Swap(true) {
+		return errors.New("the buyers of the previous sample drop are still arriving")
+	}
 	opensAt := time.Now().Add(dropOpeningDelay)
 	drop, err := p.clients[p.layout[0].Name].Write(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_CreateDrop{CreateDrop: &sunreachv1.CreateDrop{
 		Item: p.uniques[rand.IntN(len(p.uniques))], Currency: p.currency, Price: dropPrice, StockCount: dropStockCount, OpensAt: opensAt.UnixMicro(),
 	}}})
 	if err != nil {
+		p.isDropRunning.Store(false)
 		return fmt.Errorf("create the drop: %w", err)
 	}
 	p.group.Go(func() {
+		defer p.isDropRunning.Store(false)
 		time.Sleep(time.Until(opensAt))
 		for buyer := 0; buyer < buyerCount && p.lifetime.Err() == nil; buyer++ {
 			player := p.formatPlayer(p.pickRegion(), firstBuyerAccount+buyer)

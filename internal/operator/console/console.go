@@ -40,8 +40,7 @@ var embeddedFiles embed.FS
 type Config struct {
 	// Profile locates the world. Its Token is never sent to a node.
 	Profile *profile.Profile
-	// Development is nil except in a development world. Its controls require
-	// Profile.Token, because no node takes part in them.
+	// Development is nil except in a development world.
 	Development Development
 }
 

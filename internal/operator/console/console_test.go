@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -22,7 +23,15 @@ import (
 
 type countingDevelopment struct {
 	Development
-	faultCount atomic.Int32
+	acceptedToken string
+	faultCount    atomic.Int32
+}
+
+func (d *countingDevelopment) Authorize(token string) error {
+	if token != d.acceptedToken {
+		return errors.New("the token is not the operator's")
+	}
+	return nil
 }
 
 func (d *countingDevelopment) IsTrafficRunning() bool { return false }
@@ -85,7 +94,7 @@ func checkAuthorization(t *testing.T, running *cluster.Cluster) {
 		}
 		return token
 	}
-	development := &countingDevelopment{}
+	development := &countingDevelopment{acceptedToken: running.GetProfile().Token}
 	send := startConsole(t, running.GetProfile(), development)
 	operator, readOnly := running.GetProfile().Token, issueToken(auth.RoleReadOnly, "support")
 	deniedTokens := []string{"", "wrong", issueToken(auth.RoleGameServer, "zone"), issueToken(auth.RolePlayer, "europe:1")}

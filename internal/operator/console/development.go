@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"crypto/subtle"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -20,6 +19,10 @@ type Fault struct {
 
 // Development controls a development world from outside its nodes.
 type Development interface {
+	// Authorize returns an error unless token is a valid operator token. It needs no running node.
+	Authorize(token string) error
+	// Repair heals every cut, and resumes or restarts every node that is paused or stopped.
+	Repair(ctx context.Context) error
 	InjectFault(ctx context.Context, fault Fault) error
 	// StartDrop creates a drop, whose buyers then arrive in the background.
 	StartDrop(ctx context.Context) error
@@ -34,23 +37,26 @@ type trafficRequest struct {
 }
 
 func (c *console) addDevelopmentRoutes(routes *http.ServeMux) {
-	routes.Handle("POST /api/development/fault", handleControl(c.Profile.Token, c.Development.InjectFault))
-	routes.Handle("POST /api/development/drop", handleControl(c.Profile.Token, func(ctx context.Context, _ struct{}) error {
+	routes.Handle("POST /api/development/fault", handleControl(c.Development, c.Development.InjectFault))
+	routes.Handle("POST /api/development/drop", handleControl(c.Development, func(ctx context.Context, _ struct{}) error {
 		return c.Development.StartDrop(ctx)
 	}))
-	routes.Handle("POST /api/development/flood", handleControl(c.Profile.Token, func(context.Context, struct{}) error {
+	routes.Handle("POST /api/development/repair", handleControl(c.Development, func(ctx context.Context, _ struct{}) error {
+		return c.Development.Repair(ctx)
+	}))
+	routes.Handle("POST /api/development/flood", handleControl(c.Development, func(context.Context, struct{}) error {
 		return c.Development.StartFlood()
 	}))
-	routes.Handle("POST /api/development/traffic", handleControl(c.Profile.Token, func(_ context.Context, request trafficRequest) error {
+	routes.Handle("POST /api/development/traffic", handleControl(c.Development, func(_ context.Context, request trafficRequest) error {
 		return c.Development.SetTrafficRunning(request.IsRunning)
 	}))
 }
 
-func handleControl[Request any](expectedToken string, control func(context.Context, Request) error) jsonHandler {
+func handleControl[Request any](development Development, control func(context.Context, Request) error) jsonHandler {
 	return func(r *http.Request) (any, error) {
 		token := strings.TrimSpace(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer"))
-		if subtle.ConstantTimeCompare([]byte(token), []byte(expectedToken)) != 1 {
-			return nil, status.Error(codes.PermissionDenied, "development controls need the token in the link that `sunreach dev` printed")
+		if err := development.Authorize(token); err != nil {
+			return nil, status.Errorf(codes.PermissionDenied, "development controls need a valid operator token: %v", err)
 		}
 		var request Request
 		decoder := json.NewDecoder(r.Body)

@@ -34,16 +34,17 @@ type overview struct {
 }
 
 type nodeOverview struct {
-	Name           string                   `json:"name"`
-	Region         string                   `json:"region"`
-	IsUp           bool                     `json:"is_up"`
-	Timestamp      int64                    `json:"timestamp"`
-	CPUSeconds     float64                  `json:"cpu_seconds"`
-	RSSBytes       uint64                   `json:"rss_bytes"`
-	WriteCount     uint64                   `json:"write_count"`
-	ReadCount      uint64                   `json:"read_count"`
-	LatencyBuckets []uint64                 `json:"latency_buckets"`
-	Feeds          []*sunreachv1.FeedStatus `json:"feeds"`
+	Name               string                   `json:"name"`
+	Region             string                   `json:"region"`
+	IsUp               bool                     `json:"is_up"`
+	Timestamp          int64                    `json:"timestamp"`
+	CPUSeconds         float64                  `json:"cpu_seconds"`
+	RSSBytes           uint64                   `json:"rss_bytes"`
+	WriteCount         uint64                   `json:"write_count"`
+	ReadCount          uint64                   `json:"read_count"`
+	LatencyBuckets     []uint64                 `json:"latency_buckets"`
+	Feeds              []*sunreachv1.FeedStatus `json:"feeds"`
+	UnreachableRegions []string                 `json:"unreachable_regions"`
 }
 
 type shardOverview struct {
@@ -91,7 +92,7 @@ func (c *console) getOverview(r *http.Request, node *upstream) (any, error) {
 // buildOverview summarizes status, with the supply of the named currencies.
 func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 	result := &overview{
-		Epoch: status.World.Epoch, Health: status.Health, Problems: status.Problems, Links: status.Links, HotKeys: status.HotKeys[:min(len(status.HotKeys), maxHotKeyCount)],
+		Epoch: status.World.Epoch, Health: status.Health, Problems: status.Problems, Links: slices.Clone(status.Links), HotKeys: status.HotKeys[:min(len(status.HotKeys), maxHotKeyCount)],
 		Conservation: conservationOverview{ShardCount: len(status.Shards), Violations: []string{}},
 	}
 	for _, region := range status.World.Regions {
@@ -113,6 +114,12 @@ func buildOverview(status *admin.WorldStatus, currencies []string) *overview {
 			}
 		}
 	}
+	// A link that only some nodes have lost is those nodes' fault.
+	for index, link := range result.Links {
+		result.Links[index].Reachable = slices.ContainsFunc(result.Nodes, func(node nodeOverview) bool {
+			return node.IsUp && node.Region == link.From && !slices.Contains(node.UnreachableRegions, link.To)
+		})
+	}
 	replicas := slices.Collect(maps.Values(newestReplicas))
 	result.Conservation.CheckedShardCount = len(replicas)
 	result.Supply, result.LatestDropID = sumSupply(replicas, currencies), findLatestDrop(replicas)
@@ -125,6 +132,11 @@ func describeNode(world *topology.World, node admin.NodeReport) nodeOverview {
 		Name: node.Name, Region: world.Regions[cell.Region].Name, IsUp: node.Status != nil,
 		Timestamp: node.Status.GetTimestamp(), CPUSeconds: node.Status.GetCpuSeconds(), RSSBytes: node.Status.GetRssBytes(),
 		ReadCount: node.Status.GetReadCount(), LatencyBuckets: node.Status.GetWriteLatencyBuckets(), Feeds: node.Status.GetFeeds(),
+	}
+	for _, link := range node.Status.GetLinks() {
+		if !link.GetReachable() {
+			described.UnreachableRegions = append(described.UnreachableRegions, link.GetRegion())
+		}
 	}
 	for _, count := range node.Status.GetWriteCounts() {
 		if count.GetCode() == command.CodeOK.String() {

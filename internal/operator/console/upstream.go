@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,6 +19,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/translation/apiversion"
 )
 
@@ -99,8 +101,17 @@ func listAssets(r *http.Request, node *upstream) (any, error) {
 }
 
 // listDeciders returns the regions that can execute a switch or a drop's control now.
+// The creator of the drop with drop_id comes first, because another region may not have received it.
 func (c *console) listDeciders(r *http.Request, node *upstream) (any, error) {
-	return c.admin.ListDeciders(r.Context(), node.world, nil, "console-probe"), nil
+	deciders := c.admin.ListDeciders(r.Context(), node.world, nil, "console-probe")
+	dropID, err := strconv.ParseUint(r.URL.Query().Get("drop_id"), 10, 64)
+	if index := slices.IndexFunc(deciders, func(decider admin.Decider) bool {
+		region, _ := node.world.Regions.FindRegion(decider.Region)
+		return err == nil && region == topology.GetObjectRegion(dropID)
+	}); index > 0 {
+		deciders[0], deciders[index] = deciders[index], deciders[0]
+	}
+	return deciders, nil
 }
 
 func decodeMessage(r *http.Request, message proto.Message) error {

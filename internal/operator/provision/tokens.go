@@ -39,6 +39,15 @@ func (d Directory) IssueToken(claims auth.Claims, lifetime time.Duration) (strin
 	return ring.Issue(claims, lifetime)
 }
 
+// VerifyToken checks token against the world's current keys, and returns its holder.
+func (d Directory) VerifyToken(token string) (*auth.Principal, error) {
+	verifier, err := auth.NewVerifier(d.getKeyRingPath())
+	if err != nil {
+		return nil, err
+	}
+	return verifier.Verify(token)
+}
+
 // issueProfileTokens sets the tokens of target. The first release cannot read a profile that has a game server's.
 func (d Directory) issueProfileTokens(target *profile.Profile, includesGameServer bool) (err error) {
 	target.Token, err = d.IssueToken(auth.Claims{Role: auth.RoleOperator, Subject: "operator"}, profileTokenLifetime)

@@ -10,6 +10,7 @@ const WRITE_TIMEOUT_MS = 10_000;
 const INVALID_REQUEST_STATUSES = [400, 403];
 
 export class AuthorizationError extends Error {}
+class UndecidedError extends Error {}
 
 export function getToken() {
   return sessionStorage.getItem(TOKEN_STORAGE_KEY);
@@ -25,6 +26,9 @@ export function setToken(token) {
 
 /** Sends body, or a GET without one. */
 export async function callApi(path, body, signal) {
+  if (/[^ -~]/.test(getToken())) {
+    throw new AuthorizationError("it has a character that no token has; it may have been shortened for display");
+  }
   const response = await fetch(`api/${path}`, {
     method: body === undefined ? "GET" : "POST",
     headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" },
@@ -86,7 +90,8 @@ function isIrreversible(request) {
 
 /** Returns the regions that can decide request now, if any region may. That of an open write comes first, because it has the key. */
 async function listDeciders({ set_switch: change, control_drop: control }, earlier) {
-  const deciders = change || (control && control.action !== "DROP_ACTION_RESCHEDULE") ? ((await callApi("deciders")) ?? []) : [];
+  const isDecidedAnywhere = change || (control && control.action !== "DROP_ACTION_RESCHEDULE");
+  const deciders = isDecidedAnywhere ? ((await callApi(`deciders?drop_id=${control?.drop_id ?? ""}`)) ?? []) : [];
   const isEarlier = (decider) => Number(decider.region === earlier?.decider?.region);
   return deciders.sort((left, right) => isEarlier(right) - isEarlier(left));
 }
@@ -119,7 +124,7 @@ async function sendRecord(record) {
     }
     if (attempt === MAX_WRITE_ATTEMPT_COUNT || response.outcome === "OUTCOME_ERROR") {
       const detail = response.error ? formatError(response.error) : "pending";
-      throw new Error(`No final result yet (${detail}). The write may take effect; retry it from the list at the top.`);
+      throw new UndecidedError(`No final result yet (${detail}). The write may take effect; retry it from the list at the top.`);
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     checkNotSuperseded(record);
@@ -153,10 +158,23 @@ export async function executeWrite(request, description = Object.keys(request).j
   if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
     response = await sendRecord(createRecord());
   }
+  // One region's drop_closed says nothing of the others, which may still be selling.
+  const isStopped = ({ error }) => error?.code === "drop_closed" && request.control_drop?.action !== "DROP_ACTION_RESUME";
   for (const decider of deciders.slice(1)) {
-    if (response.unconfirmed_regions?.includes(decider.region)) {
-      const { error, unconfirmed_regions: unconfirmed = [] } = await sendRecord(createRecord(undefined, decider));
-      response.unconfirmed_regions = response.unconfirmed_regions.filter((region) => error || unconfirmed.includes(region));
+    if (isStopped(response)) {
+      response = await sendRecord(createRecord(undefined, decider));
+    } else if (response.unconfirmed_regions?.includes(decider.region)) {
+      const repeated = await sendRecord(createRecord(undefined, decider)).catch((error) => {
+        if (!(error instanceof UndecidedError)) {
+          throw error;
+        }
+      });
+      if (!repeated) {
+        return response; // The region stays unconfirmed, and the repetition stays in flight.
+      }
+      const isUnconfirmed = (region) =>
+        repeated.error ? !isStopped(repeated) || region !== decider.region : repeated.unconfirmed_regions?.includes(region);
+      response.unconfirmed_regions = response.unconfirmed_regions.filter(isUnconfirmed);
     }
   }
   removeOpenWrite(setting ?? identity);

@@ -30,3 +30,13 @@ export function formatTimeUntil(microseconds) {
 export function sumBy(items, getValue) {
   return items.reduce((sum, item) => sum + getValue(item), 0);
 }
+
+/** Returns the name of the only asset whose display name is text, unless text is a name itself. Any other text is returned as it is. */
+export function parseAssetName(text, assets) {
+  const matches = [...assets.values()].filter((asset) => asset.display_name === text);
+  return assets.has(text) || matches.length !== 1 ? text : matches[0].name;
+}
+
+export function parseSerial(text) {
+  return text?.replace(/^#/, "");
+}

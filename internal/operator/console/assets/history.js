@@ -64,6 +64,17 @@ export class History {
     this.overview = overview;
   }
 
+  /** Returns a phrase such as "6 shards do not answer", or undefined if a replica of every shard does. */
+  describeSilentShards() {
+    const count = this.overview.conservation.shard_count - this.overview.conservation.checked_shard_count;
+    return count === 0 ? undefined : `${count} ${count === 1 ? "shard does" : "shards do"} not answer`;
+  }
+
+  /** Returns "at least " if a shard of regions has no leader, because only leaders report their outboxes. */
+  getOutboxPrefix(regions = this.overview.regions) {
+    return this.overview.shards.some((shard) => !shard.leader && regions.includes(shard.name.split("/")[0])) ? "at least " : "";
+  }
+
   getRegionRates(name) {
     return this.samples.at(-1)?.regions.get(name) ?? {};
   }

@@ -11,6 +11,8 @@ import { createOverviewView } from "./views/overview.js";
 import { createPlayerView } from "./views/player.js";
 
 const POLL_INTERVAL_MS = 1000;
+const STALE_TIMEOUT_MS = 5000;
+const POLL_TIMEOUT_MS = 60_000;
 const HEALTH_BADGES = { ok: ["ok", "Healthy"], degraded: ["warning", "Degraded"], unavailable: ["error", "Unavailable"] };
 
 // A view is created from (context, parameter), and is { content, update }. update runs after each poll.
@@ -65,10 +67,16 @@ function showSignIn(message) {
   getElement("sign-out").hidden = true;
 }
 
+function showDisconnection() {
+  setChildren(getElement("health"), createBadge("error", "Disconnected: the data below is stale"));
+}
+
 async function refresh() {
-  const assets = context.assets ?? new Map((await callApi("assets")).map((asset) => [asset.name, asset]));
+  const signal = AbortSignal.timeout(POLL_TIMEOUT_MS);
+  const assets = context.assets ?? new Map((await callApi("assets", undefined, signal)).map((asset) => [asset.name, asset]));
   const currencies = [...assets.values()].filter((asset) => asset.kind === "currency");
-  const overview = await callApi(`overview?${new URLSearchParams(currencies.map((asset) => ["currency", asset.name]))}`);
+  const query = new URLSearchParams(currencies.map((asset) => ["currency", asset.name]));
+  const overview = await callApi(`overview?${query}`, undefined, signal);
   context.history.addOverview(overview);
   selectWorld(overview.epoch);
   setChildren(getElement("health"), createBadge(...HEALTH_BADGES[overview.health]));
@@ -85,14 +93,15 @@ async function refresh() {
 
 async function poll() {
   const startedAt = performance.now();
+  const staleTimer = setTimeout(showDisconnection, STALE_TIMEOUT_MS);
   try {
-    await refresh();
+    await refresh().finally(() => clearTimeout(staleTimer));
   } catch (error) {
     if (error instanceof AuthorizationError) {
       showSignIn(`The token was not accepted: ${error.message}`);
       return;
     }
-    setChildren(getElement("health"), createBadge("error", "Disconnected: the data below is stale"));
+    showDisconnection();
     if (!context.assets) {
       setChildren(getElement("view"), createPanel({ title: "No connection" }, createPlaceholder(error.message)));
     }

@@ -1,4 +1,5 @@
 import { createField } from "../components.js";
+import { parseAssetName, parseSerial } from "../format.js";
 import { confirmWrite, createControlPanel, DIGITS } from "./control_forms.js";
 import { createDropPanels } from "./drop_controls.js";
 import { removeListing } from "./market.js";
@@ -41,14 +42,14 @@ function createListingPanel() {
   );
 }
 
-function createCompensationPanel() {
+function createCompensationPanel(assets) {
   const fields = [
     createPlayerField(),
     createField("Corrected entry ID", "entryId", { required: true }),
     createField("Action", "action", { options: ["Mint", "Sink"] }),
     createField("Asset", "asset", { required: true, placeholder: "gold" }),
     createField("Quantity", "quantity", { required: true, ...DIGITS }),
-    createField("Serial, to sink a unique item", "serial", DIGITS),
+    createField("Serial, to sink a unique item", "serial", { ...DIGITS, pattern: "#?[0-9]+" }),
     createField("Reason", "reason", { required: true }),
     createField("If the entry has a compensation", "additional", {
       options: [
@@ -58,12 +59,13 @@ function createCompensationPanel() {
     }),
   ];
   const note = "The new ledger entry names the one that it corrects.";
-  return createControlPanel("Compensate", note, fields, "Compensate", ({ player, entryId, action, reason, additional, ...amount }) =>
-    confirmWrite(`${action} ${amount.quantity} ${amount.asset} for ${player}${additional ? ", in addition" : ""}`, {
+  return createControlPanel("Compensate", note, fields, "Compensate", ({ player, entryId, action, reason, additional, ...values }) => {
+    const amount = { ...values, asset: parseAssetName(values.asset, assets), serial: parseSerial(values.serial) };
+    return confirmWrite(`${action} ${amount.quantity} ${amount.asset} for ${player}${additional ? ", in addition" : ""}`, {
       player,
       compensate: { corrected_entry_id: entryId, reason, additional: additional && true, [action.toLowerCase()]: [amount] },
-    }),
-  );
+    });
+  });
 }
 
 export function createControlsView({ assets }) {
@@ -75,7 +77,7 @@ export function createControlsView({ assets }) {
       createFreezePanel(),
       createSwitchPanel(),
       createListingPanel(),
-      createCompensationPanel(),
+      createCompensationPanel(assets),
       createDropPanels(assets),
     ],
   };

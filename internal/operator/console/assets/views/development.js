@@ -24,8 +24,8 @@ export function createDevelopmentToolbar(overview) {
   const isRunning = overview.development.is_traffic_running;
   const lastRegion = overview.regions.at(-1);
   const repairAll = async () => {
-    await Promise.all([injectFault({ kind: "heal" }), ...overview.nodes.filter((node) => !node.is_up).map(toggleNode)]);
-    return "Healed all links and restarted all stopped nodes.";
+    await callApi("development/repair", {});
+    return "Healed all links, and resumed or restarted all nodes.";
   };
   const startDrop = async () => {
     await callApi("development/drop", {});

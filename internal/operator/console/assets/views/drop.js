@@ -25,7 +25,7 @@ function describeDrop(drop, assets) {
     ),
     createTable(
       [
-        { title: "Bucket", render: (bucket) => bucket.region },
+        { title: "Bucket", render: (bucket) => [bucket.region, " ", bucket.stale && createBadge("warning", "stale")] },
         { title: "", render: (bucket) => createBar("warning", getCount(bucket, "sold"), getCopyCount(bucket)) },
         ...["Sold", "Available", "Waiting"].map((title) => ({
           title,
@@ -39,16 +39,19 @@ function describeDrop(drop, assets) {
   ];
 }
 
-/** Returns the panel of the drop with dropId, which may be undefined. */
-export async function loadDropPanel(dropId, assets) {
+/** Returns the panel of the drop with dropId, which may be undefined. silence, if defined, says why a later drop may exist. */
+export async function loadDropPanel(dropId, assets, silence) {
   const options = { title: "Latest drop", span: 4 };
   if (dropId === undefined) {
-    return createPanel(options, createPlaceholder("No drop has been created."));
+    return createPanel(options, createPlaceholder(silence ? `Unknown: ${silence}.` : "No drop has been created."));
   }
   try {
     const { drop } = await executeRead({ watch_drop: { id: dropId } });
-    const aside = createBadge(STATE_TONES[drop.state] ?? "muted", drop.state.replace("_", " "));
-    return createPanel({ ...options, aside }, describeDrop(drop, assets));
+    const aside = [
+      createBadge(STATE_TONES[drop.state] ?? "muted", drop.state.replace("_", " ")),
+      drop.stale && createBadge("warning", "stale"),
+    ];
+    return createPanel({ ...options, aside }, describeDrop(drop, assets), silence && createNote(`A later drop may exist: ${silence}.`));
   } catch (error) {
     return createPanel(options, createPlaceholder(error.message));
   }

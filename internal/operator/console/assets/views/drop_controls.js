@@ -1,4 +1,4 @@
-import { executeRead } from "../api.js";
+import { callApi, executeRead } from "../api.js";
 import {
   createAsyncRegion,
   createBadge,
@@ -49,9 +49,10 @@ async function renderDrops(pageToken, selectDrop) {
 
 /** Reads a drop's terms from the list if possible, because that needs no link to the drop's region. */
 async function findDrop(dropId) {
-  const listed = await executeRead({ list_drops: { page_size: 1, page_token: dropId } }).catch(() => undefined);
+  const region = (await callApi(`deciders?drop_id=${dropId}`))?.[0].region;
+  const listed = await executeRead({ list_drops: { page_size: 1, page_token: dropId } }, region).catch(() => undefined);
   const drop = listed?.drop_page.drops?.[0];
-  return drop?.drop_id === dropId ? drop : (await executeRead({ get_drop: { drop_id: dropId } })).drop;
+  return drop?.drop_id === dropId ? drop : (await executeRead({ get_drop: { drop_id: dropId } }, region)).drop;
 }
 
 async function controlDrop({ dropId, action, opens_at: opening }) {

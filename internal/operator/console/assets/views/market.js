@@ -12,7 +12,7 @@ import {
   createTable,
   loadPages,
 } from "../components.js";
-import { createElement } from "../dom.js";
+import { createElement, setChildren } from "../dom.js";
 import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
 
 const LEADERBOARD_LENGTH = 10;
@@ -33,7 +33,8 @@ export async function removeListing(listingId) {
 
 function describePrice(listing) {
   const amount = listing.auction ? (listing.highest_bid ?? listing.auction.starting_bid) : listing.unit_price;
-  return [formatInteger(amount), createElement("span", { class: "muted" }, ` ${listing.currency} ${listing.auction ? "bid" : "each"}`)];
+  const bidUnit = listing.item.quantity > 1 ? `bid for all ${formatInteger(listing.item.quantity)}` : "bid";
+  return [formatInteger(amount), createElement("span", { class: "muted" }, ` ${listing.currency} ${listing.auction ? bidUnit : "each"}`)];
 }
 
 function createListingTable(listings, assets, showPrices, reload) {
@@ -67,11 +68,15 @@ function createListingTable(listings, assets, showPrices, reload) {
   );
 }
 
-async function renderPrices(asset, currency) {
-  const { price_history: history } = await executeRead({ get_price_history: { asset, currency } });
+async function renderPrices(asset, currency, viewpoint, { links }) {
+  const query = { asset, currency, consistency_token: getConsistencyToken() };
+  const { price_history: history } = await executeRead({ get_price_history: query }, viewpoint);
+  const cutRegions = links.filter((link) => link.from === viewpoint && !link.reachable).map((link) => link.to);
+  const missingRegions = [...new Set([...(history.missing_regions ?? []), ...cutRegions])];
   const createColumn = (title, field) => ({ title, isNumeric: true, render: (point) => formatInteger(point[field]) });
   return [
     createNote(`${asset} in ${currency}, by hour`),
+    missingRegions.length > 0 && createNote(`Incomplete: recent sales of ${missingRegions.join(", ")} may be missing.`),
     createTable(
       [
         { title: "From", render: (point) => formatTimestamp(point.starts_at) },
@@ -86,12 +91,15 @@ async function renderPrices(asset, currency) {
   ];
 }
 
-function createLeaderboardPanel(currencies, regions) {
+/** Returns { element, reload }. */
+function createLeaderboardPanel(currencies, regions, getViewpoint) {
   const entries = createAsyncRegion();
-  const show = (query) =>
+  let query = { kind: "richest", currency: currencies[0] };
+  const reload = () =>
     entries.load(async () => {
-      const { leaderboard } = await executeRead({ get_leaderboard: { ...query, limit: LEADERBOARD_LENGTH } });
-      return createTable(
+      const { leaderboard } = await executeRead({ get_leaderboard: { ...query, limit: LEADERBOARD_LENGTH } }, getViewpoint());
+      const staleRegions = (leaderboard.regions ?? []).filter(({ stale }) => stale).map(({ region }) => region);
+      const table = createTable(
         [
           { title: "#", render: (entry) => entry.rank },
           { title: "Player", render: (entry) => [createPlayerLink(entry.player), " ", entry.stale && createBadge("warning", "stale")] },
@@ -100,8 +108,12 @@ function createLeaderboardPanel(currencies, regions) {
         leaderboard.entries,
         "Nobody is ranked yet.",
       );
+      return [staleRegions.length > 0 && createNote(`Stale: ${staleRegions.join(", ")}.`), table];
     });
-  show({ kind: "richest", currency: currencies[0] });
+  const show = (values) => {
+    query = values;
+    return reload();
+  };
   const fields = [
     createField("Ranking", "kind", {
       options: [
@@ -112,7 +124,7 @@ function createLeaderboardPanel(currencies, regions) {
     createField("Currency", "currency", { options: currencies }),
     createField("Region", "region", { options: [["", "World"], ...regions] }),
   ];
-  return createPanel({ title: "Leaderboard" }, createForm(fields, "Show", show), entries.element);
+  return { element: createPanel({ title: "Leaderboard" }, createForm(fields, "Show", show), entries.element), reload };
 }
 
 export function createMarketView({ history, assets }) {
@@ -121,17 +133,27 @@ export function createMarketView({ history, assets }) {
   const currencies = [...assets.values()].filter(isCurrency).map((asset) => asset.name);
   const categories = new Set([...assets.values()].filter((asset) => !isCurrency(asset)).map((asset) => asset.category));
   const [results, prices] = [createAsyncRegion(), createAsyncRegion()];
-  const showPrices = (asset, currency) => prices.load(() => renderPrices(asset, currency));
-  const search = ({ viewpoint, ...filters }) =>
+  let viewpoint;
+  const leaderboard = createLeaderboardPanel(currencies, regions, () => viewpoint);
+  const showPrices = (asset, currency) => prices.load(() => renderPrices(asset, currency, viewpoint, history.overview));
+  const search = (filters) =>
     loadPages(results, async (pageToken) => {
       const { listing_page: page } = await executeRead(
         { search_listings: { ...filters, page_token: pageToken, consistency_token: getConsistencyToken() } },
         viewpoint,
       );
       const warning = page.missing_regions && createNote(`Incomplete: the index is behind for ${page.missing_regions.join(", ")}.`);
-      const table = createListingTable(page.listings, assets, showPrices, () => search({ viewpoint, ...filters }));
+      const table = createListingTable(page.listings, assets, showPrices, () => search(filters));
       return { content: [warning, table], nextPageToken: page.next_page_token };
     });
+  const submit = ({ viewpoint: region, ...filters }) => {
+    if (region !== viewpoint) {
+      viewpoint = region;
+      leaderboard.reload();
+      setChildren(prices.element, createPlaceholder("Select an item to see its sales."));
+    }
+    return search(filters);
+  };
   const fields = [
     createField("Item name", "name", { placeholder: "ore" }),
     createField("Category", "category", { options: [["", "Any"], ...[...categories].sort()] }),
@@ -142,21 +164,16 @@ export function createMarketView({ history, assets }) {
         ["auction", "Auction"],
       ],
     }),
+    createField("Currency", "currency", { options: [["", "Any, unconverted"], ...currencies] }),
     createField("Max unit price", "max_unit_price", { inputmode: "numeric", pattern: "[0-9]*" }),
     createField("Order", "order", { options: ORDERS }),
     createField("As seen from", "viewpoint", { options: regions, class: "wide" }),
   ];
-  search({ viewpoint: regions[0] });
-  prices.element.append(createPlaceholder("Select an item to see its sales."));
+  submit({ viewpoint: regions[0] });
   return {
     content: [
-      createPanel({ title: "Auction house", span: 8 }, createForm(fields, "Search", search), results.element),
-      createElement(
-        "div",
-        { class: "stack span-4" },
-        createLeaderboardPanel(currencies, regions),
-        createPanel({ title: "Price history" }, prices.element),
-      ),
+      createPanel({ title: "Auction house", span: 8 }, createForm(fields, "Search", submit), results.element),
+      createElement("div", { class: "stack span-4" }, leaderboard.element, createPanel({ title: "Price history" }, prices.element)),
     ],
   };
 }

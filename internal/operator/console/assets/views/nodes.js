@@ -1,7 +1,8 @@
 import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
-import { createElement, setChildren } from "../dom.js";
+import { createElement, updateChildren } from "../dom.js";
 import { formatCompact, formatInteger, formatMilliseconds } from "../format.js";
 import { getDevelopmentActions } from "./development.js";
+import { describeNodeState } from "./world_map.js";
 
 const BYTES_PER_MEBIBYTE = 1 << 20;
 
@@ -18,7 +19,7 @@ function createNodesPanel({ overview, samples }) {
   const createNumericColumn = (title, render) => ({ title, isNumeric: true, render: (node) => (node.is_up ? render(node) : "") });
   const columns = [
     { title: "Node", render: (node) => node.name },
-    { title: "State", render: (node) => (node.is_up ? createBadge("ok", "up") : createBadge("error", "no answer")) },
+    { title: "State", render: (node) => createBadge(...describeNodeState(node)) },
     createNumericColumn("Leads", (node) => overview.shards.filter((shard) => shard.leader === node.name).length),
     createNumericColumn("Writes/s", (node) => formatCompact(getRates(node).writeRate)),
     createNumericColumn("Reads/s", (node) => formatCompact(getRates(node).readRate)),
@@ -54,14 +55,19 @@ function createShardsPanel({ shards }) {
           render: (shard) => createElement("div", { class: "row" }, shard.replicas.map(createReplicaBadge)),
         },
         { title: "Term", isNumeric: true, render: (shard) => shard.term },
-        { title: "Outbox", isNumeric: true, render: (shard) => formatCompact(shard.unacknowledged_count) },
+        { title: "Outbox", isNumeric: true, render: (shard) => (shard.leader ? formatCompact(shard.unacknowledged_count) : "unknown") },
       ],
       shards,
     ),
   );
 }
 
-function createLinksPanel({ links }) {
+function createLinksPanel(history) {
+  const createColumn = (title, field) => ({
+    title,
+    isNumeric: true,
+    render: (link) => history.getOutboxPrefix([link.from]) + formatInteger(link[field]),
+  });
   return createPanel(
     { title: "Links" },
     createTable(
@@ -71,10 +77,10 @@ function createLinksPanel({ links }) {
           title: "Round trip",
           render: (link) => (link.reachable ? `${formatMilliseconds(link.round_trip_ms)} ms` : createBadge("error", "unreachable")),
         },
-        { title: "Outbox", isNumeric: true, render: (link) => formatInteger(link.unacknowledged_count) },
-        { title: "Backlog", isNumeric: true, render: (link) => formatInteger(link.backlog_count) },
+        createColumn("Outbox", "unacknowledged_count"),
+        createColumn("Backlog", "backlog_count"),
       ],
-      links,
+      history.overview.links,
       "The world has one region.",
     ),
   );
@@ -83,9 +89,9 @@ function createLinksPanel({ links }) {
 export function createNodesView({ history }) {
   const content = createElement("div", { class: "contents" });
   const update = () =>
-    setChildren(
+    updateChildren(
       content,
-      createElement("div", { class: "stack span-6" }, createNodesPanel(history), createLinksPanel(history.overview)),
+      createElement("div", { class: "stack span-6" }, createNodesPanel(history), createLinksPanel(history)),
       createShardsPanel(history.overview),
     );
   return { content, update };

@@ -8,7 +8,7 @@ import {
   createSparkline,
   createTable,
 } from "../components.js";
-import { createElement, setChildren } from "../dom.js";
+import { createElement, setChildren, updateChildren } from "../dom.js";
 import { formatCompact, formatInteger, formatMilliseconds } from "../format.js";
 import { createDevelopmentToolbar, getDevelopmentActions } from "./development.js";
 import { loadDropPanel } from "./drop.js";
@@ -30,7 +30,8 @@ function createMetric(title, tone, values, formatValue, unit) {
   );
 }
 
-function createMetrics({ samples, overview }) {
+function createMetrics(history) {
+  const { samples, overview } = history;
   const findWorstP99 = (sample) => Math.max(0, ...[...sample.regions.values()].map((region) => region.p99 ?? 0)) || undefined;
   const backlogTone = overview.links.every((link) => link.reachable) ? "info" : "error";
   return [
@@ -53,7 +54,7 @@ function createMetrics({ samples, overview }) {
       "Outbox between regions",
       backlogTone,
       samples.map((sample) => sample.undeliveredCount),
-      formatCompact,
+      (count) => history.getOutboxPrefix() + formatCompact(count),
       "messages",
     ),
   ];
@@ -76,35 +77,33 @@ function createRegionsPanel(history) {
   );
 }
 
-function createSupplyPanel({ overview: { supply, conservation }, samples }) {
+function createSupplyPanel(history) {
+  const [{ supply, conservation }, silence] = [history.overview, history.describeSilentShards()];
   const chartedAsset = supply[0]?.asset;
   const violationCount = conservation.violations.length;
-  const isComplete = conservation.checked_shard_count === conservation.shard_count;
   const aside =
     violationCount > 0
       ? createBadge("error", `${violationCount} violations`)
-      : createBadge(
-          isComplete ? "ok" : "warning",
-          `Conserved on ${conservation.checked_shard_count} of ${conservation.shard_count} shards`,
-        );
+      : createBadge(silence ? "warning" : "ok", `Conserved on ${conservation.checked_shard_count} of ${conservation.shard_count} shards`);
   const createColumn = (title, field) => ({ title, isNumeric: true, render: (currency) => formatInteger(currency[field]) });
   return createPanel(
     { title: "Money supply", span: 5, aside },
+    silence && createBadge("warning", `Partial: ${silence}`),
     createTable(
       [
         { title: "Currency", render: (currency) => currency.asset },
         createColumn("Minted", "minted"),
         createColumn("Sunk", "sunk"),
         createColumn("Held", "held"),
-        createColumn("In transit", "in_transit"),
+        silence ? { title: "In transit", isNumeric: true, render: () => "unknown" } : createColumn("In transit", "in_transit"),
       ],
       supply,
-      "Nothing has been minted.",
+      silence ? "The shards that answer have minted nothing." : "Nothing has been minted.",
     ),
     chartedAsset &&
       createSparkline(
         "ok",
-        samples.map((sample) => sample.supply.get(chartedAsset) ?? 0),
+        history.samples.map((sample) => sample.supply.get(chartedAsset) ?? 0),
       ),
     violationCount > 0 && createProblemList(conservation.violations),
     createNote("Each shard checks held = minted − sunk + received − sent for every asset."),
@@ -129,13 +128,17 @@ function createHotKeysPanel({ hot_keys: hotKeys }) {
 }
 
 function createProblemList(problems) {
-  const hiddenCount = problems.length - MAX_PROBLEM_COUNT;
-  const lines = [...problems.slice(0, MAX_PROBLEM_COUNT), ...(hiddenCount > 0 ? [`${hiddenCount} more`] : [])];
-  return createElement(
-    "ul",
-    { class: "problems" },
-    lines.map((line) => createElement("li", {}, line)),
-  );
+  const createList = (lines) =>
+    createElement(
+      "ul",
+      { class: "problems" },
+      lines.map((line) => createElement("li", {}, line)),
+    );
+  const rest = problems.slice(MAX_PROBLEM_COUNT);
+  return [
+    createList(problems.slice(0, MAX_PROBLEM_COUNT)),
+    rest.length > 0 && createElement("details", {}, createElement("summary", {}, `${rest.length} more`), createList(rest)),
+  ];
 }
 
 export function createOverviewView({ history, assets }) {
@@ -143,7 +146,7 @@ export function createOverviewView({ history, assets }) {
   let isLoadingDrop = false;
   const updateDrop = async () => {
     isLoadingDrop = true;
-    setChildren(dropRegion, await loadDropPanel(history.overview.latest_drop_id, assets));
+    updateChildren(dropRegion, await loadDropPanel(history.overview.latest_drop_id, assets, history.describeSilentShards()));
     isLoadingDrop = false;
   };
   const update = () => {
@@ -153,13 +156,13 @@ export function createOverviewView({ history, assets }) {
     const aside = createNote(
       `${upCount} of ${overview.nodes.length} nodes up · ${ledCount} of ${overview.shards.length} shards have a leader`,
     );
-    setChildren(
+    updateChildren(
       above,
       overview.development && createDevelopmentToolbar(overview),
       createMetrics(history),
       createPanel({ title: "World", span: 8, aside }, createWorldMap(history, getDevelopmentActions(overview))),
     );
-    setChildren(
+    updateChildren(
       below,
       createRegionsPanel(history),
       createSupplyPanel(history),

@@ -13,7 +13,7 @@ import {
   loadPages,
 } from "../components.js";
 import { createElement } from "../dom.js";
-import { formatInteger, formatTimestamp } from "../format.js";
+import { formatInteger, formatTimestamp, parseAssetName, parseSerial } from "../format.js";
 
 const PAGE_SIZE = 20;
 
@@ -37,7 +37,11 @@ function createEntryTable(entries, assets, isPlayerShown) {
       { title: "Cause", render: (entry) => [describeCause(entry), entry.service && createNote(`by ${entry.service}`)] },
       { title: "Asset", render: (entry) => [describeAmount(entry, assets), entry.holding !== "available" && createNote(entry.holding)] },
       { title: "Change", isNumeric: true, render: describeChange },
-      { title: "Balance", isNumeric: true, render: (entry) => entry.balance && formatInteger(entry.balance) },
+      {
+        title: "Balance",
+        isNumeric: true,
+        render: (entry) => entry.holding === "available" && !entry.serial && formatInteger(entry.balance),
+      },
     ].filter(Boolean),
     entries,
     "No entries.",
@@ -85,7 +89,10 @@ function createPlayerPanels(player, assets) {
   });
   const showLedger = ({ asset }) =>
     loadPages(ledger, async (pageToken) => {
-      const { ledger_entry_page: page } = await readPage("list_ledger_entries", { asset, page_token: pageToken });
+      const { ledger_entry_page: page } = await readPage("list_ledger_entries", {
+        asset: parseAssetName(asset, assets),
+        page_token: pageToken,
+      });
       const content = [createEntryTable(page.entries, assets, false), page.pruned && createNote("Older entries have been pruned.")];
       return { content, nextPageToken: page.next_page_token };
     });
@@ -131,5 +138,5 @@ export function createPlayerView({ assets }, subject) {
   if (!subject) {
     return { content: form };
   }
-  return { content: [form, /^\d+$/.test(subject) ? createItemPanel(subject, assets) : createPlayerPanels(subject, assets)] };
+  return { content: [form, /^#?\d+$/.test(subject) ? createItemPanel(parseSerial(subject), assets) : createPlayerPanels(subject, assets)] };
 }

@@ -57,7 +57,7 @@ function describeAction(development, text, action) {
   return development ? [{ role: "button", "aria-label": text, click: () => runAction(action) }, createSvg("title", {}, text)] : [{}];
 }
 
-function createLink(names, [from, to], directions, development) {
+function createLink(names, [from, to], directions, outboxPrefix, development) {
   const isCut = directions.some((link) => !link.reachable);
   const bend = BENDS.get(names.join(" ")) ?? 20;
   const length = Math.hypot(to.x - from.x, to.y - from.y);
@@ -69,7 +69,7 @@ function createLink(names, [from, to], directions, development) {
   const path = `M${from.x},${from.y} Q${control.x},${control.y} ${to.x},${to.y}`;
   const queuedCount = directions.reduce((sum, link) => sum + link.unacknowledged_count, 0);
   const text = isCut
-    ? `cut · ${formatCompact(queuedCount)} queued`
+    ? `cut · ${outboxPrefix}${formatCompact(queuedCount)} queued`
     : `${formatMilliseconds(Math.max(0, ...directions.map((link) => link.round_trip_ms)))} ms`;
   const width = 18 + 5.8 * text.length;
   const [attributes, tooltip] = describeAction(development, `${isCut ? "Heal" : "Cut"} the link between ${names.join(" and ")}`, () =>
@@ -93,6 +93,14 @@ function createLink(names, [from, to], directions, development) {
   };
 }
 
+/** Returns a node's tone and state. */
+export function describeNodeState({ is_up: isUp, unreachable_regions: regions }) {
+  if (!isUp) {
+    return ["error", "no answer"];
+  }
+  return regions ? ["warning", `cannot reach ${regions.join(", ")}`] : ["ok", "up"];
+}
+
 function createNodeDots(nodes, development) {
   if (nodes.length > MAX_NODE_DOT_COUNT) {
     return createSvg("text", { class: "muted", y: 23 }, `${nodes.filter((node) => node.is_up).length} of ${nodes.length} nodes up`);
@@ -103,7 +111,7 @@ function createNodeDots(nodes, development) {
     );
     return createSvg(
       "circle",
-      { class: `node tone-${node.is_up ? "ok" : "error"}`, cx: 15 * (index - (nodes.length - 1) / 2), cy: 19, r: 4.6, ...attributes },
+      { class: `node tone-${describeNodeState(node)[0]}`, cx: 15 * (index - (nodes.length - 1) / 2), cy: 19, r: 4.6, ...attributes },
       tooltip ?? createSvg("title", {}, node.name),
     );
   });
@@ -114,7 +122,10 @@ function createRegion(name, { x, y }, history, development) {
   const { writeRate, p99 } = history.getRegionRates(name);
   return createSvg(
     "g",
-    { class: `region tone-${nodes.every((node) => node.is_up) ? "ok" : "warning"}`, transform: `translate(${x} ${y})` },
+    {
+      class: `region tone-${nodes.every((node) => describeNodeState(node)[0] === "ok") ? "ok" : "warning"}`,
+      transform: `translate(${x} ${y})`,
+    },
     createSvg("rect", { x: -72, y: -33, width: 144, height: 66, rx: 11 }),
     createSvg("text", { class: "region-name", y: -13 }, name),
     createSvg("text", { class: "muted", y: 4 }, `${formatCompact(writeRate)}/s · p99 ${formatMilliseconds(p99)} ms`),
@@ -135,6 +146,7 @@ export function createWorldMap(history, development) {
       names,
       names.map((name) => positions.get(name)),
       directions,
+      history.getOutboxPrefix(names),
       development,
     );
   });
