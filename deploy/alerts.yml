@@ -1,4 +1,5 @@
 # Prometheus alert rules. They expect a scrape job named "sunreach".
+# Each range holds several samples at the default scrape interval of 1m.
 # docs/operations.md has a runbook under each alert's name.
 groups:
   - name: sunreach
@@ -9,7 +10,8 @@ groups:
         annotations: {summary: "The totals of shard {{ $labels.shard }} on {{ $labels.instance }} do not balance."}
 
       - alert: SunreachShardUnavailable
-        expr: max by (shard) (sunreach_replica_leader) == 0
+        # The series of a dead cell end, so the shards are those that were seen in the last day.
+        expr: group by (shard) (last_over_time(sunreach_replica_leader[1d])) unless on (shard) sunreach_replica_leader == 1
         for: 15s
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} has no leader."}
@@ -44,19 +46,19 @@ groups:
         annotations: {summary: "{{ $value }} messages wait for region {{ $labels.destination }}."}
 
       - alert: SunreachWriteLatencyHigh
-        expr: histogram_quantile(0.99, rate(sunreach_write_duration_seconds_bucket[1m])) > 0.15
+        expr: histogram_quantile(0.99, irate(sunreach_write_duration_seconds_bucket[4m])) > 0.15
         for: 2m
         labels: {severity: page}
         annotations: {summary: "The write p99 on {{ $labels.instance }} is above 150 ms."}
 
       - alert: SunreachShedding
-        expr: rate(sunreach_shed_total[1m]) > 0
+        expr: irate(sunreach_shed_total[4m]) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.shard }} refuses requests as overloaded."}
 
       - alert: SunreachNodeOverloaded
-        expr: rate(sunreach_node_shed_total[1m]) > 0
+        expr: irate(sunreach_node_shed_total[4m]) > 0
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is over capacity and refuses requests."}
@@ -68,9 +70,20 @@ groups:
         annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."}
 
       - alert: SunreachDiskStalled
-        expr: max_over_time(sunreach_disk_stalled[2m]) == 1
+        expr: max_over_time(sunreach_disk_stalled[4m]) == 1
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} stalled."}
+
+      - alert: SunreachDiskSpaceLow
+        expr: sunreach_disk_available_bytes / sunreach_disk_size_bytes < 0.2
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Less than a fifth of the disk of {{ $labels.instance }} is free."}
+
+      - alert: SunreachDiskNearlyFull
+        expr: sunreach_disk_nearly_full == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has no disk space for further writes."}
 
       - alert: SunreachNodeSlow
         expr: sunreach_node_slow == 1

@@ -102,12 +102,15 @@ func (s *WorldStatus) FindLink(from, to string) *LinkReport {
 func (s *WorldStatus) addNode(node *NodeReport) {
 	switch {
 	case node.Status == nil:
-		s.addProblem("node %s does not answer: %s", node.Name, node.Error)
+		s.addProblem("node %s does not answer. Start it, or if its machine is lost run `sunreach topology replace-node %[1]s ADDRESS`. The error is: %s", node.Name, node.Error)
 	case s.hasIncompatibleBinary(node):
 		s.addProblem("node %s has a binary for cluster versions %s, but the world is finalized at version %d; install a later binary on it",
 			node.Name, node.GetVersions().FormatRange(), s.ClusterVersion)
 	case node.Status.Draining:
 		s.addProblem("node %s is shutting down", node.Name)
+	case node.Status.DiskNearlyFull:
+		s.addProblem("node %s has only %d MiB of free disk space, so the shards that it leads refuse writes; add space or shorten a retention",
+			node.Name, node.Status.DiskAvailableBytes>>20)
 	case node.Status.DiskStalled:
 		s.addProblem("node %s has a stalled disk", node.Name)
 	case node.Status.ClockSkewed:

@@ -106,7 +106,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeOK:                   {"ok", OutcomeOK, "the write is committed"},
 	CodePending:              {"pending", OutcomePending, "the request is recorded and its owner's decision has not come back"},
 	CodeUnknown:              {"unknown", OutcomeUnknown, "the attempt may or may not take effect"},
-	CodeOverloaded:           {"overloaded", OutcomeRefused, "too many requests are queued for this key"},
+	CodeOverloaded:           {"overloaded", OutcomeRefused, "too many requests are queued for this key, or its shard's disks are nearly full"},
 	CodeUnavailable:          {"unavailable", OutcomeRefused, "the shard has no leader, or has not received the drop yet"},
 	CodeRegionUnreachable:    {"region_unreachable", OutcomeRefused, "the region that must decide is unreachable"},
 	CodeOutboxFull:           {"outbox_full", OutcomeRefused, "too many transfers are queued for delivery"},

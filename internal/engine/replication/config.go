@@ -75,6 +75,8 @@ type Config struct {
 	OnMachine func(shard topology.ShardID, machine Machine)
 	// Fatal reports a storage failure. The Host does nothing afterwards.
 	Fatal func(error)
+	// IsDiskNearlyFull, if set, reports that only the disk's reserve is free.
+	IsDiskNearlyFull func() bool
 }
 
 // Tuning holds the sizes and intervals that trade memory against restart and

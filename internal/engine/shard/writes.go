@@ -72,7 +72,8 @@ func (l *leader) acceptCall(call *Call) {
 }
 
 func (l *leader) enqueueWrite(write acceptedWrite) {
-	if write.isOverLimit {
+	// The disk's reserve is for reads, for what is in transit, and for an operator who shortens a retention.
+	if write.isOverLimit || l.engine.host.IsDiskNearlyFull() && !command.Peek(write.call.Command).Operation.IsOperator() {
 		l.shedCall(write.call)
 	} else if l.checkReschedule(write.call) {
 		l.queue.Enqueue(write.call, write.fairnessKey, 1+len(write.call.Command)/costUnitSizeBytes, l.engine.now)

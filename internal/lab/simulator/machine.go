@@ -51,10 +51,11 @@ type machine struct {
 	// isReplaced means that the machine has left the topology for good, alone or with its cell.
 	isReplaced bool
 	// initialVersion is that of the topology in the machine's first directory.
-	initialVersion uint64
-	clockOffset    time.Duration
-	isDiskStalled  bool
-	maxSyncLatency time.Duration
+	initialVersion   uint64
+	clockOffset      time.Duration
+	isDiskStalled    bool
+	isDiskNearlyFull bool
+	maxSyncLatency   time.Duration
 	// Each of cycleWatchers is called after every cycle, until it returns true.
 	cycleWatchers []func(*replication.Host) (isDone bool)
 }
@@ -157,6 +158,7 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 		Replication: replication.Config{
 			Node: p.id, World: p.disk.world, Log: log, Store: faultyStore{p.disk.store, p.disk.files, p.random}, Executor: p,
 			Random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), Logger: p.logger.With("node", p.id), Tuning: p.tuning, Fatal: p.exitWithError,
+			IsDiskNearlyFull: func() bool { return p.isDiskNearlyFull },
 		},
 		MaxDirectNodeCount: p.maxDirectNodeCount,
 		Send: func(to topology.NodeID, class transport.Class, frame []byte) {

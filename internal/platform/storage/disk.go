@@ -170,10 +170,9 @@ func (d *Disk) markCorrupt(cause error) error {
 	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDirectory(d.options.FileSystem, d.getPath("")))
 }
 
-// GetAvailableBytes returns the free space of the directory's file system.
-func (d *Disk) GetAvailableBytes() (uint64, error) {
-	usage, err := d.options.FileSystem.GetDiskUsage(d.directory)
-	return usage.AvailBytes, err
+// GetUsage returns the size and the free space of the directory's file system.
+func (d *Disk) GetUsage() (vfs.DiskUsage, error) {
+	return d.options.FileSystem.GetDiskUsage(d.directory)
 }
 
 // Close releases the directory. No call on Log or Store may be in progress.

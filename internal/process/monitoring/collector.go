@@ -97,7 +97,7 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 		withLabel("version", status.Version).writeGauge("node_info", "The node's identity.", 1)
 	w.writeGauge("topology_version", "The version of the node's topology.", float64(status.TopologyVersion))
 	w.writeFlag("draining", "1 while the node shuts down.", status.Draining)
-	w.writeCounter("reads_total", "Reads received from clients.", status.ReadCount)
+	w.writeCounter("reads_total", "Reads received from clients, except refused ones.", status.ReadCount)
 	w.writeCounter("forwarded_total", "Requests forwarded to another node.", status.ForwardedCount)
 	w.writeCounter("node_shed_total", "Requests refused before decoding, because the node was over capacity.", status.ShedRequestCount)
 	w.writeGauge("queue_delay_seconds", "How long requests have recently waited for the event loop.", status.QueueDelayMs/1e3)
@@ -107,6 +107,9 @@ func (w metricWriter) writeNode(status *sunreachv1.NodeStatus) {
 	w.writeFlag("clock_skewed", "1 while the node's wall clock disagrees with its cell's time.", status.ClockSkewed)
 	w.writeGauge("timestamp_lead_seconds", "How far another cell's clock has moved timestamps ahead of this cell's time.", status.TimestampLeadMs/1e3)
 	w.writeFlag("disk_stalled", "1 while the node's disk keeps it from leading.", status.DiskStalled)
+	w.writeGauge("disk_available_bytes", "The free space of the data directory's file system.", float64(status.DiskAvailableBytes))
+	w.writeGauge("disk_size_bytes", "The size of the data directory's file system.", float64(status.DiskSizeBytes))
+	w.writeFlag("disk_nearly_full", "1 while only the reserve is free, so that the shards that the node leads refuse writes.", status.DiskNearlyFull)
 	w.writeFlag("node_slow", "1 while the node is less fit than the others of its cell, which keeps it from leading.", status.Slow)
 	w.writeFlag("host_congestion_control", "1 if connections to other regions do not use BBR.", status.UsesHostCongestionControl)
 	w.writeGauge("peer_stripes", "Parallel connections that the node has added because of packet loss.", float64(status.StripeCount))
@@ -156,7 +159,7 @@ func (w metricWriter) writeLatency(counts []uint64) {
 		}
 	}
 	description := w.describeMetric("write_duration_seconds",
-		"Latency of writes that did not wait for another shard. The sum is an upper bound, within 19%.")
+		"Latency of writes that were not refused and did not wait for another shard. The sum is an upper bound, within 19%.")
 	w.output <- prometheus.MustNewConstHistogram(description, totalCount, sumSeconds, buckets)
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -27,23 +26,8 @@ func (n *Node) installCatalog(next *catalog.Catalog) {
 
 // startCatalogPolling keeps the catalog current while the node has no replica to get it from.
 func (n *Node) startCatalogPolling() (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var poller sync.WaitGroup
-	poller.Go(func() {
-		var checksum uint64
-		for ticks := time.Tick(catalogPollInterval); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-				checksum = n.pollCatalog(ctx, checksum)
-			}
-		}
-	})
-	return func() {
-		cancel()
-		poller.Wait()
-	}
+	var checksum uint64
+	return startPolling(catalogPollInterval, func(ctx context.Context) { checksum = n.pollCatalog(ctx, checksum) })
 }
 
 // pollCatalog takes and returns the checksum of the polled catalog that the node has, or zero.

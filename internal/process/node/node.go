@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -50,6 +51,7 @@ type Node struct {
 	totalsStepSlots *semaphore.Weighted
 	// isStoreTrusted is set by startScrubbing.
 	isStoreTrusted atomic.Bool
+	diskUsage      atomic.Pointer[vfs.DiskUsage]
 
 	// Copies of the Engine's state, for other goroutines.
 	world   atomic.Pointer[topology.World]
@@ -152,6 +154,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	defer n.startFeeds()()
 	defer n.startCatalogPolling()()
 	defer n.startScrubbing(disk)()
+	defer n.startDiskUsagePolling(disk)()
 	if addresses.MonitoringAddress != "" {
 		monitoringServer, err := monitoring.StartServer(addresses.MonitoringAddress, n)
 		if err != nil {
@@ -201,15 +204,15 @@ func newNode(config Config, world *topology.World, logger *slog.Logger) *Node {
 }
 
 func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary, fail func(error), observers []shard.Observer) (*shard.Engine, error) {
-	availableBytes, err := disk.GetAvailableBytes()
-	if err != nil {
-		return nil, fmt.Errorf("read the free space of data_directory=%s: %w", n.config.DataDirectory, err)
+	if err := n.readDiskUsage(disk); err != nil {
+		return nil, err
 	}
 	return shard.NewEngine(shard.Config{
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger, Fatal: fail, PreviousRun: previousRun,
-			Tuning: replication.Tuning{ArchivedLogBytes: replication.GetArchivedLogBytes(availableBytes)},
+			Tuning:           replication.Tuning{ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes)},
+			IsDiskNearlyFull: func() bool { return isNearlyFull(n.diskUsage.Load()) },
 		},
 		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
 		Send:           n.transport.Send,

@@ -56,6 +56,7 @@ func (n *Node) GetStatus(ctx context.Context, request *sunreachv1.GetNodeStatusR
 	status.ShedRequestCount, status.QueueDelayMs = n.apiServer.GetShedCount(), n.GetQueueDelay().Seconds()*1000
 	n.derived.AddStatus(status)
 	n.addVersionStatus(status)
+	n.addDiskStatus(status)
 	if err := addProcessUsage(status); err != nil || request.GetOmitTotals() {
 		return status, err
 	}
