@@ -7,7 +7,7 @@ VERSION ?=
 BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/process/version.release=$(VERSION)"
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 
-.PHONY: build release test check-model fuzz simulate mutate lint lint-go lint-api generate
+.PHONY: build release test test-without-race test-alerts check-model fuzz simulate mutate lint lint-go lint-api generate
 
 build:
 	$(BUILD) -o bin/sunreach ./cmd/sunreach
@@ -30,6 +30,14 @@ check-advisories:
 # On 2 cores the simulator's tests take longer than the default timeout.
 test:
 	go test -race -timeout 90m $(PACKAGES)
+
+# Runs the packages whose tests have the build constraint !race, the model checks among them.
+test-without-race:
+	go test -timeout 90m $$(grep -rl --include='*_test.go' '^//go:build.*!race' api client cmd internal | sed 's|\(.*\)/.*|./\1|' | sort -u)
+
+# Needs Prometheus's promtool.
+test-alerts:
+	promtool test rules deploy/alerts_test.yml
 
 # Runs the model checks of the restart quarantine. MODEL_FLAGS=-slow adds the larger bounds.
 check-model:
@@ -79,7 +87,7 @@ lint-console: internal/operator/console/node_modules
 	cd internal/operator/console && npx biome ci --error-on-warnings
 
 test-console: build internal/operator/console/node_modules
-	cd internal/operator/console && node --test --test-timeout=600000 browser/console.test.js
+	cd internal/operator/console && node --test --test-timeout=600000 --test-concurrency=1 browser/*.test.js
 
 console-screenshot: build internal/operator/console/node_modules
 	node internal/operator/console/browser/screenshot.js docs/images/console.png

@@ -27,7 +27,7 @@ func RunForEachRelease(t *testing.T, test func(*testing.T, Release)) {
 }
 
 // BuildExecutable builds the release's binary from the git history, once per
-// checkout. It skips the test in a checkout without that commit.
+// checkout. In a checkout without that commit it skips the test, or fails it in CI.
 func (r Release) BuildExecutable(t testing.TB) string {
 	t.Helper()
 	root, directory := locateBuildDirectory(t)
@@ -38,7 +38,11 @@ func (r Release) BuildExecutable(t testing.TB) string {
 		return path
 	}
 	if output, err := exec.CommandContext(t.Context(), "git", "-C", root, "cat-file", "-e", r.Commit+"^{commit}").CombinedOutput(); err != nil {
-		t.Skipf("upgrades from commit %s are NOT tested, because git does not have it; run `git fetch --unshallow`: %v: %s", r.Commit, err, output)
+		report := t.Skipf
+		if os.Getenv("CI") != "" {
+			report = t.Fatalf
+		}
+		report("upgrades from commit %s are NOT tested, because git does not have it; run `git fetch --unshallow`: %v: %s", r.Commit, err, output)
 	}
 	source := t.TempDir()
 	archive := filepath.Join(source, "source.tar")
