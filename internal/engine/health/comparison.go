@@ -137,6 +137,10 @@ type Comparison struct {
 	// stalledAt is when quorumStalls last rose.
 	stalledAt time.Duration
 
+	// writeDelay is the part of the latest log write that the node's frames do not show. maxWriteDelay
+	// is the longest of this window, and writeStalls sums those as a path's inboundStalls does its delays.
+	writeDelay, maxWriteDelay, writeStalls time.Duration
+
 	isDisconnected bool
 	condition      Condition
 	// backoff has run since impairedAt, the last window with a fault.
@@ -189,6 +193,12 @@ func (c *Comparison) RecordPause(duration time.Duration) {
 	}
 }
 
+// SetWriteDelay records the part of a log write that the node's frames do not show. It lengthens
+// this node's round trips, and no peer's, and a long one is a stall.
+func (c *Comparison) SetWriteDelay(delay time.Duration) {
+	c.writeDelay, c.maxWriteDelay = delay, max(c.maxWriteDelay, delay)
+}
+
 // RecordSentEntries adds log entries of sizeBytes that were sent to a peer.
 func (c *Comparison) RecordSentEntries(to topology.NodeID, sizeBytes int) {
 	if found := c.findPath(to); found != nil {
@@ -216,9 +226,13 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 	for index := range c.paths {
 		c.paths[index].measureWindow(now)
 	}
-	c.quorumRoundTrip = c.findQuorumValue(func(p *path) time.Duration { return p.roundTrip })
+	c.quorumRoundTrip = c.findQuorumValue(func(p *path) time.Duration { return p.roundTrip + c.writeDelay })
+	if c.writeStalls -= c.writeStalls / stallDecayDivisor; c.maxWriteDelay >= minStall {
+		c.writeStalls = min(c.writeStalls+min(c.maxWriteDelay, maxStall), maxStallSum)
+	}
+	c.maxWriteDelay = 0
 	previousStalls := c.quorumStalls
-	if c.quorumStalls = c.findQuorumValue((*path).getStalls); c.quorumStalls > previousStalls {
+	if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), c.writeStalls) }); c.quorumStalls > previousStalls {
 		c.stalledAt = now
 	}
 	c.compareWithPeers()

@@ -21,6 +21,8 @@ const (
 	// that slow disks get time to record their votes.
 	campaignRetryDelay   = 100 * time.Millisecond
 	maxCampaignDoublings = 4
+	// It doubles further only with this replica's own votes, because an election cannot end before they are synced.
+	maxVoteDoublings = 8
 	// unfitCampaignDelay lets the other replicas go first.
 	unfitCampaignDelay = 300 * time.Millisecond
 
@@ -54,7 +56,7 @@ func (g *group) mustGiveUpLeadership() bool {
 }
 
 func (g *group) isFitToLead() bool {
-	return !g.mustGiveUpLeadership() && g.host.getLogWriteAge() < slowDiskTimeout && g.isCaughtUp()
+	return !g.mustGiveUpLeadership() && max(g.host.getLogWriteAge(), g.host.logWriter.lastWriteDuration) < slowDiskTimeout && g.isCaughtUp()
 }
 
 func (g *group) canCampaign() bool {
@@ -113,7 +115,7 @@ func (g *group) scheduleFirstCampaign(skipped topology.NodeID) {
 }
 
 func (g *group) postponeCampaign() {
-	delay := campaignRetryDelay << min(g.term-min(g.lastLeaderTerm, g.term), maxCampaignDoublings)
+	delay := campaignRetryDelay << max(min(g.term-min(g.lastLeaderTerm, g.term), maxCampaignDoublings), min(g.voteCountSinceLeader, maxVoteDoublings))
 	if g.mustGiveUpLeadership() {
 		delay += unfitCampaignDelay
 	}
@@ -143,6 +145,6 @@ func (g *group) updateRole(state *raft.SoftState) {
 		}
 	}
 	if g.leader != 0 {
-		g.lastLeaderTerm = g.term
+		g.lastLeaderTerm, g.voteCountSinceLeader = g.term, 0
 	}
 }

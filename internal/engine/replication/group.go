@@ -74,6 +74,8 @@ type group struct {
 	leaderContactAt, campaignAt time.Duration
 	// lastLeaderTerm is the latest term in which a leader was known.
 	lastLeaderTerm uint64
+	// voteCountSinceLeader counts the later terms in which this replica has voted.
+	voteCountSinceLeader uint64
 	// takeoverRequest is a leader's MsgTimeoutNow that has yet to be acted on.
 	takeoverRequest   *raftpb.Message
 	takeoverExpiresAt time.Duration
@@ -233,6 +235,7 @@ func (g *group) processReady() {
 func (g *group) persist(ready *raft.Ready) {
 	if state := ready.HardState; state != nil {
 		if vote := replicaID(state.GetVote()); vote != 0 && (vote != g.vote || state.GetTerm() != g.term) {
+			g.voteCountSinceLeader++
 			defer g.postponeCampaign()
 		}
 		g.term, g.vote, g.commit = state.GetTerm(), replicaID(state.GetVote()), state.GetCommit()

@@ -136,6 +136,7 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	h.monotonic = monotonic
 	h.now += step
 	h.updateClock(wall, step)
+	h.logWriter.cycleTime.Store(int64(h.clock.local.Now()))
 	if h.hasFailed {
 		return
 	}

@@ -4,12 +4,14 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/deque"
 	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -19,6 +21,9 @@ const (
 	// maxReadAcknowledgementDelay is the age of a log write at which heartbeat
 	// responses stop waiting for the frame that follows the next write.
 	maxReadAcknowledgementDelay = 5 * time.Millisecond
+	// maxChargedWriteDelay is the part of a log write that counts as a delay of the paths that its responses
+	// take. Only a leader receives those, so more would make it seem slow for its followers' disks.
+	maxChargedWriteDelay = 50 * time.Millisecond
 	// minLogBytesPerRewrittenByte bounds the share of the log that repeats stalled entries.
 	minLogBytesPerRewrittenByte = 8
 )
@@ -35,6 +40,10 @@ type logWriter struct {
 	submitted deque.Deque[*logBatch]
 	// lastWriteAt is when the event loop saw the end of the latest write.
 	lastWriteAt time.Duration
+	// lastWriteDuration is that of the latest write, without its wait for the one before.
+	lastWriteDuration time.Duration
+	// cycleTime is the steady clock as of the latest cycle, for the write.
+	cycleTime atomic.Int64
 
 	// queued has the submitted batches that no write has taken.
 	queued      []*logBatch
@@ -234,8 +243,10 @@ func (h *Host) writeQueuedBatches() (logWrite, error) {
 	if err != nil {
 		return logWrite{}, err
 	}
+	minWall := hlc.Timestamp(writer.cycleTime.Load()).Add(-maxChargedWriteDelay)
 	for _, batch := range batches {
 		for _, frame := range batch.frames {
+			raiseFrameWall(frame.data, minWall)
 			h.config.Send(frame.to, false, frame.data)
 		}
 	}
@@ -244,7 +255,8 @@ func (h *Host) writeQueuedBatches() (logWrite, error) {
 
 func (h *Host) finishLogWrite(write logWrite) {
 	writer := &h.logWriter
-	writer.lastWriteAt = h.now
+	writer.lastWriteDuration, writer.lastWriteAt = h.getLogWriteAge(), h.now
+	h.comparison.SetWriteDelay(max(writer.lastWriteDuration-maxChargedWriteDelay, 0))
 	h.counters.logWriteCount++
 	h.counters.logBytes += uint64(write.sizeBytes)
 	for range write.batchCount {

@@ -51,6 +51,12 @@ func (f frameHeader) appendTo(buffer []byte) []byte {
 	return wire.AppendBool(buffer, f.avoidsLeading)
 }
 
+// raiseFrameWall makes the wall time in an encoded frame's header at least minimum.
+func raiseFrameWall(frame []byte, minimum hlc.Timestamp) {
+	field := frame[frameHeaderSizeBytes-9:] // Only avoidsLeading follows it.
+	binary.LittleEndian.PutUint64(field, uint64(max(hlc.Timestamp(binary.LittleEndian.Uint64(field)), minimum)))
+}
+
 // message is one unit of a frame.
 type message interface {
 	appendTo(buffer []byte) []byte
