@@ -108,6 +108,7 @@ func (c *dropListCommand) Run(ctx context.Context) error {
 	defer economy.Close()
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tSTATE\tITEM\tPRICE\tSOLD\tOPEN AUCTIONS\tOPENS")
+	var missingRegions []string
 	for query := new(sunreachv1.ListDropsRequest); ; {
 		response, err := economy.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
 		if err != nil {
@@ -124,10 +125,15 @@ func (c *dropListCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%d %s\t%d/%d\t%d/%d\t%s\n", drop.GetDropId(), state, terms.GetItem(), terms.GetPrice(), terms.GetCurrency(),
 				drop.GetSoldCount(), terms.GetStockCount(), drop.GetOpenAuctionCount(), terms.GetAuctionCount(), time.UnixMicro(terms.GetOpensAt()).UTC().Format(time.RFC3339))
 		}
+		missingRegions = append(missingRegions, response.GetDropPage().GetMissingRegions()...)
 		if query.PageToken = response.GetDropPage().GetNextPageToken(); query.GetPageToken() == "" {
-			return table.Flush()
+			break
 		}
 	}
+	if slices.Sort(missingRegions); len(missingRegions) > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: no answer from %s. The list lacks any drop that only those regions have heard of.\n", strings.Join(slices.Compact(missingRegions), ", "))
+	}
+	return table.Flush()
 }
 
 type dropArgument struct {

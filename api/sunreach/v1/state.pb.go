@@ -1534,6 +1534,8 @@ type DropPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drops         []*Drop                `protobuf:"bytes,1,rep,name=drops,proto3" json:"drops,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Regions that did not answer. The page lacks any drop that only they have heard of.
+	MissingRegions []string `protobuf:"bytes,3,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,150,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1582,6 +1584,13 @@ func (x *DropPage) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *DropPage) GetMissingRegions() []string {
+	if x != nil {
+		return x.MissingRegions
+	}
+	return nil
 }
 
 func (x *DropPage) GetConsistencyToken() string {
@@ -2379,10 +2388,11 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x10ListDropsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"\x89\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\xb2\x01\n" +
 	"\bDropPage\x12'\n" +
 	"\x05drops\x18\x01 \x03(\v2\x11.sunreach.v1.DropR\x05drops\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12,\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
+	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\x12,\n" +
 	"\x11consistency_token\x18\x96\x01 \x01(\tR\x10consistencyToken\"\xe6\x01\n" +
 	"\n" +
 	"DropBucket\x12\x16\n" +

@@ -199,9 +199,18 @@ func (w *workload) issueToggle(actor *player, build func(isRestricted bool) *sun
 		w.unfinishedCount++
 		w.scheduleAfter(w.random.drawDuration(0, drawElement(w.random, []time.Duration{300 * time.Millisecond, 2 * time.Second})), func() {
 			w.unfinishedCount--
-			w.startWrite(write{request: w.newRequest(actor, build(false))})
+			w.issueUntilExecuted(actor, func() *sunreachv1.WriteRequest { return build(false) })
 		})
 	})
+}
+
+// issueUntilExecuted sends a request under a new key whenever issueConflict has used its key first.
+func (w *workload) issueUntilExecuted(actor *player, build func() *sunreachv1.WriteRequest) {
+	w.startWrite(write{request: w.newRequest(actor, build()), done: func(response *sunreachv1.WriteResponse) {
+		if response.GetError().GetCode() == "key_conflict" {
+			w.issueUntilExecuted(actor, build)
+		}
+	}})
 }
 
 func (w *workload) issueFreeze(actor *player) {

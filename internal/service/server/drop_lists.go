@@ -36,13 +36,14 @@ func (s *Server) watchVisibleDrop(ctx context.Context, request *sunreachv1.Watch
 	return s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
 }
 
-// readDropPage answers list_drops. The node's own region knows which drops exist, and their creators know their progress.
+// readDropPage answers list_drops. The regions know which drops exist, and their creators know their progress.
 func (s *Server) readDropPage(ctx context.Context, drops *dropReader, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	_, cell := s.config.Backend.GetWorld().FindNode(s.config.Node)
+	world := s.config.Backend.GetWorld()
+	_, cell := world.FindNode(s.config.Node)
 	if cell == nil {
 		return protocol.BuildReadError(command.CodeUnavailable, "node=%d has been removed from the world", s.config.Node), nil
 	}
-	return drops.readPage(ctx, cell.Region, request)
+	return drops.readPage(ctx, world.Regions, cell.Region, request)
 }
 
 // readWinnerPage answers list_drop_winners from every shard, because each has its own players' purchases.

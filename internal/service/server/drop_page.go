@@ -1,13 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // pageRowTimeout bounds the read of one drop of a page. It covers the wait for a bucket and for its report.
@@ -46,26 +49,67 @@ func (r *dropReader) recordProgress(drop *sunreachv1.Drop) dropProgress {
 	return known
 }
 
-// readPage answers list_drops on a node of region.
-func (r *dropReader) readPage(ctx context.Context, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	response, err := r.readShard(ctx, topology.NewShardID(region, 0), request)
+// readPage answers list_drops on a node of region. It asks every region, because a drop may not have reached this one.
+func (r *dropReader) readPage(ctx context.Context, layout topology.Layout, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	responses := make([]*sunreachv1.ReadResponse, len(layout))
 	var group sync.WaitGroup
-	drops := response.GetDropPage().GetDrops()
-	tokens := make([]string, len(drops))
-	for index, listed := range drops {
-		group.Go(func() { drops[index], tokens[index] = r.readPageRow(ctx, region, listed) })
+	var err error
+	for id := range topology.RegionID(len(layout)) {
+		group.Go(func() {
+			if id == region {
+				responses[id], err = r.readShard(ctx, topology.NewShardID(id, 0), request)
+				return
+			}
+			remoteContext, cancel := context.WithTimeout(ctx, bucketTimeout)
+			defer cancel()
+			responses[id], _ = r.readShard(remoteContext, topology.NewShardID(id, 0), request)
+		})
+	}
+	group.Wait()
+	page := responses[region].GetDropPage()
+	if page == nil {
+		return responses[region], err
+	}
+	for id, response := range responses {
+		if response.GetDropPage() == nil {
+			page.MissingRegions = append(page.MissingRegions, layout[id].Name)
+		} else if response != responses[region] {
+			mergeDropPage(page, response.GetDropPage(), int(cmp.Or(request.GetListDrops().GetPageSize(), protocol.DefaultDropPageSize)))
+		}
+	}
+	tokens := make([]string, len(page.GetDrops()))
+	for index, listed := range page.GetDrops() {
+		group.Go(func() { page.Drops[index], tokens[index] = r.readPageRow(ctx, region, listed) })
 	}
 	group.Wait()
 	var covered token.Token
 	for _, text := range tokens {
 		parsed, _ := token.Parse(text) // A shard has formatted it.
 		covered.Merge(parsed)
-		response.ConsistencyToken = covered.String()
+		responses[region].ConsistencyToken = covered.String()
 	}
-	return response, err
+	return responses[region], nil
 }
 
-// readPageRow completes listed, the view of the region's first shard. If the creator does not
+// mergeDropPage adds the drops of other that page lacks. Both descend by ID, and a page token is the next page's first ID.
+func mergeDropPage(page, other *sunreachv1.DropPage, pageSize int) {
+	drops := slices.Concat(page.GetDrops(), other.GetDrops())
+	slices.SortStableFunc(drops, func(a, b *sunreachv1.Drop) int { return cmp.Compare(b.GetDropId(), a.GetDropId()) })
+	drops = slices.CompactFunc(drops, func(a, b *sunreachv1.Drop) bool { return a.GetDropId() == b.GetDropId() })
+	var nextID uint64
+	if len(drops) > pageSize {
+		drops, nextID = drops[:pageSize], drops[pageSize].GetDropId()
+	}
+	for _, text := range []string{page.GetNextPageToken(), other.GetNextPageToken()} {
+		id, _ := strconv.ParseUint(text, 10, 64) // An empty token gives zero.
+		nextID = max(nextID, id)
+	}
+	if page.Drops = drops; nextID != 0 {
+		page.NextPageToken = strconv.FormatUint(nextID, 10)
+	}
+}
+
+// readPageRow completes listed, the view of a region's first shard. If the creator does not
 // answer, it returns what the region's bucket knows, and at least what this node has shown before.
 func (r *dropReader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) (row *sunreachv1.Drop, consistencyToken string) {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: listed.GetDropId()}}}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -83,7 +85,7 @@ func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
 			})
 			var actual string
 			for range 2 {
-				response, _ := reader.readPage(t.Context(), 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
+				response, _ := reader.readPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
 				row := response.GetDropPage().GetDrops()[0]
 				actual, isCut = fmt.Sprint(row.GetState(), " ", row.GetSoldCount(), row.GetStale()), true
 			}
@@ -91,5 +93,41 @@ func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
 				t.Errorf("state, sold_count and stale = %q, expected %q", actual, expected)
 			}
 		})
+	}
+}
+
+// The west has not heard of drops 5 and 2, nor the east of drop 4.
+func TestListOfDropsHasEveryRegionsDropsOrNamesRegion(t *testing.T) {
+	for isCut, expected := range map[bool]string{false: "[[5 4] [3 2] [1]] []", true: "[[4 3] [1]] [east]"} {
+		reader := &dropReader{readShard: func(_ context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+			if shard == 0 && isCut || request.GetListDrops() == nil {
+				return nil, errors.New("the shard is unreachable")
+			}
+			firstID, _ := strconv.ParseUint(request.GetListDrops().GetPageToken(), 10, 64)
+			ids, page := slices.DeleteFunc([][]uint64{{5, 3, 2, 1}, {4, 3, 1}}[shard.Region()], func(id uint64) bool { return firstID != 0 && id > firstID }), &sunreachv1.DropPage{}
+			for _, id := range ids[:min(len(ids), 2)] {
+				page.Drops = append(page.Drops, &sunreachv1.Drop{DropId: id})
+			}
+			if len(ids) > 2 {
+				page.NextPageToken = fmt.Sprint(ids[2])
+			}
+			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}, nil
+		}}
+		var pages [][]uint64
+		var page *sunreachv1.DropPage
+		for page == nil || page.GetNextPageToken() != "" {
+			query := &sunreachv1.ListDropsRequest{PageSize: 2, PageToken: page.GetNextPageToken()}
+			response, err := reader.readPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			page, pages = response.GetDropPage(), append(pages, nil)
+			for _, drop := range page.GetDrops() {
+				pages[len(pages)-1] = append(pages[len(pages)-1], drop.GetDropId())
+			}
+		}
+		if actual := fmt.Sprint(pages, page.GetMissingRegions()); actual != expected {
+			t.Errorf("pages and missing_regions = %q, expected %q", actual, expected)
+		}
 	}
 }
