@@ -52,7 +52,7 @@ func listPreferredLeaders(world *topology.World, shard topology.ShardID) []topol
 // mustGiveUpLeadership reports whether another node would lead better.
 func (g *group) mustGiveUpLeadership() bool {
 	h := g.host
-	return g.lacksHistory() || h.isDraining || h.clock.isSkewed() || h.getLogWriteAge() >= stalledDiskTimeout
+	return g.lacksHistory() || h.isDraining || h.IsDiskNearlyFull() || h.clock.isSkewed() || h.getLogWriteAge() >= stalledDiskTimeout
 }
 
 func (g *group) isFitToLead() bool {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"testing"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
@@ -21,5 +22,15 @@ func TestCellWithNearlyFullDisksServesOnlyReadsRetriesAndOperators(t *testing.T)
 			member.isDiskNearlyFull = false
 		}
 		s.requireOutcome(s.beginTransfer(cell[0]), outcomeOK, "")
+	})
+}
+
+func TestNodeWithNearlyFullDiskGivesUpItsShards(t *testing.T) {
+	runCase(t, func(s *script) {
+		leader := s.getCell()[0]
+		leader.isDiskNearlyFull = true
+		s.runFor(3 * time.Second)
+		s.requireOutcome(s.beginTransfer(leader), outcomeOK, "")
+		leader.isDiskNearlyFull = false
 	})
 }
