@@ -31,20 +31,21 @@ func listGoodputs(steps []Step) (goodputs []Goodput) {
 	return goodputs
 }
 
-// addGoodput compares the peak goodput with that at the lowest offered rate of at
+// addGoodput compares the peak goodput with the lowest at any offered rate of at
 // least overloadFactor times the peak. It adds nothing without such a rate.
 func (r *Report) addGoodput() {
 	goodputs := listGoodputs(r.Steps)
 	if len(goodputs) == 0 {
 		return
 	}
-	peak := slices.MaxFunc(goodputs, func(a, b Goodput) int { return cmp.Compare(a.WritesPerSecond, b.WritesPerSecond) }).WritesPerSecond
+	compareGoodputs := func(a, b Goodput) int { return cmp.Compare(a.WritesPerSecond, b.WritesPerSecond) }
+	peak := slices.MaxFunc(goodputs, compareGoodputs).WritesPerSecond
 	index := slices.IndexFunc(goodputs, func(goodput Goodput) bool { return goodput.OfferedWritesPerSecond >= overloadFactor*peak })
 	if index < 0 || peak == 0 {
 		return
 	}
 	r.Goodputs = goodputs
-	r.OverloadGoodputShare = new(roundTo(goodputs[index].WritesPerSecond/peak, 3))
+	r.OverloadGoodputShare = new(roundTo(slices.MinFunc(goodputs[index:], compareGoodputs).WritesPerSecond/peak, 3))
 }
 
 func (r *Report) writeGoodput(output io.Writer) {
@@ -54,5 +55,5 @@ func (r *Report) writeGoodput(output io.Writer) {
 	for _, goodput := range r.Goodputs {
 		fmt.Fprintf(output, "Offered %s writes/s, committed %s\n", formatCount(goodput.OfferedWritesPerSecond), formatCount(goodput.WritesPerSecond))
 	}
-	fmt.Fprintf(output, "At twice the capacity, goodput is %.1f%% of its peak\n", 100**r.OverloadGoodputShare)
+	fmt.Fprintf(output, "At twice the capacity or more, the lowest goodput is %.1f%% of its peak\n", 100**r.OverloadGoodputShare)
 }

@@ -17,8 +17,8 @@ func TestGoodputAveragesStepsWithOneOfferedRate(t *testing.T) {
 	if expected := []Goodput{{120, 100}, {150, 40}, {200, 90}, {400, 70}}; !slices.Equal(report.Goodputs, expected) {
 		t.Fatalf("goodputs = %v, expected %v", report.Goodputs, expected)
 	}
-	if share := *report.OverloadGoodputShare; share != 0.9 {
-		t.Errorf("overload_goodput_share=%g, expected 0.9", share)
+	if share := *report.OverloadGoodputShare; share != 0.7 {
+		t.Errorf("overload_goodput_share=%g, expected 0.7", share)
 	}
 }
 
