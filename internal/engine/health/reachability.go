@@ -220,6 +220,11 @@ func (r *Reachability) GetGateway(region topology.RegionID) topology.NodeID {
 	return r.regions[region].getGateway()
 }
 
+// RejectGateway records that a gateway in cell answers pings, but does not reach the other cells of its region.
+func (r *Reachability) RejectGateway(cell *topology.Cell, now time.Duration) {
+	r.regions[cell.Region].rejectCell(cell, now)
+}
+
 // GetRoundTrip returns the latest measured round trip to region.
 func (r *Reachability) GetRoundTrip(region topology.RegionID) time.Duration {
 	return r.regions[region].roundTrip

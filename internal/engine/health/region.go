@@ -35,6 +35,8 @@ const (
 	// ticksPerReturnAttempt is how often a replaced target's preferred node is
 	// pinged. Without a return, the nodes that start first would be all gateways.
 	ticksPerReturnAttempt = 50
+	// rejectionDuration postpones that return after a gateway has answered pings but relayed nothing.
+	rejectionDuration = 5 * time.Minute
 )
 
 type pingTarget struct {
@@ -42,6 +44,8 @@ type pingTarget struct {
 	current, preferred int
 	// confirmedAt is the send time of the latest ping that the current node answered.
 	confirmedAt, expiresAt time.Duration
+	// returnsAt is the earliest time of a return to the preferred node.
+	returnsAt time.Duration
 }
 
 // regionHealth is what a node knows about the path to one other region.
@@ -88,7 +92,7 @@ func (r *regionHealth) runTick(tickCount int, now time.Duration, requestAnswer f
 		if tickCount%(ticksPerPing*len(r.targets)) == ticksPerPing*index {
 			requestAnswer(r.nodes[target.current])
 		}
-		if target.current != target.preferred && tickCount%ticksPerReturnAttempt == 0 {
+		if target.current != target.preferred && tickCount%ticksPerReturnAttempt == 0 && now >= target.returnsAt {
 			requestAnswer(r.nodes[target.preferred])
 		}
 	}
@@ -112,7 +116,7 @@ func (r *regionHealth) confirmNode(node topology.NodeID, sentAt, now time.Durati
 	r.confirmedAt = max(r.confirmedAt, sentAt)
 	for index := range r.targets {
 		target := &r.targets[index]
-		if r.nodes[target.preferred] == node {
+		if r.nodes[target.preferred] == node && now >= target.returnsAt {
 			target.current = target.preferred
 		}
 		if r.nodes[target.current] == node {
@@ -125,6 +129,19 @@ func (r *regionHealth) expireNode(node topology.NodeID, now time.Duration) {
 	for index := range r.targets {
 		if target := &r.targets[index]; r.nodes[target.current] == node {
 			target.confirmedAt, target.expiresAt = 0, now
+		}
+	}
+}
+
+// rejectCell moves each target that is in cell to a node of another one.
+func (r *regionHealth) rejectCell(cell *topology.Cell, now time.Duration) {
+	for index := range r.targets {
+		target := &r.targets[index]
+		for range cell.Nodes {
+			if slices.ContainsFunc(cell.Nodes, func(node topology.Node) bool { return node.ID == r.nodes[target.current] }) {
+				r.replaceTarget(target, now)
+				target.returnsAt = now + rejectionDuration
+			}
 		}
 	}
 }

@@ -177,6 +177,7 @@ func (e *Engine) receiveAcknowledgement(checksum uint64, decoder *wire.Decoder) 
 }
 
 func (e *Engine) acceptAcknowledgement(acknowledgement relay.Acknowledgement) {
+	e.recordRelay(acknowledgement.Destination, true)
 	if leader := e.getLocalLeader(acknowledgement.Source); leader != nil {
 		// The entry that trims the outbox must follow the one that applied the
 		// messages, or a cut between them would lose the messages.
@@ -215,5 +216,6 @@ func (n *relayNetwork) GetAcknowledgementDelay(destination topology.ShardID) tim
 func (n *relayNetwork) ReportUnresponsive(destination topology.ShardID) {
 	if engine := (*Engine)(n); engine.health.IsAnswering(destination.Region(), engine.now) {
 		engine.rotateLeader(destination, engine.getRoute(destination).leader)
+		engine.recordRelay(destination, false)
 	}
 }

@@ -97,6 +97,8 @@ type Engine struct {
 	unsentPeers, forwardPeers []*peer
 	// awaitedPeers are those whose route is being checked, or is lost.
 	awaitedPeers []*peer
+	// gatewayRelayedAt is when each region's gateway was chosen, or last relayed another cell's answer.
+	gatewayRelayedAt [topology.MaxRegionCount]time.Duration
 	// gateways is indexed by region, and is nil for the regions of directPeers.
 	gateways, directPeers []*peer
 	largeRegions          topology.RegionSet

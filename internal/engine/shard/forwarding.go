@@ -99,6 +99,7 @@ func (e *Engine) receiveResult(from *peer, decoder *wire.Decoder) {
 	from.trimCalls()
 	from.confirmRoute()
 	call.Result, call.Response, call.Leader, call.hasWaited = result, response, leader, hasWaited
+	e.recordRelay(call.Shard, result.Code != command.CodeUnavailable && result.Code != command.CodeUnknown)
 	if e.peers[leader] != nil && e.getLocalLeader(call.Shard) == nil {
 		e.setLeaderHint(call.Shard, leader)
 	}
@@ -143,6 +144,7 @@ func (e *Engine) expireForwardedCalls() {
 		e.recallForwardedCalls(to, func(call *Call) bool {
 			if e.now >= call.deadline {
 				e.rotateLeader(call.Shard, to.id)
+				e.recordRelay(call.Shard, false)
 			}
 			return e.now >= call.deadline || isUnreachable
 		})

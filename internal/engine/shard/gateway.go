@@ -18,6 +18,8 @@ const (
 	// relayedProbeTimeout is how long a node of the region may take to answer a
 	// relayed probe. The next probe then goes to another node.
 	relayedProbeTimeout = 250 * time.Millisecond
+	// gatewayRelayTimeout exceeds the delay of an acknowledgement, and the time that a gateway takes to bypass a lost route.
+	gatewayRelayTimeout = 2500 * time.Millisecond
 )
 
 // installGateways divides the peers of a new topology into direct ones and the rest.
@@ -39,6 +41,28 @@ func (e *Engine) installGateways() {
 	})
 }
 
+// isUnfitGateway reports whether a peer's pings go unanswered, so that it moves to another gateway.
+// An isolated node refuses every call, although the other cells of its region may serve.
+func (e *Engine) isUnfitGateway(from *peer) bool {
+	return from.cell.Region != e.region && e.largeRegions.Contains(e.region) && e.health.IsIsolated() &&
+		len(e.cell.Shards) < e.world.Regions[e.region].ShardCount
+}
+
+// recordRelay notes whether a shard has answered through its region's gateway. After a failure, a gateway
+// through which no other cell has answered lately is given up: its cell may be cut off from its region.
+// If the shard is at fault instead, there is no other traffic for the change to disturb.
+func (e *Engine) recordRelay(shard topology.ShardID, hasAnswered bool) {
+	region := shard.Region()
+	switch gateway := e.gateways[region]; {
+	case gateway == nil || slices.Contains(gateway.cell.Shards, shard):
+	case hasAnswered:
+		e.gatewayRelayedAt[region] = e.now
+	case e.now-e.gatewayRelayedAt[region] >= gatewayRelayTimeout && e.health.IsAnswering(region, e.now):
+		e.gatewayRelayedAt[region] = e.now
+		e.health.RejectGateway(gateway.cell, e.now)
+	}
+}
+
 // updateGateways moves the traffic of each large region to its current gateway.
 func (e *Engine) updateGateways() {
 	for index, previous := range e.gateways {
@@ -49,6 +73,7 @@ func (e *Engine) updateGateways() {
 		if e.gateways[index] = e.peers[e.health.GetGateway(region)]; e.gateways[index] == previous {
 			continue
 		}
+		e.gatewayRelayedAt[region] = e.now
 		e.redirectForwardedCalls(previous, func(*Call) bool { return true })
 		e.rewindChannels(func(destination topology.ShardID, _ outbox.Lane) bool { return destination.Region() == region })
 	}

@@ -52,6 +52,7 @@ func (e *Engine) receiveUrgentPing(from *peer, frame []byte) {
 	decoder := wire.NewDecoder(frame)
 	switch ping.Decode(&decoder); {
 	case decoder.Err() != nil:
+	case ping.SentAt != 0 && e.isUnfitGateway(from):
 	case ping.SentAt != 0:
 		e.sendUrgentPing(from.id, health.Ping{EchoedSentAt: ping.SentAt})
 	default:
@@ -138,6 +139,9 @@ func (e *Engine) receivePing(from *peer, decoder *wire.Decoder) {
 	e.isWorldConfirmed = e.isWorldConfirmed || worldRank <= e.worldRank
 	if worldRank < e.worldRank {
 		e.sendWorld(from, e.encodedWorld)
+	}
+	if e.isUnfitGateway(from) {
+		ping.SentAt = 0
 	}
 	if ping.EchoedSentAt != 0 {
 		from.confirmRoute()

@@ -105,7 +105,11 @@ func (t *treeStore) editBook(set *bookSet, key bookKey, changed *entry) {
 // editListing inserts a listing into all of its books, or removes it if stored is zero.
 func (x *Index) editListing(listing *Listing, stored location) {
 	changed := newPlacement(listing, stored)
-	x.visitBookSets(x.findOrCreateAssetBooks(listing.Asset), &changed, func(set *bookSet, key bookKey) {
+	source := x.findOrCreateAssetBooks(listing.Asset)
+	x.visitBookSets(source, &changed, func(set *bookSet, key bookKey) {
 		x.trees.editBook(set, key, &changed.entry)
 	})
+	if source.category == nil && stored != 0 {
+		x.uncategorized[listing.Asset] = x.uncategorized[listing.Asset].With(changed.key.region)
+	}
 }

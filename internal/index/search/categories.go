@@ -41,6 +41,7 @@ func (x *Index) InstallCatalog(ctx context.Context, assets *catalog.Catalog) {
 				stepSize += x.advanceMove(source, x.categories[key])
 			}
 			if source.move == nil {
+				delete(x.uncategorized, pending[0].ID)
 				pending = pending[1:]
 			}
 		}

@@ -39,15 +39,17 @@ type Index struct {
 	// categoryCatalog, unless that is nil.
 	categories      map[string]*bookSet
 	categoryCatalog *catalog.Catalog
-	world           bookSet
-	prices          priceTable
-	trees           treeStore
-	prefetcher      pathPrefetcher
+	// uncategorized has the regions that have listed each item type that no installed catalog has defined.
+	uncategorized map[catalog.AssetID]topology.RegionSet
+	world         bookSet
+	prices        priceTable
+	trees         treeStore
+	prefetcher    pathPrefetcher
 }
 
 // NewIndex returns an empty Index.
 func NewIndex(layout topology.Layout) *Index {
-	index := &Index{layout: layout, categories: map[string]*bookSet{}, prices: priceTable{}}
+	index := &Index{layout: layout, categories: map[string]*bookSet{}, prices: priceTable{}, uncategorized: map[catalog.AssetID]topology.RegionSet{}}
 	index.lock.initialize()
 	index.trees = newTreeStore(layout)
 	index.prefetcher.trees = &index.trees
@@ -124,6 +126,19 @@ func (x *Index) FindDocument(listingID uint64) ([]byte, bool) {
 		return nil, false
 	}
 	return bytes.Clone(getDocument(x.getShard(shard).arena.get(stored.location))), true
+}
+
+// FindUnknownAssetRegions returns the regions that have listed an item type that assets lacks. A
+// region can publish such a listing before the catalog update reaches this node.
+func (x *Index) FindUnknownAssetRegions(assets *catalog.Catalog) (regions topology.RegionSet) {
+	x.lock.lockForReader()
+	defer x.lock.unlockForReader()
+	for id, listing := range x.uncategorized {
+		if assets.GetAsset(id) == nil {
+			regions |= listing
+		}
+	}
+	return regions
 }
 
 // CountListings returns the number of open listings.

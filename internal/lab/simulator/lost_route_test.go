@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 func (s *script) listLostRoutes(member *machine) []uint32 {
@@ -57,5 +60,44 @@ func TestLostRouteWithoutTrafficIsReported(t *testing.T) {
 		s.network.cutLinks(s.machines[:1], s.machines[3:4], false)
 		s.runFor(45 * time.Second)
 		s.requireLostRoute(s.machines[0], s.machines[3])
+	})
+}
+
+func TestSenderLeavesAGatewayWhoseCellIsDown(t *testing.T) {
+	runLargeWorld(t, 2, 12, func(w *largeWorld) {
+		// The survivor of a cell is the gateway of one node of the other region.
+		cell := w.world.FindShardCell(topology.NewShardID(1, 0))
+		var heals []func()
+		for _, member := range w.machines {
+			if member.id == cell.Nodes[1].ID || member.id == cell.Nodes[2].ID {
+				heals = append(heals, w.killNode(member))
+			}
+		}
+		w.runFor(3 * time.Second)
+		healthyShard := slices.IndexFunc(w.players[1], func(player string) bool { return !slices.Contains(cell.Shards, w.getShard(player)) })
+		for _, entry := range w.machines[:12] {
+			request := w.newRequest(w.players[1][healthyShard], `mint{reason:"loot" amounts{asset:"gold" quantity:1}}`)
+			w.requireOutcome(w.beginAttempt(write{request: request, entry: entry, acceptsRefusal: true}), outcomeOK, "")
+		}
+		for _, heal := range heals {
+			heal()
+		}
+	})
+}
+
+func TestSenderLeavesAGatewayWhoseCellHasLostItsRegion(t *testing.T) {
+	runLargeWorld(t, 2, 12, func(w *largeWorld) {
+		senders, lostCell, others := w.machines[:12], w.machines[12:15], w.machines[15:]
+		heal := w.network.cutLinks(lostCell, others, false)
+		seller := slices.IndexFunc(w.players[1], func(player string) bool { return slices.Contains(others, w.findLeader(w.getShard(player))) })
+		completedCount := 0
+		for index := range senders {
+			w.writeAtLeader(topology.NewShardID(0, index), func(*sunreachv1.WriteResponse) { completedCount++ },
+				`buy{listing_id:%d quantity:1 currency:"gold" max_unit_price:1}`, w.listings[1][seller])
+		}
+		if w.runFor(10 * time.Second); completedCount != len(senders) {
+			w.failRun("%d of %d purchases from a cell that serves have completed", completedCount, len(senders))
+		}
+		heal()
 	})
 }

@@ -2,6 +2,7 @@ package derived
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -51,26 +52,31 @@ func updateTracker(tracker *leaderboard.Tracker, shard topology.ShardID, change 
 // whole shard delays no write. The state is committed, so its listings are
 // published even if it is never installed.
 func (s *Service) OnLoad(shard topology.ShardID, appliedIndex uint64, state *economy.State) (onInstall func()) {
-	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}}
 	encoder := listingEncoder{state: state, lastChangeIndexes: map[uint64]int{}}
-	state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
-		snapshot.Data = encoder.appendListing(snapshot.Data, &listing)
-	})
-	for row := range state.PriceRows() {
-		snapshot.Data = search.AppendPriceRow(snapshot.Data, &row)
-	}
-	if err := s.mirror.Receive(snapshot); err != nil {
-		s.logger.Error("cannot publish a loaded shard", "shard", shard, "error", err)
-	}
+	position := feed.Position{Index: appliedIndex, Timestamp: state.GetTimestamp()}
+	s.publishSnapshot(shard, position, &encoder)
 	tracker := &leaderboard.Tracker{}
 	state.ScanScores(0, math.MaxInt32, func(change economy.ScoreChange) { updateTracker(tracker, shard, change) })
 
-	p, position, assets := s.publishers[shard], snapshot.Position, state.GetCatalog()
+	p, assets := s.publishers[shard], state.GetCatalog()
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.position, p.tracker, p.nextTracker, p.encoder = position, tracker, nil, encoder
 		p.assets, p.lacksCurrency = assets, false
+	}
+}
+
+func (s *Service) publishSnapshot(shard topology.ShardID, position feed.Position, encoder *listingEncoder) {
+	snapshot := feed.Update{Kind: feed.KindSnapshot, Shard: shard, Position: position}
+	encoder.state.ScanListings(0, math.MaxInt32, func(listing economy.ListingImage) {
+		snapshot.Data = encoder.appendListing(snapshot.Data, &listing)
+	})
+	for row := range encoder.state.PriceRows() {
+		snapshot.Data = search.AppendPriceRow(snapshot.Data, &row)
+	}
+	if err := s.mirror.Receive(snapshot); err != nil {
+		s.logger.Error("cannot publish a loaded shard", "shard", shard, "error", err)
 	}
 }
 
@@ -119,7 +125,10 @@ func (s *Service) OnApply(shard topology.ShardID, index uint64, output *economy.
 	p.position = feed.Position{Index: index, Timestamp: output.Timestamp}
 	// After a gap the local source counts as stalled, so the Mirror takes the
 	// missing part from another replica. Publishing then succeeds again.
-	_ = s.mirror.Publish(shard, previousIndex, p.position, p.payload)
+	if err := s.mirror.Publish(shard, previousIndex, p.position, p.payload); errors.Is(err, feed.ErrRewound) {
+		// The Mirror got the lost entries from a peer, so no other source may have the shard's contents.
+		s.publishSnapshot(shard, p.position, &p.encoder)
+	}
 }
 
 // OnReset implements shard.Observer. The index keeps the shard's listings,

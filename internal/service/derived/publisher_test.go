@@ -99,10 +99,55 @@ func TestOnlyLastStateOfEntryIsPublished(t *testing.T) {
 			output.ListingChanges = append(output.ListingChanges, economy.ListingImage{Listing: listing})
 		}
 		service.OnApply(0, 2, output)
-		return service.mirror.AppendUpdates(nil, &feed.Cursor{Index: 1}, false)[0].Data
+		return service.mirror.AppendUpdates(nil, &feed.Cursor{Position: feed.Position{Index: 1}}, false)[0].Data
 	}
 	actual := publishChanges([2]int64{7, 30}, [2]int64{8, 5}, [2]int64{7, 28}, [2]int64{9, 1}, [2]int64{7, 2})
 	if expected := publishChanges([2]int64{8, 5}, [2]int64{9, 1}, [2]int64{7, 2}); !bytes.Equal(actual, expected) {
 		t.Errorf("the entry's changes have %d bytes, expected the %d of each listing's last state", len(actual), len(expected))
+	}
+}
+
+// A restarted node has got entries from a peer's feed that an override then loses.
+func TestReplicaReplacesLostEntriesInItsOwnIndex(t *testing.T) {
+	service := New(topology.Layout{{Name: "europe", ShardCount: 1}}, nil, slog.New(slog.DiscardHandler))
+	loadEmptyReplica(t, service, 1)()
+	lostAt := hlc.FromTime(time.Unix(1000, 0))
+	lost := feed.Update{Kind: feed.KindSnapshot, Position: feed.Position{Index: 9, Timestamp: lostAt}}
+	lost.Data = service.publishers[0].encoder.appendListing(nil, &economy.ListingImage{
+		Listing: economy.Listing{ID: 7, State: economy.ListingOpen, Asset: 100, Currency: 1, Quantity: 1, UnitPrice: 1},
+	})
+	isIndexed := func() bool {
+		if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		_, exists := service.index.FindDocument(7)
+		return exists
+	}
+	if err := service.mirror.Receive(lost); err != nil || !isIndexed() {
+		t.Fatalf("the peer's listing is not indexed: error = %v", err)
+	}
+	if service.OnApply(0, 2, &economy.Output{Timestamp: lostAt.Add(time.Minute)}); isIndexed() {
+		t.Error("the index still has a listing of a lost entry")
+	}
+}
+
+// The node's own region has not got the catalog update that defines the listing's item type.
+func TestTextSearchNamesTheRegionOfAnUnknownItemType(t *testing.T) {
+	layout := topology.Layout{{Name: "europe", ShardCount: 1}}
+	service := New(layout, catalogBackend{assets: catalog.GetDefault()}, slog.New(slog.DiscardHandler))
+	service.role.Store(&role{isIndexNode: true})
+	loadEmptyReplica(t, service, 1)()
+	service.installCatalog(t.Context())
+	listing := economy.Listing{ID: 2, State: economy.ListingOpen, Asset: 9002, Currency: 1, Quantity: 1, UnitPrice: 1}
+	service.OnApply(0, 2, &economy.Output{Timestamp: 2, ListingChanges: []economy.ListingImage{{Listing: listing}}})
+	if err := service.mirror.ApplyRegion(0, time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	for request, expected := range map[*sunreachv1.SearchListingsRequest][]string{
+		{Category: "ore"}: {"europe"}, {Name: "event"}: {"europe"}, {}: nil, {Category: "ore", Assets: []string{"iron_ore"}}: nil,
+	} {
+		if response := service.readListings(request); response.GetError() != nil || !slices.Equal(response.GetListingPage().GetMissingRegions(), expected) {
+			t.Errorf("search {%v}: response = %v, expected missing_regions=%q", request, response, expected)
+		}
 	}
 }

@@ -70,7 +70,7 @@ func (h *history) appendUpdates(updates []Update, cursor *Cursor) []Update {
 			updates = append(updates, Update{
 				Kind: KindChanges, Shard: cursor.Shard, PreviousIndex: cursor.Index, Position: current.end, Data: skipRecordsThrough(current.data, cursor.Index),
 			})
-			cursor.Index = current.end.Index
+			cursor.Position = current.end
 		}
 	}
 	return updates

@@ -28,8 +28,8 @@ type record struct {
 // changeLog holds the changes of one shard's entries in (base.Index, head.Index].
 type changeLog struct {
 	base, head Position
-	// applied is what the View contains. It is below base exactly when snapshot,
-	// the contents at base, has yet to be applied.
+	// applied is what the View contains. Unless the log was rewound, it is below
+	// base exactly when snapshot, the contents at base, has yet to be applied.
 	applied  Position
 	snapshot []byte
 	records  []record
@@ -38,9 +38,15 @@ type changeLog struct {
 	data []byte
 	// history has the changes up to base that subscribers may still need.
 	history history
+	// gaps has the positions at which the timestamps jump, oldest first.
+	gaps []Position
+	// rewindCount counts the snapshots that have rewound the log, of which the View has had appliedRewindCount.
+	rewindCount, appliedRewindCount int
 }
 
-func (l *changeLog) hasPendingSnapshot() bool { return l.applied.Index < l.base.Index }
+func (l *changeLog) hasPendingSnapshot() bool {
+	return l.applied.Index < l.base.Index || l.appliedRewindCount != l.rewindCount
+}
 
 // findOffsetAfter returns the offset of the first record whose index exceeds index.
 func (l *changeLog) findOffsetAfter(index uint64) int {
@@ -58,8 +64,15 @@ func (l *changeLog) getOffset(recordIndex int) int {
 	return l.records[recordIndex].offset
 }
 
-// checkContinuity returns an error unless changes after previousIndex can be appended.
-func (l *changeLog) checkContinuity(previousIndex uint64) error {
+// checkContinuity returns an error unless changes after previousIndex can be appended, up to end.
+func (l *changeLog) checkContinuity(previousIndex uint64, end Position) error {
+	switch {
+	case end.rewinds(l.head):
+		return fmt.Errorf("%w: index=%d is later than index=%d", ErrRewound, end.Index, l.head.Index)
+	case l.head.rewinds(end), previousIndex < l.head.Index && end.isMuchLater(l.head):
+		// In the second case the entries that the log would skip may differ from its own. The source can tell from a new cursor.
+		return fmt.Errorf("%w: timestamp=%d of index=%d is far from timestamp=%d of index=%d", ErrGap, end.Timestamp, end.Index, l.head.Timestamp, l.head.Index)
+	}
 	if l.head.Index == 0 || previousIndex > l.head.Index {
 		return fmt.Errorf("%w: previous_index=%d does not follow index=%d", ErrGap, previousIndex, l.head.Index)
 	}
@@ -78,12 +91,13 @@ func (l *changeLog) appendEntry(position Position, changes []byte) {
 		l.records = append(l.records, record{position, len(l.data)})
 		l.data = wire.AppendBytes(position.append(l.data), changes)
 	}
+	l.recordGap(position)
 	l.head = position
 }
 
 // appendRecords appends the part of a KindChanges update that the log lacks.
 func (l *changeLog) appendRecords(update Update) error {
-	if err := l.checkContinuity(update.PreviousIndex); err != nil {
+	if err := l.checkContinuity(update.PreviousIndex, update.Position); err != nil {
 		return err
 	}
 	for decoder := wire.NewDecoder(update.Data); decoder.Len() > 0; {
@@ -99,9 +113,16 @@ func (l *changeLog) appendRecords(update Update) error {
 
 // installSnapshot restarts the log at position, unless it is already there.
 func (l *changeLog) installSnapshot(position Position, snapshot []byte) {
-	if position.Index > l.head.Index {
-		position.Timestamp = max(position.Timestamp, l.head.Timestamp)
-		*l = changeLog{base: position, head: position, applied: l.applied, snapshot: snapshot}
+	if !position.supersedes(l.head) {
+		return
+	}
+	if position.Index <= l.head.Index {
+		l.rewindCount++
+	}
+	position.Timestamp = max(position.Timestamp, l.head.Timestamp)
+	*l = changeLog{
+		base: position, head: position, applied: l.applied, snapshot: snapshot, gaps: []Position{position},
+		rewindCount: l.rewindCount, appliedRewindCount: l.appliedRewindCount,
 	}
 }
 

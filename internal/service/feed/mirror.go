@@ -87,7 +87,7 @@ func (m *Mirror) getShard(shard topology.ShardID) *shardFeed {
 func (m *Mirror) Publish(shard topology.ShardID, previousIndex uint64, position Position, changes []byte) error {
 	feed := m.getShard(shard)
 	feed.mutex.Lock()
-	err := feed.log.checkContinuity(previousIndex)
+	err := feed.log.checkContinuity(previousIndex, position)
 	if err == nil {
 		feed.log.appendEntry(position, changes)
 	}
@@ -117,7 +117,7 @@ func (m *Mirror) Receive(update Update) error {
 	case KindSnapshot:
 		feed.log.installSnapshot(update.Position, update.Data)
 	case KindSummary:
-		if update.Index > feed.summary.Index {
+		if update.supersedes(feed.summary.Position) {
 			update.Data = slices.Clone(update.Data)
 			feed.summary = update
 		}
@@ -132,7 +132,7 @@ func (m *Mirror) GetCursor(shard topology.ShardID) Cursor {
 	feed := m.getShard(shard)
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
-	return Cursor{Shard: shard, Index: feed.log.head.Index}
+	return Cursor{Shard: shard, Position: feed.log.head}
 }
 
 // ListSummaries returns the latest summary of each shard of region, by shard
@@ -155,10 +155,14 @@ func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot 
 	feed := m.getShard(cursor.Shard)
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
+	if feed.log.hasLost(cursor.Position) {
+		cursor.Position = Position{}
+	}
 	if allowsSnapshot && cursor.Index < feed.log.getOldestIndex() {
 		snapshot := m.takeSnapshotLocked(cursor.Shard)
-		updates = append(updates, snapshot)
-		cursor.Index = max(cursor.Index, snapshot.Index)
+		if updates = append(updates, snapshot); snapshot.Index > cursor.Index {
+			cursor.Position = snapshot.Position
+		}
 	}
 	updates = feed.log.history.appendUpdates(updates, cursor)
 	if log := &feed.log; log.base.Index <= cursor.Index && cursor.Index < log.head.Index {
@@ -166,11 +170,11 @@ func (m *Mirror) AppendUpdates(updates []Update, cursor *Cursor, allowsSnapshot 
 			Kind: KindChanges, Shard: cursor.Shard, PreviousIndex: cursor.Index,
 			Position: log.head, Data: log.data[log.findOffsetAfter(cursor.Index):],
 		})
-		cursor.Index = log.head.Index
+		cursor.Position = log.head
 	}
-	if cursor.summaryIndex < feed.summary.Index {
+	if cursor.summary != feed.summary.Position {
 		updates = append(updates, feed.summary)
-		cursor.summaryIndex = feed.summary.Index
+		cursor.summary = feed.summary.Position
 	}
 	return updates
 }

@@ -21,6 +21,8 @@ type concatenatingView struct {
 	mutex         sync.Mutex
 	contents      map[topology.ShardID][]byte
 	snapshotCount int
+	// allowsRewind permits a snapshot that is shorter than the contents.
+	allowsRewind bool
 }
 
 func newConcatenatingView() *concatenatingView {
@@ -39,7 +41,7 @@ func (v *concatenatingView) ApplyChanges(changes iter.Seq2[topology.ShardID, []b
 func (v *concatenatingView) ApplySnapshot(shard topology.ShardID, snapshot []byte) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if len(snapshot) < len(v.contents[shard]) {
+	if len(snapshot) < len(v.contents[shard]) && !v.allowsRewind {
 		return errors.New("snapshot is older than the view")
 	}
 	v.contents[shard] = slices.Clone(snapshot)
@@ -277,7 +279,7 @@ func TestCutHoldsChangesBackUntilShardsAdvanceOrStall(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	update := Update{Kind: KindChanges, PreviousIndex: 1, Position: Position{Index: 2, Timestamp: 9}}
 	f.Add(append(update.append(update.appendHeader(nil)), 1, 'a'))
-	f.Add(subscription{cursors: []Cursor{{Shard: 1, Index: 7}}}.append(nil))
+	f.Add(subscription{cursors: []Cursor{{Shard: 1, Position: Position{Index: 7}}}}.append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		mirror := NewMirror(simulatedLayout, newConcatenatingView(), 1)
 		_ = mirror.Receive(Update{Kind: KindSnapshot, Position: Position{Index: 1, Timestamp: 1}})

@@ -192,12 +192,15 @@ func (m *Mirror) applySnapshot(shard topology.ShardID, cut hlc.Timestamp) error 
 	feed.viewMutex.Lock()
 	defer feed.viewMutex.Unlock()
 	feed.mutex.Lock()
-	snapshot, base := feed.log.snapshot, feed.log.base
+	snapshot, base, rewindCount := feed.log.snapshot, feed.log.base, feed.log.rewindCount
 	if feed.mutex.Unlock(); base.Timestamp > cut {
 		return nil
 	}
 	m.regions[shard.Region()].recordChange(base.Timestamp)
 	err := m.view.ApplySnapshot(shard, snapshot)
+	feed.mutex.Lock()
+	feed.log.applied, feed.log.appliedRewindCount = base, rewindCount
+	feed.mutex.Unlock()
 	m.finishApply(feed, base, err)
 	return err
 }

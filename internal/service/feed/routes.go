@@ -29,6 +29,9 @@ type Route struct {
 	Sources []topology.NodeID
 	// IsDirect is set if the sources have replicas of the shards, instead of routes of their own.
 	IsDirect bool
+	// Fallbacks are direct routes for the same shards, for when no source answers. Only
+	// routes within a region have them, so that a feed crosses the WAN as few times as possible.
+	Fallbacks []Route
 }
 
 // ListIndexNodes returns the nodes of region that mirror every shard of world.
@@ -62,12 +65,39 @@ func ComputeRoutes(world *topology.World, node topology.NodeID) []Route {
 		sources := listUpstreamNodes(tree, slices.Index(tree, node))
 		if region != home {
 			remoteTree := listTreeNodes(world, region, region)
-			sources = append(sources, rotateNodes(remoteTree[:min(collectorCount, len(remoteTree))], int(home))...)
+			collectors := remoteTree[:min(collectorCount, len(remoteTree))]
+			// The collectors may all be down, or belong to a cell that has not started yet.
+			sources = slices.Concat(sources, rotateNodes(collectors, int(home)), spreadNodes(remoteTree[len(collectors):]))
 		}
 		shards := slices.DeleteFunc(world.Regions.ListShards(), func(shard topology.ShardID) bool { return shard.Region() != region })
 		builder.addRoute(Route{Shards: shards, Sources: sources})
 	}
+	for index := range builder.routes {
+		if route := &builder.routes[index]; !route.IsDirect && route.Shards[0].Region() == home {
+			route.Fallbacks = listDirectRoutes(world, route.Shards, int(node))
+		}
+	}
 	return builder.routes
+}
+
+// listDirectRoutes returns a route to each cell that has some of shards. A route has all shards of a cell or none.
+func listDirectRoutes(world *topology.World, shards []topology.ShardID, preferredIndex int) []Route {
+	builder := routeBuilder{routedShards: map[topology.ShardID]bool{}}
+	for index := range world.Cells {
+		if cell := &world.Cells[index]; len(cell.Shards) > 0 && slices.Contains(shards, cell.Shards[0]) {
+			builder.addCellRoute(cell, preferredIndex)
+		}
+	}
+	return builder.routes
+}
+
+// spreadNodes returns at most collectorCount of nodes, far apart, so that they are in different cells.
+func spreadNodes(nodes []topology.NodeID) (spread []topology.NodeID) {
+	count := min(collectorCount, len(nodes))
+	for index := range count {
+		spread = append(spread, nodes[len(nodes)-1-index*len(nodes)/count])
+	}
+	return spread
 }
 
 type routeBuilder struct {

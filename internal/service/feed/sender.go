@@ -173,10 +173,10 @@ func (s *sender) skipReportedUpdates() {
 	for index, latest := range (*reported)[:min(len(*reported), len(s.cursors))] {
 		switch cursor := &s.cursors[index]; {
 		case cursor.Shard != latest.Shard:
-		case s.transfer != nil && s.transfer.remainder.Shard == latest.Shard && s.transfer.remainder.Index <= latest.Index:
-			s.transfer, cursor.Index = nil, latest.Index
-		case s.transfer == nil || s.transfer.remainder.Shard != latest.Shard:
-			cursor.Index = max(cursor.Index, latest.Index)
+		case s.transfer != nil && s.transfer.remainder.Shard == latest.Shard && !s.transfer.remainder.supersedes(latest.Position):
+			s.transfer, cursor.Position = nil, latest.Position
+		case (s.transfer == nil || s.transfer.remainder.Shard != latest.Shard) && latest.supersedes(cursor.Position):
+			cursor.Position = latest.Position
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -79,7 +80,8 @@ func (s *subscriber) sendCursors(link *connection) error {
 	for index, shard := range s.shards {
 		cursors[index] = s.service.mirror.GetCursor(shard)
 	}
-	link.writeMessage(nil, subscription{s.service.getBatchInterval(s.source), cursors}.append(nil))
+	hasTimestamps := s.service.GetWorld().GetClusterVersion() >= format.Version3
+	link.writeMessage(nil, subscription{s.service.getBatchInterval(s.source), cursors, hasTimestamps}.append(nil))
 	return link.writer.Flush()
 }
 
@@ -114,7 +116,7 @@ func (s *subscriber) readBatches(link *connection) error {
 			s.impairedCount.Add(1)
 			continue
 		case kindSnapshotPart:
-			if appendSnapshotPart(&snapshot, update); update.Index > mirror.GetCursor(update.Shard).Index {
+			if appendSnapshotPart(&snapshot, update); update.supersedes(mirror.GetCursor(update.Shard).Position) {
 				s.recordLoading(hlc.FromTime(time.Now()))
 			} else if err := s.sendCursors(link); err != nil {
 				return err

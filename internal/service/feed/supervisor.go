@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -48,6 +49,11 @@ type routeSupervisor struct {
 	shardDetectors                                    []stallDetector
 	batchDetector, backupDetector, impairmentDetector stallDetector
 	backupIndex                                       int
+	// fallbacks follow route.Fallbacks, from when no source has answered until the primary has recovered.
+	fallbacks []*routeSupervisor
+	// silenceDetector follows the batches of all subscribers, of which earlier backups have had stoppedBatchCount.
+	silenceDetector   stallDetector
+	stoppedBatchCount int64
 }
 
 func (s *service) startSupervisor(ctx context.Context, route Route) *routeSupervisor {
@@ -60,7 +66,7 @@ func (s *service) startSupervisor(ctx context.Context, route Route) *routeSuperv
 }
 
 func (r *routeSupervisor) hasRoute(route Route) bool {
-	return slices.Equal(r.route.Shards, route.Shards) && slices.Equal(r.route.Sources, route.Sources) && r.route.IsDirect == route.IsDirect
+	return reflect.DeepEqual(r.route, route)
 }
 
 func (r *routeSupervisor) grantGrace() {
@@ -103,6 +109,7 @@ func (r *routeSupervisor) checkHealth(ctx context.Context, unreachable topology.
 		r.grantGrace()
 	}
 	stalled, alternatives := r.listStalledShards(), r.route.Sources[1:]
+	r.checkFallbacks(ctx, unreachable, len(stalled) > 0)
 	if len(stalled) == 0 || len(alternatives) == 0 {
 		r.stopBackup()
 		r.backupIndex = 0
@@ -126,14 +133,47 @@ func (r *routeSupervisor) checkHealth(ctx context.Context, unreachable topology.
 	r.backupDetector.grantGrace()
 }
 
+// checkFallbacks subscribes to the shards' cells once every source has had its turn without sending
+// a batch. A source that sends any has fallbacks of its own, which serve all nodes below it.
+func (r *routeSupervisor) checkFallbacks(ctx context.Context, unreachable topology.RegionSet, hasStalled bool) {
+	if len(r.route.Fallbacks) == 0 {
+		return
+	}
+	batchCount := r.primary.batchCount.Load() + r.stoppedBatchCount
+	if r.backup != nil {
+		batchCount += r.backup.batchCount.Load()
+	}
+	silentCheckCount := r.silenceDetector.countIdleChecks(batchCount)
+	switch {
+	case !hasStalled:
+		r.stopFallbacks()
+	case r.fallbacks == nil && silentCheckCount >= len(r.route.Sources)*(graceCheckCount+stalledCheckCount):
+		for _, route := range r.route.Fallbacks {
+			r.fallbacks = append(r.fallbacks, r.service.startSupervisor(ctx, route))
+		}
+	}
+	for _, fallback := range r.fallbacks {
+		fallback.checkHealth(ctx, unreachable)
+	}
+}
+
+func (r *routeSupervisor) stopFallbacks() {
+	for _, fallback := range r.fallbacks {
+		fallback.stop()
+	}
+	r.fallbacks = nil
+}
+
 func (r *routeSupervisor) stopBackup() {
 	if r.backup != nil {
+		r.stoppedBatchCount += r.backup.batchCount.Load()
 		r.backup.stop()
 		r.backup = nil
 	}
 }
 
 func (r *routeSupervisor) stop() {
+	r.stopFallbacks()
 	r.stopBackup()
 	if r.primary != nil {
 		r.primary.stop()

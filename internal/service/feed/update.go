@@ -106,9 +106,9 @@ func readShard(decoder *wire.Decoder) topology.ShardID {
 // Cursor is a subscriber's progress in one shard's feed.
 type Cursor struct {
 	Shard topology.ShardID
-	// Index is the last Raft index that the subscriber has.
-	Index        uint64
-	summaryIndex uint64
+	// Position is the last that the subscriber has. A source knows its Timestamp only from format.Version3.
+	Position
+	summary Position
 }
 
 // protocolVersion covers the framing and the payloads of all views.
@@ -119,6 +119,8 @@ type subscription struct {
 	// batchInterval is the least time between two batches. It is below heartbeatInterval.
 	batchInterval time.Duration
 	cursors       []Cursor
+	// hasTimestamps adds the cursors' timestamps to the encoding, from format.Version3.
+	hasTimestamps bool
 }
 
 func (s subscription) append(buffer []byte) []byte {
@@ -126,6 +128,11 @@ func (s subscription) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.cursors)))
 	for _, cursor := range s.cursors {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(cursor.Shard)), cursor.Index)
+	}
+	for _, cursor := range s.cursors {
+		if s.hasTimestamps {
+			buffer = binary.AppendUvarint(buffer, uint64(cursor.Timestamp))
+		}
 	}
 	return buffer
 }
@@ -138,7 +145,7 @@ func decodeSubscription(encoded []byte, layout topology.Layout) (subscription, e
 	batchInterval := time.Duration(decoder.ReadUint8()) * time.Millisecond
 	cursors := make([]Cursor, decoder.ReadCount())
 	for index := range cursors {
-		cursors[index] = Cursor{Shard: readShard(&decoder), Index: decoder.ReadUvarint()}
+		cursors[index] = Cursor{Shard: readShard(&decoder), Position: Position{Index: decoder.ReadUvarint()}}
 		if shard := cursors[index].Shard; !layout.HasShard(shard) || shard.Region() != cursors[0].Shard.Region() {
 			decoder.Fail()
 		}
@@ -146,5 +153,9 @@ func decodeSubscription(encoded []byte, layout topology.Layout) (subscription, e
 	if len(cursors) == 0 {
 		decoder.Fail()
 	}
-	return subscription{batchInterval, cursors}, decoder.Err()
+	hasTimestamps := decoder.Len() > 0
+	for index := 0; hasTimestamps && index < len(cursors); index++ {
+		cursors[index].Timestamp = hlc.Timestamp(decoder.ReadUvarint())
+	}
+	return subscription{batchInterval, cursors, hasTimestamps}, decoder.Err()
 }

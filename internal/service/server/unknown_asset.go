@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"math"
+	"strings"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -27,7 +28,7 @@ var assetCountQuery = &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_Rea
 }}
 
 var errCatalogBehind = protocol.NewErrorf(command.CodeUnavailable,
-	"the request names an asset that is not in this node's catalog, which may be outdated")
+	"the request names an asset or category that is not in this node's catalog, which may be outdated")
 
 func (s *Server) newCatalogChecker() *sharedReader {
 	return s.newSharedReader(catalogCheckInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
@@ -35,8 +36,11 @@ func (s *Server) newCatalogChecker() *sharedReader {
 	})
 }
 
+// hasUnknownAsset also covers a search for a category that the catalog lacks.
 func hasUnknownAsset(call *shard.Call) bool {
-	return call.Response.GetError().GetCode() == command.CodeUnknownAsset.String()
+	failure := call.Response.GetError()
+	return failure.GetCode() == command.CodeUnknownAsset.String() ||
+		call.Query.GetSearchListings().GetCategory() != "" && strings.HasPrefix(failure.GetMessage(), "category=")
 }
 
 // startCatalogCheck passes call, which failed because used lacks an asset, to

@@ -70,7 +70,9 @@ type Search struct {
 	search.Query
 	Regions topology.RegionSet
 	Token   token.Token
-	order   byte
+	// TextCatalog is the catalog in which a category or name has selected the item types, or nil.
+	TextCatalog *catalog.Catalog
+	order       byte
 }
 
 // TranslateSearch validates request.
@@ -92,6 +94,9 @@ func (t *Translator) TranslateSearch(request *sunreachv1.SearchListingsRequest) 
 		result.Currency = t.findCurrency(request.GetCurrency())
 	}
 	result.Assets, result.ExcludedRegions = t.selectAssets(request), ^result.Regions
+	if result.Assets != nil && len(request.GetAssets()) == 0 {
+		result.TextCatalog = t.Catalog
+	}
 	return result, t.failure
 }
 
