@@ -22,6 +22,9 @@ func (c *restartCommand) Help() string {
 }
 
 func (c *restartCommand) Run(ctx context.Context) error {
+	if c.SkipVersion == "(devel)" {
+		return fmt.Errorf("--skip-version=%s does not identify a binary: every build without a version has it; build with `make release VERSION=...`, or omit the flag", c.SkipVersion)
+	}
 	adminClient, world, err := c.connectAdmin(ctx)
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // Each change returns the next version of the world and leaves the receiver unchanged.
@@ -87,6 +89,8 @@ type Move struct {
 	Shard ShardID
 	// Cell is the name of the destination.
 	Cell string
+	// IsDrain means that the source is being emptied.
+	IsDrain bool
 }
 
 // MoveShard applies move.
@@ -103,6 +107,8 @@ func (w *World) MoveShard(move Move) (*World, error) {
 		source.Shards = slices.DeleteFunc(source.Shards, func(shard ShardID) bool { return shard == move.Shard })
 		destination.Shards = append(destination.Shards, move.Shard)
 		slices.Sort(destination.Shards)
+		source.IsDrained = source.IsDrained || move.IsDrain && next.GetClusterVersion() >= format.Version3
+		destination.IsDrained = false
 		return nil
 	})
 }
@@ -125,16 +131,16 @@ func (w *World) PlanRebalance(region RegionID) *Move {
 	return &Move{Shard: largest.Shards[len(largest.Shards)-1], Cell: smallest.Name}
 }
 
-// PlanDrain returns the next move that empties a cell, or nil if it is empty.
+// PlanDrain returns the next move that empties a cell, or nil if it is empty. It refills a drained cell only if there is no other.
 func (w *World) PlanDrain(name string) (*Move, error) {
 	cell, err := w.ResolveCell(name)
 	if err != nil || len(cell.Shards) == 0 {
 		return nil, err
 	}
-	for _, destination := range w.listRegionCells(cell.Region) {
-		if destination.Name != name {
-			return &Move{Shard: cell.Shards[0], Cell: destination.Name}, nil
-		}
+	destinations := slices.DeleteFunc(w.listRegionCells(cell.Region), func(other Cell) bool { return other.Name == name })
+	if len(destinations) > 0 {
+		index := max(0, slices.IndexFunc(destinations, func(other Cell) bool { return !other.IsDrained }))
+		return &Move{Shard: cell.Shards[0], Cell: destinations[index].Name, IsDrain: true}, nil
 	}
 	return nil, fmt.Errorf("cell %q is the only cell of region %q", name, w.Regions[cell.Region].Name)
 }

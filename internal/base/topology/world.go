@@ -35,6 +35,8 @@ type Cell struct {
 	// DepartingNodes were replaced while they ran. No shard is placed on them, but they stay
 	// peers, so that they vote until their successors do. They exist from format.Version3.
 	DepartingNodes []Node `toml:"departing_nodes,omitempty" json:"departing_nodes,omitempty"`
+	// IsDrained is set from the first move of a drain until a shard moves to the cell, from format.Version3.
+	IsDrained bool `toml:"drained,omitempty" json:"drained,omitempty"`
 }
 
 // Node is one server process.

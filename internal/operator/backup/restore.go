@@ -40,6 +40,9 @@ func (b *Backup) Audit() (*audit.Report, error) {
 func (b *Backup) NewWorld() *topology.World {
 	world := b.World.Clone()
 	world.Epoch, world.Version, world.ClusterVersion = topology.NewEpoch(), 1, format.Latest
+	for index := range world.Cells {
+		world.Cells[index].DepartingNodes = nil // The restored shards start on their placement.
+	}
 	return world
 }
 
