@@ -66,7 +66,7 @@ Before those tests, the golden replay alone detected the changes to the trading 
 | `base/hlc` | First | 56 | 4 | 40 | 34 | 5 | 1 |
 
 The economy's packages ran with their own tests and those of `internal/economy`, and were not sampled again after the new tests. `trade`, `settings` and `command` have no counts yet.
-These survivors still need a test: the order of the accounts that `holdings/restrictions.go` sorts, and a claim that skips stacks without headroom.
+Two survivors [got their tests later](bugs/K73-holdings-mutants.md): the order of the accounts that `holdings/restrictions.go` sorts, and a claim that skips stacks without headroom.
 Those of `drop` are in [bugs/K73-drop-mutants.md](bugs/K73-drop-mutants.md).
 
 ## Gaps that mattered

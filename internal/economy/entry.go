@@ -127,6 +127,9 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		s.inventory.BroadcastFreezes()
 		s.drops.SuspendPausedAuctions()
 	}
+	if transition.PreviousVersion < format.Version3 && s.context.Version >= format.Version3 {
+		s.trades.ReportOffers()
+	}
 	if s.context.Version >= format.Version2 && previousTime.Sub(checked.time.CellTime) > hlc.MaxFollowedStep {
 		s.drops.EndDelays()
 	}

@@ -267,7 +267,9 @@ func TestFactsRejectWithoutRoundTrip(t *testing.T) {
 	w := newCheckedWorld(t)
 	seller, bidder := w.addPlayer(0, 100), w.addPlayer(westShard, 1000)
 	id := w.listOre(seller, 1, "auction {starting_bid: 10 min_increment: 5}")
-	w.requireWrite("ok", bidder, bidFormat, id, 50)
+	w.requireWrite("ok", bidder, bidFormat, id, 40)
+	w.requireWrite("ok", w.addPlayer(0, 100), bidFormat, id, 50) // A winner's shard would learn of the close.
+	w.requireWrite("bid_too_low", bidder, bidFormat, id, 54)
 	w.isolateRegion(1, true)
 	w.restartLeaders()
 	requireEqual(t, "is from fact", w.requireWrite("bid_too_low", bidder, bidFormat, id, 54).IsFromFact, true)

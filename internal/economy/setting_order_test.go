@@ -124,3 +124,13 @@ func TestDecidingShardAppliesItsTradingSwitch(t *testing.T) {
 	}
 	w.requireAssets(buyer, "gold=1000")
 }
+
+func TestBiddersAreBlockedOnlyWhileTheAuctionIs(t *testing.T) {
+	w := newCheckedWorld(t)
+	bidder, id := w.addPlayer(westShard, 1000), w.listOre(w.addPlayer(topology.NewShardID(2, 0), 1000), 1, "auction {starting_bid: 10}")
+	w.broadcastWrite(tradingSwitchFormat, false)
+	w.delayLinks(0, 1)
+	w.broadcastWrite(tradingSwitchFormat, true)
+	w.requireWrite("ok", bidder, bidFormat, id, 10)
+	w.endDelays()
+}

@@ -37,6 +37,12 @@ func (c *Catalog) ApplyPatch(encoded []byte) ([]byte, error) {
 	return patch.append(nil), nil
 }
 
+// HasLowerLimitThan reports whether the inventory capacity or a balance limit of c is below that of previous, an earlier revision.
+func (c *Catalog) HasLowerLimitThan(previous *Catalog) bool {
+	return c.rules.InventoryCapacity < previous.rules.InventoryCapacity ||
+		slices.ContainsFunc(previous.assets, func(asset Asset) bool { return c.GetAsset(asset.ID).BalanceLimit < asset.BalanceLimit })
+}
+
 // mergeAssets returns changed, which is sorted by ID, with the other assets of c.
 func (c *Catalog) mergeAssets(changed []Asset) []Asset {
 	merged, remaining := make([]Asset, 0, len(c.assets)+len(changed)), c.assets

@@ -51,11 +51,11 @@ func (h *Holdings) takeClaimable(owner *Player, amount *command.Amount) {
 
 // putAvailable returns where amount went, and the new balance. An amount that
 // exceeds the balance limit or needs a slot in a full inventory becomes, as a
-// whole, a claimable delivery.
-func (h *Holdings) putAvailable(owner *Player, amount *command.Amount) (ledger.Holding, int64) {
+// whole, a claimable delivery. With ignoresLimits, none does.
+func (h *Holdings) putAvailable(owner *Player, amount *command.Amount, ignoresLimits bool) (ledger.Holding, int64) {
 	if amount.Serial != 0 {
 		location, holding, index := LocationAvailable, ledger.HoldingAvailable, IndexSerials
-		if !h.HasFreeSlot(owner) {
+		if !ignoresLimits && !h.HasFreeSlot(owner) {
 			location, holding, index = LocationClaimable, ledger.HoldingClaimable, IndexClaimableSerials
 		}
 		h.putItem(amount, location, h.context.GetPlayerID(owner.Key), 0)
@@ -63,7 +63,7 @@ func (h *Holdings) putAvailable(owner *Player, amount *command.Amount) (ledger.H
 		return holding, 0
 	}
 	balance := h.stacks.Get(owner.Value.stacks, amount.Asset)
-	if amount.Quantity > h.getHeadroom(owner, h.getAsset(amount.Asset), balance) {
+	if !ignoresLimits && amount.Quantity > h.getHeadroom(owner, h.getAsset(amount.Asset), balance) {
 		h.changeClaimable(owner, amount.Asset, amount.Quantity)
 		return ledger.HoldingClaimable, 0
 	}

@@ -46,7 +46,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 	}
 	switch to.location {
 	case LocationAvailable:
-		holding, balance := h.putAvailable(to.player, amount)
+		holding, balance := h.putAvailable(to.player, amount, to.ignoresLimits)
 		h.appendLedgerEntry(to.player, cause, holding, amount, 1, balance)
 	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw:
 		h.putEscrow(to, amount)

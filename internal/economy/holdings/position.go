@@ -62,6 +62,8 @@ type Position struct {
 type positionTag struct {
 	location    Location
 	ownerRegion topology.RegionID
+	// ignoresLimits is set by InInventoryAboveLimits.
+	ignoresLimits bool
 }
 
 func (p Position) getOwner() topology.PlayerID {
@@ -75,6 +77,11 @@ func newPlayerPosition(player *Player, location Location) Position {
 // InInventory is the available value of owner. What does not fit there becomes claimable.
 func InInventory(owner *Player) Position { return newPlayerPosition(owner, LocationAvailable) }
 
+// InInventoryAboveLimits is InInventory as a destination without the catalog's limits, for an amount that FitsWithin has passed.
+func InInventoryAboveLimits(owner *Player) Position {
+	return Position{player: owner, positionTag: positionTag{location: LocationAvailable, ignoresLimits: true}}
+}
+
 // InClaimable is the claimable deliveries of owner. It can only be a source.
 func InClaimable(owner *Player) Position { return newPlayerPosition(owner, LocationClaimable) }
 
@@ -83,7 +90,7 @@ func InSupply(player *Player) Position { return newPlayerPosition(player, locati
 
 // InEscrow is the value of owner that the listing, drop or trade objectID holds at location.
 func InEscrow(location Location, owner topology.PlayerID, objectID uint64) Position {
-	return Position{ownerAccount: owner.Account, objectID: objectID, positionTag: positionTag{location, owner.Region}}
+	return Position{ownerAccount: owner.Account, objectID: objectID, positionTag: positionTag{location: location, ownerRegion: owner.Region}}
 }
 
 // InMessage is the value of owner in the message that is being built or applied.

@@ -46,6 +46,8 @@ type Record struct {
 	IsPending bool
 	// acknowledgementCount is the number of shards that have yet to confirm a broadcast.
 	acknowledgementCount uint32
+	// refundLimits is zero unless IsPending; see limits.go.
+	refundLimits holdings.Limits
 }
 
 // Completion is the final result of a request that was pending.
@@ -70,6 +72,8 @@ type Table struct {
 	pendingCounts flat.Map[uint64, int32]
 	// leadingBids has the ID of each hold that is not pending.
 	leadingBids map[bidKey]uint64
+	// refundLimitCounts has the number of each account's holds that have refundLimits.
+	refundLimitCounts map[uint64]int
 
 	// Completions has those of the current entry, in order.
 	Completions []Completion
@@ -81,7 +85,7 @@ type Table struct {
 
 // NewTable returns an empty table, and registers its records.
 func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
-	t := &Table{context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{}}
+	t := &Table{context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{}, refundLimitCounts: map[uint64]int{}}
 	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: appendHold, Load: t.loadHold})
 	t.broadcasts.Register(&context.Records, recordBroadcast, records.Codec[broadcast]{Append: appendBroadcast, Load: t.loadBroadcast})
 	return t
@@ -95,6 +99,12 @@ func (t *Table) All(yield func(*Hold) bool) { t.rows.All(yield) }
 
 // Find returns the hold with id, or nil.
 func (t *Table) Find(id uint64) *Hold { return t.rows.Find(id) }
+
+// HasPendingRequest reports whether a request of this shard on target is undecided.
+func (t *Table) HasPendingRequest(target uint64) bool {
+	_, exists := t.pendingCounts.Get(target)
+	return exists
+}
 
 // CheckDecider refuses a request before it has any effect.
 func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Result {
@@ -111,11 +121,13 @@ func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Re
 // SendRequest moves request.Debits, which CheckDebits has passed, to decider,
 // which CheckDecider has passed. It makes the current command pending.
 func (t *Table) SendRequest(request *command.Command, owner *holdings.Player, decider topology.ShardID, arguments message.Arguments) command.Result {
-	cause := holdings.Cause{Kind: ledger.KindHeld, Reference: request.Target}
+	cause, refundLimits := holdings.Cause{Kind: ledger.KindHeld, Reference: request.Target}, t.getRefundLimits(request, owner)
 	t.holdings.MoveAll(holdings.InInventory(t.holdings.ChangePlayer(owner)), holdings.InMessage(request.Player), request.Debits, &cause)
+	hold := t.createHold(request, owner, request.Target, decider)
+	t.setRefundLimits(&hold.Value, refundLimits)
 	t.messages.SendRequest(decider, &message.Request{
 		Envelope: message.NewCommandEnvelope(request), Operation: request.Operation, Player: request.Player, Target: request.Target,
-		HoldID: t.createHold(request, owner, request.Target, decider).Key, Amounts: request.Debits, Arguments: arguments,
+		HoldID: hold.Key, Amounts: request.Debits, Arguments: arguments,
 		Setting: t.EncodeTargetSetting(request.Target, decider),
 	})
 	return command.NewResult(command.CodePending)
@@ -189,7 +201,8 @@ func appendHold(buffer []byte, source *Hold) []byte {
 	value := &source.Value
 	buffer = records.AppendIntegers(command.AppendKeyID(buffer, value.Key), value.Account, value.Target, uint64(value.CreatedAt),
 		uint64(value.Quantity), uint64(value.Currency), uint64(value.Decider), uint64(value.Operation), uint64(value.acknowledgementCount))
-	return wire.AppendBool(buffer, value.IsPending)
+	buffer = wire.AppendOptional(wire.AppendBool(buffer, value.IsPending), holdTagRefundBalance, uint64(value.refundLimits.Balance))
+	return wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount))
 }
 
 func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
@@ -202,5 +215,6 @@ func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
 	records.ReadInteger(decoder, &value.Operation)
 	records.ReadInteger(decoder, &value.acknowledgementCount)
 	value.IsPending = decoder.ReadBool()
+	t.setRefundLimits(value, holdings.Limits{Balance: int64(decoder.ReadOptional(holdTagRefundBalance)), SlotCount: int(decoder.ReadOptional(holdTagRefundSlotCount))})
 	t.indexHold(t.holdings.FindLoadedPlayer(decoder, value.Account), target)
 }

@@ -24,7 +24,10 @@ func (t *Table) BeginSettlement(hold *Hold) *holdings.Player {
 func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *message.Settlement) {
 	value := &hold.Value
 	cause := holdings.Cause{Kind: settlement.RefundKind, Reference: value.Target}
-	t.holdings.MoveAll(holdings.InMessage(settlement.Player), holdings.InInventory(owner), settlement.Refund, &cause)
+	for index := range settlement.Refund {
+		amount := &settlement.Refund[index]
+		t.holdings.Move(holdings.InMessage(settlement.Player), t.getRefundPosition(value, owner, settlement, amount), amount, &cause)
+	}
 	if value.IsPending {
 		t.completeRequest(hold, owner, &settlement.Result)
 	} else {
@@ -43,6 +46,7 @@ func (t *Table) KeepLeadingBid(hold *Hold, owner *holdings.Player, settlement *m
 func (t *Table) completeRequest(hold *Hold, owner *holdings.Player, decision *command.Result) {
 	value, result := &hold.Value, *decision
 	value.IsPending = false
+	t.setRefundLimits(value, holdings.Limits{})
 	t.holdings.RemoveFromIndex(owner, holdings.IndexPendingHolds, hold.Key)
 	t.changePendingCount(value.Target, -1)
 	if result.Code != command.CodeOK && value.Operation.IsOperator() && t.context.Version >= format.Version2 {

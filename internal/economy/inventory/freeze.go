@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -19,25 +20,34 @@ func (r *Rules) reserveFreeze(request *command.Command, owner *holdings.Player) 
 	if r.Version < format.Version2 {
 		r.Holdings.LogOperatorAction(request, owner, 0, parameters)
 	} else {
-		result = r.Holds.Broadcast(request, owner, 0, parameters, encodeFreeze(request.Player, request.IsEnabled))
+		result = r.Holds.Broadcast(request, owner, 0, parameters, message.EncodeFreeze(request.Player, request.IsEnabled))
 	}
 	owner.Value.IsFrozen = request.IsEnabled
 	return result
 }
 
-// BroadcastFreezes tells every shard of this shard's frozen players, which format.Version1 has not done.
+// BroadcastFreezes tells other shards of this shard's frozen players, which format.Version1 has not done.
 func (r *Rules) BroadcastFreezes() {
 	for _, account := range r.Holdings.ListFrozenAccounts() {
-		player := r.GetPlayerID(account)
-		setting := encodeFreeze(player, true)
-		for _, shard := range r.Layout.ListShards() {
-			r.Messages.SendNotice(shard, &message.Notice{Kind: message.KindSetting, Player: player, Payload: setting})
+		for _, shard := range r.listFreezeDestinations(r.Holdings.FindPlayer(account)) {
+			r.Messages.SendFreeze(shard, r.GetPlayerID(account))
 		}
 	}
 }
 
-func encodeFreeze(player topology.PlayerID, isFrozen bool) []byte {
-	return wire.AppendBool(command.AppendPlayer([]byte{byte(message.SettingFreeze)}, player), isFrozen)
+// listFreezeDestinations returns, from format.Version3, only the shards that the holds of owner name: a frozen
+// player puts nothing else into escrow. The shard of a trade gets the freeze in answer to its message.KindTradeOffer.
+func (r *Rules) listFreezeDestinations(owner *holdings.Player) (shards []topology.ShardID) {
+	if r.Version < format.Version3 {
+		return r.Layout.ListShards()
+	}
+	for _, index := range [...]holdings.Index{holdings.IndexPendingHolds, holdings.IndexLeadingHolds} {
+		for id := range r.Holdings.IndexedIDs(owner, index, 0) {
+			shards = append(shards, r.Holds.Find(id).Value.Decider)
+		}
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
 }
 
 func (r *Rules) applyFreeze(setting []byte) error {

@@ -37,13 +37,19 @@ func (r *Rules) sendTransfer(credit *message.Credit) {
 	r.Messages.SendCredit(lane, credit)
 }
 
-// ApplyCredit delivers value. It returns a transfer whose recipient is unknown, or
-// that has become soulbound. The sender exists, because players are never deleted.
+// ApplyCredit delivers value. It returns a transfer whose recipient is unknown, and a transfer
+// or unpaid offer that has become soulbound. The sender exists, because players are never deleted.
 func (r *Rules) ApplyCredit(credit *message.Credit) {
 	recipient := r.Holdings.FindPlayer(credit.Recipient.Account)
 	if recipient == nil || credit.LedgerKind == ledger.KindReceived && r.Holdings.CheckTradable(credit.Amounts...).Code != 0 {
 		r.sendTransfer(&message.Credit{
 			LedgerKind: ledger.KindReturned, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
+		})
+		return
+	}
+	if credit.IsUnpaid && r.Holdings.CheckTradable(credit.Amounts...).Code != 0 {
+		r.Messages.SendCredit(outbox.LaneMarket, &message.Credit{
+			LedgerKind: ledger.KindRefunded, TradeID: credit.TradeID, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
 		})
 		return
 	}

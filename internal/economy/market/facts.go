@@ -3,6 +3,7 @@ package market
 import (
 	"math"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -55,6 +56,18 @@ func (c *factCache) checkRequest(request *command.Command, decider topology.Shar
 		return command.Passed
 	}
 	return result
+}
+
+// needsConfirmation reports whether a bid goes to decider despite rejection, because a floor outlives its auction.
+// The shard has one such bid in flight at most, and its settlement updates the fact.
+func (l *Listings) needsConfirmation(rejection *command.Result, listingID uint64, decider topology.ShardID) bool {
+	switch {
+	case rejection.Code != command.CodeBidTooLow || l.Version < format.Version3:
+		return false
+	case decider == l.Shard:
+		return l.ExpireIfDue(listingID) == nil
+	}
+	return l.IsReachable(decider.Region()) && !l.Holds.HasPendingRequest(listingID)
 }
 
 // learnFromSettlement caches what a settlement says about its listing. Settlements of

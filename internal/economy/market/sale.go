@@ -28,7 +28,7 @@ func (l *Listings) sendListingRequest(request *command.Command, buyer *holdings.
 	if kind := objectid.GetKind(request.Target); !exists || kind != objectid.Listing && kind != objectid.DropAuction {
 		return command.NewResult(command.CodeListingNotFound)
 	}
-	if result := l.facts.checkRequest(request, decider); result.Code != 0 {
+	if result := l.facts.checkRequest(request, decider); result.Code != 0 && !l.needsConfirmation(&result, request.Target, decider) {
 		return result
 	}
 	if result := l.Holds.CheckDecider(decider, request.Target); result.Code != 0 {
@@ -118,6 +118,9 @@ func (l *Listings) completeSale(target *Row, sold *sale) {
 	if refund[0].Quantity > 0 {
 		l.Holdings.Move(sold.payment, holdings.InMessage(sold.buyer), &refund[0], nil)
 		settlement.Refund = refund[:]
+	}
+	if value.IsAuction() && l.Version >= format.Version3 {
+		settlement.BidFloor = closedFloor
 	}
 	l.Messages.SendSettlement(&settlement)
 	if value.Quantity == 0 {

@@ -13,6 +13,9 @@ import (
 // The tags of a request's optional fields.
 const requestTagDetails = 100
 
+// creditTagUnpaid ends a credit that has IsUnpaid.
+const creditTagUnpaid = 1
+
 func appendHead(buffer []byte, ledgerKind ledger.Kind, player, counterparty topology.PlayerID, objectID uint64) []byte {
 	buffer = command.AppendPlayer(append(buffer, byte(ledgerKind)), player)
 	return binary.AppendUvarint(command.AppendPlayer(buffer, counterparty), objectID)
@@ -28,7 +31,10 @@ func readTail(decoder *wire.Decoder) (operation command.Operation, holdID uint64
 
 func (c *Credit) append(buffer []byte) []byte {
 	buffer = appendHead(c.Envelope.append(buffer, KindCredit), c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID)
-	return command.AppendAmounts(buffer, c.Amounts)
+	if buffer = command.AppendAmounts(buffer, c.Amounts); c.IsUnpaid {
+		buffer = append(buffer, creditTagUnpaid)
+	}
+	return buffer
 }
 
 func (r *Request) append(buffer []byte) []byte {
@@ -76,6 +82,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		c := &m.Credit
 		c.LedgerKind, c.Recipient, c.Counterparty, c.TradeID = ledgerKind, player, counterparty, objectID
 		c.Amounts = command.ReadAmounts(&decoder, c.Amounts[:0])
+		c.IsUnpaid = decoder.SkipTag(creditTagUnpaid)
 	case KindRequest:
 		r := &m.Request
 		r.Source, r.Player, r.Target = source, player, objectID

@@ -38,6 +38,8 @@ const (
 	KindDrawClosed
 	KindDrawSeed
 	KindDropSync
+	// KindTradeOffer gives a party's shard the offer that a trade has in escrow. It needs format.Version3.
+	KindTradeOffer
 	// KindCount exceeds every kind.
 	KindCount
 )
@@ -67,6 +69,8 @@ type Credit struct {
 	// TradeID is zero for a transfer.
 	TradeID uint64
 	Amounts []command.Amount
+	// IsUnpaid marks a trade's offer for which Recipient has given nothing, from format.Version3.
+	IsUnpaid bool
 }
 
 // Arguments is the encoded parameters of a Request or Notice. The module that

@@ -58,7 +58,11 @@ func (r *Registers) applyCatalogPatch(patch []byte) error {
 		return err
 	}
 	r.relaySetting(GetCatalogShard(r.Layout), message.SettingCatalogPatch, patch)
-	return r.storeCatalog(encoded)
+	previous := r.Catalog
+	if err = r.storeCatalog(encoded); r.Catalog.HasLowerLimitThan(previous) {
+		r.Holds.KeepRefundLimits(previous)
+	}
+	return err
 }
 
 // applyCatalog ignores an update from before format.Version3 that a patch has overtaken.

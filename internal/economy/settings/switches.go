@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -65,7 +66,9 @@ func (r *Registers) applySwitch(setting []byte) error {
 	if current := r.switches[key]; cmp.Or(cmp.Compare(value.timestamp, current.timestamp), cmp.Compare(value.writer, current.writer)) > 0 {
 		r.switches[key] = value
 		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))
-		r.ReportTradingSwitch()
+		if r.ReportTradingSwitch(); r.Version >= format.Version3 {
+			r.relaySetting(value.writer, message.SettingSwitch, setting)
+		}
 	}
 	return decoder.Err()
 }

@@ -87,6 +87,9 @@ func (s *Set) decideOffer(request *message.Request) command.Result {
 	s.putOffer(target, party, holdings.InMessage(request.Player), offer, nil)
 	value.offerVersion = s.GetNextVersion(value.offerVersion)
 	party.isConfirmed, other.isConfirmed = false, false
+	if request.Version == format.Version1 && s.Version >= format.Version3 {
+		s.reportOffer(target.Key, party.player, offer)
+	}
 	s.Messages.SendSettlement(&message.Settlement{
 		Player: request.Player, HoldID: request.HoldID, Result: command.NewOfferResult(value.offerVersion), Refund: refund,
 	})
@@ -110,11 +113,11 @@ func (s *Set) settleOffer(hold *holds.Hold, settlement *message.Settlement) {
 	s.Holds.Settle(hold, settlement)
 }
 
-// addOpeningView adds the view of the offer with which opener has opened a trade.
-func (s *Set) addOpeningView(opener *holdings.Player, tradeID uint64, offer []command.Amount) {
+// addAcceptedView adds the view of an offer that is in escrow, and that no request of party has created.
+func (s *Set) addAcceptedView(party *holdings.Player, tradeID uint64, offer []command.Amount) {
 	if s.Version >= format.Version2 && len(offer) > 0 {
 		s.Holds.LastID++
-		s.addView(opener, s.Holds.LastID, offerView{offerKey: offerKey{opener.Key, tradeID}, offer: s.storeAmounts(offer)})
+		s.addView(party, s.Holds.LastID, offerView{offerKey: offerKey{party.Key, tradeID}, offer: s.storeAmounts(offer)})
 	}
 }
 

@@ -92,7 +92,8 @@ func (s *Set) ListHandlers() module.Handlers {
 			command.OperationConfirmTrade: {Reserve: s.reserveConfirm, Decide: s.decideConfirm, Settle: s.Holds.Settle},
 			command.OperationCancelTrade:  {Reserve: s.reserveChange, Decide: s.decideCancel, Settle: s.Holds.Settle},
 		},
-		Timers: map[uint8]func(uint64){apply.TimerTrade: func(id uint64) { s.closeTrade(s.rows.Find(id), StateExpired) }},
+		Notices: map[message.Kind]func(*message.Notice) error{message.KindTradeOffer: s.applyOfferReport},
+		Timers:  map[uint8]func(uint64){apply.TimerTrade: func(id uint64) { s.closeTrade(s.rows.Find(id), StateExpired) }},
 	}
 }
 
@@ -116,7 +117,7 @@ func (s *Set) executeOpen(request *command.Command, opener *holdings.Player) com
 	cause := holdings.Cause{Kind: ledger.KindHeld, Reference: created.Key, HasCounterparty: true, Counterparty: request.Counterparty}
 	s.putOffer(created, &value.sides[0], holdings.InInventory(s.Holdings.ChangePlayer(opener)), request.Debits, &cause)
 	value.sides[1].offer = s.storeAmounts(nil)
-	s.addOpeningView(opener, created.Key, request.Debits)
+	s.addAcceptedView(opener, created.Key, request.Debits)
 	s.addTimer(created)
 	return command.NewObjectResult(created.Key)
 }
@@ -229,6 +230,7 @@ func (s *Set) closeTrade(target *row, state State) {
 		credit := message.Credit{LedgerKind: ledger.KindRefunded, TradeID: target.Key, Recipient: party.player, Counterparty: other.player}
 		if state == StateCommitted {
 			credit.LedgerKind, credit.Recipient, credit.Counterparty = ledger.KindTraded, other.player, party.player
+			credit.IsUnpaid = !hasOffer[1-index] && s.Version >= format.Version3
 		}
 		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 || endsOffer {
 			s.Messages.SendCredit(outbox.LaneMarket, &credit)

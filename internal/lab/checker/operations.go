@@ -110,7 +110,7 @@ func (c *checker) applyToAccount(decided operation, changes []amount) {
 	}
 	atomic.AddInt64(&c.coverage.OKCount, 1)
 	if request := decided.Request.GetTransfer(); request != nil {
-		c.addPossibleReturn(decided, c.parsePlayer(request.Recipient), changes)
+		c.addPossibleReturn(decided.Call, c.layout.GetShardMap().GetPlayerShard(decided.player), decided.player, c.parsePlayer(request.Recipient), changes)
 		for _, debit := range changes {
 			c.addTransfer(transfer{decided.player, c.parsePlayer(request.Recipient), debit.negate(), decided.Call})
 		}

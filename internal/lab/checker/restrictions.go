@@ -5,6 +5,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
@@ -24,7 +25,8 @@ type toggle struct {
 // catalogUpdate is a toggle of the binding of every asset.
 type catalogUpdate struct {
 	toggle
-	catalog *catalog.Catalog
+	catalog            *catalog.Catalog
+	unconfirmedRegions []string
 }
 
 func newToggle(decided operation, isImposed bool) toggle {
@@ -48,7 +50,7 @@ func (c *checker) addCatalogUpdate(decided operation, text string) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.catalogUpdates = append(c.catalogUpdates, catalogUpdate{newToggle(decided, false), parsed})
+	c.catalogUpdates = append(c.catalogUpdates, catalogUpdate{newToggle(decided, false), parsed, decided.Response.UnconfirmedRegions})
 }
 
 // listBindings returns the toggles of each asset that an update has made soulbound.
@@ -111,15 +113,30 @@ func (c *checker) isLiftedFrom(toggles []toggle, call history.Call) bool {
 	})
 }
 
-// addPossibleReturn notes that a transfer between shards returns if one of its amounts is soulbound when it arrives.
-func (c *checker) addPossibleReturn(sent operation, recipient topology.PlayerID, debits []amount) {
-	if !slices.ContainsFunc(debits, func(debit amount) bool { return !c.isLiftedFrom(c.bindings[debit.asset], sent.Call) }) {
+// mayBeBoundOnArrival reports whether asset may be soulbound at the destination of what a shard of region has sent during call.
+// From format.Version3 the destination's catalog is as recent as the source's, so only an update that the source may have lacked counts.
+func (c *checker) mayBeBoundOnArrival(asset catalog.AssetID, region topology.RegionID, call history.Call) bool {
+	if c.history.Setup.ClusterVersion < format.Version3 {
+		return !c.isLiftedFrom(c.bindings[asset], call)
+	}
+	return slices.ContainsFunc(c.bindings[asset], func(imposing toggle) bool {
+		return imposing.isImposed && !slices.ContainsFunc(c.catalogUpdates, func(known catalogUpdate) bool {
+			return (known.Call == imposing.Call || c.isBefore(imposing.Call, known.Call)) &&
+				c.isBefore(known.Call, call) && !slices.Contains(known.unconfirmedRegions, c.layout[region].Name)
+		})
+	})
+}
+
+// addPossibleReturn notes that a transfer or an unpaid offer, which source has sent
+// during call, returns if one of its amounts is soulbound when it arrives.
+func (c *checker) addPossibleReturn(call history.Call, source topology.ShardID, sender, recipient topology.PlayerID, debits []amount) {
+	if !slices.ContainsFunc(debits, func(debit amount) bool { return c.mayBeBoundOnArrival(debit.asset, source.Region(), call) }) {
 		return
 	}
-	if shards := c.layout.GetShardMap(); shards.GetPlayerShard(sent.player) != shards.GetPlayerShard(recipient) {
+	if source != c.layout.GetShardMap().GetPlayerShard(recipient) {
 		change := sumFingerprints(debits)
 		c.addPossibleChange(recipient, change)
-		c.addPossibleChange(sent.player, -change)
+		c.addPossibleChange(sender, -change)
 	}
 }
 

@@ -114,6 +114,19 @@ func (c *checker) settleTrade(id uint64, target *trade) {
 	c.checkOrder("offer_version of trade", id, target.reads)
 }
 
+// addPossibleOfferReturn is addPossibleReturn for a trade that call has committed.
+func (c *checker) addPossibleOfferReturn(state *sunreachv1.Trade, call history.Call) {
+	for index, giver := range state.Sides {
+		if recipient := state.Sides[1-index]; len(recipient.Amounts) == 0 {
+			var debits []amount
+			for _, offered := range giver.Amounts {
+				debits = append(debits, c.parseAmount(offered).negate())
+			}
+			c.addPossibleReturn(call, c.layout.GetShardMap().GetObjectShard(state.TradeId), c.parsePlayer(giver.Player), c.parsePlayer(recipient.Player), debits)
+		}
+	}
+}
+
 // moveOffer credits an offer to player, or debits it if sign is -1.
 func (c *checker) moveOffer(player string, offer []*sunreachv1.Amount, sign int64) {
 	for _, source := range offer {
@@ -148,6 +161,7 @@ func (c *checker) applyTradeRequest(state *sunreachv1.Trade, request operation) 
 		}
 		if side.Confirmed = true; otherSide.Confirmed {
 			state.State = "committed"
+			c.addPossibleOfferReturn(state, request.Call)
 		}
 	default:
 		state.State = "cancelled"

@@ -1,0 +1,49 @@
+package holdings
+
+import (
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+// Limits replaces a balance limit and the inventory capacity, where it is above them.
+type Limits struct {
+	Balance   int64
+	SlotCount int
+}
+
+// Max returns the greater of each field.
+func (l Limits) Max(other Limits) Limits {
+	return Limits{max(l.Balance, other.Balance), max(l.SlotCount, other.SlotCount)}
+}
+
+func (h *Holdings) countUsedSlots(owner *Player) int {
+	count := owner.Value.stacks.Len() + owner.Value.serials.Len()
+	for _, currency := range h.context.Currencies {
+		if h.stacks.Get(owner.Value.stacks, currency) != nil {
+			count--
+		}
+	}
+	return count
+}
+
+// GetExcess returns the greatest balance of amounts that owner has above its limit, and the number of
+// used slots if one of amounts has a slot and that number is above the capacity. A field is otherwise zero.
+func (h *Holdings) GetExcess(owner *Player, amounts []command.Amount) (excess Limits) {
+	for index := range amounts {
+		asset := h.getAsset(amounts[index].Asset)
+		if balance := h.GetBalance(owner, amounts[index].Asset); balance > asset.BalanceLimit {
+			excess.Balance = max(excess.Balance, balance)
+		}
+		if asset.Kind != catalog.KindCurrency && excess.SlotCount == 0 && !h.hasFreeSlots(owner, 0) {
+			excess.SlotCount = h.countUsedSlots(owner)
+		}
+	}
+	return excess
+}
+
+// FitsWithin reports whether amount fits in the inventory of owner under limits.
+func (h *Holdings) FitsWithin(owner *Player, amount *command.Amount, limits Limits) bool {
+	asset, balance := h.getAsset(amount.Asset), h.GetBalance(owner, amount.Asset)
+	needsSlot := asset.Kind != catalog.KindCurrency && balance == 0
+	return amount.Quantity <= max(asset.BalanceLimit, limits.Balance)-balance && (!needsSlot || h.HasFreeSlot(owner) || h.countUsedSlots(owner) < limits.SlotCount)
+}
