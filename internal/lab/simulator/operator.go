@@ -36,12 +36,14 @@ func (f *faultInjector) republishWorld() {
 // getRegionStatus is what the operator's commands see of a region.
 func (f *faultInjector) getRegionStatus(region topology.RegionID) *admin.WorldStatus {
 	var reports []admin.NodeReport
-	for _, node := range f.world.ListRegionNodes(region) {
+	for _, node := range f.world.ListPeers() {
 		report := admin.NodeReport{Node: node}
-		if process := f.machines[node.ID-1].process; process != nil && !process.isPaused {
+		if process := f.machines[node.ID-1].process; process != nil && !process.isPaused && process.region == region {
 			report.Status = process.engine.GetStatus()
 		}
-		reports = append(reports, report)
+		if f.machines[node.ID-1].region == region && (report.Status != nil || !f.world.IsDeparting(node.ID)) {
+			reports = append(reports, report)
+		}
 	}
 	return admin.SummarizeRegion(f.world, reports, region)
 }
@@ -141,7 +143,7 @@ func (f *faultInjector) runRemoveCell(*machine) func() {
 		if err != nil {
 			return
 		}
-		for _, node := range f.world.FindCellByName(name).Nodes {
+		for _, node := range f.world.FindCellByName(name).ListPeers() {
 			f.machines[node.ID-1].destroy()
 		}
 		f.result.EventCounts["cell_removed"]++
@@ -153,7 +155,7 @@ func (f *faultInjector) runRemoveCell(*machine) func() {
 
 // replaceMachine destroys a machine if the fault model permits a lost disk, and replaces it.
 func (f *faultInjector) replaceMachine(target *machine) func() {
-	if !f.beginDamage(target) {
+	if f.world.IsDeparting(target.id) || !f.beginDamage(target) {
 		return nil
 	}
 	return f.publishReplacement(target).startProcess
@@ -167,13 +169,40 @@ func (f *faultInjector) runReplaceNode(target *machine) func() {
 
 // replaceNode reports whether the command has accepted the replacement.
 func (f *faultInjector) replaceNode(target *machine) bool {
+	if f.world.IsDeparting(target.id) {
+		return true
+	}
 	node, _ := f.world.FindNode(target.id)
-	if !f.isRepaired(f.damaged[target.region]) || f.getRegionStatus(target.region).CheckNodeRemoval(node.Name) != nil {
+	status := f.getRegionStatus(target.region)
+	if !f.isRepaired(f.damaged[target.region]) || status.CheckNodeRemoval(node.Name) != nil {
 		return false
 	}
 	f.result.EventCounts["node_replaced_by_command"]++
+	// The other half has --immediately.
+	if next, err := f.world.ReplaceRunningNode(node.Name, f.newSpareMachine(0)); err == nil && status.IsRunning(node.ID) && f.random.drawBool(0.5) {
+		f.publishDeparture(target, next)
+		return true
+	}
 	f.publishReplacement(target).startProcess()
 	return true
+}
+
+// publishDeparture keeps target until it has left its shards, and starts its successor late.
+func (f *faultInjector) publishDeparture(target *machine, next *topology.World) {
+	f.logger.Info("replacing a running node", "node", target.id, "replacement", next.LastNodeID)
+	f.publishWorld(next)
+	f.scheduleAfter(f.random.drawDuration(0, 3*time.Second), f.addMachine(next.LastNodeID).startProcess)
+	f.repeatCommand(func() bool {
+		if target.isReplaced || f.getRegionStatus(target.region).CheckDeparture(target.id) != nil {
+			return target.isReplaced
+		}
+		next, err := f.world.RemoveDepartingNode(target.id)
+		f.requireNoError(err)
+		f.result.EventCounts["departure_completed"]++
+		target.destroy()
+		f.publishWorld(next)
+		return true
+	})
 }
 
 // publishReplacement destroys target, and returns an empty machine with a new ID instead.
