@@ -14,7 +14,7 @@ import (
 // refuses a URL for the types existingfile and existingdir.
 var pathPlaceholders = []string{"FILE", "DIR", "DIRECTORY"}
 
-// AfterApply refuses a URL as a path, before any command runs.
+// AfterApply refuses a URL as a path, and an empty flag, before any command runs.
 func (commandLine) AfterApply(parsed *kong.Context) (err error) {
 	checkValue := func(name string, value *kong.Value) {
 		if slices.Contains(pathPlaceholders, value.Tag.PlaceHolder) && value.Target.Kind() == reflect.String {
@@ -29,5 +29,5 @@ func (commandLine) AfterApply(parsed *kong.Context) (err error) {
 			checkValue(element.Positional.Name, element.Positional)
 		}
 	}
-	return err
+	return errors.Join(err, checkEmptyFlags(parsed))
 }
