@@ -58,7 +58,7 @@ type account struct {
 	// details replaces owned for an explained player. Its keys have no quantity.
 	details map[amount]int64
 	// possibleChanges has the change of owned for each transfer that a binding may have returned, and each blocked receipt that may have executed.
-	possibleChanges []uint64
+	possibleChanges [][]uint64
 
 	isUndetermined, isInDump, hasRefusal, hasDeliveryInTransit bool
 }

@@ -147,6 +147,9 @@ func hashPayload(request *sunreachv1.WriteRequest) uint64 {
 	return maphash.Bytes(stripeSeed, encoded)
 }
 
+// unrecordedRank is the rank of an error that shows a key to be unused.
+const unrecordedRank = 3
+
 // rankOutcome orders the outcomes by how much they say about a key.
 func rankOutcome(response *sunreachv1.WriteResponse) int {
 	switch response.GetOutcome() {
@@ -163,7 +166,7 @@ func rankOutcome(response *sunreachv1.WriteResponse) int {
 	}
 	// The key was not recorded, and a delayed attempt has the same stale epoch.
 	if hasCode(response.GetError(), command.CodeStaleLease) || isBlockedReceipt(response) {
-		return 3
+		return unrecordedRank
 	}
 	return 0
 }
@@ -194,9 +197,8 @@ func (c *checker) mergeCalls(calls []history.Write) *history.Write {
 			c.checkRepeatedResult(decisive, call)
 		}
 	}
-	if isBlockedReceipt(decisive.Response) &&
-		slices.ContainsFunc(calls, func(call history.Write) bool { return call.Response.Outcome == sunreachv1.Outcome_OUTCOME_UNKNOWN }) {
-		c.addPossibleReceipt(decisive)
+	if rankOutcome(decisive.Response) == unrecordedRank {
+		c.addPossibleReceipt(calls)
 	}
 	return &operation
 }

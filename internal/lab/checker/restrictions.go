@@ -141,16 +141,28 @@ func (c *checker) addPossibleReturn(call history.Call, source topology.ShardID, 
 }
 
 // addPossibleReceipt notes that an unknown attempt of a blocked receipt may have arrived after the restriction had ended.
-func (c *checker) addPossibleReceipt(write *history.Write) {
-	player := c.parsePlayer(write.Request.Player)
-	changes := c.listOwnChanges(operation{Write: write, player: player})
-	if slices.ContainsFunc(changes, func(change amount) bool {
-		asset := c.catalog.GetAsset(change.asset)
-		return asset == nil || asset.Kind == catalog.KindUnique && change.quantity > 0
-	}) {
-		c.markUndetermined(player) // No client knows the serials.
-	} else {
-		c.addPossibleChange(player, sumFingerprints(changes))
+// The calls have one key, so at most one of their payloads has executed.
+func (c *checker) addPossibleReceipt(calls []history.Write) {
+	player := c.parsePlayer(calls[0].Request.Player)
+	var alternatives []uint64
+	for _, attempt := range calls {
+		if attempt.Response.Outcome != sunreachv1.Outcome_OUTCOME_UNKNOWN || !slices.ContainsFunc(calls, func(call history.Write) bool {
+			return isBlockedReceipt(call.Response) && hasSamePayload(call.Request, attempt.Request)
+		}) {
+			continue
+		}
+		changes := c.listOwnChanges(operation{Write: &attempt, player: player})
+		if slices.ContainsFunc(changes, func(change amount) bool {
+			asset := c.catalog.GetAsset(change.asset)
+			return asset == nil || asset.Kind == catalog.KindUnique && change.quantity > 0
+		}) {
+			c.markUndetermined(player) // No client knows the serials.
+			return
+		}
+		alternatives = append(alternatives, sumFingerprints(changes))
+	}
+	if len(alternatives) > 0 {
+		c.addPossibleChange(player, alternatives...)
 	}
 }
 
@@ -161,14 +173,15 @@ func sumFingerprints(amounts []amount) (sum uint64) {
 	return sum
 }
 
-func (c *checker) addPossibleChange(player topology.PlayerID, change uint64) {
-	c.accounts.update(player, func(target *account) { target.possibleChanges = append(target.possibleChanges, change) })
+// addPossibleChange notes that at most one of alternatives has happened.
+func (c *checker) addPossibleChange(player topology.PlayerID, alternatives ...uint64) {
+	c.accounts.update(player, func(target *account) { target.possibleChanges = append(target.possibleChanges, alternatives) })
 }
 
 // applyPossibleChanges clears owned if some of the possible changes explain it.
 func (a *account) applyPossibleChanges() {
 	sums := map[uint64]bool{a.owned: true}
-	for _, change := range a.possibleChanges {
+	for _, alternatives := range a.possibleChanges {
 		if sums[0] {
 			break
 		}
@@ -178,7 +191,10 @@ func (a *account) applyPossibleChanges() {
 		}
 		next := make(map[uint64]bool, 2*len(sums))
 		for sum := range sums {
-			next[sum], next[sum+change] = true, true
+			next[sum] = true
+			for _, change := range alternatives {
+				next[sum+change] = true
+			}
 		}
 		sums = next
 	}
