@@ -10,6 +10,8 @@ import (
 // keyCheck is what checkKey leaves for the execution of its command.
 type keyCheck struct {
 	evidence keyEvidence
+	// attemptKey is command.Header.AttemptKey.
+	attemptKey command.KeyID
 	// playerResult has a Code if checkKey has passed a service's abandon_key of a key that a player token has used.
 	playerResult command.Result
 }
@@ -28,6 +30,10 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 	literalFingerprint := request.Fingerprint
 	if s.context.Version >= format.Version2 {
 		request.Fingerprint = s.fingerprinter.ComputeCanonical(request)
+	}
+	if len(request.OperatorRequest) > 0 && s.context.Version >= format.Version3 {
+		s.keyCheck.attemptKey = request.Key.GetAttemptID(request.Fingerprint)
+		request.MixPruningConfirmation()
 	}
 	var record idempotency.Record
 	switch s.context.Keys.CheckInto(&record, request.Key, s.keyCheck.evidence[evidenceOwn]) {

@@ -23,12 +23,12 @@ func (s *State) recordFailedAttempt(request *command.Command, result *command.Re
 	if !s.isMissingFromTrail(request) {
 		return
 	}
-	if s.getAttemptStatus(request) == idempotency.StatusNeedsLookup {
+	if s.getAttemptStatus() == idempotency.StatusNeedsLookup {
 		*result = command.NewResult(command.CodeNeedsLookup)
 		return
 	}
 	attempt, failure := *request, *result
-	attempt.Key, failure.Operation = request.Key.GetAttemptID(request.Fingerprint), request.Operation
+	attempt.Key, failure.Operation = s.keyCheck.attemptKey, request.Operation
 	s.recordResult(&attempt, &failure)
 	s.recordOperatorAction(request, &failure)
 }
@@ -39,11 +39,11 @@ func (s *State) isMissingFromTrail(request *command.Command) bool {
 	if len(request.OperatorRequest) == 0 || s.context.Version < format.Version3 {
 		return false
 	}
-	status := s.getAttemptStatus(request)
+	status := s.getAttemptStatus()
 	return status == idempotency.StatusNew || status == idempotency.StatusNeedsLookup
 }
 
-func (s *State) getAttemptStatus(request *command.Command) idempotency.Status {
-	_, status := s.context.Keys.Check(request.Key.GetAttemptID(request.Fingerprint), s.keyCheck.evidence[evidenceAttempt])
+func (s *State) getAttemptStatus() idempotency.Status {
+	_, status := s.context.Keys.Check(s.keyCheck.attemptKey, s.keyCheck.evidence[evidenceAttempt])
 	return status
 }

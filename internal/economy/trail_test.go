@@ -100,11 +100,10 @@ func TestShardDecidesWhetherCatalogUpdateResetsOrPrunes(t *testing.T) {
 	original := w.requireOperatorWrite("ok", first)
 	w.requireOperatorWrite("ok", longer)
 	w.requireOperatorWrite("invalid_argument", omitting)
-	w.requireOperatorWrite("invalid_argument", shorter)
+	rejection := w.requireOperatorWrite("invalid_argument", shorter)
 	assets := w.shards[0].leader.state.GetCatalog()
 	requireEqual(t, "retention", assets.GetRules().LedgerRetention, 2000*time.Hour)
-	translator := protocol.Translator{Layout: w.layout, Catalog: assets, Version: format.Latest}
-	if message := translator.ExplainFailure(shorter.Append(nil), command.CodeInvalidArgument, nil).GetMessage(); !strings.Contains(message, `"2000h" -> "1000h"`) {
+	if message := protocol.BuildResultError(&rejection, w.layout, assets).GetMessage(); !strings.Contains(message, "older history (retention.ledger)") {
 		t.Errorf("message = %q, expected the change", message)
 	}
 	requireEqual(t, "result of a retry", w.requireOperatorWrite("ok", encodeUpdate(firstKey, "", "")), original)

@@ -172,10 +172,10 @@ func CheckChanges(changes []Change, isPruningConfirmed bool, confirmationName st
 		omitted = append(omitted[:maxListedChanges], fmt.Sprintf("and %d more", len(omitted)-maxListedChanges))
 	}
 	if len(omitted) > 0 {
-		errs = append(errs, fmt.Errorf("the file omits keys that would be reset (%s); state their values, or start from `sunreach catalog export`", strings.Join(omitted, "; ")))
+		errs = append(errs, errors.New(formatOmissions(omitted)))
 	}
 	if len(pruning) > 0 {
-		errs = append(errs, fmt.Errorf("the update would permanently delete older history (%s); export what you need, and confirm with %s", strings.Join(pruning, "; "), confirmationName))
+		errs = append(errs, errors.New(formatPruning(pruning, confirmationName)))
 	}
 	return errors.Join(errs...)
 }

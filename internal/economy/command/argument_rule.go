@@ -1,6 +1,10 @@
 package command
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+)
 
 // ArgumentRule is a limit of a field that depends on the shard's time or state.
 // The shard checks it after the key, so that a retry gets its recorded result.
@@ -13,7 +17,7 @@ const (
 	RuleAnnouncementIsPast
 	RuleAnnouncementIsLate
 	RuleEligibilityIsTradable
-	// RuleCatalogChangeIsUnconfirmed has no value. Only the command tells what it would change.
+	// RuleCatalogChangeIsUnconfirmed has a catalog.Refusal, or zero before format.Version3.
 	RuleCatalogChangeIsUnconfirmed
 )
 
@@ -36,4 +40,16 @@ func (r *Result) DescribeArgument() string {
 		return fmt.Sprintf(format, r.Value)
 	}
 	return ""
+}
+
+// NewCatalogRefusalResult returns the breach of RuleCatalogChangeIsUnconfirmed.
+func NewCatalogRefusalResult(refusal catalog.Refusal, firstAsset catalog.AssetID) Result {
+	result := NewArgumentResult(RuleCatalogChangeIsUnconfirmed, int64(refusal))
+	result.Asset = firstAsset
+	return result
+}
+
+// GetCatalogRefusal returns that of a NewCatalogRefusalResult, and zero for another result.
+func (r *Result) GetCatalogRefusal() catalog.Refusal {
+	return catalog.Refusal(selectIf(r.Code == CodeInvalidArgument && ArgumentRule(r.Reference) == RuleCatalogChangeIsUnconfirmed, r.Value))
 }

@@ -103,3 +103,15 @@ func normalizeAmounts(buffer, amounts []Amount) []Amount {
 	}
 	return merged
 }
+
+// MixPruningConfirmation makes IsPruningConfirmed part of the Fingerprint of a catalog update, as format.Version3
+// records it. Both values change the fingerprint, so the original one still matches only an earlier version's record.
+func (c *Command) MixPruningConfirmation() {
+	switch {
+	case c.Operation != OperationUpdateCatalog:
+	case c.IsPruningConfirmed:
+		c.Fingerprint ^= 4
+	default:
+		c.Fingerprint ^= 8
+	}
+}

@@ -29,9 +29,14 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 	if err != nil || r.Catalog.CheckUpdate(next) != nil {
 		return command.NewResult(command.CodeInvalidCatalog)
 	}
-	if r.Version >= format.Version2 && len(request.CatalogOmissions) > 0 &&
-		catalog.CheckChanges(r.Catalog.ListChanges(next, request.CatalogOmissions, r.Version), request.IsPruningConfirmed, "") != nil {
-		return command.NewArgumentResult(command.RuleCatalogChangeIsUnconfirmed, 0)
+	if r.Version >= format.Version2 && len(request.CatalogOmissions) > 0 {
+		switch refusal, asset := r.Catalog.SummarizeRefusal(r.Catalog.ListChanges(next, request.CatalogOmissions, r.Version), request.IsPruningConfirmed); {
+		case refusal == 0:
+		case r.Version < format.Version3:
+			return command.NewCatalogRefusalResult(0, 0)
+		default:
+			return command.NewCatalogRefusalResult(refusal, asset)
+		}
 	}
 	if r.Version < format.Version3 {
 		return r.Holds.Broadcast(request, operator, 0, "", append([]byte{byte(message.SettingCatalog)}, request.Text...))

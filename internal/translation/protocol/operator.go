@@ -86,10 +86,10 @@ func (t *Translator) ExplainFailure(encoded []byte, code command.Code, detail *s
 	}
 	var failed command.Command
 	switch header := command.Peek(encoded); {
-	case header.Operation == command.OperationUpdateCatalog && code == command.CodeInvalidArgument && failed.Decode(encoded) == nil:
+	case header.Operation == command.OperationUpdateCatalog && detail == plainErrors[command.CodeInvalidArgument] && failed.Decode(encoded) == nil:
 		err := catalog.CheckChanges(t.listCatalogChanges(&failed), failed.IsPruningConfirmed, confirmationFieldName)
 		if err == nil {
-			err = errors.New("after a concurrent update, the file would reset an omitted key or delete history; start from `sunreach catalog export`")
+			err = errors.New("when its key was decided, the file would have reset an omitted key or deleted history; use a new key")
 		}
 		return BuildError(code, "update_catalog.catalog_toml: "+err.Error())
 	case code == command.CodeRegionUnreachable && header.Player == topology.PlayerID{} && detail.GetRegion() == t.Layout[0].Name &&

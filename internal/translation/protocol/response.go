@@ -94,6 +94,9 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	if message := result.DescribeArgument(); message != "" {
 		return BuildError(code, message)
 	}
+	if refusal := result.GetCatalogRefusal(); refusal != 0 {
+		return BuildError(code, "update_catalog.catalog_toml: "+refusal.Describe(assets.GetAssetName(result.Asset), confirmationFieldName))
+	}
 	if result.HasPlayerWrite() {
 		detail := BuildError(code, "a player token has used the idempotency key, and no service's write was executed under it; "+
 			"set include_player_writes for the result of the player's write")
