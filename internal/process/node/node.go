@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -207,10 +208,13 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 	if err := n.readDiskUsage(disk); err != nil {
 		return nil, err
 	}
+	// A restored shard takes the seeds of its draws from this generator, so it must be cryptographic.
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	return shard.NewEngine(shard.Config{
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
-			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger, Fatal: fail, PreviousRun: previousRun,
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: n.logger, Fatal: fail, PreviousRun: previousRun,
 			Tuning:           replication.Tuning{ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes)},
 			IsDiskNearlyFull: func() bool { return isNearlyFull(n.diskUsage.Load()) },
 		},
