@@ -61,12 +61,33 @@ func (s *Set) reserveOffer(request *command.Command, party *holdings.Player) com
 		sending.Debits, _ = subtractAmounts(offer, s.readAmounts(previous.Value.offer))
 		arguments.Details = command.AppendAmounts(nil, offer)
 	}
+	if s.Version >= format.Version3 && slices.ContainsFunc(sending.Debits, isUniqueItem) && s.hasLargePendingOffers(party) {
+		return command.NewResult(command.CodeOverloaded)
+	}
 	result := s.sendRequest(&sending, party, arguments)
 	if result.Code == command.CodePending {
 		subtractAmounts(offer, sending.Debits)
 		s.addView(party, s.Holds.LastID, offerView{key, s.storeAmounts(offer), s.storeAmounts(sending.Debits)})
 	}
 	return result
+}
+
+// maxPendingOfferSizeBytes keeps one player's offers, each of which can have 256 KiB of
+// attributes, from filling the window of a channel that others' purchases wait in.
+const maxPendingOfferSizeBytes = 64 << 10
+
+func isUniqueItem(amount command.Amount) bool { return amount.Serial != 0 }
+
+func (s *Set) hasLargePendingOffers(party *holdings.Player) bool {
+	var sent []byte
+	for id := range s.Holdings.IndexedIDs(party, holdings.IndexPendingHolds, 0) {
+		if view := s.views.Find(id); view != nil {
+			if sent = s.offers.AppendContents(sent, view.Value.sent); len(sent) >= maxPendingOfferSizeBytes {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s *Set) decideOffer(request *message.Request) command.Result {

@@ -15,6 +15,8 @@ const (
 	windowDuration = 250 * time.Millisecond
 	// reportTimeout is long, because a report waits in the queue whose delay it measures.
 	reportTimeout = 3 * time.Second
+	// silentWindowCount exceeds the windows that a new path needs for its first report.
+	silentWindowCount = 4
 
 	// A window is slow if the round trip exceeds 1.5 times a peer's by slowMargin, and
 	// counts twice from severeMargin. Any other window lowers the count by one. One
@@ -106,6 +108,8 @@ type path struct {
 	reportedAt    time.Duration
 	// roundTrip is zero unless the last window was measured.
 	roundTrip time.Duration
+	// unmeasuredCount is the number of windows since the last one with a roundTrip.
+	unmeasuredCount int
 }
 
 // getStalls takes the worse direction, because one pause can show in both.
@@ -113,6 +117,7 @@ func (p *path) getStalls() time.Duration { return max(p.inboundStalls, p.report.
 
 func (p *path) measureWindow(now time.Duration) {
 	p.inboundStalls -= p.inboundStalls / stallDecayDivisor
+	p.unmeasuredCount++
 	if p.roundTrip = 0; p.current.frameCount == 0 {
 		return
 	}
@@ -123,7 +128,7 @@ func (p *path) measureWindow(now time.Duration) {
 	}
 	p.earlier = [2]window{p.earlier[1], p.current}
 	if p.reportedAt != 0 && now-p.reportedAt < reportTimeout {
-		p.roundTrip = max(1, p.current.getMeanDelay()+p.report.InboundDelay)
+		p.roundTrip, p.unmeasuredCount = max(1, p.current.getMeanDelay()+p.report.InboundDelay), 0
 	}
 }
 
@@ -231,11 +236,14 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 		c.writeStalls = min(c.writeStalls+min(c.maxWriteDelay, maxStall), maxStallSum)
 	}
 	c.maxWriteDelay = 0
-	previousStalls := c.quorumStalls
-	if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), c.writeStalls) }); c.quorumStalls > previousStalls {
-		c.stalledAt = now
+	// A window without frames is no sign of health: the fault itself may hold them back.
+	if c.excess = 0; c.quorumRoundTrip != 0 {
+		previousStalls := c.quorumStalls
+		if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), c.writeStalls) }); c.quorumStalls > previousStalls {
+			c.stalledAt = now
+		}
+		c.compareWithPeers()
 	}
-	c.compareWithPeers()
 	c.updateCondition(now)
 	for index := range c.paths {
 		p := &c.paths[index]
@@ -263,7 +271,6 @@ func (c *Comparison) findQuorumValue(getValue func(*path) time.Duration) time.Du
 }
 
 func (c *Comparison) compareWithPeers() {
-	c.excess = 0
 	isStalling, receivedBytes, sentBytes := false, 0, 0
 	for _, p := range c.paths {
 		receivedBytes, sentBytes = receivedBytes+p.current.receivedBytes, max(sentBytes, p.current.sentBytes)
@@ -358,9 +365,12 @@ type PathStatus struct {
 
 // ListPaths describes the last window.
 func (c *Comparison) ListPaths() []PathStatus {
-	statuses := make([]PathStatus, len(c.paths))
-	for index, p := range c.paths {
-		statuses[index] = PathStatus{p.node, p.roundTrip, p.getStalls()}
+	var statuses []PathStatus
+	for _, p := range c.paths {
+		// A path that has only missed a window, or is new, is not silent.
+		if p.roundTrip != 0 || p.unmeasuredCount >= silentWindowCount {
+			statuses = append(statuses, PathStatus{p.node, p.roundTrip, p.getStalls()})
+		}
 	}
 	return statuses
 }

@@ -13,6 +13,8 @@ type testCell struct {
 	now   time.Duration
 	// delays is added to what a node sends, and clockOffsets to its clock.
 	delays, clockOffsets [5]time.Duration
+	// isFirstSilent stops the first node's frames in both directions.
+	isFirstSilent bool
 }
 
 func newTestCell(nodeCount int) *testCell {
@@ -36,7 +38,9 @@ func (c *testCell) runFor(duration time.Duration) {
 		for from := range c.nodes {
 			id := topology.NodeID(from + 1)
 			for to := range c.nodes {
-				c.nodes[to].RecordReceivedFrame(id, time.Millisecond+c.delays[from]+c.clockOffsets[to]-c.clockOffsets[from], 100)
+				if !c.isFirstSilent || from != 0 && to != 0 {
+					c.nodes[to].RecordReceivedFrame(id, time.Millisecond+c.delays[from]+c.clockOffsets[to]-c.clockOffsets[from], 100)
+				}
 			}
 			c.nodes[from].Tick(c.now, func(to topology.NodeID, report Report) { c.nodes[to-1].ReceiveReport(id, report, c.now) })
 		}
@@ -143,4 +147,17 @@ func TestOneShortPauseIsNoFaultAndTwoAre(t *testing.T) {
 	}
 	c.runFor(stallTimeout)
 	c.requireConditions(t, Recovering, Healthy, Healthy)
+}
+
+func TestWindowsWithoutFramesDoNotHideStalls(t *testing.T) {
+	c := newTestCell(3)
+	for range 3 {
+		c.isFirstSilent = true
+		c.runFor(450 * time.Millisecond)
+		c.isFirstSilent, c.delays[0] = false, 450*time.Millisecond
+		c.runFor(50 * time.Millisecond)
+		c.delays[0] = 0
+		c.runFor(250 * time.Millisecond)
+	}
+	c.requireConditions(t, Stalling, Healthy, Healthy)
 }

@@ -98,14 +98,18 @@ func (h *Host) getCheckpointStepCount() int {
 }
 
 // beginDueCheckpoint reports whether it began one. It skips a shard that waits
-// for a capture, whose apply a checkpoint in progress would hold up.
+// for a capture, whose apply a checkpoint in progress would hold up, but only for
+// captureTimeout: overlapping captures would otherwise let the log fill the disk.
 func (h *Host) beginDueCheckpoint() bool {
 	for _, group := range h.groups {
 		if !group.isCheckpointDue {
 			continue
 		}
 		group.isCheckpointDue = false
-		if data := group.data; data.applied != data.checkpoint.applied && len(group.captures) == 0 {
+		if len(group.captures) > 0 && h.now-group.checkpointAllowedAt < captureTimeout {
+			continue
+		}
+		if group.checkpointAllowedAt = h.now; group.data.applied != group.data.checkpoint.applied {
 			group.beginCheckpoint(nil)
 			return true
 		}

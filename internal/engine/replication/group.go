@@ -67,6 +67,8 @@ type group struct {
 	backgroundApply *backgroundApply
 	captures        []*capture
 	isCheckpointDue bool
+	// checkpointAllowedAt is the last time at which a due checkpoint was not skipped for a capture.
+	checkpointAllowedAt time.Duration
 
 	requestedReadTicket, confirmedReadTicket uint64
 	confirmedReads                           []confirmedRead

@@ -10,6 +10,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
@@ -20,9 +21,10 @@ const assetsWithAdditions = `assets = [
   { id = 9002, name = "rapier", display_name = "Épée of the Bear", kind = "stackable", category = "fencing" },`
 
 // A cut keeps a catalog update from lateRegion, while a third region sends it the new assets.
+// From format.Version3 the third region would relay the update first.
 func TestDerivedDataConvergesAfterLateCatalogUpdate(t *testing.T) {
 	const lateRegion, sender, recipient = "oceania", remoteRegion + ":1", "oceania:2"
-	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{
+	running := clustertest.Start(t, cluster.Config{ClusterVersion: format.Version2, Regions: []cluster.Region{
 		{Name: homeRegion, ShardCount: 1}, {Name: remoteRegion, ShardCount: 1}, {Name: lateRegion, ShardCount: 1},
 	}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -180,7 +180,7 @@ func (s *Service) waitForToken(ctx context.Context, required *requirement, deadl
 	for region := range topology.RegionID(len(s.layout)) {
 		if timestamp := hlc.Timestamp(required.token[region]); required.regions.Contains(region) {
 			status := s.mirror.WaitForTimestamp(ctx, region, timestamp, deadline)
-			isSettled = isSettled && (status.HasReached(timestamp) || status.HasStalled(time.Now()))
+			isSettled = isSettled && !status.ShouldWait(timestamp, time.Now())
 		}
 	}
 	return isSettled

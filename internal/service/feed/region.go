@@ -18,6 +18,9 @@ import (
 // advances its watermark several times within it.
 const stallThreshold = 400 * time.Millisecond
 
+// maxAwaitedLag is more than a region makes up during a reader's wait, when it catches up after a cut.
+const maxAwaitedLag = 5 * time.Second
+
 // RegionStatus says how much of one region the View contains. It is immutable.
 type RegionStatus struct {
 	// Watermarks has, by shard index, a timestamp up to which the View contains
@@ -35,8 +38,10 @@ func (s *RegionStatus) HasReached(timestamp hlc.Timestamp) bool {
 	return max(s.cut, s.Watermark) >= timestamp
 }
 
-// HasStalled reports whether readers have stopped waiting for the region at the time now.
-func (s *RegionStatus) HasStalled(now time.Time) bool { return now.Sub(s.AdvancedAt) >= stallThreshold }
+// ShouldWait reports whether the region has yet to reach timestamp, and may do so soon after the time now.
+func (s *RegionStatus) ShouldWait(timestamp hlc.Timestamp, now time.Time) bool {
+	return !s.HasReached(timestamp) && s.HasReached(timestamp.Add(-maxAwaitedLag)) && now.Sub(s.AdvancedAt) < stallThreshold
+}
 
 // GetShardLag returns how far the shard with the given index is behind the region's cut.
 func (s *RegionStatus) GetShardLag(index int) time.Duration {
@@ -223,11 +228,11 @@ func (m *Mirror) finishApply(feed *shardFeed, reached Position, err error) hlc.T
 
 // WaitForTimestamp waits until region's cut reaches timestamp, until deadline,
 // or until ctx ends, and returns the region's status. It does not wait for a
-// stalled shard or region, so the caller must check the watermarks.
+// stalled shard or region, nor beyond maxAwaitedLag, so the caller must check the watermarks.
 func (m *Mirror) WaitForTimestamp(ctx context.Context, regionID topology.RegionID, timestamp hlc.Timestamp, deadline time.Time) *RegionStatus {
 	region := &m.regions[regionID]
 	status := region.status.Load()
-	if status.HasReached(timestamp) {
+	if !status.ShouldWait(timestamp, time.Now()) {
 		return status
 	}
 	// The status is read again after joining the list, so no wake-up is lost.

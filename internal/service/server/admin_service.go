@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -28,6 +30,30 @@ type adminService struct {
 	sunreachv1.UnsafeAdminServiceServer
 	backend  Backend
 	verifier *auth.Verifier
+	// serving is the Server's.
+	serving context.Context
+	// readOnlyCaptureSlots has a *semaphore.Weighted for each topology.ShardID.
+	readOnlyCaptureSlots sync.Map
+}
+
+// maxReadOnlyCaptureCount is half of the captures that can wait for one replica. The rest is for operators' backups.
+const maxReadOnlyCaptureCount = 8
+
+func (a *adminService) captureShard(ctx context.Context, id topology.ShardID, cut hlc.Timestamp) (kv.Snapshot, uint64, error) {
+	if auth.FromContext(ctx).Role == auth.RoleReadOnly {
+		stored, _ := a.readOnlyCaptureSlots.LoadOrStore(id, semaphore.NewWeighted(maxReadOnlyCaptureCount))
+		slots := stored.(*semaphore.Weighted)
+		if !slots.TryAcquire(1) {
+			return nil, 0, protocol.NewErrorf(command.CodeOverloaded, "%d exports of shard %v with role=%s are waiting for their cut", maxReadOnlyCaptureCount, id, auth.RoleReadOnly)
+		}
+		defer slots.Release(1)
+		ctx = a.serving // The replica keeps a capture until its cut or its timeout.
+	}
+	snapshot, appliedIndex, err := a.backend.CaptureShard(ctx, id, cut)
+	if err != nil {
+		return nil, 0, protocol.NewErrorf(command.CodeUnavailable, "capture shard %v at cut_timestamp=%d: %v", id, cut, err)
+	}
+	return snapshot, appliedIndex, nil
 }
 
 func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
@@ -120,9 +146,9 @@ func (a *adminService) ExportShard(request *sunreachv1.ExportShardRequest, strea
 	if err != nil {
 		return err
 	}
-	snapshot, appliedIndex, err := a.backend.CaptureShard(stream.Context(), id, hlc.Timestamp(request.GetCutTimestamp()))
+	snapshot, appliedIndex, err := a.captureShard(stream.Context(), id, hlc.Timestamp(request.GetCutTimestamp()))
 	if err != nil {
-		return protocol.NewErrorf(command.CodeUnavailable, "capture shard %v at cut_timestamp=%d: %v", id, request.GetCutTimestamp(), err)
+		return err
 	}
 	defer snapshot.Close()
 	if err := stream.Send(&sunreachv1.ExportShardResponse{AppliedIndex: appliedIndex, FormatVersion: uint32(a.backend.GetWorld().GetClusterVersion())}); err != nil {

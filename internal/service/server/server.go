@@ -173,7 +173,7 @@ func New(config Config) *Server {
 	economy := &economyService{server: s}
 	sunreachv1.RegisterEconomyServiceServer(s, economy)
 	RegisterHTTPRoutes(s, sunreachv1.RegisterEconomyServiceHandlerClient, sunreachv1.NewEconomyServiceClient)
-	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier})
+	sunreachv1.RegisterAdminServiceServer(s, &adminService{backend: config.Backend, verifier: config.Verifier, serving: s.serving})
 	RegisterHTTPRoutes(s, sunreachv1.RegisterAdminServiceHandlerClient, sunreachv1.NewAdminServiceClient)
 	grpc_health_v1.RegisterHealthServer(s, s.healthServer)
 	reflection.Register(s.grpcServer)

@@ -1,0 +1,45 @@
+package economy_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+// Five offers of 256 KiB are more than the window of their channel, which others' purchases share.
+func TestLargeOffersOfOnePlayerDoNotFillAChannel(t *testing.T) {
+	const offerCount = 5
+	for version, expectedSentCount := range map[format.Version]int{format.Version2: offerCount, format.Version3: 1} {
+		w := newCheckedWorld(t)
+		w.setVersion(version)
+		w.requireWrite("ok", operator, "update_catalog {catalog_toml: %q}", strings.Replace(testCatalog, "capacity_slots = 4", "capacity_slots = 2000", 1))
+		ana, kai := w.addPlayer(0, 1000), w.addPlayer(westShard, 1000)
+		id := w.openSwordTrade(ana, kai)
+		offers := make([]string, offerCount)
+		for index := range offers {
+			mint := w.requireWrite("ok", kai, "mint {reason: 'r' amounts {asset: 'sword' quantity: %d attributes: %q}}", command.MaxAmountCount, strings.Repeat("a", 1024))
+			for offset := range uint64(command.MaxAmountCount) {
+				offers[index] += fmt.Sprintf("amounts {asset: 'sword' quantity: 1 serial: %d} ", mint.Reference+offset)
+			}
+		}
+		w.getDelay = func(topology.ShardID, topology.ShardID) time.Duration { return 100 * time.Millisecond }
+		var keys []command.KeyID
+		for _, offer := range offers {
+			keys = append(keys, w.queueWrite(kai, w.newKey(), "offer_trade {trade_id: %d %s}", id, offer))
+		}
+		small := w.queueWrite(kai, w.newKey(), offerFormat, id, 1)
+		w.runUntilIdle()
+		w.requireCode(small, "pending")
+		for index, key := range keys {
+			w.requireCode(key, map[bool]string{true: "pending", false: "overloaded"}[index < expectedSentCount])
+		}
+		w.getDelay = func(topology.ShardID, topology.ShardID) time.Duration { return 0 }
+		w.advanceTime(time.Second)
+		w.requireWrite("ok", kai, "offer_trade {trade_id: %d %s}", id, offers[offerCount-1])
+	}
+}

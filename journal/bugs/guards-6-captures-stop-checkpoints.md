@@ -1,0 +1,13 @@
+# A read-only token could stop a shard's checkpoints and every backup
+
+**Found by.** A model testing the input guards, as a lead.
+
+**How it showed.** Reproduced in the replication layer's test cluster: with a capture for a distant cut every 10 s, the shard took no checkpoint, so
+its log could only grow.
+
+**Cause.** A waiting capture deferred checkpoints, and only each capture had a timeout. `ExportShard` with a `read_only` token could also take all 16
+captures of a replica, and keep them after cancelling its RPCs.
+
+**Fix.** Checkpoints are deferred for at most 30 s in all. `read_only` tokens get 8 captures per shard, which count until the replica has ended them.
+
+**Tests.** `TestOverlappingCapturesDoNotStopCheckpoints`, `TestReadOnlyTokensLeaveCapturesForABackup`.
