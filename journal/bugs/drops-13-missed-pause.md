@@ -21,6 +21,8 @@ Adding every downtime to the deadlines was rejected on paper: each failover woul
 
 A region that keeps running behind a cut still announces the drop and closes its auctions on time. Its bidders were not blocked, and the pause's result names it as unconfirmed.
 
+A simulator seed then ended within the late window of a draw that a duplicate request had created, and that the workload did not follow. It follows those too; the checker is unchanged.
+
 **Cost.** After downtime such an announcement or auction comes one round trip later, or 10 s later if a region does not answer; a late bid meanwhile gets `drop_paused`. A draw waits for the whole window
 of a region that heard of it late. A message kind and optional fields.
 

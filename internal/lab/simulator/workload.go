@@ -128,7 +128,9 @@ func (w *workload) issueWrite(actor *player, request *sunreachv1.WriteRequest, o
 		w.unfinishedCount++
 		w.scheduleAfter(w.network.drawLongDelay(), func() {
 			w.unfinishedCount--
-			w.startWrite(write{request: request, isRepeat: true, acceptsRefusal: true})
+			w.startWrite(write{request: request, isRepeat: true, acceptsRefusal: true, done: func(response *sunreachv1.WriteResponse) {
+				w.followDuplicateDraw(request, response)
+			}})
 		})
 	}
 }
