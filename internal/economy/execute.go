@@ -4,6 +4,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
+	"github.com/sulvane/sunreach/internal/economy/quota"
 )
 
 // applyCommand executes a command at most once for its key, and sets result.
@@ -19,9 +20,21 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		}
 		return
 	}
+	if !request.IsByPlayer() || s.context.Version < format.Version3 {
+		s.executeCommand(request, evidence, result)
+		return
+	}
+	var cost quota.Cost
+	if cost, *result = s.quotas.CheckWrite(request, s.holdings.FindPlayer(request.Player.Account)); result.Code == 0 && s.executeCommand(request, evidence, result) {
+		s.quotas.ChargeWrite(request.Player.Account, cost)
+	}
+}
+
+// executeCommand is applyCommand for an unused key.
+func (s *State) executeCommand(request *command.Command, evidence []byte, result *command.Result) (isRecorded bool) {
 	if request.HasCanonicalKey() {
 		*result = s.recordAlias(request)
-		return
+		return true
 	}
 
 	owner := s.holdings.FindPlayer(request.Player.Account)
@@ -47,11 +60,11 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 	}
 	outcome := result.GetOutcome()
 	if outcome == command.OutcomeRefused {
-		return
+		return false
 	}
 	if outcome == command.OutcomeError {
 		s.recordFailedAttempt(request, result)
-		return
+		return false
 	}
 	if owner == nil {
 		owner = s.holdings.FindPlayer(request.Player.Account)
@@ -71,6 +84,7 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 	if hasPlayerWrite && request.IsEnabled {
 		*result = s.keyCheck.playerResult
 	}
+	return true
 }
 
 // checkPlayer applies the preconditions that the operation's descriptor

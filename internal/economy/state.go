@@ -31,6 +31,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/module"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/prices"
+	"github.com/sulvane/sunreach/internal/economy/quota"
 	"github.com/sulvane/sunreach/internal/economy/settings"
 	"github.com/sulvane/sunreach/internal/economy/trade"
 	"github.com/sulvane/sunreach/internal/economy/trail"
@@ -51,6 +52,7 @@ type State struct {
 	trades    *trade.Set
 	settings  *settings.Registers
 	trail     *trail.Trail
+	quotas    *quota.Meter
 	modules   []module.Module
 	handlers  dispatcher
 
@@ -82,7 +84,9 @@ func newState(shard topology.ShardID) *State {
 	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
 	s.settings.OnTradingSwitch = s.listings.SetTradingEnabled
 	s.trail = trail.New(&s.context)
-	s.registerModules(s.inventory, s.listings, s.drops, s.trades, s.settings)
+	s.quotas = quota.NewMeter(services)
+	s.quotas.CountOpenTrades = s.trades.CountOpened
+	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.settings)
 	return s
 }
 

@@ -25,6 +25,7 @@ const (
 	TimerDraw
 	TimerAuctionSweep
 	TimerDropSync
+	TimerQuotaUsage
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

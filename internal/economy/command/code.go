@@ -91,6 +91,7 @@ const (
 	CodeNotEligible // Asset: the eligibility asset, unless the region is excluded
 	CodeSaleNotFound
 	CodeDrawNotDecided
+	CodeQuotaExceeded // Reference: the Quota, Value: its limit
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -112,6 +113,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeOutboxFull:           {"outbox_full", OutcomeRefused, "too many transfers are queued for delivery"},
 	CodeNeedsLookup:          {"needs_lookup", OutcomeRefused, "the request needs a lookup of its idempotency key on disk, or of its drop at the creator"},
 	CodeRateLimited:          {"rate_limited", OutcomeRefused, "the token's request rate is exceeded"},
+	CodeQuotaExceeded:        {"quota_exceeded", OutcomeRefused, "the tokens of the player have reached a quota"},
 	CodeInvalidArgument:      {"invalid_argument", OutcomeError, "a field is invalid"},
 	CodeUnauthenticated:      {"unauthenticated", OutcomeError, "the token is missing, expired or invalid"},
 	CodePermissionDenied:     {"permission_denied", OutcomeError, "the token does not permit the operation"},

@@ -401,7 +401,7 @@ func (t *Table) InsertFinal(key command.KeyID, origin Origin, result *command.Re
 		t.keyCounts.addKey(key)
 	}
 	t.updateHash(key, origin, result)
-	if t.retainsFromDecision && key.IsTimed() && t.now > key.GetTimestamp().Add(maxDecisionDelay) {
+	if key.IsTimed() && t.IsPermanent(key) {
 		t.InsertFinal(key.GetPermanentID(), origin, result)
 	}
 }

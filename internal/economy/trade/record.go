@@ -117,5 +117,5 @@ func (s *Set) loadTrade(decoder *wire.Decoder, target *row) {
 		target.Value.sides[index].offer = s.offers.Store(offer)
 	}
 	s.visitOffers(target, s.Holdings.LoadEscrow)
-	s.addTimer(target)
+	s.indexTrade(target)
 }

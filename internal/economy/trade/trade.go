@@ -71,6 +71,8 @@ type Set struct {
 	rows   records.Table[record]
 	offers records.Blobs
 	views  records.Table[offerView]
+	// openedCounts has the number of open trades of each opener's account.
+	openedCounts flat.Map[uint64, int]
 	// acceptedViews has the key of each view whose offer is in escrow.
 	acceptedViews map[offerKey]uint64
 }
@@ -118,11 +120,27 @@ func (s *Set) executeOpen(request *command.Command, opener *holdings.Player) com
 	s.putOffer(created, &value.sides[0], holdings.InInventory(s.Holdings.ChangePlayer(opener)), request.Debits, &cause)
 	value.sides[1].offer = s.storeAmounts(nil)
 	s.addAcceptedView(opener, created.Key, request.Debits)
-	s.addTimer(created)
+	s.indexTrade(created)
 	return command.NewObjectResult(created.Key)
 }
 
-func (s *Set) addTimer(target *row) {
+// CountOpened returns the number of open trades that account has opened.
+func (s *Set) CountOpened(account uint64) int {
+	count, _ := s.openedCounts.Get(account)
+	return count
+}
+
+func (s *Set) changeOpenedCount(target *row, change int) {
+	account := target.Value.sides[0].player.Account
+	if count := s.CountOpened(account) + change; count > 0 {
+		s.openedCounts.Set(account, count)
+	} else {
+		s.openedCounts.Delete(account)
+	}
+}
+
+func (s *Set) indexTrade(target *row) {
+	s.changeOpenedCount(target, 1)
 	target.Value.timer = s.Timers.Add(flat.Timer{Deadline: target.Value.expiresAt, ID: target.Key, Kind: apply.TimerTrade})
 }
 
@@ -237,5 +255,6 @@ func (s *Set) closeTrade(target *row, state State) {
 		}
 	}
 	s.Timers.Remove(value.timer)
+	s.changeOpenedCount(target, -1)
 	s.rows.Remove(target)
 }

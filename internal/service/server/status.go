@@ -23,7 +23,7 @@ func getTransportStatus(code command.Code) (codes.Code, int) {
 		return codes.Unauthenticated, http.StatusUnauthorized
 	case command.CodePermissionDenied:
 		return codes.PermissionDenied, http.StatusForbidden
-	case command.CodeOverloaded, command.CodeRateLimited:
+	case command.CodeOverloaded, command.CodeRateLimited, command.CodeQuotaExceeded:
 		return codes.ResourceExhausted, http.StatusTooManyRequests
 	case command.CodeKeyNotFound, command.CodePlayerNotFound, command.CodeListingNotFound,
 		command.CodeDropNotFound, command.CodeTradeNotFound, command.CodeEntryNotFound, command.CodeItemNotFound, command.CodeSaleNotFound:

@@ -116,6 +116,9 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 		parameters = fmt.Appendf(parameters, " region=%s", region)
 	case code == command.CodeVersionMismatch:
 		parameters = fmt.Appendf(parameters, " version=%d", result.Version)
+	case code == command.CodeQuotaExceeded:
+		value = result.Value
+		parameters = fmt.Appendf(parameters, " %s=%d", result.GetQuota(), value)
 	case code == command.CodeStaleLease:
 		parameters = fmt.Appendf(parameters, " current_epoch=%d", result.GetCurrentEpoch())
 	case result.GetMissingSerial() != 0:

@@ -109,6 +109,8 @@ export class Caller {
         uncertainOutcome ??= Outcome.UNKNOWN;
       }
       let isRetryable = outcome !== Outcome.ERROR && (outcome !== Outcome.PENDING || call.waitMs !== 0);
+      // A quota outlasts a call's timeout, so the caller learns of it at once.
+      isRetryable &&= detail?.code !== "quota_exceeded";
       if (detail?.code === "unauthenticated" && mayRefreshToken) {
         [isRetryable, mayRefreshToken] = [true, false];
       }

@@ -45,7 +45,8 @@ export class Session {
    * none. With waitMs: 0 it throws Outcome.PENDING instead of waiting.
    */
   write(request: MessageInitShape<typeof WriteRequestSchema>, options?: CallOptions): Promise<WriteResponse> {
-    const key = request.idempotencyKey || newKey();
+    // abandon_key needs the key of another write, so the node reports a missing one.
+    const key = request.idempotencyKey || (request.operation?.case === "abandonKey" ? "" : newKey());
     const waitMs = request.waitMs ?? DEFAULT_WRITE_WAIT_MS;
     return this.#call(
       economy.write,

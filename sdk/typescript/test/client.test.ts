@@ -12,6 +12,7 @@ const PENDING: Reply = [202, { outcome: "OUTCOME_PENDING" }];
 const REJECTED: Answer = [409, { outcome: "OUTCOME_REJECTED", error: { code: "sold_out" } }];
 const REFUSED: Reply = [429, { outcome: "OUTCOME_REFUSED", error: { code: "overloaded", retry_after_ms: 1 } }];
 const LONG_REFUSAL: Reply = [503, { outcome: "OUTCOME_REFUSED", error: { code: "outbox_full", retry_after_ms: 1e6 } }];
+const QUOTA_EXCEEDED: Reply = [429, { outcome: "OUTCOME_REFUSED", error: { code: "quota_exceeded" } }];
 const KEY_EXPIRED: Reply = [422, { outcome: "OUTCOME_ERROR", error: { code: "key_expired" } }];
 const UNAUTHENTICATED: Reply = [401, { outcome: "OUTCOME_ERROR", error: { code: "unauthenticated" } }];
 const PROXY_ERROR: Reply = [502, "<h1>Bad Gateway</h1>"];
@@ -50,6 +51,7 @@ test("the outcome reflects every attempt, and all attempts have one key", async 
     [[PROXY_ERROR, KEY_EXPIRED], Outcome.UNKNOWN],
     [[RESET, PENDING, RESET, LONG_REFUSAL], Outcome.PENDING],
     [[KEY_EXPIRED], Outcome.ERROR],
+    [[QUOTA_EXCEEDED], Outcome.REFUSED],
   ];
   for (const [replies, expected] of cases) {
     const { client, requests } = createClient(replies);
@@ -446,4 +448,10 @@ test("a batch leaves out the writes that ended during the wait for a token", asy
   ]);
   assert.deepEqual(requests[0]?.body.write_ids, [1]);
   assert.doesNotMatch(JSON.stringify(requests[0]?.body), /ended/);
+});
+
+test("abandon_key without a key gets none", async () => {
+  const { client, requests } = createClient([[400, { outcome: "OUTCOME_ERROR", error: { code: "invalid_argument" } }]]);
+  await assert.rejects(client.write({ player: "europe:1", operation: { case: "abandonKey", value: {} } }));
+  assert.deepEqual(requests[0]?.body, { player: "europe:1", abandon_key: {} });
 });
