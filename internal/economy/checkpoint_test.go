@@ -10,6 +10,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -179,15 +180,32 @@ func FuzzApplyCommand(f *testing.F) {
 		f.Add(request.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if _, isUnknown := command.FindUnknownOperation(encoded); isUnknown {
-			t.Skip("a leader refuses an operation of a later binary, and a replica stops at one")
-		}
 		w, _ := newPopulatedWorld(t)
+		if _, isUnknown := command.FindUnknownOperation(encoded); isUnknown {
+			// Only in an entry of version 1 can it not be the operation of a later binary.
+			requireUnappliedCommand(t, w, encoded)
+			w.shards[0].builder.Version = format.Version1
+		}
 		w.shards[0].builder.AddCommand(encoded, nil)
 		w.shards[0].queuedKeys = append(w.shards[0].queuedKeys, command.Peek(encoded).Key)
+		w.commitEntry(w.shards[0])
+		w.setVersion(format.Latest)
 		w.healNetwork()
 		w.advanceTime(time.Hour)
 		w.checkInvariants()
 		w.checkDrained()
 	})
+}
+
+// requireUnappliedCommand checks that a replica stops before it applies any of an entry with encoded.
+func requireUnappliedCommand(t *testing.T, w *world, encoded []byte) {
+	var builder economy.EntryBuilder
+	builder.AddCommand(encoded, nil)
+	state := w.shards[0].leader.state
+	hash := state.GetHash()
+	defer func() {
+		requireEqual(t, "the replica stops at the operation", strings.Contains(fmt.Sprint(recover()), "is unknown to this binary"), true)
+		requireEqual(t, "hash", state.GetHash(), hash)
+	}()
+	state.Apply(uint64(len(w.shards[0].log)+1), builder.Finish(w.now.Add(time.Hour), 0), new(economy.Output))
 }

@@ -3,6 +3,7 @@ package holdings
 import (
 	"fmt"
 
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -37,7 +38,7 @@ func (h *Holdings) Move(from, to Position, amount *command.Amount, cause *Cause)
 		h.takeClaimable(from.player, amount)
 		h.appendLedgerEntry(from.player, cause, ledger.HoldingClaimable, amount, -1, 0)
 	case LocationListing, LocationDeposit, LocationBid, LocationWaitlist, LocationTrade, LocationDraw:
-		h.takeEscrow(amount)
+		h.takeEscrow(from, amount)
 	case locationSupply:
 		h.editTotals(amount.Asset).Minted.Add(amount.Quantity)
 	case LocationMessage:
@@ -67,17 +68,30 @@ func (h *Holdings) MoveAll(from, to Position, amounts []command.Amount, cause *C
 	}
 }
 
-func (h *Holdings) takeEscrow(amount *command.Amount) {
-	if h.takeItem(amount); amount.Serial == 0 {
+// isInListing reports whether CountListed, instead of Move, counts the value at location as held.
+func (l Location) isInListing() bool {
+	return l == LocationListing || l == LocationDeposit || l == LocationBid
+}
+
+// CountListed counts a change of what a listing's record holds. That is independent of what
+// was moved, so the totals are unbalanced if the two differ.
+func (h *Holdings) CountListed(asset catalog.AssetID, change int64) {
+	if change != 0 {
+		h.changeHeld(asset, change)
+	}
+}
+
+func (h *Holdings) takeEscrow(from Position, amount *command.Amount) {
+	if h.takeItem(amount); amount.Serial == 0 && !from.location.isInListing() {
 		h.changeHeld(amount.Asset, -amount.Quantity)
 	}
 }
 
 func (h *Holdings) putEscrow(to Position, amount *command.Amount) {
-	if amount.Serial == 0 {
-		h.changeHeld(amount.Asset, amount.Quantity)
-	} else {
+	if amount.Serial != 0 {
 		h.putItem(amount, to.location, to.getOwner(), to.objectID)
+	} else if !to.location.isInListing() {
+		h.changeHeld(amount.Asset, amount.Quantity)
 	}
 }
 

@@ -95,6 +95,8 @@ func (l *Listing) Decode(decoder *wire.Decoder) {
 // record is an open listing, keyed by its ID. A closed one is in the archive.
 type record struct {
 	Listing
+	// counted is what countEscrow has last seen.
+	counted         listedEscrow
 	initialQuantity int64
 	deposit         int64
 	// latestClosesAt caps the extension of an auction.
@@ -144,6 +146,23 @@ func (r *record) visitEscrow(visit func(holdings.Holding)) {
 	visit(holdings.NewHolding(r.getBidPosition(), r.getFunds(r.HighestBid)))
 }
 
+// countEscrow brings the shard's held totals up to date with a listing's record.
+func (l *Listings) countEscrow(value *record) {
+	var current listedEscrow
+	if value.State == StateOpen {
+		if current.deposit, current.bid = value.deposit, value.HighestBid; value.DropID == 0 && value.Serial == 0 {
+			current.stackQuantity = value.Quantity
+		}
+	}
+	l.Holdings.CountListed(value.Asset, current.stackQuantity-value.counted.stackQuantity)
+	l.Holdings.CountListed(value.Currency, current.deposit-value.counted.deposit)
+	l.Holdings.CountListed(value.Currency, current.bid-value.counted.bid)
+	value.counted = current
+}
+
+// listedEscrow is what a listing holds, apart from a unique item.
+type listedEscrow struct{ stackQuantity, deposit, bid int64 }
+
 // Event is a bid or a sale.
 type Event struct {
 	Timestamp       hlc.Timestamp
@@ -187,6 +206,7 @@ func (l *Listings) setDeadline(value *record, closesAt hlc.Timestamp) {
 // item has left the shard. Consecutive changes to a hot listing coalesce.
 func (l *Listings) publishListing(value *record, attributes []byte) {
 	value.Version = l.GetNextVersion(value.Version)
+	l.countEscrow(value)
 	if value.Serial != 0 && value.DropID == 0 && value.State == StateOpen {
 		attributes = l.Holdings.CopyAttributes(value.Serial)
 	}
@@ -258,7 +278,7 @@ func (l *Listings) loadListing(decoder *wire.Decoder, target *Row) {
 	value := &target.Value
 	value.decode(decoder, func(sequence uint64, event Event) { *l.events.Put(&value.events, sequence) = event })
 	l.setDeadline(value, value.ClosesAt)
-	value.visitEscrow(l.Holdings.LoadEscrow)
+	l.countEscrow(value)
 	if value.DropID == 0 {
 		l.Holdings.AddToIndex(l.Holdings.FindLoadedPlayer(decoder, value.Seller.Account), holdings.IndexListings, value.ID)
 	}
