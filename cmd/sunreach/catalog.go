@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -80,12 +81,41 @@ func (c *catalogUpdateCommand) Run(ctx context.Context) error {
 	if err := c.checkFile(ctx, content); err != nil && (c.DryRun || !c.isKeyRecorded(ctx)) {
 		return fmt.Errorf("catalog %s: %w", c.File, err)
 	}
+	update, err := c.buildUpdate(ctx, content)
+	if err != nil {
+		return fmt.Errorf("catalog %s: %w", c.File, err)
+	}
 	if c.DryRun {
 		return nil
 	}
-	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{
-		UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: string(content), ConfirmPruning: c.ConfirmPruning},
-	}})
+	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}})
+}
+
+// maxCatalogRequestSizeBytes leaves 1 KiB of the client's limit for the other fields of a request.
+const maxCatalogRequestSizeBytes = 3_932_160 - 1<<10
+
+// buildUpdate leaves out the unchanged assets if content does not fit in a request.
+func (c *catalogUpdateCommand) buildUpdate(ctx context.Context, content []byte) (*sunreachv1.UpdateCatalog, error) {
+	if len(content) <= maxCatalogRequestSizeBytes {
+		return &sunreachv1.UpdateCatalog{CatalogToml: string(content), ConfirmPruning: c.ConfirmPruning}, nil
+	}
+	next, err := catalog.Parse(content)
+	if err != nil {
+		return nil, err
+	}
+	current, err := c.getCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	partial, err := current.BuildPartial(next)
+	if err == nil {
+		content, err = partial.FormatFile()
+	}
+	if err == nil && len(content) > maxCatalogRequestSizeBytes {
+		err = fmt.Errorf("its %d new or changed assets have %d bytes, above the limit of %d; make the changes in several updates",
+			len(partial.ListAssets()), len(content), maxCatalogRequestSizeBytes)
+	}
+	return &sunreachv1.UpdateCatalog{CatalogToml: string(content), ConfirmPruning: c.ConfirmPruning, MergedSha256: hex.EncodeToString(next.ComputeDigest())}, err
 }
 
 // isKeyRecorded reports whether the shard that executes updates has confirmed a result for --key.

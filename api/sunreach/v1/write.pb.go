@@ -2580,8 +2580,11 @@ type UpdateCatalog struct {
 	CatalogToml string `protobuf:"bytes,1,opt,name=catalog_toml,json=catalogToml,proto3" json:"catalog_toml,omitempty"`
 	// Allow a shorter retention or a lower size limit, which deletes older history at once.
 	ConfirmPruning bool `protobuf:"varint,2,opt,name=confirm_pruning,json=confirmPruning,proto3" json:"confirm_pruning,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by `sunreach catalog update` for a catalog that exceeds a request. catalog_toml then lacks the unchanged
+	// assets, and this is the hexadecimal digest that the catalog must have with them. Needs cluster version 3.
+	MergedSha256  string `protobuf:"bytes,3,opt,name=merged_sha256,json=mergedSha256,proto3" json:"merged_sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateCatalog) Reset() {
@@ -2626,6 +2629,13 @@ func (x *UpdateCatalog) GetConfirmPruning() bool {
 		return x.ConfirmPruning
 	}
 	return false
+}
+
+func (x *UpdateCatalog) GetMergedSha256() string {
+	if x != nil {
+		return x.MergedSha256
+	}
+	return ""
 }
 
 var File_sunreach_v1_write_proto protoreflect.FileDescriptor
@@ -2816,10 +2826,11 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1f\n" +
 	"\n" +
 	"additional\x18\xc8\x01 \x01(\bR\n" +
-	"additional\"[\n" +
+	"additional\"\x80\x01\n" +
 	"\rUpdateCatalog\x12!\n" +
 	"\fcatalog_toml\x18\x01 \x01(\tR\vcatalogToml\x12'\n" +
-	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning*S\n" +
+	"\x0fconfirm_pruning\x18\x02 \x01(\bR\x0econfirmPruning\x12#\n" +
+	"\rmerged_sha256\x18\x03 \x01(\tR\fmergedSha256*S\n" +
 	"\bDropMode\x12\x19\n" +
 	"\x15DROP_MODE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14DROP_MODE_FIRST_COME\x10\x01\x12\x12\n" +

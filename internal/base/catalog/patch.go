@@ -15,13 +15,21 @@ func (c *Catalog) GetRevision() uint64 { return c.revision }
 // AppendPatch appends the patch that gives c the contents of next. If isComplete,
 // it has every asset, and so also applies to an earlier catalog of the same revision.
 func (c *Catalog) AppendPatch(buffer []byte, next *Catalog, isComplete bool) []byte {
-	patch := contents{rules: next.rules, revision: c.revision + 1}
-	for _, asset := range next.assets {
-		if current := c.GetAsset(asset.ID); isComplete || current == nil || *current != asset {
-			patch.assets = append(patch.assets, asset)
-		}
+	patch := contents{next.rules, next.assets, c.revision + 1}
+	if !isComplete {
+		patch.assets = c.listChangedAssets(next)
 	}
 	return patch.append(buffer)
+}
+
+// listChangedAssets returns the assets of next that c lacks or defines otherwise.
+func (c *Catalog) listChangedAssets(next *Catalog) (changed []Asset) {
+	for _, asset := range next.assets {
+		if current := c.GetAsset(asset.ID); current == nil || *current != asset {
+			changed = append(changed, asset)
+		}
+	}
+	return changed
 }
 
 // ApplyPatch returns the encoding of the patched catalog, or nil if c has the patch already.

@@ -19,6 +19,7 @@ const (
 	RuleEligibilityIsTradable
 	// RuleCatalogChangeIsUnconfirmed has a catalog.Refusal, or zero before format.Version3.
 	RuleCatalogChangeIsUnconfirmed
+	RuleMergedCatalogDiffers
 )
 
 // ruleFormats have one verb, for the field's value.
@@ -27,6 +28,7 @@ var ruleFormats = map[ArgumentRule]string{
 	RuleAnnouncementIsPast:    "announces_at=%d is over a minute in the past; its unit is microseconds since the Unix epoch",
 	RuleAnnouncementIsLate:    "announces_at=%d is after opens_at",
 	RuleEligibilityIsTradable: "eligibility_asset with id=%d must be soulbound, or players could pass it on",
+	RuleMergedCatalogDiffers:  "catalog_toml with the other assets of catalog revision=%d does not have merged_sha256; after a concurrent update, start again with a new key",
 }
 
 // NewArgumentResult returns CodeInvalidArgument for a value that breaks rule.

@@ -73,9 +73,10 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 
 // The tags of the optional fields that follow the fingerprinted part.
 const (
-	tagNotAfter   = 46
-	tagDrawSeed   = 47
-	tagReceivedAt = 48
+	tagPartialCatalog = 45
+	tagNotAfter       = 46
+	tagDrawSeed       = 47
+	tagReceivedAt     = 48
 )
 
 func (c *Command) hasDrawSeed() bool {
@@ -168,6 +169,9 @@ func (c *Command) Append(buffer []byte) []byte {
 	buffer = c.appendPayload(wire.AppendBytes(binary.AppendUvarint(AppendPlayer(buffer, c.Player), c.LeaseEpoch), c.Caller))
 	if c.hasDrawSeed() {
 		buffer = append(append(buffer, tagDrawSeed), c.DrawSeed[:]...)
+	}
+	if len(c.PartialCatalog) > 0 {
+		buffer = wire.AppendBytes(append(buffer, tagPartialCatalog), c.PartialCatalog)
 	}
 	buffer = wire.AppendOptional(buffer, tagNotAfter, uint64(c.NotAfter))
 	return wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt))
@@ -314,6 +318,11 @@ func (c *Command) Decode(encoded []byte) error {
 			decoder.Fail()
 		}
 		copy(c.DrawSeed[:], decoder.ReadFixed(len(c.DrawSeed)))
+	}
+	if c.PartialCatalog = nil; c.Operation == OperationUpdateCatalog && decoder.SkipTag(tagPartialCatalog) {
+		if c.PartialCatalog = decoder.ReadBytes(); len(c.PartialCatalog) == 0 {
+			decoder.Fail()
+		}
 	}
 	c.NotAfter = hlc.Timestamp(decoder.ReadOptional(tagNotAfter))
 	if c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt)); decoder.Len() != 0 {

@@ -160,6 +160,9 @@ type Command struct {
 	// omitted key, or deletes history without IsPruningConfirmed.
 	CatalogOmissions   catalog.Omissions
 	IsPruningConfirmed bool
+	// PartialCatalog is empty, or an update without its unchanged assets. Text is then the digest of the whole
+	// catalog. It is outside the fingerprint, because a retry finds other assets unchanged.
+	PartialCatalog []byte
 
 	// Fingerprint is a hash of the operation and its parameters. Decode sets it.
 	Fingerprint uint64

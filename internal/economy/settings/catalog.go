@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -25,9 +26,12 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 	if r.Shard != GetCatalogShard(r.Layout) {
 		return command.NewResult(command.CodeInvalidArgument)
 	}
-	next, err := catalog.Decode(request.Text)
+	next, err := r.decodeUpdate(request)
 	if err != nil || r.Catalog.CheckUpdate(next) != nil {
 		return command.NewResult(command.CodeInvalidCatalog)
+	}
+	if len(request.PartialCatalog) > 0 && !bytes.Equal(next.ComputeDigest(), request.Text) {
+		return command.NewArgumentResult(command.RuleMergedCatalogDiffers, int64(r.Catalog.GetRevision()))
 	}
 	if r.Version >= format.Version2 && len(request.CatalogOmissions) > 0 {
 		switch refusal, asset := r.Catalog.SummarizeRefusal(r.Catalog.ListChanges(next, request.CatalogOmissions, r.Version), request.IsPruningConfirmed); {
@@ -42,6 +46,18 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 		return r.Holds.Broadcast(request, operator, 0, "", append([]byte{byte(message.SettingCatalog)}, request.Text...))
 	}
 	return r.Holds.Broadcast(request, operator, 0, "", r.Catalog.AppendPatch([]byte{byte(message.SettingCatalogPatch)}, next, r.mayHaveUndeliveredCatalog()))
+}
+
+// decodeUpdate returns the whole catalog that request would install.
+func (r *Registers) decodeUpdate(request *command.Command) (*catalog.Catalog, error) {
+	if len(request.PartialCatalog) == 0 {
+		return catalog.Decode(request.Text)
+	}
+	partial, err := catalog.Decode(request.PartialCatalog)
+	if err != nil {
+		return nil, err
+	}
+	return r.Catalog.MergePartial(partial)
 }
 
 // mayHaveUndeliveredCatalog reports whether a shard may lack an update from before format.Version3, which a relayed patch can overtake.

@@ -38,7 +38,7 @@ func (t *Translator) encodeOperatorRequest(request *sunreachv1.WriteRequest) []b
 			summary = fmt.Appendf(summary, "# %s\n", change)
 		}
 		request = &sunreachv1.WriteRequest{IdempotencyKey: request.GetIdempotencyKey(), Operation: &sunreachv1.WriteRequest_UpdateCatalog{
-			UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: string(summary), ConfirmPruning: update.GetConfirmPruning()},
+			UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: string(summary), ConfirmPruning: update.GetConfirmPruning(), MergedSha256: update.GetMergedSha256()},
 		}}
 	}
 	if HasInvalidText(request) {
@@ -62,6 +62,12 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 	switch {
 	case err != nil:
 		t.failField("catalog_toml", ": %v", err)
+	case update.GetMergedSha256() != "":
+		// The digest covers every key, so an omission resets nothing unnoticed.
+		c.PartialCatalog, c.CatalogOmissions, c.IsPruningConfirmed = c.Text, catalog.Omissions{0}, update.GetConfirmPruning()
+		if c.Text, err = hex.DecodeString(update.GetMergedSha256()); err != nil || len(c.Text) != sha256.Size {
+			t.failField("merged_sha256", "=%s must have 64 hexadecimal digits", quote(update.GetMergedSha256()))
+		}
 	case t.Version >= format.Version2:
 		c.CatalogOmissions, c.IsPruningConfirmed = omissions, update.GetConfirmPruning()
 	default:
@@ -72,7 +78,11 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 }
 
 func (t *Translator) listCatalogChanges(update *command.Command) []catalog.Change {
-	next, err := catalog.Decode(update.Text)
+	encoded := update.Text
+	if len(update.PartialCatalog) > 0 {
+		encoded = update.PartialCatalog
+	}
+	next, err := catalog.Decode(encoded)
 	if err != nil {
 		return nil
 	}

@@ -1,0 +1,20 @@
+# reports-6, K53: a large catalog could not be updated
+
+**Found by** a model reading the list of faults, and a model that reproduced it with `large_catalog_cannot_be_updated.py`.
+
+**Symptom.** With 50,000 of the permitted 200,000 assets, changing a fee got "request size exceeds the limit".
+
+**Cause.** The request had the whole file.
+
+**Fix.** Of a file that exceeds a request, the command sends the rules, the changed assets and the digest of the whole. The shard merges them and checks the digest, which also rejects
+a concurrent change. The key's fingerprint has only the digest, because a retry finds other assets unchanged. Shards get [a patch](economy-1-K21-record-3-outdated-catalog.md).
+A higher request limit was not chosen: every token would get it.
+
+The script passes. On six nodes with six shards each, three updates of a catalog of 180,000 to 200,000 assets passed, one of which added 19,999, and then the audit.
+
+**Open: the stall.** A bystander's worst mint took 1.8 to 2.3 s in those updates, on an overloaded machine. Shards still build, encode and store the whole catalog in apply: at 200,000 assets,
+0.5 s to validate it (twice on the first shard's nodes) and 0.1 s per shard. Removing that needs another representation of the catalog, which was not tried.
+
+**Cost.** A field in `UpdateCatalog` and in the command. One update adds or changes at most 3.9 MB of assets.
+
+**Tests.** `TestCatalogLargerThanARequestIsUpdated`, `TestPartialCatalogMustGiveTheCatalogOfItsDigest`; `TestFeeUpdateDoesNotRewriteEveryAsset` is an expected failure.
