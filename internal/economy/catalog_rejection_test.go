@@ -27,7 +27,11 @@ func TestRejectedCatalogUpdateKeepsItsResponseAndItsPayload(t *testing.T) {
 	w.setVersion(format.Version3)
 	original := getMessage(key, shorter)
 	w.requireOperatorWrite("key_conflict", encodeUpdate(key, shorter, true))
-	w.requireOperatorWrite("ok", encodeUpdate(w.newKey(), shorter, true))
+	confirmedKey := w.newKey()
+	w.requireOperatorWrite("ok", encodeUpdate(confirmedKey, shorter, true))
+	fromVersion1 := encodeUpdate(confirmedKey, shorter, true)
+	fromVersion1.OperatorRequest = nil
+	w.requireOperatorWrite("ok", fromVersion1)
 	requireEqual(t, "message of a retry", getMessage(key, shorter), original)
 	w.requireOperatorWrite("ok", encodeUpdate(earlierKey, testCatalog, true))
 

@@ -82,7 +82,8 @@ func (s *State) hasSamePayload(record *idempotency.Record, request *command.Comm
 		// A player can choose parameters that have the fingerprint of a service's write.
 		return hasSameFingerprint && record.Digest == s.fingerprinter.ComputeDigest(request)
 	}
-	return hasSameFingerprint || record.IsFromVersion1() && s.fingerprinter.MatchesAnyOrder(request, record.Fingerprint)
+	return hasSameFingerprint || request.MatchesEitherConfirmation(record.Fingerprint) ||
+		record.IsFromVersion1() && s.fingerprinter.MatchesAnyOrder(request, record.Fingerprint)
 }
 
 // mayHaveVariantRecord reports whether the shard must look up a command's VariantKey.

@@ -104,14 +104,27 @@ func normalizeAmounts(buffer, amounts []Amount) []Amount {
 	return merged
 }
 
+// The masks of MixPruningConfirmation.
+const (
+	confirmedPruningMask   = 4
+	unconfirmedPruningMask = 8
+)
+
+// MatchesEitherConfirmation reports whether the command is a catalog update from a node of format.Version1,
+// which omits IsPruningConfirmed, and MixPruningConfirmation could give it fingerprint.
+func (c *Command) MatchesEitherConfirmation(fingerprint uint64) bool {
+	mask := c.Fingerprint ^ fingerprint
+	return c.Operation == OperationUpdateCatalog && len(c.OperatorRequest) == 0 && (mask == confirmedPruningMask || mask == unconfirmedPruningMask)
+}
+
 // MixPruningConfirmation makes IsPruningConfirmed part of the Fingerprint of a catalog update, as format.Version3
 // records it. Both values change the fingerprint, so the original one still matches only an earlier version's record.
 func (c *Command) MixPruningConfirmation() {
 	switch {
 	case c.Operation != OperationUpdateCatalog:
 	case c.IsPruningConfirmed:
-		c.Fingerprint ^= 4
+		c.Fingerprint ^= confirmedPruningMask
 	default:
-		c.Fingerprint ^= 8
+		c.Fingerprint ^= unconfirmedPruningMask
 	}
 }
