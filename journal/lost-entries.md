@@ -27,10 +27,29 @@ Only another shard can know, from what it has applied and what was acknowledged 
 | Compare Raft terms | A stale leader's entry can commit after a higher term was announced, so it has false positives |
 | **Each new leader asks one node of every other cell, until it answers** | Chosen. Followers can answer, since receipts are committed facts |
 
-A shard on an initial or restored directory also waits for those answers before its first entry, for at most 2 s, because a world's cells start in any order.
+At first only a shard on an initial or restored directory waited for those answers, and no shard withheld its messages.
 
-## Limits
+## Marks and withheld messages
 
-- A shard that never exchanged a message leaves no receipt. A first message to a witness would close that, at the cost of a queued message whenever a region starts alone.
-- Behind a partition, or on old disks that are not initial ones, the shard serves until an answer arrives.
-- Of a large region only the gateway's cell is asked. Its other cells notice at the shard's next message to them.
+Simulator scripts showed what that left open; [bugs/K2-cell-on-old-disks.md](bugs/K2-cell-on-old-disks.md) lists them.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for all cells' receipts, with no timeout | An isolated region must serve, and a shard without messages is still never found |
+| Witnesses store a run ID and a ledger position, with compare-and-swap | It needs replicated state and a protocol of its own. Its first run needs a majority of the witnesses, so a new world's regions cannot start one by one |
+| **A mark is an ordinary message** | Chosen. Sequence numbers, checksums, receipts, backups and restores already cover it |
+| Only a shard that has changed sends marks | An idle shard of the same cell passes the check, and then exports what its forked neighbor gave it during the cut. So any change in the cell counts |
+| Each new leader withholds messages until it has answers | Every failover would delay remote requests by a round trip |
+| The unchecked regions are replicated state | It needs a new format, and so does nothing for version 2 |
+| **Each replica checks once after it loads, followers too** | Chosen. Disks go back only under a stopped process. An answer that is ahead of a follower is kept until the follower has caught up, or leads |
+
+A replica that has just loaded its checkpoint knows less than its shard, so from version 3 an answer names the shards for which it is current.
+
+## What cannot be decided
+
+Take two executions. In one, a cell loses power at time *t* and restarts isolated. In the other, its disks are copied at *t*, it serves on, and it restarts
+isolated on the copies. Its disks and inputs are identical, so it acts alike in both, and G8 demands that it serves in the first. A silent cell of a reachable region is the same
+case, since it may be down for good. So the timeout there chooses how soon G8 wins, and no value makes it safe.
+
+The same argument covers writes that no reachable cell has heard of, whose value can then be spent again elsewhere: the other execution is a power loss just before them.
+Closing that would put a round trip to every region into each commit.

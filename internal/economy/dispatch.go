@@ -23,7 +23,7 @@ type dispatcher struct {
 // one complete handler, so that nothing can reach another's.
 func (s *State) registerModules(modules ...module.Module) {
 	s.modules = modules
-	s.handlers.notices = map[message.Kind]func(*message.Notice) error{message.KindSetting: s.applySettingNotice}
+	s.handlers.notices = map[message.Kind]func(*message.Notice) error{message.KindSetting: s.applySettingNotice, message.KindMark: ignoreMark}
 	s.handlers.settings, s.handlers.timers = map[message.SettingKind]func([]byte) error{}, map[uint8]func(uint64){apply.TimerBroadcast: s.holds.ExpireBroadcast}
 	operations := map[command.Operation]module.Operation{}
 	for _, registered := range modules {

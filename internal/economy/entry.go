@@ -28,6 +28,7 @@ const (
 	partCellTime
 	partReceipt
 	partEntropy
+	partMark
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -157,7 +158,7 @@ type entryPart struct {
 	// command is nil in a part that has none.
 	command, evidence []byte
 	batch             outbox.Batch
-	// An acknowledgement has these.
+	// An acknowledgement has these, and a partMark has destination.
 	destination topology.ShardID
 	lane        outbox.Lane
 	sequence    uint64
@@ -187,6 +188,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.receipt = outbox.ReadReceipt(decoder)
 	case partEntropy:
 		p.entropy = decoder.ReadBytes()
+	case partMark:
+		p.destination = topology.ShardID(decoder.ReadUvarint())
 	default:
 		decoder.Fail()
 	}
@@ -212,6 +215,9 @@ func (s *State) applyParts(encoded []byte) {
 		case partAcknowledgement:
 			s.executeWindow()
 			s.messages.Outbox.Acknowledge(part.destination, part.lane, part.sequence)
+		case partMark:
+			s.executeWindow()
+			s.sendMark(part.destination)
 		}
 	}
 	s.executeWindow()

@@ -2,6 +2,7 @@ package economy
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
@@ -55,6 +57,18 @@ func (s *State) GetEntryDelay() time.Duration {
 func (b *EntryBuilder) AddReceipt(receipt outbox.Receipt) {
 	b.parts = receipt.Append(append(b.parts, partReceipt))
 }
+
+// AddMark makes the shard send witness a message.KindMark. The entry must be of format.Version3 or later.
+func (b *EntryBuilder) AddMark(witness topology.ShardID) {
+	b.parts = binary.AppendUvarint(append(b.parts, partMark), uint64(witness))
+}
+
+// sendMark includes the timestamp, so that a mark of a forked history has another checksum.
+func (s *State) sendMark(witness topology.ShardID) {
+	s.messages.SendNotice(witness, &message.Notice{Kind: message.KindMark, Arguments: message.Arguments{Unsigned: uint64(s.context.Clock.Timestamp)}})
+}
+
+func ignoreMark(*message.Notice) error { return nil }
 
 // IsHalted reports whether the shard has lost entries that another shard depends on.
 // It then refuses every command, and no entry changes anything but its time.

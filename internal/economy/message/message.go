@@ -40,6 +40,8 @@ const (
 	KindDropSync
 	// KindTradeOffer gives a party's shard the offer that a trade has in escrow. It needs format.Version3.
 	KindTradeOffer
+	// KindMark has no effect. It gives its destination a receipt for the source's entries so far. It needs format.Version3.
+	KindMark
 	// KindCount exceeds every kind.
 	KindCount
 )

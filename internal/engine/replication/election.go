@@ -55,6 +55,11 @@ func (g *group) mustGiveUpLeadership() bool {
 	return g.lacksHistory() || h.isDraining || h.IsDiskNearlyFull() || h.clock.isSkewed() || h.getLogWriteAge() >= stalledDiskTimeout
 }
 
+// shouldCampaignLast includes a node that has stepped down for its impairment, which would otherwise win again.
+func (g *group) shouldCampaignLast() bool {
+	return g.mustGiveUpLeadership() || g.host.comparison.GetCondition().IsImpaired()
+}
+
 func (g *group) isFitToLead() bool {
 	return !g.mustGiveUpLeadership() && max(g.host.getLogWriteAge(), g.host.logWriter.lastWriteDuration) < slowDiskTimeout && g.isCaughtUp()
 }
@@ -109,14 +114,14 @@ func (g *group) scheduleFirstCampaign(skipped topology.NodeID) {
 			g.campaignAt += campaignStagger
 		}
 	}
-	if g.mustGiveUpLeadership() {
+	if g.shouldCampaignLast() {
 		g.campaignAt += unfitCampaignDelay
 	}
 }
 
 func (g *group) postponeCampaign() {
 	delay := campaignRetryDelay << max(min(g.term-min(g.lastLeaderTerm, g.term), maxCampaignDoublings), min(g.voteCountSinceLeader, maxVoteDoublings))
-	if g.mustGiveUpLeadership() {
+	if g.shouldCampaignLast() {
 		delay += unfitCampaignDelay
 	}
 	g.campaignAt = g.host.now + delay + g.host.drawDuration(delay/2)

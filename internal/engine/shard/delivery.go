@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -65,7 +66,11 @@ func (e *Engine) relayMessages() {
 func (e *Engine) routeSegment(segment unroutedSegment) {
 	if leader := e.getLocalLeader(segment.Destination); leader != nil {
 		leader.observeTimestamp(segment.Timestamp)
-		if !leader.replica.IsHalted() {
+		switch {
+		case leader.replica.IsHalted():
+		case segment.Count > 0 && !leader.mayExchangeMessages(segment.Source):
+			e.deferSegment(segment)
+		default:
 			leader.receiver.Receive(segment.Segment, segment.previousHop)
 		}
 		return
@@ -195,6 +200,12 @@ type relayNetwork Engine
 
 // SendSegment implements relay.Network.
 func (n *relayNetwork) SendSegment(segment relay.Segment) {
+	if sender := (*Engine)(n).getLocalLeader(segment.Source); segment.Count > 0 && !sender.mayExchangeMessages(segment.Destination) {
+		if !slices.Contains(sender.withheldDestinations, segment.Destination) {
+			sender.withheldDestinations = append(sender.withheldDestinations, segment.Destination)
+		}
+		return
+	}
 	segment.Origin = n.self
 	(*Engine)(n).routeSegment(unroutedSegment{segment, n.self, n.now})
 }

@@ -282,8 +282,8 @@ func (e *Engine) runTick() {
 		replica.expireWaiters(e.now)
 		if replica.leader != nil {
 			replica.leader.sender.Probe(e.now)
-			replica.leader.requestReceipts()
 		}
+		e.checkReceipts(replica)
 	}
 }
 

@@ -42,6 +42,9 @@ const (
 	recordReceipts
 	// recordStableRegions is sent inside a cell, from format.Version2.
 	recordStableRegions
+	// These replace recordReceiptRequest and recordReceipts from format.Version3.
+	recordRoutedReceiptRequest
+	recordRoutedReceipts
 )
 
 // peer is another node of the world.
@@ -183,6 +186,10 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 		e.receiveReceiptRequest(from, decoder)
 	case recordReceipts:
 		e.receiveReceipts(from, decoder)
+	case recordRoutedReceiptRequest:
+		e.receiveRoutedReceiptRequest(from, decoder)
+	case recordRoutedReceipts:
+		e.receiveRoutedReceipts(decoder)
 	case recordLeader:
 		e.receiveLeader(decoder)
 	case recordPing:

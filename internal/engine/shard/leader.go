@@ -71,8 +71,16 @@ type leader struct {
 
 	sender   *relay.Sender
 	receiver *relay.Receiver
-	receipts receiptCheck
 	reads    readQueue
+
+	// suspectReceipts are ahead of the leader's state, and go into its next entry.
+	suspectReceipts []outbox.Receipt
+	// withheldDestinations have had a segment dropped by mayExchangeMessages.
+	withheldDestinations []topology.ShardID
+	// markedChanges has, by witness, the timestamp of the cell's last change before its last mark. markedChangeAt is at most their minimum.
+	markedChanges  map[topology.ShardID]hlc.Timestamp
+	markedChangeAt hlc.Timestamp
+	nextMarkAt     time.Duration
 }
 
 func newLeader(engine *Engine, replica *replica, term uint64) *leader {
@@ -84,6 +92,7 @@ func newLeader(engine *Engine, replica *replica, term uint64) *leader {
 		hotKeys:           admission.HotKeyTracker[trackedKey]{Window: time.Second},
 		hotRecipients:     admission.HotKeyTracker[topology.PlayerID]{Window: time.Second},
 		congestionReports: map[topology.ShardID]congestionReport{},
+		markedChanges:     map[topology.ShardID]hlc.Timestamp{},
 		timestamp:         replica.GetTimestamp(),
 		cellTime:          replica.GetClock().Now,
 		sender:            relay.NewSender(replica.shard, replica.Outbox(), (*relayNetwork)(engine)),
@@ -106,13 +115,13 @@ func (l *leader) canPropose() bool {
 }
 
 func (l *leader) needsEntry() bool {
-	if l.queue.Len() > 0 || l.receiver.HasMessages() || len(l.receipts.suspects) > 0 {
+	if l.queue.Len() > 0 || l.receiver.HasMessages() || len(l.suspectReceipts) > 0 {
 		return true
 	}
 	if l.replica.IsHalted() {
 		return false
 	}
-	if l.proposals.Len() == 0 && (l.replica.IsInitial() || l.replica.Outbox().HasReleasableMessages(l.engine.unreachable)) {
+	if l.proposals.Len() == 0 && (!l.replica.hasSeenService || l.replica.Outbox().HasReleasableMessages(l.engine.unreachable)) {
 		return true
 	}
 	deadline := l.replica.GetNextDeadline()
@@ -131,6 +140,7 @@ func (l *leader) propose(isTick bool) {
 	builder.Reset()
 	builder.Version = max(engine.world.GetClusterVersion(), l.replica.GetVersion())
 	l.logSuspectReceipts(builder)
+	l.logMarks(builder)
 	builder.AddEntropy(l.replica.State, engine.config.Replication.Random)
 	if engine.now-l.acknowledgementsLoggedAt >= tickInterval/2 {
 		l.acknowledgementsLoggedAt = engine.now

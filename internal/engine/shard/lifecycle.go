@@ -25,7 +25,7 @@ func (e *Engine) installReplica(shard topology.ShardID, machine replication.Mach
 		for _, onInstall := range route.replica.installCallbacks {
 			onInstall()
 		}
-		route.replica.installCallbacks = nil
+		route.replica.installCallbacks, route.replica.receipts = nil, newReceiptCheck(e.now)
 		e.replicas = append(e.replicas, route.replica)
 		slices.SortFunc(e.replicas, func(left, right *replica) int { return int(left.shard) - int(right.shard) })
 	}
@@ -39,6 +39,9 @@ func (e *Engine) collectOutputs(replica *replica) {
 		e.config.OnCatalog(current)
 	}
 	status := e.host.GetGroupStatus(replica.shard)
+	if !replica.hasSeenService && status.Leader != 0 && replica.servedTerm.Load() == status.Term {
+		replica.hasSeenService, e.hasRouteChange = true, true
+	}
 	if replica.leader != nil && (status.Leader != e.self || status.Term != replica.leader.term) {
 		e.resign(replica)
 	}
@@ -46,7 +49,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 		replica.leader = newLeader(e, replica, status.Term)
 		replica.leader.updateCatalogRevision()
 		e.announceLeadership(replica.shard, status.Term)
-		replica.leader.startReceiptCheck()
+		replica.leader.restartReceiptCheck()
 	}
 	if status.Leader != replica.knownLeader {
 		replica.knownLeader, replica.detourAt = status.Leader, e.now+detourDelay

@@ -1,150 +1,173 @@
 package shard
 
 import (
-	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
-// If all disks of a cell go back in time, only other cells can tell. So each new
-// leader asks them for their receipts, and logs one that is ahead of its state.
-// Apply decides: by then the shard has every entry that the receipt can follow from.
+// If all disks of a cell go back in time, only other cells can tell. So each loaded
+// replica, and each new leader, asks them for their receipts. A leader logs one that is ahead
+// of its state, and apply decides: by then the shard has every entry that the receipt can follow from.
+//
+// Disks go back only while their processes are down, so a replica's result lasts as long
+// as the replica. Followers check too, which is why a failover waits for nothing.
 
 const (
 	receiptRequestInterval = 300 * time.Millisecond
-	// initialReceiptTimeout is how long a shard on an initial directory waits for a
-	// cell that does not answer. It still halts if a later answer says so.
-	initialReceiptTimeout = 2 * time.Second
+	// receiptTimeout is how long a loaded replica waits for a silent cell of a reachable
+	// region. It still halts if a later answer says so.
+	receiptTimeout = 2 * time.Second
 	// maxSuspectReceiptCount bounds an entry's receipts. One is enough to halt the shard.
 	maxSuspectReceiptCount = 64
 )
 
-// receiptCheck is a leader's progress in comparing its shard with the others.
+// receiptCheck is a replica's progress in comparing its shard with the others.
 type receiptCheck struct {
-	answeredCells map[string]bool
-	isComplete    bool
-	requestCount  int
-	nextRequestAt time.Duration
-	// waitsUntil is set for a shard that has never run, unless this is a second
-	// use of its initial directory. It serves nothing before it knows which.
-	waitsUntil time.Duration
-	// suspects are ahead of the leader's state, and go into its next entry.
-	suspects []outbox.Receipt
+	// confirmedShards have had no receipt ahead of the replica. answeredShards are
+	// those of them that have answered since this node last became the leader.
+	confirmedShards, answeredShards map[topology.ShardID]bool
+	// pendingAnswers has, by cell name, the last answer that is ahead of the replica, which may only be lagging.
+	pendingAnswers map[string]receiptAnswer
+	isComplete     bool
+	requestCount   int
+	nextRequestAt  time.Duration
+	// timeoutStartedAt is, by region, the last time that it was unreachable or the replica was not current.
+	timeoutStartedAt [topology.MaxRegionCount]time.Duration
+	// clearedRegions have been reachable at a time when no answer was awaited from any region.
+	clearedRegions topology.RegionSet
 }
 
-func (l *leader) startReceiptCheck() {
-	l.receipts.answeredCells = map[string]bool{}
-	if l.replica.IsInitial() && l.engine.world.GetClusterVersion() >= format.Version2 {
-		l.receipts.waitsUntil = l.engine.now + initialReceiptTimeout
+// receiptAnswer is a node's receipts for one shard, which are complete for sources.
+type receiptAnswer struct {
+	sources  []topology.ShardID
+	receipts []outbox.Receipt
+}
+
+func newReceiptCheck(now time.Duration) receiptCheck {
+	check := receiptCheck{
+		confirmedShards: map[topology.ShardID]bool{}, answeredShards: map[topology.ShardID]bool{}, pendingAnswers: map[string]receiptAnswer{},
 	}
-	l.requestReceipts()
+	for region := range check.timeoutStartedAt {
+		check.timeoutStartedAt[region] = now
+	}
+	return check
+}
+
+// restartReceiptCheck asks all cells again, because an override can elect a replica that lacks entries.
+func (l *leader) restartReceiptCheck() {
+	check := &l.replica.receipts
+	clear(check.answeredShards)
+	check.isComplete, check.nextRequestAt = false, 0
+	l.engine.checkReceipts(l.replica)
 }
 
 // isAwaitingReceipts reports whether the leader must not propose its first entry yet.
 func (l *leader) isAwaitingReceipts() bool {
-	return l.engine.now < l.receipts.waitsUntil && !l.receipts.isComplete
+	replica := l.replica
+	return !replica.hasSeenService && len(l.suspectReceipts) == 0 && !replica.IsHalted() &&
+		!replica.receipts.clearedRegions.Contains(replica.shard.Region()) && l.engine.world.GetClusterVersion() >= format.Version2
 }
 
-// visitUnansweredCells visits one peer, in rotation, of each cell that has yet to
-// answer. Of a large region, only the gateway's cell is asked.
-func (l *leader) visitUnansweredCells(visit func(*peer)) {
-	for _, to := range l.engine.directPeers {
-		nodes := to.cell.Nodes
-		if to.cell != l.engine.cell && !l.receipts.answeredCells[to.cell.Name] && nodes[(int(l.engine.self)+l.receipts.requestCount)%len(nodes)].ID == to.id {
-			visit(to)
-		}
-	}
-	for _, gateway := range l.engine.gateways {
-		if gateway != nil && !l.receipts.answeredCells[gateway.cell.Name] {
-			visit(gateway)
-		}
-	}
+// mayExchangeMessages reports whether the shard may send messages to remote and apply those from it.
+// A shard that serves an isolated region from old disks thus keeps its forked history inside its cell.
+func (l *leader) mayExchangeMessages(remote topology.ShardID) bool {
+	check, version := &l.replica.receipts, l.engine.world.GetClusterVersion()
+	// Before format.Version3 a cell that can be sent messages may be unable to answer.
+	return check.clearedRegions.Contains(remote.Region()) && (check.confirmedShards[remote] || version < format.Version3) ||
+		version < format.Version2 || l.replica.hasSeenService && l.engine.isOwnShard(remote)
 }
 
-// requestReceipts runs on every tick.
-func (l *leader) requestReceipts() {
-	engine, check := l.engine, &l.receipts
-	if check.isComplete || engine.now < check.nextRequestAt || engine.world.GetClusterVersion() < format.Version2 {
-		return
-	}
-	check.nextRequestAt = engine.now + receiptRequestInterval
-	check.requestCount++
-	// The own cell's shards differ only after an override.
-	receipts, _ := engine.listReceipts(l.replica.shard)
-	l.checkReceipts(receipts)
-	l.visitUnansweredCells(func(to *peer) {
-		if !engine.unreachable.Contains(to.cell.Region) {
-			to.live = binary.AppendUvarint(engine.beginRecord(to, recordReceiptRequest), uint64(l.replica.shard))
+func (e *Engine) isOwnShard(shard topology.ShardID) bool {
+	return e.cell != nil && slices.Contains(e.cell.Shards, shard)
+}
+
+// releaseWithheldMessages retransmits the segments that mayExchangeMessages had forbidden and allows again.
+func (l *leader) releaseWithheldMessages() {
+	l.withheldDestinations = slices.DeleteFunc(l.withheldDestinations, func(destination topology.ShardID) bool {
+		isAllowed := l.mayExchangeMessages(destination)
+		if isAllowed {
+			l.sender.Rewind(destination)
 		}
+		return isAllowed
 	})
 }
 
-// listReceipts returns the local replicas' receipts for shard, and whether all replicas of the cell are loaded.
-func (e *Engine) listReceipts(shard topology.ShardID) (receipts []outbox.Receipt, isComplete bool) {
-	for _, replica := range e.replicas {
-		state := e.GetState(replica.shard)
-		for lane := range outbox.LaneCount {
-			receipt := outbox.NewReceipt(state.Outbox(), state.Inbox(), shard, lane)
-			if !lane.IsStaging() && receipt.Applied.Sequence+receipt.Acknowledged > 0 {
-				receipts = append(receipts, receipt)
+// checkReceipts runs on every tick.
+func (e *Engine) checkReceipts(r *replica) {
+	check := &r.receipts
+	if e.world.GetClusterVersion() < format.Version2 {
+		return
+	}
+	if !check.isComplete && e.now >= check.nextRequestAt {
+		e.requestReceipts(r)
+	}
+	for _, cellName := range slices.Sorted(maps.Keys(check.pendingAnswers)) {
+		e.checkReceiptAnswer(r, cellName, check.pendingAnswers[cellName])
+	}
+	e.updateClearedRegions(r)
+}
+
+// checkReceiptAnswer confirms the answer's sources if the replica has all that it follows from.
+func (e *Engine) checkReceiptAnswer(r *replica, cellName string, answer receiptAnswer) {
+	state := e.GetState(r.shard)
+	delete(r.receipts.pendingAnswers, cellName)
+	index := slices.IndexFunc(answer.receipts, func(receipt outbox.Receipt) bool { return receipt.IsAheadOf(state.Outbox(), state.Inbox()) })
+	if index >= 0 && !state.IsHalted() {
+		if r.receipts.pendingAnswers[cellName] = answer; r.leader != nil {
+			r.leader.suspectReceipt(answer.receipts[index])
+		}
+		return
+	}
+	for _, source := range answer.sources {
+		r.receipts.confirmedShards[source], r.receipts.answeredShards[source] = true, true
+	}
+}
+
+// updateClearedRegions waits for all reachable regions before it clears any, since one may know of a loss that another does not.
+func (e *Engine) updateClearedRegions(r *replica) {
+	check, allRegions := &r.receipts, topology.RegionSet(1<<len(e.world.Regions)-1)
+	if check.clearedRegions != allRegions {
+		isCurrent := e.isCurrent(r)
+		for region := range topology.RegionID(len(e.world.Regions)) {
+			if !isCurrent || e.unreachable.Contains(region) {
+				check.timeoutStartedAt[region] = e.now
 			}
 		}
-	}
-	return receipts, e.cell != nil && len(e.replicas) >= len(e.cell.Shards)
-}
-
-func (e *Engine) receiveReceiptRequest(from *peer, decoder *wire.Decoder) {
-	shard := e.readShard(decoder)
-	receipts, isComplete := e.listReceipts(shard)
-	if decoder.Err() != nil || !isComplete {
-		return
-	}
-	from.live = binary.AppendUvarint(binary.AppendUvarint(e.beginRecord(from, recordReceipts), uint64(shard)), uint64(len(receipts)))
-	for _, receipt := range receipts {
-		from.live = receipt.Append(from.live)
-	}
-}
-
-func (e *Engine) receiveReceipts(from *peer, decoder *wire.Decoder) {
-	shard := e.readShard(decoder)
-	var receipts []outbox.Receipt
-	for range decoder.ReadCount() {
-		receipts = append(receipts, outbox.ReadReceipt(decoder))
-		e.checkShard(receipts[len(receipts)-1].Peer, decoder)
-	}
-	if decoder.Err() != nil {
-		return
-	}
-	if leader := e.getLocalLeader(shard); leader != nil {
-		leader.receipts.answeredCells[from.cell.Name] = true
-		leader.checkReceipts(receipts)
-	}
-}
-
-func (l *leader) checkReceipts(receipts []outbox.Receipt) {
-	for _, receipt := range receipts {
-		if receipt.IsAheadOf(l.replica.Outbox(), l.replica.Inbox()) {
-			l.suspectReceipt(receipt)
+		if reachable := allRegions &^ e.unreachable; reachable&^check.clearedRegions != 0 && !e.isAnswerAwaited(check) {
+			check.clearedRegions, e.hasRouteChange = check.clearedRegions|reachable, true
 		}
 	}
-	l.receipts.isComplete = true
-	l.visitUnansweredCells(func(*peer) { l.receipts.isComplete = false })
+	if r.leader != nil {
+		r.leader.releaseWithheldMessages()
+	}
+}
+
+func (e *Engine) isAnswerAwaited(check *receiptCheck) bool {
+	for index := range e.world.Cells {
+		cell := &e.world.Cells[index]
+		if !e.unreachable.Contains(cell.Region) && e.now-check.timeoutStartedAt[cell.Region] < receiptTimeout && e.canRequestReceipts(cell) &&
+			slices.ContainsFunc(cell.Shards, func(shard topology.ShardID) bool { return !check.confirmedShards[shard] }) {
+			return true
+		}
+	}
+	return len(check.pendingAnswers) > 0
 }
 
 func (l *leader) suspectReceipt(receipt outbox.Receipt) {
-	if len(l.receipts.suspects) < maxSuspectReceiptCount && l.engine.world.GetClusterVersion() >= format.Version2 {
-		l.receipts.suspects = append(l.receipts.suspects, receipt)
+	if len(l.suspectReceipts) < maxSuspectReceiptCount && l.engine.world.GetClusterVersion() >= format.Version2 {
+		l.suspectReceipts = append(l.suspectReceipts, receipt)
 	}
 }
 
 func (l *leader) logSuspectReceipts(builder *economy.EntryBuilder) {
-	for _, receipt := range l.receipts.suspects {
+	for _, receipt := range l.suspectReceipts {
 		builder.AddReceipt(receipt)
 	}
-	l.receipts.suspects = nil
+	l.suspectReceipts = nil
 }

@@ -44,7 +44,14 @@ type replica struct {
 	reportedCatalog *catalog.Catalog
 	// appliedTimestamp is the last entry's, and may be read during a background apply.
 	appliedTimestamp atomic.Int64
-	drain            drainPeriod
+	// appliedTerm is the last entry's, servedTerm that of the last one with data, and changedAt the timestamp
+	// of the last one with a command or a ledger entry. They may be read during a background apply.
+	appliedTerm, servedTerm atomic.Uint64
+	changedAt               atomic.Int64
+	// hasSeenService is set once the replica has applied an entry of a running leader, which had checked its receipts.
+	hasSeenService bool
+	receipts       receiptCheck
+	drain          drainPeriod
 
 	// Every replica applies completions, so waiters outlive a loss of leadership.
 	waitersByKey map[command.KeyID]*waiter
@@ -68,10 +75,14 @@ func loadReplica(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, 
 
 // Apply implements replication.Machine.
 func (r *replica) Apply(index, term uint64, data []byte) {
+	defer r.appliedTerm.Store(term)
 	if len(data) == 0 {
 		return
 	}
+	_, ledgerSequence := r.Ledger().GetRange()
 	r.State.Apply(index, data, &r.output)
+	r.recordChange(ledgerSequence)
+	r.servedTerm.Store(term)
 	r.appliedCatalog.Store(r.GetCatalog())
 	r.appliedTimestamp.Store(int64(r.output.Timestamp))
 	if r.output.HasBacklogMessages {

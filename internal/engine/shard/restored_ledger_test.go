@@ -33,7 +33,7 @@ func TestLeaderOfARestoredShardWaitsForItsLedgerRange(t *testing.T) {
 	for range 10 * positionsPerMillisecond {
 		state.Ledger().Append(&ledger.Entry{Kind: ledger.KindMint}, nil)
 	}
-	l := &leader{engine: &Engine{}, replica: &replica{State: state}, isServing: true}
+	l := &leader{engine: &Engine{}, replica: &replica{State: state, hasSeenService: true}, isServing: true}
 	for elapsed, expected := range map[time.Duration]bool{9 * time.Millisecond: false, 10 * time.Millisecond: true} {
 		if l.engine.now = elapsed; l.canPropose() != expected {
 			t.Errorf("%v after the last entry, canPropose is %t", elapsed, !expected)

@@ -39,8 +39,8 @@ func (l *leader) acceptCall(call *Call) {
 	case l.replica.IsHalted():
 		l.engine.failCall(call, command.CodeUnavailable)
 		return
-	case l.replica.IsInitial():
-		// The first entry follows the receipt check, and decides whether the shard halts.
+	case !l.replica.hasSeenService:
+		// The first entry after a start of the cell follows the receipt check, and decides whether the shard halts.
 		l.engine.deferCall(call)
 		return
 	case call.Command == nil:

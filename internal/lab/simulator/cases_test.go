@@ -7,6 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/platform/transport"
@@ -43,8 +44,8 @@ func TestRedeliveryAfterCrashCreditsOnce(t *testing.T) {
 		heal := s.network.cutLinks(s.machines[3:], s.machines[:3], true)
 		s.startWrite(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 100), entry: s.machines[0]})
 		s.runFor(5 * time.Second)
-		if channels := s.findLeader(s.shard).process.engine.GetState(s.shard).Outbox(); s.getShard(s.receiver) != s.shard && channels.Len() != 1 {
-			s.failRun("the outbox has %d messages, expected the unacknowledged credit", channels.Len())
+		if acknowledged, last := s.getState(s.shard).Outbox().GetRange(s.getShard(s.receiver), outbox.LaneTransfer); s.getShard(s.receiver) != s.shard && last-acknowledged != 1 {
+			s.failRun("the transfer lane has %d messages, expected the unacknowledged credit", last-acknowledged)
 		}
 		s.restartAllAfterPowerLoss()
 		heal()

@@ -30,7 +30,7 @@ func TestVersion2LogGetsNoRescheduleThatUnderflows(t *testing.T) {
 			attempt := s.beginAttempt(write{request: s.newRequest(actor, rescheduleFormat, id, tomorrow), entry: s.findLeader(s.getShard(actor))})
 			s.requireOutcome(attempt, sunreachv1.Outcome_OUTCOME_ERROR, "upgrade_not_finalized")
 		}
-		attempt := s.beginAttempt(write{request: s.newRequest(s.receiver, rescheduleFormat, id+1, tomorrow), entry: s.findLeader(s.getShard(s.receiver))})
+		attempt := s.beginAttempt(write{request: s.newRequest(s.receiver, rescheduleFormat, id+1, tomorrow), entry: s.findLeader(s.getShard(s.receiver)), wait: 2 * time.Second})
 		s.requireOutcome(attempt, sunreachv1.Outcome_OUTCOME_REJECTED, "drop_not_found")
 		s.requireWrite(s.receiver, rescheduleFormat, id, command.MaxOpensAt.Add(-time.Hour))
 	}).Failures)
