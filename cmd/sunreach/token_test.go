@@ -23,6 +23,7 @@ func TestTokenScopeAndRotation(t *testing.T) {
 	sunreach.runCommand(grant + oldToken)
 	sunreach.expectFailure(grant+issueFlag("read-only support"), "permission_denied")
 	sunreach.expectFailure(grant+issueFlag("player europe:7"), "permission_denied")
+	sunreach.expectFailure("status"+oldToken, "denied the token")
 	sunreach.expectFailure("token issue player mars:7", `unknown region "mars"`)
 	sunreach.expectFailure("token issue operator ana --lifetime 0s", "lifetime")
 

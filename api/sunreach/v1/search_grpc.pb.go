@@ -30,8 +30,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// MarketService serves derived data from the memory of the node that receives
-// the request. Each request is also a query of ReadRequest.
+// MarketService serves derived data from an index in the region of the node that
+// receives the request. A watch of a drop or a closed listing reads its owner. Each request is also a query of ReadRequest.
 type MarketServiceClient interface {
 	// SearchListings returns one page of the world's open listings.
 	SearchListings(ctx context.Context, in *SearchListingsRequest, opts ...grpc.CallOption) (*ListingPage, error)
@@ -107,8 +107,8 @@ func (c *marketServiceClient) WatchDrop(ctx context.Context, in *WatchRequest, o
 // All implementations must embed UnimplementedMarketServiceServer
 // for forward compatibility.
 //
-// MarketService serves derived data from the memory of the node that receives
-// the request. Each request is also a query of ReadRequest.
+// MarketService serves derived data from an index in the region of the node that
+// receives the request. A watch of a drop or a closed listing reads its owner. Each request is also a query of ReadRequest.
 type MarketServiceServer interface {
 	// SearchListings returns one page of the world's open listings.
 	SearchListings(context.Context, *SearchListingsRequest) (*ListingPage, error)

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -127,9 +129,16 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 		}
 	}
 	if newest == nil {
+		if index := slices.IndexFunc(errs, isTokenDenied); index >= 0 {
+			return nil, fmt.Errorf("%s denied the token: %w", c.profile.Addresses[index], errs[index])
+		}
 		return nil, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), c.profile.Addresses[0], errs[0])
 	}
 	return newest.WithClusterVersion(clusterVersion), nil
+}
+
+func isTokenDenied(err error) bool {
+	return status.Code(err) == codes.Unauthenticated || status.Code(err) == codes.PermissionDenied
 }
 
 // PublishWorld sends world to nodes. One node is enough for all that know it, because nodes spread the highest version.

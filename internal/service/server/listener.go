@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 
 	"github.com/sulvane/sunreach/internal/platform/connlimit"
@@ -48,15 +49,19 @@ func (l secureListener) detectTransport(raw net.Conn) (net.Conn, error) {
 		return nil, err
 	}
 	replayed := &replayedConnection{Conn: raw, reader: io.MultiReader(bytes.NewReader(first), raw)}
-	address, _ := raw.LocalAddr().(*net.TCPAddr)
 	switch {
 	case first[0] == tlsHandshakeRecord && l.config != nil:
 		return tls.Server(replayed, l.config), nil
-	case address != nil && address.IP.IsLoopback():
+	case isLoopback(raw.LocalAddr()) && isLoopback(raw.RemoteAddr()):
 		return replayed, nil
 	default:
-		return nil, fmt.Errorf("a connection to %v must use TLS", raw.LocalAddr())
+		return nil, fmt.Errorf("a connection from %v to %v must use TLS", raw.RemoteAddr(), raw.LocalAddr())
 	}
+}
+
+func isLoopback(address net.Addr) bool {
+	parsed, err := netip.ParseAddrPort(address.String())
+	return err == nil && parsed.Addr().IsLoopback()
 }
 
 // secureConnection reads and writes through the detected transport. Deadlines

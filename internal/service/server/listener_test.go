@@ -48,3 +48,16 @@ func TestPlaintextIsAcceptedOnlyOnLoopback(t *testing.T) {
 		httpServer.Close()
 	}
 }
+
+// forwardedConnection arrives on loopback from elsewhere, as one does through a destination NAT rule.
+type forwardedConnection struct{ net.Conn }
+
+func (forwardedConnection) LocalAddr() net.Addr             { return &net.TCPAddr{IP: net.IPv6loopback} }
+func (forwardedConnection) RemoteAddr() net.Addr            { return &net.TCPAddr{IP: net.ParseIP("192.0.2.1")} }
+func (forwardedConnection) Read(buffer []byte) (int, error) { return copy(buffer, "G"), nil }
+
+func TestPlaintextIsAcceptedOnlyFromLoopback(t *testing.T) {
+	if _, err := (secureListener{}).detectTransport(forwardedConnection{}); err == nil {
+		t.Error("a plaintext connection from another address was accepted")
+	}
+}

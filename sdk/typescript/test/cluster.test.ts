@@ -81,7 +81,7 @@ test("the README's example buys once across regions", async () => {
   const env = {
     ...process.env,
     SUNREACH_URL: [...endpoints.values()][0],
-    SUNREACH_TOKEN: runCommand(executable, "token", "issue", "game-server", "example"),
+    GAME_SERVER_TOKEN: runCommand(executable, "token", "issue", "game-server", "example"),
   };
   for (let run = 0; run < 2; run++) {
     assert.match(execFileSync("node", ["example.js"], { cwd: directory, env, encoding: "utf8" }), /paid 75/);

@@ -422,8 +422,8 @@ export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
   messageDesc(file_sunreach_v1_search, 8);
 
 /**
- * MarketService serves derived data from the memory of the node that receives
- * the request. Each request is also a query of ReadRequest.
+ * MarketService serves derived data from an index in the region of the node that
+ * receives the request. A watch of a drop or a closed listing reads its owner. Each request is also a query of ReadRequest.
  *
  * @generated from service sunreach.v1.MarketService
  */
