@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxEntryCost bounds an entry's commands, and so the time to apply it. A
-	// command costs one unit, and one more per costUnitSizeBytes.
+	// command costs one unit, and one more per costUnitSizeBytes and per unique item that it mints.
 	maxEntryCost      = 2048
 	costUnitSizeBytes = 96
 	// maxProposalCount bounds the unapplied entries. It keeps the queue in front

@@ -22,6 +22,7 @@ const (
 type acceptedWrite struct {
 	call        *Call
 	fairnessKey uint64
+	cost        int
 	// isOverLimit says that the write is shed, unless it is a duplicate.
 	isOverLimit bool
 }
@@ -59,7 +60,10 @@ func (l *leader) acceptCall(call *Call) {
 	}
 	isAdmitted, hasHotKey := l.applyRateLimit(&header)
 	call.hasHotKey = hasHotKey
-	write := acceptedWrite{call: call, fairnessKey: header.FairnessKey, isOverLimit: !isAdmitted}
+	write := acceptedWrite{call: call, fairnessKey: header.FairnessKey, cost: 1 + len(call.Command)/costUnitSizeBytes, isOverLimit: !isAdmitted}
+	if isAdmitted && header.Operation.ChangesSupply() {
+		write.cost += l.replica.CountMintedItems(call.Command)
+	}
 	switch {
 	case run == nil:
 		l.enqueueWrite(write)
@@ -76,7 +80,7 @@ func (l *leader) enqueueWrite(write acceptedWrite) {
 	if write.isOverLimit || l.engine.host.IsDiskNearlyFull() && !command.Peek(write.call.Command).Operation.IsOperator() {
 		l.shedCall(write.call)
 	} else if l.checkReschedule(write.call) {
-		l.queue.Enqueue(write.call, write.fairnessKey, 1+len(write.call.Command)/costUnitSizeBytes, l.engine.now)
+		l.queue.Enqueue(write.call, write.fairnessKey, write.cost, l.engine.now)
 	}
 }
 
