@@ -32,8 +32,9 @@ func (a *ArchiveSummary) AddKey(key []byte) {
 
 // ListArchiveLosses describes the listings and trades that are neither open nor in stored. IDs are
 // consecutive, but it is not recorded where pruning has ended, so the check starts at the oldest mark.
+// format.Version1 pruned past open objects, so a mark that follows its upgrade can precede pruned IDs.
 func (s *State) ListArchiveLosses(stored *ArchiveSummary) (losses []string) {
-	if len(s.archiveMarks) == 0 {
+	if len(s.archiveMarks) == 0 || s.inventory.IsUpgradedFromVersion1() {
 		return nil
 	}
 	for _, source := range []struct {

@@ -10,7 +10,7 @@
 | A closed listing or trade | Nothing said which ones exist | Fixed: IDs are consecutive, so each one after the oldest pruning mark must be open or stored |
 | Some keys of version 1 | That version recorded no count, and its hash depends on the order of insertion and covers expired keys | Open. One replica has nothing to compare them with |
 
-**Also not found in one replica:** a drop's closed auction, a listing before the oldest mark or just before a restore, and cancelling provenance records from before version 3
+**Also not found in one replica:** a drop's closed auction, a closed listing or trade of a shard that was upgraded from version 1 ([restore-1](restore-1-false-archive-loss.md)), a listing before the oldest mark or just before a restore, and cancelling provenance records from before version 3
 whose ledger entries are pruned. The default `audit` compares replicas, and finds all of these. Comparing two replicas in every backup was rejected, because it
 doubles the export and makes a backup fail when either of them does.
 

@@ -32,6 +32,9 @@ func (r *Rules) BeginVersion2() {
 	}
 }
 
+// IsUpgradedFromVersion1 reports whether the shard had ledger entries when it left format.Version1.
+func (r *Rules) IsUpgradedFromVersion1() bool { return r.corrections.Find(0) != nil }
+
 // mayHaveUnrecordedCorrection reports whether only the ledger tells if the entry was corrected.
 func (r *Rules) mayHaveUnrecordedCorrection(sequence uint64) bool {
 	upgrade := r.corrections.Find(0)

@@ -83,7 +83,8 @@ func (s *testShard) applyWrite(request *sunreachv1.WriteRequest) command.Result 
 		}
 	}
 	result := s.applyEntry(func(builder *economy.EntryBuilder) { builder.AddCommand(translated.Append(nil), evidence) })[0]
-	if result.Code != command.CodeOK {
+	// A catalog update waits for the other shard.
+	if result.Code != command.CodeOK && (result.Code != command.CodePending || request.GetUpdateCatalog() == nil) {
 		s.Fatalf("request {%v} has code=%s", request, result.Code)
 	}
 	return result

@@ -10,6 +10,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -73,6 +74,20 @@ func TestChangedRowsConflictAndMintNothing(t *testing.T) {
 			t.Errorf("%s: %d items, error = %v, expected %d and key_conflict", name, world.mintedCount, err, expectedCount)
 		}
 	}
+}
+
+func TestRowsAppendedToImportOfEarlierReleaseConflict(t *testing.T) {
+	const item = "europe:1,sunblade,1,id=%03d"
+	world := newKeyedWorld()
+	if _, err := world.importText(t, fileHeader+formatRows(item, 1, 256)); err != nil {
+		t.Fatal(err)
+	}
+	delete(world.writes, "europe:1 import:"+world.Name+":1") // An earlier release did not send the closing request.
+	var failure error
+	if _, err := world.importText(t, fileHeader+formatRows(item, 1, 300)); err == nil {
+		failure = fmt.Errorf("%d items are minted, expected 256 and key_conflict", world.mintedCount)
+	}
+	expectedfailure.Require(t, "restore-2", failure)
 }
 
 func TestStoppedImportCountsOutstandingPlayers(t *testing.T) {
