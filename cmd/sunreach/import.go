@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -75,13 +76,21 @@ func (c *importCommand) Run(ctx context.Context) error {
 }
 
 // selectCatalogShard returns the shard that executes catalog updates or, while that has no leader, the first that has one.
+// A leader without a majority that answers is about to step down, so it does not count.
 func selectCatalogShard(status *admin.WorldStatus) topology.ShardID {
-	var ledShards []topology.ShardID
+	var leaders []*sunreachv1.ReplicaStatus
+	replicaCounts := map[uint32]int{}
 	for _, node := range status.Nodes {
 		for _, replica := range node.Status.GetReplicas() {
-			if replica.GetState() == admin.StateLeader {
-				ledShards = append(ledShards, topology.ShardID(replica.GetShard()))
+			if replicaCounts[replica.GetShard()]++; replica.GetState() == admin.StateLeader {
+				leaders = append(leaders, replica)
 			}
+		}
+	}
+	var ledShards []topology.ShardID
+	for _, leader := range leaders {
+		if replicaCounts[leader.GetShard()] > len(leader.GetVoterNodeIds())/2 {
+			ledShards = append(ledShards, topology.ShardID(leader.GetShard()))
 		}
 	}
 	if owner := admin.GetCatalogShard(status.World.Regions); len(ledShards) == 0 || slices.Contains(ledShards, owner) {
