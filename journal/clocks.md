@@ -23,5 +23,19 @@ timestamps of log entries. Holding steps alone was defeated by a rolling restart
 from; it now adopts its cell's time. With timestamps spread only by messages, an idle region fell behind a fast one and never reached an
 audit's cut; pings now carry them.
 
-**Left.** A cell that starts with a wrong date closes its own listings by it. Its timestamps reach every region, and take twice the
-error to wear off.
+## A wrong date at the start of a cell
+
+| Option | Verdict |
+| --- | --- |
+| Continue from the log's time until an operator accepts the gap | After true downtime auctions would take bids past their close, and an isolated region would not serve by itself |
+| Wait for another cell, with no timeout | An isolated region must serve |
+| The median of all cells' clocks | A region with many cells and one time server outvotes the regions that never stopped. Serving cells count first |
+| The highest timestamp that other cells send | A timestamp may carry an earlier error. Before version 3, which has a record for the cell's time, it only ever corrects a date downwards |
+| **Ask the other cells when the log shows a gap, and hold the own date as a step** | Chosen. A start without a gap asks nothing |
+
+**What cannot be decided.** A cell that reaches no other has the same log, clocks and inputs after a month of downtime as after a minute with a date that is a month fast. It must
+serve in the first case, and close the auctions that have ended, so it closes them in both. In version 1 one timestamp also bounds new keys and decides retention, so
+no value both admits current keys and keeps the old ones.
+
+**Left.** A date that is under 4 minutes off is followed, as such a step is. A cell that has served by a wrong date keeps it until an operator accepts the corrected clocks. Its
+timestamps reach every region, and take twice the error to wear off.

@@ -105,6 +105,9 @@ type NodeStatus struct {
 	// This node's wall clock minus its cell's time.
 	ClockOffsetMs float64 `protobuf:"fixed64,19,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	ClockSkewed   bool    `protobuf:"varint,20,opt,name=clock_skewed,json=clockSkewed,proto3" json:"clock_skewed,omitempty"`
+	// The running nodes of the cell have no majority on the time, so this one does not lead.
+	// clock_offset_ms is then relative to the clocks that disagree with this node's.
+	ClockTied bool `protobuf:"varint,190,opt,name=clock_tied,json=clockTied,proto3" json:"clock_tied,omitempty"`
 	// How far timestamps from a cell with a faster clock have moved this node's hybrid time ahead of its cell's time.
 	TimestampLeadMs float64 `protobuf:"fixed64,70,opt,name=timestamp_lead_ms,json=timestampLeadMs,proto3" json:"timestamp_lead_ms,omitempty"`
 	DiskStalled     bool    `protobuf:"varint,21,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
@@ -329,6 +332,13 @@ func (x *NodeStatus) GetClockOffsetMs() float64 {
 func (x *NodeStatus) GetClockSkewed() bool {
 	if x != nil {
 		return x.ClockSkewed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetClockTied() bool {
+	if x != nil {
+		return x.ClockTied
 	}
 	return false
 }
@@ -1843,7 +1853,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xb3\x10\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xd3\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1869,7 +1879,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\bdraining\x18\x11 \x01(\bR\bdraining\x12&\n" +
 	"\x0fopen_call_count\x18\x12 \x01(\x04R\ropenCallCount\x12&\n" +
 	"\x0fclock_offset_ms\x18\x13 \x01(\x01R\rclockOffsetMs\x12!\n" +
-	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12*\n" +
+	"\fclock_skewed\x18\x14 \x01(\bR\vclockSkewed\x12\x1e\n" +
+	"\n" +
+	"clock_tied\x18\xbe\x01 \x01(\bR\tclockTied\x12*\n" +
 	"\x11timestamp_lead_ms\x18F \x01(\x01R\x0ftimestampLeadMs\x12!\n" +
 	"\fdisk_stalled\x18\x15 \x01(\bR\vdiskStalled\x12\x12\n" +
 	"\x04slow\x18\x1d \x01(\bR\x04slow\x12\x1c\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -27,6 +28,11 @@ func (c *Client) AcceptClocks(ctx context.Context, world *topology.World) error 
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func describeClockTie(nodeName string, status *sunreachv1.NodeStatus) string {
+	return fmt.Sprintf("node %s cannot lead: its clock and another of its cell are %.0f ms apart, and no other node shows which is right; "+
+		"correct the wrong clock, or start another node of the cell", nodeName, math.Abs(status.ClockOffsetMs))
 }
 
 // ClockReport has the largest deviations of any node or shard.

@@ -26,7 +26,7 @@ const (
 // OverrideReplica calls OverrideQuarantine, and derives the effect from the replica's
 // status before and after, because a released binary confirms the call whatever it has done.
 func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard topology.ShardID) (OverrideEffect, error) {
-	before, err := c.getReplicaStatus(ctx, node, shard)
+	_, before, err := c.getReplicaStatus(ctx, node, shard)
 	if err != nil {
 		return OverrideNone, err
 	}
@@ -43,10 +43,12 @@ func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard
 	defer cancel()
 	effect := OverrideNone
 	err = PollUntil(ctx, func() error {
-		after, err := c.getReplicaStatus(ctx, node, shard)
+		status, after, err := c.getReplicaStatus(ctx, node, shard)
 		switch {
 		case err != nil:
 			return err
+		case status.ClockTied && after.LeaderNodeId == 0 && !isWaiting(after):
+			return errors.New("the replica is released, but " + describeClockTie(node.Name, status))
 		case after.Term >= before.Term+replication.ForcedTermStep:
 			effect = OverrideRemovedVoters
 		case isWaiting(before) && !isWaiting(after):
@@ -59,14 +61,14 @@ func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard
 	return effect, err
 }
 
-func (c *Client) getReplicaStatus(ctx context.Context, node *topology.Node, shard topology.ShardID) (*sunreachv1.ReplicaStatus, error) {
+func (c *Client) getReplicaStatus(ctx context.Context, node *topology.Node, shard topology.ShardID) (*sunreachv1.NodeStatus, *sunreachv1.ReplicaStatus, error) {
 	report := c.collectReports(ctx, []topology.Node{*node}, withoutTotals)[0]
 	if report.Status == nil {
-		return nil, fmt.Errorf("the node does not answer: %s", report.Error)
+		return nil, nil, fmt.Errorf("the node does not answer: %s", report.Error)
 	}
 	index := slices.IndexFunc(report.Status.Replicas, func(replica *sunreachv1.ReplicaStatus) bool { return replica.Shard == uint32(shard) })
 	if index < 0 {
-		return nil, errors.New("the node has no replica of the shard")
+		return nil, nil, errors.New("the node has no replica of the shard")
 	}
-	return report.Status.Replicas[index], nil
+	return report.Status, report.Status.Replicas[index], nil
 }

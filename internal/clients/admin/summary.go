@@ -113,6 +113,8 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 			node.Name, node.Status.DiskAvailableBytes>>20)
 	case node.Status.DiskStalled:
 		s.addProblem("node %s has a stalled disk", node.Name)
+	case node.Status.ClockTied:
+		s.addProblem("%s", describeClockTie(node.Name, node.Status))
 	case node.Status.ClockSkewed:
 		s.addProblem("node %s has a clock %.0f ms off its cell's time; correct it, or if it is right run `sunreach clock accept`", node.Name, node.Status.ClockOffsetMs)
 	case node.Status.TopologyVersion != s.TopologyVersion:

@@ -71,6 +71,9 @@ func TestSummaryNamesEachProblem(t *testing.T) {
 		{HealthDegraded, "topology version 2", func(n []NodeReport) { n[1].Status.TopologyVersion = 2 }},
 		{HealthDegraded, "node east-1-b has a binary for cluster versions 1-1", func(n []NodeReport) { n[1].Status.MaxClusterVersion = 0 }},
 		{HealthUnavailable, "shard east/0 has stopped", func(n []NodeReport) { n[0].Status.Replicas[0].HaltReason = "behind" }},
+		{HealthDegraded, "node east-1-b cannot lead: its clock and another of its cell are 1000 ms apart", func(n []NodeReport) {
+			n[1].Status.ClockSkewed, n[1].Status.ClockTied, n[1].Status.ClockOffsetMs = true, true, -1000
+		}},
 		{HealthDegraded, "stalled disk", func(n []NodeReport) { n[1].Status.DiskStalled = true }},
 		{HealthDegraded, "on node east-1-b is not ready", func(n []NodeReport) { n[1].Status.Replicas[0].Ready = false }},
 		{HealthDegraded, "no replica on node east-1-c", func(n []NodeReport) { n[2].Status.Replicas = nil }},

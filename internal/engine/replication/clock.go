@@ -19,6 +19,8 @@ const (
 	clockWindow = 500 * time.Millisecond
 	// clockSampleLifetime is how long a silent peer keeps its estimate.
 	clockSampleLifetime = 2 * clockWindow
+	// adoptionPeriod is how long a node keeps a time from other cells against its own cell's majority.
+	adoptionPeriod = 10 * time.Second
 )
 
 // peerClock estimates a peer's steady clock as a base plus this node's monotonic
@@ -72,6 +74,10 @@ type cellClock struct {
 	// isTied means that the node has not joined, and hears two equal groups of clocks that
 	// disagree. It cannot tell which is wrong, so it must not date entries.
 	isTied bool
+	// tiedTimes are the lower and the higher of those groups' times.
+	tiedTimes [2]hlc.Timestamp
+	// adoptedUntil ends the time in which the cell's other nodes may adopt the time that this one has.
+	adoptedUntil time.Duration
 }
 
 func (c *cellClock) isSkewed() bool { return c.isTied || c.offset.Abs() > maxClockSkew }
@@ -103,7 +109,7 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	}
 	// A corrected clock that held its step would keep voting for the wrong time, and could
 	// form a majority with the next wrong clock.
-	if clock.hasJoined && clock.local.Now().Sub(median).Abs() > maxClockSkew && wall.Sub(median).Abs() <= maxClockSkew {
+	if clock.hasJoined && h.now >= clock.adoptedUntil && clock.local.Now().Sub(median).Abs() > maxClockSkew && wall.Sub(median).Abs() <= maxClockSkew {
 		clock.local.AcceptStep()
 	}
 	clock.medianBase, clock.offset = median.Add(-h.monotonic), clock.local.Now().Sub(median)
@@ -119,10 +125,43 @@ func (c *cellClock) joinMajority(median hlc.Timestamp, nodeCount int) {
 		}
 	}
 	c.hasJoined = agreeingCount > nodeCount/2
-	c.isTied = !c.hasJoined && c.estimates[len(c.estimates)/2].Sub(median) > maxClockSkew
+	c.tiedTimes = [2]hlc.Timestamp{median, c.estimates[len(c.estimates)/2]}
+	c.isTied = !c.hasJoined && c.tiedTimes[1].Sub(median) > maxClockSkew
+	// A clock that is corrected to the other group's time ends the tie at once.
+	if _, isCorrected := c.findTiedTime(c.local.Now().Add(c.local.GetHeldStep())); isCorrected {
+		c.local.AcceptStep()
+	}
 	if c.hasJoined && c.local.Now().Sub(median).Abs() > hlc.MaxAutomaticStep {
 		c.local.Adopt(median)
 	}
+}
+
+// findTiedTime returns the nearer of tiedTimes, if there is a tie and that time agrees with reference.
+func (c *cellClock) findTiedTime(reference hlc.Timestamp) (nearer hlc.Timestamp, isFound bool) {
+	if nearer = c.tiedTimes[0]; c.tiedTimes[1].Sub(reference).Abs() < nearer.Sub(reference).Abs() {
+		nearer = c.tiedTimes[1]
+	}
+	return nearer, c.isTied && nearer.Sub(reference).Abs() <= maxClockSkew
+}
+
+// IsClockTied reports whether the node hears two equal groups of clocks that disagree, and so does not lead.
+func (h *Host) IsClockTied() bool { return h.clock.isTied }
+
+// BreakClockTie makes the node join the group that agrees with reference, the time of other cells.
+func (h *Host) BreakClockTie(reference hlc.Timestamp) {
+	if chosen, isFound := h.clock.findTiedTime(reference); isFound {
+		clock := &h.clock
+		clock.hasJoined, clock.isTied = true, false
+		clock.medianBase, clock.offset = chosen.Add(-h.monotonic), clock.local.Now().Sub(chosen)
+	}
+}
+
+// getWallOffset returns the wall clock minus the cell's time or, in a tie, minus the other group's.
+func (c *cellClock) getWallOffset() time.Duration {
+	if c.isTied && c.offset <= maxClockSkew {
+		return c.local.Now().Sub(c.tiedTimes[1]) + c.local.GetHeldStep()
+	}
+	return c.offset + c.local.GetHeldStep()
 }
 
 // GetCellTime returns the time of the cell's majority as of the last Advance.
@@ -132,6 +171,17 @@ func (h *Host) GetCellTime() hlc.Timestamp {
 		return h.clock.local.Now()
 	}
 	return h.clock.local.Now().Add(-h.clock.offset)
+}
+
+// HasJoinedCellTime reports whether GetCellTime has had the agreement of a majority of the cell.
+func (h *Host) HasJoinedCellTime() bool { return h.clock.hasJoined }
+
+// AdoptTime makes this node's clock continue from now, and hold its wall clock's date as a step.
+// The cell's time follows once a majority of its nodes has done so.
+func (h *Host) AdoptTime(now hlc.Timestamp) {
+	h.clock.offset += now.Sub(h.clock.local.Now())
+	h.clock.local.Adopt(now)
+	h.clock.adoptedUntil = h.now + adoptionPeriod
 }
 
 // GetSteadyClock returns this node's own clock, so that a step can be accepted.

@@ -65,6 +65,8 @@ type follower struct {
 
 func (g *group) beginLeadership() {
 	g.leadership = &leadership{term: g.term, startedAt: g.host.now, settleIndex: g.last.index, historyIndex: g.last.index}
+	// After forceMembership, the lost leader may have reported a commit index that this log never reaches by itself.
+	g.leaderCommit, g.recentCommit, g.laggedCommit = min(g.leaderCommit, g.last.index), min(g.recentCommit, g.last.index), min(g.laggedCommit, g.last.index)
 	g.host.counters.electionCount++
 	g.updateFollowers()
 	g.logger.Info("became leader", "term", g.term)

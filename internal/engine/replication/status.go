@@ -110,7 +110,7 @@ type Status struct {
 // GetStatus returns a detailed status that the caller owns.
 func (h *Host) GetStatus() Status {
 	status := Status{
-		ClockOffset:     h.clock.offset + h.clock.local.GetHeldStep(),
+		ClockOffset:     h.clock.getWallOffset(),
 		IsClockSkewed:   h.clock.isSkewed() || h.clock.local.GetHeldStep() != 0,
 		IsDiskStalled:   h.getLogWriteAge() >= stalledDiskTimeout,
 		IsSlow:          h.comparison.GetCondition() != health.Healthy,

@@ -65,7 +65,8 @@ func (l *leader) advanceTime() hlc.EntryTime {
 	switch {
 	case engine.now < engine.clockAcceptedUntil && steady.GetHeldStep() == 0 && steady.Now() == engine.GetCellTime():
 		next.Continuity, l.cellTime = hlc.Accepted, next.CellTime
-	case next.CellTime.Sub(l.cellTime) > hlc.MaxGap:
+	case next.CellTime.Sub(min(l.cellTime, l.replica.GetClock().Now)) > hlc.MaxGap:
+		// An earlier entry after the gap may not have been appended. Apply counts the gap only once.
 		next.Continuity = hlc.AfterGap
 	case l.lastProposedAt != 0 && !l.replica.IsInitial():
 		// A shard that is ahead of its cell runs at half speed, so that its timers fire while the clocks catch up.

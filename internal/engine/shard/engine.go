@@ -118,6 +118,7 @@ type Engine struct {
 	hybridClock hlc.HybridClock
 	// clockAcceptedUntil ends the effect of AcceptClock.
 	clockAcceptedUntil time.Duration
+	date               dateCheck
 
 	pacer        roundPacer
 	entryBuilder economy.EntryBuilder
@@ -165,6 +166,7 @@ func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 	e.now = now
 	e.host.Advance(now, wall)
 	e.hybridClock.Advance(now, e.GetCellTime())
+	e.updateDateCheck()
 }
 
 // Submit starts calls. It does not retain the slice.
@@ -276,6 +278,7 @@ func (e *Engine) runTick() {
 	e.tickCount++
 	e.observeReplicaTimestamps()
 	e.checkHealth()
+	e.runDateCheck()
 	e.expireForwardedCalls()
 	e.hasRouteChange = true
 	for _, replica := range e.replicas {

@@ -45,6 +45,9 @@ const (
 	// These replace recordReceiptRequest and recordReceipts from format.Version3.
 	recordRoutedReceiptRequest
 	recordRoutedReceipts
+	// These are sent from format.Version3.
+	recordDateRequest
+	recordDate
 )
 
 // peer is another node of the world.
@@ -190,6 +193,10 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 		e.receiveRoutedReceiptRequest(from, decoder)
 	case recordRoutedReceipts:
 		e.receiveRoutedReceipts(decoder)
+	case recordDateRequest:
+		e.answerDateRequest(from)
+	case recordDate:
+		e.receiveDate(from, decoder)
 	case recordLeader:
 		e.receiveLeader(decoder)
 	case recordPing:

@@ -110,7 +110,7 @@ func (l *leader) hasWork() bool {
 }
 
 func (l *leader) canPropose() bool {
-	return l.isServing && l.proposals.Len() < maxProposalCount && !l.isAwaitingReceipts() &&
+	return l.isServing && l.proposals.Len() < maxProposalCount && !l.isAwaitingReceipts() && !l.engine.date.isUnchecked &&
 		l.engine.now-l.lastProposedAt >= l.replica.GetEntryDelay()
 }
 

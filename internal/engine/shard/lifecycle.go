@@ -39,9 +39,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 		e.config.OnCatalog(current)
 	}
 	status := e.host.GetGroupStatus(replica.shard)
-	if !replica.hasSeenService && status.Leader != 0 && replica.servedTerm.Load() == status.Term {
-		replica.hasSeenService, e.hasRouteChange = true, true
-	}
+	e.observeService(replica, status)
 	if replica.leader != nil && (status.Leader != e.self || status.Term != replica.leader.term) {
 		e.resign(replica)
 	}

@@ -9,20 +9,23 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
 // If all disks of a cell go back in time, only other cells can tell. So each loaded
 // replica, and each new leader, asks them for their receipts. A leader logs one that is ahead
 // of its state, and apply decides: by then the shard has every entry that the receipt can follow from.
 //
-// Disks go back only while their processes are down, so a replica's result lasts as long
-// as the replica. Followers check too, which is why a failover waits for nothing.
+// Disks go back only while their processes are down, so a replica's result lasts until
+// a restart or an override. Followers check too, which is why a failover waits for nothing.
 
 const (
 	receiptRequestInterval = 300 * time.Millisecond
 	// receiptTimeout is how long a loaded replica waits for a silent cell of a reachable
 	// region. It still halts if a later answer says so.
 	receiptTimeout = 2 * time.Second
+	// maxElectionDuration is below the time without a leader after which the status advises an override.
+	maxElectionDuration = 4 * time.Second
 	// maxSuspectReceiptCount bounds an entry's receipts. One is enough to halt the shard.
 	maxSuspectReceiptCount = 64
 )
@@ -57,6 +60,22 @@ func newReceiptCheck(now time.Duration) receiptCheck {
 		check.timeoutStartedAt[region] = now
 	}
 	return check
+}
+
+// observeService discards the replica's result if an override may have elected its new leader, which may then lack entries.
+func (e *Engine) observeService(r *replica, status replication.GroupStatus) {
+	if status.Leader == 0 {
+		if r.knownLeader != 0 {
+			r.leaderLostAt = e.now
+		}
+		return
+	}
+	if r.knownTerm != 0 && (status.Term >= r.knownTerm+replication.ForcedTermStep || r.knownLeader == 0 && e.now-r.leaderLostAt >= maxElectionDuration) {
+		r.hasSeenService, r.receipts = false, newReceiptCheck(e.now)
+	}
+	if r.knownTerm = status.Term; !r.hasSeenService && r.servedTerm.Load() == status.Term {
+		r.hasSeenService, e.hasRouteChange = true, true
+	}
 }
 
 // restartReceiptCheck asks all cells again, because an override can elect a replica that lacks entries.

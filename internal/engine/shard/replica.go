@@ -42,16 +42,19 @@ type replica struct {
 	// appliedCatalog is the State's, and may be read during a background apply.
 	appliedCatalog  atomic.Pointer[catalog.Catalog]
 	reportedCatalog *catalog.Catalog
-	// appliedTimestamp is the last entry's, and may be read during a background apply.
-	appliedTimestamp atomic.Int64
+	// appliedTimestamp and appliedCellTime are the last entry's, and may be read during a background apply.
+	appliedTimestamp, appliedCellTime atomic.Int64
 	// appliedTerm is the last entry's, servedTerm that of the last one with data, and changedAt the timestamp
 	// of the last one with a command or a ledger entry. They may be read during a background apply.
 	appliedTerm, servedTerm atomic.Uint64
 	changedAt               atomic.Int64
 	// hasSeenService is set once the replica has applied an entry of a running leader, which had checked its receipts.
 	hasSeenService bool
-	receipts       receiptCheck
-	drain          drainPeriod
+	// knownTerm is the term of the last knownLeader, and leaderLostAt the time at which the replica lost it.
+	knownTerm    uint64
+	leaderLostAt time.Duration
+	receipts     receiptCheck
+	drain        drainPeriod
 
 	// Every replica applies completions, so waiters outlive a loss of leadership.
 	waitersByKey map[command.KeyID]*waiter
@@ -67,6 +70,7 @@ func loadReplica(shard topology.ShardID, reader kv.Reader, appliedIndex uint64, 
 	}
 	loaded := &replica{State: state, reader: queries.NewReader(state), shard: shard, observers: observers, waitersByKey: map[command.KeyID]*waiter{}}
 	loaded.appliedCatalog.Store(state.GetCatalog())
+	loaded.appliedCellTime.Store(int64(state.GetClock().Now))
 	for _, observer := range observers {
 		loaded.installCallbacks = append(loaded.installCallbacks, observer.OnLoad(shard, appliedIndex, state))
 	}
@@ -85,6 +89,7 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 	r.servedTerm.Store(term)
 	r.appliedCatalog.Store(r.GetCatalog())
 	r.appliedTimestamp.Store(int64(r.output.Timestamp))
+	r.appliedCellTime.Store(int64(r.GetClock().Now))
 	if r.output.HasBacklogMessages {
 		r.drain.recordEntry(r.output.Timestamp)
 	}

@@ -92,6 +92,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		ClockOffsetMs:       toMilliseconds(hostStatus.ClockOffset),
 		TimestampLeadMs:     toMilliseconds(e.hybridClock.Now().Sub(e.GetCellTime())),
 		ClockSkewed:         hostStatus.IsClockSkewed,
+		ClockTied:           e.host.IsClockTied(),
 		DiskStalled:         hostStatus.IsDiskStalled,
 		Slow:                hostStatus.IsSlow,
 		Condition:           e.host.Comparison().GetCondition().String(),

@@ -40,8 +40,8 @@ func (l *leader) acceptCall(call *Call) {
 	case l.replica.IsHalted():
 		l.engine.failCall(call, command.CodeUnavailable)
 		return
-	case !l.replica.hasSeenService:
-		// The first entry after a start of the cell follows the receipt check, and decides whether the shard halts.
+	case !l.replica.hasSeenService || l.engine.date.isUnchecked:
+		// The first entry after a start of the cell follows the checks of receipts and date, and decides whether the shard halts.
 		l.engine.deferCall(call)
 		return
 	case call.Command == nil:

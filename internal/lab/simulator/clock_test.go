@@ -148,12 +148,16 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 	}))
 }
 
-// A cell that starts with a wrong date cannot tell it from a month of downtime.
+// An isolated cell that starts with a wrong date cannot tell it from a month of downtime.
 func TestCellThatStartsWithWrongDateDeletesNothing(t *testing.T) {
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		s.setDefaultLedgerRetention()
 		region := s.machines[6:]
+		s.awaitRecovery()
+		heal := s.cutRegions()
+		s.scheduleAfter(10*time.Second, heal)
 		s.restartWithClocks(region, clockError)
+		s.runFor(10 * time.Second)
 		s.startPeriodicTransfers(4 * time.Second)
 		s.checkWorldTime(t)
 		s.requireTrueTime(s.sender)

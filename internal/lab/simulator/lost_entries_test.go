@@ -30,12 +30,17 @@ func newRollbackCase(seed uint64, version format.Version, regions ...topology.Re
 	return rollbackCase{Options{Seed: seed, initialVersion: version}, regions}
 }
 
+func newFirstAndLastShardScript(world *simulation) *script {
+	s, shards := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}, world.world.Regions.ListShards()
+	s.sender, s.receiver = s.createPlayer(0, 0), s.createPlayer(shards[len(shards)-1], 1000)
+	return s
+}
+
 // runWithoutAudit runs body in a world that cannot recover, or whose history is not valid.
 func (c rollbackCase) runWithoutAudit(t *testing.T, body func(*script)) {
 	const success = "the script has ended"
 	failures := runScript(c.options, func(source) []topology.RegionSpecification { return c.regions }, func(world *simulation) {
-		s, shards := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}, world.world.Regions.ListShards()
-		s.sender, s.receiver = s.createPlayer(0, 0), s.createPlayer(shards[len(shards)-1], 1000)
+		s := newFirstAndLastShardScript(world)
 		body(s)
 		s.failRun(success)
 	}).Failures

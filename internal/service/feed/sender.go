@@ -152,7 +152,7 @@ func (s *sender) sendBatch() error {
 		s.batchTimer.Reset(delay)
 		return nil
 	}
-	if loadingAt := hlc.Timestamp(s.region.loadingAt.Load()); time.Since(loadingAt.Time()) < loadingLifetime {
+	if loadingAt := hlc.Timestamp(s.region.loadingAt.Load()); s.isLoadingCurrent(loadingAt) {
 		s.link.writeUpdate(&Update{Kind: kindLoading, Shard: s.cursors[0].Shard, Position: Position{Timestamp: loadingAt}})
 	}
 	if s.IsImpaired != nil && s.IsImpaired() && s.GetWorld().GetClusterVersion() >= format.Version2 {

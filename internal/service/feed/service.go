@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	IsImpaired func() bool
 	// HasSpareCapacity, if set, reports whether snapshots may exceed their base rates.
 	HasSpareCapacity func() bool
+	// GetCellTime, if set, replaces the wall clock for times that other nodes compare or have dated.
+	GetCellTime func() time.Time
 	// Dial opens an authenticated stream that the Listener of node accepts.
 	Dial     func(ctx context.Context, node topology.NodeID) (net.Conn, error)
 	Listener net.Listener
@@ -46,6 +49,18 @@ type service struct {
 	group  sync.WaitGroup
 	// snapshotLimiter is shared by all of the node's subscribers.
 	snapshotLimiter *rate.Limiter
+}
+
+func (s *service) getTime() hlc.Timestamp {
+	if s.GetCellTime == nil {
+		return hlc.FromTime(time.Now())
+	}
+	return hlc.FromTime(s.GetCellTime())
+}
+
+// isLoadingCurrent is false for a loadingAt of the future too, as after the cell's time was set back.
+func (s *service) isLoadingCurrent(loadingAt hlc.Timestamp) bool {
+	return s.getTime().Sub(loadingAt).Abs() < loadingLifetime
 }
 
 // Run keeps mirror and its View up to date and serves subscribers until ctx

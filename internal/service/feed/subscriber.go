@@ -52,7 +52,7 @@ func (s *service) startSubscriber(ctx context.Context, source topology.NodeID, s
 // or is busy with snapshots while shard needs one too.
 func (s *subscriber) getProgress(shard topology.ShardID) int64 {
 	progress := s.updateCounts[shard.Index()].Load()
-	if head := hlc.Timestamp(s.service.mirror.getShard(shard).headTimestamp.Load()); time.Since(head.Time()) > snapshotLag {
+	if head := hlc.Timestamp(s.service.mirror.getShard(shard).headTimestamp.Load()); s.service.getTime().Sub(head) > snapshotLag {
 		progress += s.loadingCount.Load()
 	}
 	return progress
@@ -117,14 +117,14 @@ func (s *subscriber) readBatches(link *connection) error {
 			continue
 		case kindSnapshotPart:
 			if appendSnapshotPart(&snapshot, update); update.supersedes(mirror.GetCursor(update.Shard).Position) {
-				s.recordLoading(hlc.FromTime(time.Now()))
+				s.recordLoading(s.service.getTime())
 			} else if err := s.sendCursors(link); err != nil {
 				return err
 			}
 			continue
 		case kindSnapshotEnd:
 			appendSnapshotPart(&snapshot, update)
-			s.recordLoading(hlc.FromTime(time.Now()))
+			s.recordLoading(s.service.getTime())
 			update, snapshot = snapshot, Update{}
 		case KindSnapshot:
 			update.Data = slices.Clone(update.Data)
@@ -142,7 +142,7 @@ func (s *subscriber) readBatches(link *connection) error {
 func (s *subscriber) recordLoading(timestamp hlc.Timestamp) {
 	s.loadingCount.Add(1)
 	loadingAt := &s.service.mirror.regions[s.shards[0].Region()].loadingAt
-	loadingAt.Store(max(loadingAt.Load(), int64(timestamp)))
+	loadingAt.Store(min(max(loadingAt.Load(), int64(timestamp)), int64(s.service.getTime())))
 }
 
 // appendSnapshotPart restarts snapshot if part belongs to another one. A source

@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+)
+
+// A proposal fails if a handover has just begun, and the leader continues if that is cancelled.
+func TestGapIsMarkedAfterFailedProposal(t *testing.T) {
+	const stoppedAt, gap = hlc.Timestamp(1_800_000_000_000_000), 30 * 24 * time.Hour
+	store := kv.NewMemory()
+	store.Apply(economy.NewGenesis(0, topology.Layout{{Name: "europe", ShardCount: 1}}, catalog.GetDefault()))
+	state, err := economy.Load(0, store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state.Apply(1, new(economy.EntryBuilder).Finish(stoppedAt, 0), new(economy.Output))
+	engine := &Engine{host: new(replication.Host)}
+	engine.host.GetSteadyClock().Advance(0, stoppedAt.Add(gap))
+	engine.hybridClock.Advance(0, engine.GetCellTime())
+	l := &leader{engine: engine, replica: &replica{State: state}, timestamp: stoppedAt, cellTime: stoppedAt}
+
+	l.advanceTime() // The entry of this time is not appended.
+	var entries [][]byte
+	for range 2 {
+		var builder economy.EntryBuilder
+		builder.AddCellTime(l.advanceTime())
+		entries = append(entries, builder.Finish(l.timestamp, 0))
+	}
+	for index, entry := range entries {
+		state.Apply(uint64(2+index), entry, new(economy.Output))
+	}
+	if actual := state.GetClock().UnconfirmedGap; actual.Round(time.Second) != gap {
+		t.Errorf("unconfirmed gap = %v, expected %v", actual, gap)
+	}
+}

@@ -1,0 +1,96 @@
+package simulator
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// overrideReplicas follows the advice of status for member.
+func (s *script) overrideReplicas(member *machine) {
+	host := member.process.engine.Host()
+	for _, status := range host.GetStatus().Replicas {
+		if status.IsBlocked || status.HasLostQuorum {
+			member.process.post(func() { s.requireNoError(host.OverrideQuarantine(status.Shard)) })
+		}
+	}
+}
+
+// The survivor has never restarted, so it had checked its receipts before the transfer that it lacks.
+func TestSurvivorThatLacksATransferHaltsBeforeItServes(t *testing.T) {
+	runRollbackCases(t, versionsWithReceipts, func(t *testing.T, c rollbackCase) {
+		c.runUntilHalted(t, 1, func(s *script) {
+			s.runFor(3 * time.Second)
+			survivor, heal := s.machines[0], s.isolateNode(s.machines[0])
+			s.runFor(2 * time.Second)
+			s.requireTransfers(s.sender, 1)
+			s.runFor(2 * time.Second)
+			s.restartAfterDowntime(s.machines[1:3], time.Second, func() {
+				for _, member := range s.machines[1:3] {
+					member.disk = newDisk(s.world)
+				}
+				clear(s.digests)
+				heal()
+			})
+			s.runFor(7 * time.Second)
+			s.overrideReplicas(survivor)
+			for range 500 {
+				s.startWrite(write{request: s.newRequest(s.sender, transferFormat, s.receiver, 1), entry: survivor})
+				s.runFor(10 * time.Millisecond)
+			}
+			if player, _ := s.getState(s.shard).FindPlayer(s.getAccount(s.sender)); player.Version != 1 {
+				s.failRun("the sender has version=%d, expected only its first mint", player.Version)
+			}
+		})
+	})
+}
+
+// overrideWithTiedClocks restarts and overrides two nodes of the first cell, of which the second has a wrong clock.
+func (s *script) overrideWithTiedClocks(offset time.Duration) {
+	s.machines[2].killProcess()
+	s.restartAfterDowntime(s.machines[:2], time.Second, func() { s.machines[1].clockOffset = offset })
+	s.runFor(7 * time.Second)
+	s.overrideReplicas(s.machines[0])
+	s.overrideReplicas(s.machines[1])
+	s.runFor(3 * time.Second)
+}
+
+func (s *script) requireServiceAtTrueTime() {
+	if s.findLeader(s.shard) == nil {
+		s.failRun("shard=%s has no leader", s.shard)
+	}
+	s.requireWrite(s.sender, mintGoldFormat)
+	s.requireTrueTime(s.sender)
+	s.machines[1].clockOffset = 0
+	s.machines[2].startProcess()
+}
+
+func TestOtherCellsBreakATieOfClocks(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Second, time.Second, -clockError, clockError} {
+		runDateCases(t, allVersions, func(_ *testing.T, s *script) {
+			s.overrideWithTiedClocks(offset)
+			s.requireServiceAtTrueTime()
+		})
+	}
+}
+
+func TestCorrectedClockEndsATie(t *testing.T) {
+	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
+	for _, offset := range []time.Duration{-time.Second, time.Second, -clockError, clockError} {
+		reportFailures(t, runScript(Options{initialVersion: format.Latest}, getRegions, func(world *simulation) {
+			s := newFirstAndLastShardScript(world)
+			s.overrideWithTiedClocks(offset)
+			for index, expected := range []time.Duration{-offset, offset} {
+				if status := s.machines[index].process.engine.GetStatus(); !status.ClockTied || math.Abs(status.ClockOffsetMs-float64(expected.Milliseconds())) > 100 {
+					s.failRun("node=%d has clock_tied=%t and clock_offset_ms=%.0f, expected a tie and %v", status.NodeId, status.ClockTied, status.ClockOffsetMs, expected)
+				}
+			}
+			s.machines[1].clockOffset = 0
+			s.runFor(3 * time.Second)
+			s.requireServiceAtTrueTime()
+		}).Failures)
+	}
+}

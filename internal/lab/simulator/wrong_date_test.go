@@ -1,0 +1,157 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+var allVersions = []format.Version{format.Version1, format.Version2, format.Latest}
+
+// runDateCases runs body in a world of two regions with one cell each. The sender is in the first, on machines 0 to 2.
+func runDateCases(t *testing.T, versions []format.Version, body func(*testing.T, *script)) {
+	runRollbackCases(t, versions, func(t *testing.T, c rollbackCase) {
+		reportFailures(t, runScript(c.options, func(source) []topology.RegionSpecification { return c.regions }, func(world *simulation) {
+			s := newFirstAndLastShardScript(world)
+			s.setDefaultLedgerRetention()
+			body(t, s)
+		}).Failures)
+	})
+}
+
+func setClockOffsets(machines []*machine, offset time.Duration) {
+	for _, member := range machines {
+		member.clockOffset = offset
+	}
+}
+
+// restartAfterDowntime stops machines for downtime, and starts them after beforeStart.
+func (s *script) restartAfterDowntime(machines []*machine, downtime time.Duration, beforeStart func()) {
+	for _, member := range machines {
+		member.killProcess()
+	}
+	s.runFor(downtime)
+	beforeStart()
+	for _, member := range machines {
+		member.startProcess()
+	}
+}
+
+// restartFirstCell does not raise cellClockLead, so an entry with a date of the future fails the run.
+func (s *script) restartFirstCell(offset time.Duration) {
+	s.restartAfterDowntime(s.machines[:3], time.Second, func() { setClockOffsets(s.machines[:3], offset) })
+}
+
+func (s *script) sendOnce(request *sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+	attempt := s.beginAttempt(write{request: request, entry: s.findLeader(s.shard)})
+	s.runUntil(s.now+recoveryTimeout, func() bool { return attempt.isFinished })
+	return attempt.response
+}
+
+func (s *script) checkLedgerRetained(player string) error {
+	if firstSequence, _ := s.getState(s.getShard(player)).Ledger().GetRange(); firstSequence > 1 {
+		return fmt.Errorf("the shard of player=%s has pruned its ledger up to sequence=%d", player, firstSequence)
+	}
+	return nil
+}
+
+func TestCellThatStartsWithWrongDateTakesTheOthersTime(t *testing.T) {
+	runDateCases(t, allVersions, func(t *testing.T, s *script) {
+		listingID := s.requireAuction(time.Hour)
+		// The second start has only the first one's entries to go by.
+		for range 2 {
+			s.restartFirstCell(clockError)
+			s.awaitRecovery()
+		}
+		s.requireBid(s.receiver, listingID, 20)
+		s.checkWorldTime(t)
+		s.requireTrueTime(s.sender)
+		setClockOffsets(s.machines[:3], 0)
+		s.runFor(time.Second)
+		s.requireTrueTime(s.sender)
+	})
+}
+
+func TestTwoNodesThatStartWithWrongDateDoNotSetTheirCellsTime(t *testing.T) {
+	runDateCases(t, allVersions, func(t *testing.T, s *script) {
+		followers := s.getCell()[1:]
+		s.restartAfterDowntime(followers, 0, func() { setClockOffsets(followers, clockError) })
+		s.checkWorldTime(t)
+		s.requireTrueTime(s.sender)
+	})
+}
+
+func TestCellThatStartsInThePastTakesTheOthersTime(t *testing.T) {
+	runDateCases(t, versionsWithMarks, func(t *testing.T, s *script) {
+		s.restartFirstCell(-clockError)
+		s.checkWorldTime(t)
+		s.requireTrueTime(s.sender)
+	})
+}
+
+// No cell serves, so the clocks that are nearer to the log's time decide.
+func TestWorldStartsAfterDowntimeWithOneWrongDate(t *testing.T) {
+	for _, offset := range []time.Duration{clockError, -clockError} {
+		runDateCases(t, versionsWithMarks, func(_ *testing.T, s *script) {
+			s.restartAfterDowntime(s.machines, time.Hour, func() { setClockOffsets(s.machines[:3], offset) })
+			s.awaitRecovery()
+			s.runFor(time.Second)
+			s.requireTrueTime(s.sender)
+			s.requireTrueTime(s.receiver)
+		})
+	}
+}
+
+func TestIsolatedCellServesByItsDateAfterDowntime(t *testing.T) {
+	runDateCases(t, allVersions, func(_ *testing.T, s *script) {
+		heal := s.isolateFirstCell()
+		s.restartAfterDowntime(s.machines, time.Hour, func() {})
+		s.runFor(5 * time.Second)
+		s.requireTrueTime(s.sender)
+		s.requireTransfers(s.sender, 1)
+		heal()
+		s.requireGold(s.receiver, 1001)
+	})
+}
+
+// startIsolatedWithWrongDate returns once the first cell serves by that date.
+func (s *script) startIsolatedWithWrongDate() (heal func()) {
+	heal, s.cellClockLead = s.isolateFirstCell(), clockError
+	s.restartFirstCell(clockError)
+	s.runFor(10 * time.Second)
+	return heal
+}
+
+// An isolated cell cannot tell a wrong date from downtime, after which it must serve by its date.
+func TestIsolatedCellWithWrongDateKeepsItsAuctionOpen(t *testing.T) {
+	runRollbackCases(t, versionsWithMarks, func(t *testing.T, c rollbackCase) {
+		c.runWithoutAudit(t, func(s *script) {
+			listingID, bidder := s.requireAuction(time.Hour), s.createPlayer(0, 2000)
+			s.startIsolatedWithWrongDate()
+			request := s.newRequest(bidder, `bid{listing_id:%d currency:"gold" amount:20}`, listingID)
+			request.IdempotencyKey = "bid"
+			var failure error
+			if code := s.sendOnce(request).GetError().GetCode(); code != "" {
+				failure = fmt.Errorf("a bid an hour before the close has code=%s", code)
+			}
+			expectedfailure.Require(t, "K13", failure)
+		})
+	})
+}
+
+// An entry of version 1 has one time for new keys and for retention.
+func TestIsolatedCellOfVersion1WithWrongDateKeepsItsLedger(t *testing.T) {
+	runRollbackCases(t, []format.Version{format.Version1}, func(t *testing.T, c rollbackCase) {
+		c.runWithoutAudit(t, func(s *script) {
+			s.setDefaultLedgerRetention()
+			s.startIsolatedWithWrongDate()
+			s.runFor(time.Minute)
+			expectedfailure.Require(t, "K5", s.checkLedgerRetained(s.sender))
+		})
+	})
+}
