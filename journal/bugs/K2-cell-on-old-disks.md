@@ -16,14 +16,16 @@
 
 **Fix.** After a start of its cell a shard waits for the reachable cells' receipts. It exchanges no message with a region that has not been checked. From version 3 it
 sends marks to a witness in every region, and its requests reach every cell through gateways and detours. [../lost-entries.md](../lost-entries.md) has the options.
+The log of version 1 can record no halt, so there a leader stops by itself at the first acknowledgement of messages that it lacks, once a ReadIndex round has shown that it still leads.
 
 **Cost.** A start of a whole cell serves one round trip later, or up to 2 s later while a cell is silent. A node that started during a cut sends across it one round trip after the heal.
 A shard of a cell with writes sends up to one more message a second to each region. Version 3 has a new entry part, message kind and two records. An `override` on a disk that
 lacks over a second of writes halts the shards even if those writes were local.
 
 **Tests.** `lost_entries_test.go` of the simulator. `TestShardOnOldDisksHaltsBeforeItServes`, `TestIsolatedShardOnOldDisksIsCreditedNothing`, `TestForkedValueDoesNotLeaveThroughIdleShard`,
-`TestThirdRegionDoesNotCreditSpentValue`, `TestShardWithoutMessagesOnOldDisksHalts`, `TestEveryCellOfLargeRegionIsAsked` and `TestLatestDisksServeAgainAfterStartOnOldDisks` failed without the fix.
+`TestThirdRegionDoesNotCreditSpentValue`, `TestShardWithoutMessagesOnOldDisksHalts`, `TestEveryCellOfLargeRegionIsAsked`,
+`TestShardOfVersion1OnOldDisksStopsAtItsFirstAcknowledgement` and `TestLatestDisksServeAgainAfterStartOnOldDisks` failed without the fix.
 
 **Open.** An isolated cell answers its own players from the old state until the heal, and a loss that no reachable cell has heard of is not found. The design journal shows that
 neither can be decided (`TestIsolatedShardOnOldDisksRefusesWrites`, an expected failure). The frozen rules of versions 1 and 2 have no message that could be a mark, and version 1 has
-no receipts and no halt (`TestShardWithoutMessagesOnOldDisksRefusesWritesBeforeVersion3`, an expected failure).
+no checksums, so there the first transfer is still lost, and a shard that passes its old sequence numbers behind a cut is not found (`TestShardWithoutMessagesOnOldDisksRefusesWritesBeforeVersion3`, an expected failure).

@@ -44,6 +44,7 @@ type receiptCheck struct {
 	timeoutStartedAt [topology.MaxRegionCount]time.Duration
 	// clearedRegions have been reachable at a time when no answer was awaited from any region.
 	clearedRegions topology.RegionSet
+	localHalt      localHalt
 }
 
 // receiptAnswer is a node's receipts for one shard, which are complete for sources.
@@ -97,6 +98,9 @@ func (l *leader) isAwaitingReceipts() bool {
 // A shard that serves an isolated region from old disks thus keeps its forked history inside its cell.
 func (l *leader) mayExchangeMessages(remote topology.ShardID) bool {
 	check, version := &l.replica.receipts, l.engine.world.GetClusterVersion()
+	if check.localHalt.isConfirmed {
+		return false
+	}
 	// Before format.Version3 a cell that can be sent messages may be unable to answer.
 	return check.clearedRegions.Contains(remote.Region()) && (check.confirmedShards[remote] || version < format.Version3) ||
 		version < format.Version2 || l.replica.hasSeenService && l.engine.isOwnShard(remote)
@@ -120,6 +124,9 @@ func (l *leader) releaseWithheldMessages() {
 // checkReceipts runs on every tick.
 func (e *Engine) checkReceipts(r *replica) {
 	check := &r.receipts
+	if r.leader != nil {
+		r.leader.checkLocalHalt()
+	}
 	if e.world.GetClusterVersion() < format.Version2 {
 		return
 	}
@@ -179,7 +186,9 @@ func (e *Engine) isAnswerAwaited(check *receiptCheck) bool {
 }
 
 func (l *leader) suspectReceipt(receipt outbox.Receipt) {
-	if len(l.suspectReceipts) < maxSuspectReceiptCount && l.engine.world.GetClusterVersion() >= format.Version2 {
+	if l.engine.world.GetClusterVersion() < format.Version2 {
+		l.suspectReceiptLocally(receipt)
+	} else if len(l.suspectReceipts) < maxSuspectReceiptCount {
 		l.suspectReceipts = append(l.suspectReceipts, receipt)
 	}
 }

@@ -37,7 +37,7 @@ type keyLookup struct {
 // acceptCall queues a call that has reached its shard's leader.
 func (l *leader) acceptCall(call *Call) {
 	switch {
-	case l.replica.IsHalted():
+	case l.replica.hasHaltCause():
 		l.engine.failCall(call, command.CodeUnavailable)
 		return
 	case !l.replica.hasSeenService || l.engine.date.isUnchecked:

@@ -258,6 +258,27 @@ func TestEveryCellOfLargeRegionIsAsked(t *testing.T) {
 	})
 }
 
+// Version 1 has only sequence numbers, so the first transfer's acknowledgement is the first evidence.
+func TestShardOfVersion1OnOldDisksStopsAtItsFirstAcknowledgement(t *testing.T) {
+	runRollbackCases(t, []format.Version{format.Version1}, func(t *testing.T, c rollbackCase) {
+		c.runUntilHalted(t, 3, func(s *script) {
+			s.loseThreeTransfers(func() {})
+			s.requireTransfers(s.sender, 1)
+			for range 2 {
+				s.runFor(5 * time.Second)
+				s.requireNoError(s.checkWriteRefused())
+				leader := s.findLeader(s.shard)
+				if leader.process.engine.GetStatus().Replicas[0].HaltReason == "" {
+					s.failRun("node=%d reports no halt", leader.id)
+				}
+				// The next leader must find it too.
+				s.restartAfterDowntime([]*machine{leader}, 2*time.Second, func() {})
+			}
+			s.raiseClusterVersion()
+		})
+	})
+}
+
 func TestIsolatedRegionServesAfterRestartOnItsCurrentDisks(t *testing.T) {
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		heal := s.cutRegions()
