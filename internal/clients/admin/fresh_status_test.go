@@ -17,11 +17,24 @@ import (
 // scriptedStatusService answers GetNodeStatus unless respond returns an error.
 type scriptedStatusService struct {
 	sunreachv1.UnimplementedAdminServiceServer
+	status  *sunreachv1.NodeStatus
 	respond func(context.Context) error
 }
 
 func (s scriptedStatusService) GetNodeStatus(ctx context.Context, _ *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	return &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{{Ready: true}}}, s.respond(ctx)
+	return s.status, s.respond(ctx)
+}
+
+func serveStatus(t *testing.T, service scriptedStatusService) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	sunreachv1.RegisterAdminServiceServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
 }
 
 func TestFreshStatusOmitsReplicasOfNodeThatFailsWhileAnotherIsSilent(t *testing.T) {
@@ -40,15 +53,8 @@ func TestFreshStatusOmitsReplicasOfNodeThatFailsWhileAnotherIsSilent(t *testing.
 			return nil
 		},
 	} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		server := grpc.NewServer()
-		sunreachv1.RegisterAdminServiceServer(server, scriptedStatusService{respond: respond})
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: topology.NodeID(index + 1), GRPCAddress: listener.Addr().String()})
+		address := serveStatus(t, scriptedStatusService{status: &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{{Ready: true}}}, respond: respond})
+		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: topology.NodeID(index + 1), GRPCAddress: address})
 	}
 	client := NewClient(&profile.Profile{})
 	defer client.Close()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -60,6 +61,8 @@ type NodeReport struct {
 	topology.Node
 	Status *sunreachv1.NodeStatus `json:"status,omitempty"`
 	Error  string                 `json:"error,omitempty"`
+	// isUnreachable tells an Error without an answer from one that the node has sent.
+	isUnreachable bool
 }
 
 // ShardReport describes one shard as its leader sees it.
@@ -143,7 +146,7 @@ func listRegionPeers(world *topology.World, region topology.RegionID) (nodes []t
 
 // collectPeerReports omits the departing nodes that do not answer, because their shards show whether that matters.
 func (c *Client) collectPeerReports(ctx context.Context, world *topology.World, nodes []topology.Node, request *sunreachv1.GetNodeStatusRequest) []NodeReport {
-	return slices.DeleteFunc(c.collectReports(ctx, nodes, request), func(report NodeReport) bool { return report.Status == nil && world.IsDeparting(report.ID) })
+	return slices.DeleteFunc(c.collectReports(ctx, nodes, request), func(report NodeReport) bool { return report.isUnreachable && world.IsDeparting(report.ID) })
 }
 
 var (
@@ -159,6 +162,7 @@ func (c *Client) collectReports(ctx context.Context, nodes []topology.Node, requ
 	reports := make([]NodeReport, len(nodes))
 	for index, node := range nodes {
 		reports[index] = NodeReport{Node: node, Status: statuses[index], Error: status.Convert(errs[index]).Message()}
+		reports[index].isUnreachable = slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded}, status.Code(errs[index]))
 	}
 	return reports
 }
@@ -180,7 +184,9 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, world *topology.World) er
 // WaitForRegion polls until a region has no problem, and no node is still loading
 // its search index. While it waits, it passes the problems to reportProgress at intervals.
 func (c *Client) WaitForRegion(ctx context.Context, world *topology.World, region topology.RegionID, reportProgress func(string)) error {
-	return pollWithProgress(ctx, reportProgress, func() error { return c.GetRegionStatus(ctx, world, region).checkReadiness() })
+	return pollWithProgress(ctx, reportProgress, func() error {
+		return checkReadiness(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region, "")
+	})
 }
 
 // WaitForUsedCells is WaitForRegion that ignores the silent nodes of the cells without shards, except for the cell named destination.
@@ -190,7 +196,7 @@ func (c *Client) WaitForUsedCells(ctx context.Context, world *topology.World, re
 			_, cell := world.FindNode(report.ID)
 			return report.Status == nil && len(cell.Shards) == 0 && cell.Name != destination
 		})
-		return SummarizeRegion(world, reports, region).checkReadiness()
+		return checkReadiness(world, reports, region, destination)
 	})
 }
 
@@ -211,7 +217,16 @@ func (c *Client) WaitForReturnMoves(ctx context.Context, world *topology.World, 
 	return moves, err
 }
 
-func (s *WorldStatus) checkReadiness() error { return cmp.Or(s.CheckHealth(), s.checkIndexes()) }
+// checkReadiness requires disk space only of the cell named destination, because a move or a restart is the remedy for a full disk.
+func checkReadiness(world *topology.World, reports []NodeReport, region topology.RegionID, destination string) error {
+	for _, report := range reports {
+		if _, cell := world.FindNode(report.ID); report.Status != nil && cell.Name != destination {
+			report.Status.DiskNearlyFull = false
+		}
+	}
+	summary := SummarizeRegion(world, reports, region)
+	return cmp.Or(summary.CheckHealth(), summary.checkIndexes())
+}
 
 // pollWithProgress is PollUntil that passes check's error to reportProgress at intervals.
 func pollWithProgress(ctx context.Context, reportProgress func(string), check func() error) error {

@@ -53,7 +53,8 @@ type Host struct {
 	incarnation uint64
 	peers       []*peer
 	peersByNode map[topology.NodeID]*peer
-	cellPeers   []*peer
+	// cellPeers are those whose clocks and delays count; see selectCellPeers.
+	cellPeers, unselectedPeers []*peer
 
 	// groups is sorted by shard. A change replaces the slice, so that a loop
 	// over it may add and remove groups.
@@ -103,21 +104,15 @@ func NewHost(config Config) (*Host, error) {
 // SetWorld replaces the topology. Leaders then move their groups' membership
 // towards its placement.
 func (h *Host) SetWorld(world *topology.World) {
-	h.world, h.cellPeers = world, nil
-	var peerNodes []topology.NodeID
+	h.world = world
+	h.selectCellPeers()
 	if _, cell := world.FindNode(h.config.Node); cell != nil {
-		for _, node := range cell.Nodes {
-			if node.ID != h.config.Node {
-				h.cellPeers, peerNodes = append(h.cellPeers, h.getPeer(node.ID)), append(peerNodes, node.ID)
-			}
-		}
 		for _, shard := range cell.Shards {
 			if h.groupsByShard[shard] == nil && !world.IsDeparting(h.config.Node) {
 				h.addEmptyGroup(shard)
 			}
 		}
 	}
-	h.comparison.SetPeers(peerNodes)
 	for _, group := range h.groups {
 		group.placement = listPreferredLeaders(world, group.shard)
 		if group.isEmpty() && !group.isPlacedHere() {

@@ -195,3 +195,34 @@ func TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer(t *testing.T) {
 	c.requireNoError(current.overrideQuarantine())
 	c.waitUntilWritable()
 }
+
+func TestRepeatedOverrideForcesOneMembership(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	survivor := c.getNode(1)
+	c.getNode(2).restartWithEmptyDisk()
+	c.getNode(3).restartWithEmptyDisk()
+	c.continueFrom(survivor)
+	survivor.requireOverrideError("has yet to apply a membership change")
+	c.waitUntilHealthy()
+}
+
+// Only node 1 had the entries that set the floor, and they were never committed.
+func TestOverrideDropsFloorOfSilentNode(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	leader, restarted := c.getNode(1), c.getNode(2)
+	c.isolate(leader)
+	c.runFor(10 * loadInterval)
+	leader.kill()
+	restarted.kill()
+	clear(c.cutLinks)
+	leader.stalledUntil = c.now + time.Minute // It answers probes, but cannot campaign.
+	leader.start()
+	restarted.start()
+	c.waitUntil("the quarantine ends", func() bool { return restarted.getReplicaStatus().State != replication.StateQuarantined })
+	leader.kill()
+	c.requireNoLeaderFor(10 * time.Second)
+	c.requireNoError(restarted.overrideQuarantine())
+	c.waitUntilWritable()
+}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -51,6 +52,32 @@ func (h *Host) getPeer(node topology.NodeID) *peer {
 	return existing
 }
 
+// selectCellPeers keeps the number of the cell's clocks at its size. A departing node
+// has the position of a node that this one has never heard from, such as its successor.
+func (h *Host) selectCellPeers() {
+	h.cellPeers, h.unselectedPeers = nil, nil
+	if _, cell := h.world.FindNode(h.config.Node); cell != nil {
+		for _, node := range cell.ListPeers() {
+			if node.ID != h.config.Node {
+				h.cellPeers = append(h.cellPeers, h.getPeer(node.ID))
+			}
+		}
+		for len(h.cellPeers) >= len(cell.Nodes) {
+			index := slices.IndexFunc(h.cellPeers, func(candidate *peer) bool { return candidate.incarnation == 0 })
+			if index < 0 {
+				index = len(h.cellPeers) - 1
+			}
+			h.unselectedPeers = append(h.unselectedPeers, h.cellPeers[index])
+			h.cellPeers = slices.Delete(h.cellPeers, index, index+1)
+		}
+	}
+	var nodes []topology.NodeID
+	for _, selected := range h.cellPeers {
+		nodes = append(nodes, selected.node)
+	}
+	h.comparison.SetPeers(nodes)
+}
+
 // send queues a message for the current cycle's frame.
 func (p *peer) send(outgoing message) {
 	p.sendLater(outgoing)
@@ -77,7 +104,7 @@ func (h *Host) tickPeers() {
 	for _, peer := range h.peers {
 		peer.isFrameDue = peer.isFrameDue || len(peer.outgoing) > 0
 	}
-	for _, peer := range h.cellPeers {
+	for _, peer := range slices.Concat(h.cellPeers, h.unselectedPeers) {
 		peer.isFrameDue = true
 	}
 	for _, group := range h.groups {
@@ -178,6 +205,9 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 		}
 		from.incarnation, from.challenge = header.senderIncarnation, h.config.Random.Uint64()|1
 		from.clearOutgoing()
+		if slices.Contains(h.unselectedPeers, from) {
+			h.selectCellPeers()
+		}
 		for _, group := range h.groups {
 			group.onPeerRestart(from.node)
 		}

@@ -266,3 +266,19 @@ func TestStoreFailureStopsNodeWithoutLosingLog(t *testing.T) {
 		c.failf("the node lost replica=%d", previousID)
 	}
 }
+
+// With the log's term, the replica would report that it has voted in no later one.
+func TestOldLogTakesTheTermOfItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newSingleShardCluster(t, 3)
+	damaged := c.getNode(3)
+	oldDisk := damaged.disk.copySynced()
+	c.getNode(1).kill()
+	c.runFor(5 * time.Second)
+	expectedTerm := damaged.getReplicaStatus().Term
+	damaged.kill()
+	damaged.disk.fileSystem = oldDisk.fileSystem
+	if damaged.start(); damaged.getReplicaStatus().Term != expectedTerm {
+		c.failf("node=%d has restarted in another term than the term=%d of its checkpoint", damaged.id, expectedTerm)
+	}
+}

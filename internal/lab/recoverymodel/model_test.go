@@ -56,6 +56,8 @@ type check struct {
 	expected string
 	// startsCommitted starts with the first change committed and in every log, but applied nowhere.
 	startsCommitted bool
+	// startsSettled also has an entry after that change committed by the first two replicas, which have applied the change.
+	startsSettled bool
 	// damaged, if set, lists the only replicas that can get an old disk.
 	damaged []int
 	isSlow  bool
@@ -96,9 +98,16 @@ func (c check) createInitialState() (initial state) {
 			initial.terms[1] = termHistory{commitLength: 1, log: self.log}
 			initial.replicas[0].peers[index].counted = 1
 		}
+		if c.startsSettled && index < 2 {
+			self.log[1], self.configuration = 1|1<<entryConfigurationShift, 1
+		}
 		if c.roles != nil {
 			self.role = c.roles[index]
 		}
+	}
+	if c.startsSettled {
+		initial.terms[1] = termHistory{commitLength: 2, log: initial.replicas[0].log}
+		initial.replicas[0].peers[0].counted, initial.replicas[0].peers[1].counted = 2, 2
 	}
 	if c.plan != nil {
 		initial.replicas[0].role, initial.terms[1].leaderCount = roleLeader, 1
@@ -150,7 +159,13 @@ var (
 	leaderRestartOfFive = newBounds(5, 2, 1, 1, 1, 0).keepTerm().restartLeadersOnly()
 	oneChange           = newBounds(4, 2, 1, 1, 0, 0).allowChanges(1)
 	oneChangeAndEntry   = newBounds(4, 2, 2, 1, 0, 0).allowChanges(1)
+	twoChanges          = newBounds(4, 2, 3, 1, 0, 0).allowChanges(2)
 )
+
+// newLearnerRemoval checks the second of two successive changes, from the moment at which it may be proposed.
+func newLearnerRemoval(name string, limits bounds, damaged int, isSlow bool) check {
+	return check{name: name, rule: product, plan: removalAsLearner, bounds: limits, startsCommitted: true, startsSettled: true, damaged: []int{damaged}, isSlow: isSlow}
+}
 
 func TestProductRuleIsSafeDuringMembershipChanges(t *testing.T) {
 	t.Parallel()
@@ -162,6 +177,12 @@ func TestProductRuleIsSafeDuringMembershipChanges(t *testing.T) {
 		{name: "removal", rule: product, plan: removalAsLearner, bounds: oneChange, isSlow: true},
 		{name: "removal-and-entry", rule: product, plan: removalAsLearner, bounds: oneChangeAndEntry, startsCommitted: true, damaged: []int{0}, isSlow: true},
 		{name: "removal-of-leader", rule: product, plan: removalOfLeader, bounds: oneChangeAndEntry, startsCommitted: true, damaged: []int{1}, isSlow: true},
+		newLearnerRemoval("learner-removal-without-old-disk", newBounds(4, 2, 3, 0, 0, 0).allowChanges(2), 0, false),
+		newLearnerRemoval("learner-removal-one-term", newBounds(4, 1, 3, 1, 0, 0).allowChanges(2), 1, false),
+		newLearnerRemoval("learner-removal-old-leader", twoChanges, 0, true),
+		newLearnerRemoval("learner-removal-old-voter", twoChanges, 1, true),
+		newLearnerRemoval("learner-removal-old-learner", twoChanges, 2, true),
+		newLearnerRemoval("learner-removal-old-lagging-voter", twoChanges, 3, true),
 		{
 			name: "partial-move", rule: product, plan: partialMove, bounds: newBounds(5, 2, 1, 1, 0, 0).allowChanges(1),
 			startsCommitted: true, damaged: []int{0}, isSlow: true,

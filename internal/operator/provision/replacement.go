@@ -65,8 +65,12 @@ func (e *Editor) ReplaceNodeInMode(ctx context.Context, name string, machine top
 // checkRemoval reports whether the node runs, or why it must stay.
 func (e *Editor) checkRemoval(ctx context.Context, node *topology.Node, mode RemovalMode) (isRunning bool, err error) {
 	_, cell := e.world.FindNode(node.ID)
+	// The peers report a node as heard for a moment after it has ended.
+	settledAt := time.Now().Add(removalCheckTimeout / 2)
 	err = e.checkRegion(ctx, cell.Region, func(status *admin.WorldStatus) error {
 		switch isRunning = status.IsRunning(node.ID); {
+		case isRunning && time.Now().Before(settledAt):
+			return fmt.Errorf("node %s may have just stopped", node.Name)
 		case mode != RemovalUnchecked:
 			return status.CheckNodeRemoval(node.Name)
 		case isRunning:

@@ -111,7 +111,7 @@ func (d Directory) changeKeyRing(change func(*auth.KeyRing) error) (err error) {
 	if err := change(ring); err != nil {
 		return err
 	}
-	for _, member := range world.ListNodes() {
+	for _, member := range world.ListPeers() {
 		// The operator may have moved the node's directory to its machine.
 		if err := durable.CreateDirectory(d.GetNodePath(member.Name)); err != nil {
 			return err
