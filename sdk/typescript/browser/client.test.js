@@ -14,6 +14,7 @@ const PROTOBUF = "/node_modules/@bufbuild/protobuf/dist/esm";
 const IMPORTS = {
   "@bufbuild/protobuf": `${PROTOBUF}/index.js`,
   "@bufbuild/protobuf/codegenv2": `${PROTOBUF}/codegenv2/index.js`,
+  "@bufbuild/protobuf/wire": `${PROTOBUF}/wire/index.js`,
 };
 const CORS_HEADERS = {
   "access-control-allow-origin": "*",
