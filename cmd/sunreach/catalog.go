@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -76,12 +77,14 @@ func (c *catalogUpdateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The request is built from the catalog that was checked, so that the shard notices any later update.
+	getCurrent := sync.OnceValues(func() (*catalog.Catalog, error) { return c.getCatalog(ctx) })
 	// A retry gets its recorded result, whatever the catalog is now. Any other
 	// request is checked here, because a node of cluster version 1 checks less.
-	if err := c.checkFile(ctx, content); err != nil && (c.DryRun || !c.isKeyRecorded(ctx)) {
+	if err := c.checkFile(content, getCurrent); err != nil && (c.DryRun || !c.isKeyRecorded(ctx)) {
 		return fmt.Errorf("catalog %s: %w", c.File, err)
 	}
-	update, err := c.buildUpdate(ctx, content)
+	update, err := c.buildUpdate(content, getCurrent)
 	if err != nil {
 		return fmt.Errorf("catalog %s: %w", c.File, err)
 	}
@@ -95,7 +98,7 @@ func (c *catalogUpdateCommand) Run(ctx context.Context) error {
 const maxCatalogRequestSizeBytes = 3_932_160 - 1<<10
 
 // buildUpdate leaves out the unchanged assets if content does not fit in a request.
-func (c *catalogUpdateCommand) buildUpdate(ctx context.Context, content []byte) (*sunreachv1.UpdateCatalog, error) {
+func (c *catalogUpdateCommand) buildUpdate(content []byte, getCurrent func() (*catalog.Catalog, error)) (*sunreachv1.UpdateCatalog, error) {
 	if len(content) <= maxCatalogRequestSizeBytes {
 		return &sunreachv1.UpdateCatalog{CatalogToml: string(content), ConfirmPruning: c.ConfirmPruning}, nil
 	}
@@ -103,13 +106,13 @@ func (c *catalogUpdateCommand) buildUpdate(ctx context.Context, content []byte) 
 	if err != nil {
 		return nil, err
 	}
-	current, err := c.getCatalog(ctx)
+	current, err := getCurrent()
 	if err != nil {
 		return nil, err
 	}
 	partial, err := current.BuildPartial(next)
 	if err == nil {
-		content, err = partial.FormatFile()
+		content, err = partial.FilterFile(content)
 	}
 	if err == nil && len(content) > maxCatalogRequestSizeBytes {
 		err = fmt.Errorf("its %d new or changed assets have %d bytes, above the limit of %d; make the changes in several updates",
@@ -139,12 +142,12 @@ func (c *catalogUpdateCommand) isKeyRecorded(ctx context.Context) bool {
 }
 
 // checkFile prints the changes that content makes to the world's catalog, and refuses those that a node would.
-func (c *catalogUpdateCommand) checkFile(ctx context.Context, content []byte) error {
+func (c *catalogUpdateCommand) checkFile(content []byte, getCurrent func() (*catalog.Catalog, error)) error {
 	next, err := catalog.Parse(content)
 	if err != nil {
 		return err
 	}
-	current, err := c.getCatalog(ctx)
+	current, err := getCurrent()
 	if err != nil {
 		return err
 	}

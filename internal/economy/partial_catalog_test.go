@@ -30,6 +30,26 @@ func TestPartialCatalogMustGiveTheCatalogOfItsDigest(t *testing.T) {
 	w.requireCatalogEverywhere(file)
 }
 
+func TestPartialCatalogResetsNothingByOmission(t *testing.T) {
+	for _, concurrent := range []string{
+		testCatalog + "\n[retention]\nledger = '900h'\n",
+		strings.Replace(testCatalog, `name = "gold",`, `name = "gold", display_name = "Crowns",`, 1),
+	} {
+		w := newCheckedWorld(t)
+		file := []byte(strings.Replace(testCatalog, "1_000_000", "2_000_000", 1))
+		next, err := catalog.Parse(file)
+		requireNoError(t, err)
+		partial, err := w.shards[0].leader.state.GetCatalog().BuildPartial(next)
+		requireNoError(t, err)
+		partialFile, err := partial.FilterFile(file)
+		requireNoError(t, err)
+		w.broadcastWrite(updateCatalogFormat, concurrent)
+		update := fmt.Sprintf("update_catalog {catalog_toml: %q merged_sha256: '%x' confirm_pruning: true}", partialFile, next.ComputeDigest())
+		w.requireOperatorWrite("invalid_argument", w.encodeOperatorWrite(w.newKey(), update))
+		w.requireCatalogEverywhere(concurrent)
+	}
+}
+
 // The size of the checkpoint stands for the work: a shard encodes, decodes and stores the whole catalog while it applies an update.
 func TestFeeUpdateDoesNotRewriteEveryAsset(t *testing.T) {
 	w := newCheckedWorld(t)

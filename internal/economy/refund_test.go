@@ -69,6 +69,21 @@ func TestRefundDoesNotRaiseABalanceAboveWhatItWas(t *testing.T) {
 	w.requireAssets(buyer, "gold=500 claimable:gold=900")
 }
 
+func TestLoweredLimitOfOneAssetDoesNotLiftThatOfAnother(t *testing.T) {
+	w := newCheckedWorld(t)
+	seller, buyer := w.addPlayer(westShard, 1000), w.addPlayer(0, 1_000_000)
+	listingID, tradeID := w.listClosedOre(seller), w.requireWrite("ok", seller, openTradeFormat, buyer, "").Reference
+	w.mintAsset(buyer, "ore", 5)
+	w.isolateRegion(1, false)
+	w.requireWrite("pending", buyer, "offer_trade {trade_id: %d amounts %s}", tradeID, fiveOre)
+	w.broadcastWrite(updateCatalogFormat, strings.Replace(testCatalog, "9223372036854775807", "500", 1))
+	w.requireWrite("pending", buyer, buyFormat, listingID, 1, 900)
+	w.mintAsset(buyer, "gold", 900)
+	w.healNetwork()
+	w.requireWrite("ok", buyer, "cancel_trade {trade_id: %d}", tradeID)
+	w.requireAssets(buyer, "gold=1000000 ore=5 claimable:gold=900")
+}
+
 func TestRefundIsClaimableIfACreditHasFilledTheBalance(t *testing.T) {
 	for _, limit := range []int64{math.MaxInt64, math.MaxInt64 - 1} {
 		t.Run(fmt.Sprint("limit=", limit), func(t *testing.T) {

@@ -2,6 +2,7 @@ package holds
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -28,13 +29,20 @@ func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player
 	limits = t.holdings.GetExcess(owner, request.Debits)
 	if t.refundLimitCounts[owner.Key] > 0 {
 		for id := range t.holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
-			// The record of a trade offer has no currency, and its limit applies to each of its stacks.
-			if earlier := &t.rows.Find(id).Value; earlier.Currency == 0 || !request.Operation.HasPayment() || earlier.Currency == request.Debits[0].Asset {
-				limits = limits.Max(earlier.refundLimits)
-			}
+			limits = limits.Max(t.rows.Find(id).Value.getInheritedLimits(request.Debits))
 		}
 	}
 	return limits
+}
+
+// getInheritedLimits returns what a later request with debits takes over. The record of a trade offer has no
+// currency, and its limit applies to each of its stacks. An unbounded one therefore stays with that offer.
+func (r *Record) getInheritedLimits(debits []command.Amount) holdings.Limits {
+	hasCurrency := slices.ContainsFunc(debits, func(debit command.Amount) bool { return debit.Asset == r.Currency })
+	if hasCurrency || r.Currency == 0 && r.refundLimits.Balance != math.MaxInt64 {
+		return r.refundLimits
+	}
+	return holdings.Limits{SlotCount: r.refundLimits.SlotCount}
 }
 
 func (t *Table) setRefundLimits(value *Record, limits holdings.Limits) {

@@ -20,21 +20,11 @@ func (r *Rules) executeTransfer(request *command.Command, sender *holdings.Playe
 	}
 	cause := holdings.Cause{Kind: ledger.KindSent, HasCounterparty: true, Counterparty: request.Counterparty}
 	r.Holdings.MoveAll(holdings.InInventory(r.Holdings.ChangePlayer(sender)), holdings.InMessage(request.Counterparty), request.Debits, &cause)
-	r.sendTransfer(&message.Credit{
+	r.Messages.SendTransfer(&message.Credit{
 		Envelope: message.NewCommandEnvelope(request), LedgerKind: ledger.KindReceived,
 		Recipient: request.Counterparty, Counterparty: request.Player, Amounts: request.Debits,
 	})
 	return command.Succeeded
-}
-
-// sendTransfer keeps transfers to an unreachable region in lanes of their own,
-// so that those made after the heal do not wait behind them.
-func (r *Rules) sendTransfer(credit *message.Credit) {
-	lane := outbox.LaneTransfer
-	if !r.IsReachable(credit.Recipient.Region) {
-		lane = outbox.GetStagingLane(r.Clock.Now)
-	}
-	r.Messages.SendCredit(lane, credit)
 }
 
 // ApplyCredit delivers value. It returns a transfer whose recipient is unknown, and a transfer
@@ -42,7 +32,7 @@ func (r *Rules) sendTransfer(credit *message.Credit) {
 func (r *Rules) ApplyCredit(credit *message.Credit) {
 	recipient := r.Holdings.FindPlayer(credit.Recipient.Account)
 	if recipient == nil || credit.LedgerKind == ledger.KindReceived && r.Holdings.CheckTradable(credit.Amounts...).Code != 0 {
-		r.sendTransfer(&message.Credit{
+		r.Messages.SendTransfer(&message.Credit{
 			LedgerKind: ledger.KindReturned, Recipient: credit.Counterparty, Counterparty: credit.Recipient, Amounts: credit.Amounts,
 		})
 		return

@@ -57,6 +57,16 @@ func (s *Sender) SendCredit(lane outbox.Lane, credit *Credit) {
 	s.queueBuffer(s.context.Shards.GetPlayerShard(credit.Recipient), lane, credit.Amounts, nil)
 }
 
+// SendTransfer is SendCredit in a lane for transfers. Those to an unreachable region
+// have lanes of their own, so that those made after the heal do not wait behind them.
+func (s *Sender) SendTransfer(credit *Credit) {
+	lane := outbox.LaneTransfer
+	if !s.context.IsReachable(credit.Recipient.Region) {
+		lane = outbox.GetStagingLane(s.context.Clock.Now)
+	}
+	s.SendCredit(lane, credit)
+}
+
 // SendRequest sends request to decider.
 func (s *Sender) SendRequest(decider topology.ShardID, request *Request) {
 	request.Version, request.Epoch = s.context.Version, s.context.Epoch

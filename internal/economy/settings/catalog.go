@@ -26,7 +26,7 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 	if r.Shard != GetCatalogShard(r.Layout) {
 		return command.NewResult(command.CodeInvalidArgument)
 	}
-	next, err := r.decodeUpdate(request)
+	stated, next, err := r.decodeUpdate(request)
 	if err != nil || r.Catalog.CheckUpdate(next) != nil {
 		return command.NewResult(command.CodeInvalidCatalog)
 	}
@@ -34,7 +34,7 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 		return command.NewArgumentResult(command.RuleMergedCatalogDiffers, int64(r.Catalog.GetRevision()))
 	}
 	if r.Version >= format.Version2 && len(request.CatalogOmissions) > 0 {
-		switch refusal, asset := r.Catalog.SummarizeRefusal(r.Catalog.ListChanges(next, request.CatalogOmissions, r.Version), request.IsPruningConfirmed); {
+		switch refusal, asset := r.Catalog.SummarizeRefusal(r.Catalog.ListChanges(stated, request.CatalogOmissions, r.Version), request.IsPruningConfirmed); {
 		case refusal == 0:
 		case r.Version < format.Version3:
 			return command.NewCatalogRefusalResult(0, 0)
@@ -48,16 +48,16 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 	return r.Holds.Broadcast(request, operator, 0, "", r.Catalog.AppendPatch([]byte{byte(message.SettingCatalogPatch)}, next, r.mayHaveUndeliveredCatalog()))
 }
 
-// decodeUpdate returns the whole catalog that request would install.
-func (r *Registers) decodeUpdate(request *command.Command) (*catalog.Catalog, error) {
+// decodeUpdate returns the catalog that request states, to which its omissions refer, and the whole one that it would install.
+func (r *Registers) decodeUpdate(request *command.Command) (stated, next *catalog.Catalog, err error) {
 	if len(request.PartialCatalog) == 0 {
-		return catalog.Decode(request.Text)
+		stated, err = catalog.Decode(request.Text)
+		return stated, stated, err
 	}
-	partial, err := catalog.Decode(request.PartialCatalog)
-	if err != nil {
-		return nil, err
+	if stated, err = catalog.Decode(request.PartialCatalog); err == nil {
+		next, err = r.Catalog.MergePartial(stated)
 	}
-	return r.Catalog.MergePartial(partial)
+	return stated, next, err
 }
 
 // mayHaveUndeliveredCatalog reports whether a shard may lack an update from before format.Version3, which a relayed patch can overtake.

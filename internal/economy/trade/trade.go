@@ -218,7 +218,7 @@ func (s *Set) decideConfirm(request *message.Request) command.Result {
 	}
 	s.rows.Edit(target)
 	if party.isConfirmed = true; other.isConfirmed {
-		s.closeTrade(target, StateCommitted)
+		s.closeTradeFor(target, StateCommitted, request.Player)
 	}
 	// This follows closeTrade's credit in the same channel, so the player who
 	// gets the answer already has the goods.
@@ -238,6 +238,11 @@ func (s *Set) decideCancel(request *message.Request) command.Result {
 
 // closeTrade swaps the offers if state is StateCommitted, and otherwise returns them.
 func (s *Set) closeTrade(target *row, state State) {
+	s.closeTradeFor(target, state, topology.PlayerID{})
+}
+
+// closeTradeFor is closeTrade for the request of confirmer, whose answer must follow that player's credit.
+func (s *Set) closeTradeFor(target *row, state State, confirmer topology.PlayerID) {
 	value := s.rows.Edit(target)
 	s.Records.ArchiveObject(target.Key, s.encodeReport(target, state))
 	// A party who has an offer gets a credit even without amounts, for ForgetOffer.
@@ -251,7 +256,12 @@ func (s *Set) closeTrade(target *row, state State) {
 			credit.IsUnpaid = !hasOffer[1-index] && s.Version >= format.Version3
 		}
 		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 || endsOffer {
-			s.Messages.SendCredit(outbox.LaneMarket, &credit)
+			if credit.IsUnpaid && credit.Recipient != confirmer {
+				// Some market lanes carry the catalog updates, and so cannot wait for a binding.
+				s.Messages.SendTransfer(&credit)
+			} else {
+				s.Messages.SendCredit(outbox.LaneMarket, &credit)
+			}
 		}
 	}
 	s.Timers.Remove(value.timer)

@@ -80,3 +80,26 @@ func TestTransfersThatAreRepeatedAfterABindingReturn(t *testing.T) {
 		healFirst()
 	})
 }
+
+// The market lane between the first shards of two regions carries the catalog updates, so it cannot wait for them.
+func TestUnpaidOfferBetweenFirstShardsReturnsAfterABinding(t *testing.T) {
+	runThreeRegionCase(t, func(s *script, first, _, destination []*machine) {
+		giver, recipient := s.createPlayer(0, 2000), s.createPlayer(topology.NewShardID(2, 0), 3000)
+		s.requireWrite(giver, mintWoodText)
+		opened := s.requireWrite(giver, `open_trade{counterparty:%q amounts{asset:"wood" quantity:1} duration_ms:60000}`, recipient)
+		const confirmFormat = "confirm_trade{trade_id:%d offer_version:1}"
+		s.requireWrite(recipient, confirmFormat, opened.GetId())
+		heal := s.network.cutLinks(s.machines[:6], destination, false)
+		s.runFor(5 * time.Second)
+		s.requireWrite(giver, confirmFormat, opened.GetId())
+		s.setWoodBinding(true)
+		for _, from := range first {
+			for _, to := range destination {
+				s.network.getLink(from, to).heldFrames = nil // The transport has closed the silent connection.
+			}
+		}
+		heal()
+		s.runFor(20 * time.Second)
+		s.requireWood(giver, 5)
+	})
+}

@@ -63,8 +63,7 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 	case err != nil:
 		t.failField("catalog_toml", ": %v", err)
 	case update.GetMergedSha256() != "":
-		// The digest covers every key, so an omission resets nothing unnoticed.
-		c.PartialCatalog, c.CatalogOmissions, c.IsPruningConfirmed = c.Text, catalog.Omissions{0}, update.GetConfirmPruning()
+		c.PartialCatalog, c.CatalogOmissions, c.IsPruningConfirmed = c.Text, omissions, update.GetConfirmPruning()
 		if c.Text, err = hex.DecodeString(update.GetMergedSha256()); err != nil || len(c.Text) != sha256.Size {
 			t.failField("merged_sha256", "=%s must have 64 hexadecimal digits", quote(update.GetMergedSha256()))
 		}
