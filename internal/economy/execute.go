@@ -24,6 +24,7 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		s.executeCommand(request, evidence, result)
 		return
 	}
+	s.keyCheck.digest = s.fingerprinter.ComputeDigest(request)
 	var cost quota.Cost
 	if cost, *result = s.quotas.CheckWrite(request, s.holdings.FindPlayer(request.Player.Account)); result.Code == 0 && s.executeCommand(request, evidence, result) {
 		s.quotas.ChargeWrite(request.Player.Account, cost)

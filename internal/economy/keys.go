@@ -14,6 +14,8 @@ type keyCheck struct {
 	attemptKey command.KeyID
 	// playerResult has a Code if checkKey has passed a service's abandon_key of a key that a player token has used.
 	playerResult command.Result
+	// digest is idempotency.Origin.Digest. It is computed before the execution, which can change the command's amounts.
+	digest command.Digest
 }
 
 // checkKey passes only if request.Key has never been used, and overwrites s.keyCheck. From
@@ -150,7 +152,7 @@ func (s *State) recordResult(request *command.Command, result *command.Result) {
 		origin.Account, origin.HasAccount, origin.IsByPlayer = request.Player.Account, true, request.IsByPlayer()
 	}
 	if origin.IsByPlayer && s.context.Version >= format.Version3 {
-		origin.Digest = s.fingerprinter.ComputeDigest(request)
+		origin.Digest = s.keyCheck.digest
 	}
 	if result.Code == command.CodePending {
 		s.context.Keys.InsertPending(request.Key, origin, result)

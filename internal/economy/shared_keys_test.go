@@ -177,3 +177,21 @@ func TestStaleLeaseFencesAbandonKeyAndAcquireLease(t *testing.T) {
 	w.requireWrite("key_abandoned", ana, "lease_epoch: 2 abandon_key {}")
 	w.requireWrite("ok", ana, "acquire_lease {}")
 }
+
+// An execution adds a listing's deposit to the command's debits, and a unique item's attributes to its amount.
+func TestRetryMatchesAPlayerWriteWhoseExecutionChangedItsAmounts(t *testing.T) {
+	w := newCheckedWorld(t)
+	ana, kai := w.addPlayer(0, 1000), w.addPlayer(1, 0)
+	w.mintAsset(ana, "ore", 10)
+	serial := w.requireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1 attributes: 'keen'}}").Reference
+	for _, text := range []string{
+		fmt.Sprintf(listOreFormat, "unit_price: 100"),
+		fmt.Sprintf("transfer {recipient: %q amounts {asset: 'sword' quantity: 1 serial: %d}}", kai, serial),
+	} {
+		write := keyedWrite{player: ana, key: w.newKey(), text: text, isByPlayer: true}
+		original := w.requireRedirectedWrite("ok", write)
+		for _, write.isByPlayer = range []bool{true, false} {
+			requireEqual(t, "result of the retry", w.requireRedirectedWrite("ok", write), original)
+		}
+	}
+}
