@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Tests.** `TestCellOfFiveServesWithOneNodeDownAndOneRestarted`, `TestCellOfFiveAwaitsFifthNodeAfterPowerLoss`.
+
+## Changes to game servers
+
+docs/upgrade.md promises that game servers need no change at any step, and the changelog lists changes for them. Three of those broke the promise before finalization, and are fixed:
+[backup-4](backup-4-escaped-key-header.md), [backup-5](backup-5-validation-before-key.md) and [backup-8](backup-8-tokens-ignore-the-version.md). The rest are corrected answers, such as the
+fee's rounding, and refusals of input that was ignored. A correction cannot keep the wrong answer for a program that relied on it, so the page keeps its promise and points to that list.
