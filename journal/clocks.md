@@ -29,7 +29,8 @@ audit's cut; pings now carry them.
 | --- | --- |
 | Continue from the log's time until an operator accepts the gap | After true downtime auctions would take bids past their close, and an isolated region would not serve by itself |
 | Wait for another cell, with no timeout | An isolated region must serve |
-| The median of all cells' clocks | A region with many cells and one time server outvotes the regions that never stopped. Serving cells count first |
+| The median of all cells' clocks | A region with many cells and one time server outvotes the regions that never stopped. Each region has one vote |
+| Cells whose date is near their log's count first, and win a tie | Built, and undone: [a cell whose clocks stopped](bugs/date-check-regressions.md) set the date of every region |
 | The highest timestamp that other cells send | A timestamp may carry an earlier error. Before version 3, which has a record for the cell's time, it only ever corrects a date downwards |
 | **Ask the other cells when the log shows a gap, and hold the own date as a step** | Chosen. A start without a gap asks nothing |
 

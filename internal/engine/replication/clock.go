@@ -173,6 +173,9 @@ func (h *Host) GetCellTime() hlc.Timestamp {
 	return h.clock.local.Now().Add(-h.clock.offset)
 }
 
+// GetEarliestClock returns the lowest estimate of a steady clock of the cell, as of the last Advance.
+func (h *Host) GetEarliestClock() hlc.Timestamp { return h.clock.estimates[0] }
+
 // HasJoinedCellTime reports whether GetCellTime has had the agreement of a majority of the cell.
 func (h *Host) HasJoinedCellTime() bool { return h.clock.hasJoined }
 

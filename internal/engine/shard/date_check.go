@@ -2,7 +2,6 @@ package shard
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -26,27 +25,20 @@ const (
 	checkedDateLifetime = 2 * time.Second
 )
 
-// dateSample is the time of another cell.
-type dateSample struct {
-	// base is that time minus this node's monotonic time.
-	base hlc.Timestamp
-	// isServing says that the cell dates its entries by that time.
-	isServing bool
-}
-
 // dateCheck is a node's comparison of its cell's date with the other cells'.
 type dateCheck struct {
 	// isUnchecked says that the node's leaders must not propose in this cycle.
 	isUnchecked bool
 	// logTime is the latest cell time that a local replica has applied, or zero.
 	logTime hlc.Timestamp
-	// samples is indexed by cell name, and is nil unless the check is running.
-	samples                  map[string]dateSample
+	// samples has other cells' times minus the monotonic time, by cell name. It is nil unless the check is running.
+	samples                  map[string]hlc.Timestamp
 	startedAt, nextRequestAt time.Duration
 	requestCount             int
-	// checkedBase is the last result minus the monotonic time. It is valid until checkedUntil.
-	checkedBase  hlc.Timestamp
-	checkedUntil time.Duration
+	// checkedBase is the last result minus the monotonic time. It is valid until checkedUntil,
+	// and again once an entry has moved logTime from checkedLogTime.
+	checkedBase, checkedLogTime hlc.Timestamp
+	checkedUntil                time.Duration
 }
 
 func isSameDate(left, right hlc.Timestamp) bool { return left.Sub(right).Abs() <= hlc.MaxAutomaticStep }
@@ -66,9 +58,10 @@ func (e *Engine) updateDateCheck() {
 	for _, replica := range e.replicas {
 		check.logTime = max(check.logTime, hlc.Timestamp(replica.appliedCellTime.Load()))
 	}
-	isChecked := e.now < check.checkedUntil && isSameDate(now, check.checkedBase.Add(e.now))
+	hasEntrySinceCheck := check.checkedUntil != 0 && check.logTime != check.checkedLogTime
+	isChecked := (e.now < check.checkedUntil || hasEntrySinceCheck) && isSameDate(now, check.checkedBase.Add(e.now))
 	if check.isUnchecked = e.needsDateCheck(now) && !isChecked; (check.isUnchecked || e.host.IsClockTied()) && check.samples == nil {
-		check.samples, check.startedAt = map[string]dateSample{}, e.now
+		check.samples, check.startedAt = map[string]hlc.Timestamp{}, e.now
 	}
 }
 
@@ -119,41 +112,55 @@ func (e *Engine) finishDateCheck() {
 		}
 	}
 	if votes := e.listDateVotes(0); len(votes) > 0 {
-		e.host.BreakClockTie(votes[(len(votes)-1)/2])
-	}
-	check.samples, check.checkedBase, check.checkedUntil = nil, date.Add(-e.now), e.now+checkedDateLifetime
-}
-
-// listDateVotes returns the samples from earliest on, in ascending order, and only those of serving cells if there are any.
-func (e *Engine) listDateVotes(earliest hlc.Timestamp) []hlc.Timestamp {
-	var serving, starting []hlc.Timestamp
-	for _, name := range slices.Sorted(maps.Keys(e.date.samples)) {
-		switch sample := e.date.samples[name]; {
-		case sample.base.Add(e.now) < earliest:
-		case sample.isServing:
-			serving = append(serving, sample.base.Add(e.now))
-		default:
-			starting = append(starting, sample.base.Add(e.now))
+		reference := getUpperMedian(votes)
+		e.host.BreakClockTie(reference)
+		if isSameDate(reference, own) && !isSameDate(reference, date) {
+			// The cell's median is of nodes that have yet to finish their own check, so it stays unchecked.
+			date = own
 		}
 	}
-	if len(serving) == 0 {
-		serving = starting
-	}
-	slices.Sort(serving)
-	return serving
+	check.samples, check.checkedUntil = nil, e.now+checkedDateLifetime
+	check.checkedBase, check.checkedLogTime = date.Add(-e.now), check.logTime
 }
 
-// electDate returns the median of own and the votes. A tie goes towards the log's time, and the result
-// is never further from that than own, so a date of the future cannot spread to a cell that has the right one.
+// getUpperMedian sorts times, which must not be empty.
+func getUpperMedian(times []hlc.Timestamp) hlc.Timestamp {
+	slices.Sort(times)
+	return times[len(times)/2]
+}
+
+// listDateVotes returns one time for each region, because a region's cells may share a time server:
+// the upper median of its samples from earliest on. ownTimes count for this node's region.
+func (e *Engine) listDateVotes(earliest hlc.Timestamp, ownTimes ...hlc.Timestamp) (votes []hlc.Timestamp) {
+	timesByRegion := make([][]hlc.Timestamp, len(e.world.Regions))
+	timesByRegion[e.region] = ownTimes
+	for index := range e.world.Cells {
+		cell := &e.world.Cells[index]
+		if base, hasSample := e.date.samples[cell.Name]; hasSample && base.Add(e.now) >= earliest {
+			timesByRegion[cell.Region] = append(timesByRegion[cell.Region], base.Add(e.now))
+		}
+	}
+	for _, times := range timesByRegion {
+		if len(times) > 0 {
+			votes = append(votes, getUpperMedian(times))
+		}
+	}
+	return votes
+}
+
+// electDate returns the median of the regions' votes. A cell whose clocks stopped during a downtime agrees with every log, so
+// a tie goes to the later time unless a clock of this cell has the earlier. The result is never further from the log's time
+// than own, so a date of the future cannot spread to a cell that has the right one.
 func (e *Engine) electDate(own hlc.Timestamp) hlc.Timestamp {
 	if own < e.date.logTime {
-		votes := append(e.listDateVotes(0), own)
-		slices.Sort(votes)
-		return max(own, votes[len(votes)/2])
+		return max(own, getUpperMedian(e.listDateVotes(0, own)))
 	}
-	votes := append(e.listDateVotes(e.date.logTime.Add(-hlc.MaxAutomaticStep)), own)
-	slices.Sort(votes)
-	return min(own, votes[(len(votes)-1)/2])
+	votes := e.listDateVotes(e.date.logTime.Add(-hlc.MaxAutomaticStep), own)
+	elected := getUpperMedian(votes)
+	if lowerMedian := votes[(len(votes)-1)/2]; isSameDate(lowerMedian, e.host.GetEarliestClock()) {
+		elected = lowerMedian
+	}
+	return min(own, elected)
 }
 
 // requestDate uses a read before format.Version3, which only a serving shard answers.
@@ -178,25 +185,25 @@ type dateRead struct {
 // Complete takes the timestamp as a sample.
 func (r *dateRead) Complete(calls []*Call) {
 	if timestamp := calls[0].Response.GetShardLedger().GetTimestamp(); timestamp != 0 {
-		r.engine.addDateSample(r.cell, hlc.Timestamp(timestamp), true)
+		r.engine.addDateSample(r.cell, hlc.Timestamp(timestamp))
 	}
 }
 
 // answerDateRequest stays silent while the node's time is only that of its own clock.
 func (e *Engine) answerDateRequest(from *peer) {
 	if now := e.GetCellTime(); e.host.HasJoinedCellTime() {
-		from.live = wire.AppendBool(binary.AppendUvarint(e.beginRecord(from, recordDate), uint64(now)), isSameDate(now, e.date.logTime))
+		from.live = binary.AppendUvarint(e.beginRecord(from, recordDate), uint64(now))
 	}
 }
 
 func (e *Engine) receiveDate(from *peer, decoder *wire.Decoder) {
-	if date, isServing := hlc.Timestamp(decoder.ReadUvarint()), decoder.ReadBool(); decoder.Err() == nil {
-		e.addDateSample(from.cell, date, isServing)
+	if date := hlc.Timestamp(decoder.ReadUvarint()); decoder.Err() == nil {
+		e.addDateSample(from.cell, date)
 	}
 }
 
-func (e *Engine) addDateSample(cell *topology.Cell, date hlc.Timestamp, isServing bool) {
+func (e *Engine) addDateSample(cell *topology.Cell, date hlc.Timestamp) {
 	if e.date.samples != nil {
-		e.date.samples[cell.Name] = dateSample{date.Add(e.health.GetRoundTrip(cell.Region)/2 - e.now), isServing}
+		e.date.samples[cell.Name] = date.Add(e.health.GetRoundTrip(cell.Region)/2 - e.now)
 	}
 }

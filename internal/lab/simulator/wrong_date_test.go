@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,10 +14,10 @@ import (
 
 var allVersions = []format.Version{format.Version1, format.Version2, format.Latest}
 
-// runDateCases runs body in a world of two regions with one cell each. The sender is in the first, on machines 0 to 2.
+// runDateCases runs body in a world of three regions with one cell each. The sender is in the first, on machines 0 to 2.
 func runDateCases(t *testing.T, versions []format.Version, body func(*testing.T, *script)) {
 	runRollbackCases(t, versions, func(t *testing.T, c rollbackCase) {
-		reportFailures(t, runScript(c.options, func(source) []topology.RegionSpecification { return c.regions }, func(world *simulation) {
+		reportFailures(t, runScript(c.options, func(source) []topology.RegionSpecification { return append(c.regions, newRegion(2, 3, 1)) }, func(world *simulation) {
 			s := newFirstAndLastShardScript(world)
 			s.setDefaultLedgerRetention()
 			body(t, s)
@@ -86,6 +87,22 @@ func TestTwoNodesThatStartWithWrongDateDoNotSetTheirCellsTime(t *testing.T) {
 	})
 }
 
+// The leader's clock is right, and it has the other region's answer before the followers, whose clocks are the cell's median.
+func TestLeaderWaitsForTwoNodesWithWrongDateToCheckIt(t *testing.T) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
+		c.runWithoutAudit(t, func(s *script) {
+			s.setDefaultLedgerRetention()
+			followers := s.getCell()[1:]
+			heal := s.network.cutLinks(followers, s.machines[3:], false)
+			s.restartAfterDowntime(followers, 0, func() { setClockOffsets(followers, clockError) })
+			s.runFor(1200 * time.Millisecond)
+			heal()
+			s.checkWorldTime(t)
+			s.requireTrueTime(s.sender)
+		})
+	})
+}
+
 func TestCellThatStartsInThePastTakesTheOthersTime(t *testing.T) {
 	runDateCases(t, versionsWithMarks, func(t *testing.T, s *script) {
 		s.restartFirstCell(-clockError)
@@ -94,7 +111,6 @@ func TestCellThatStartsInThePastTakesTheOthersTime(t *testing.T) {
 	})
 }
 
-// No cell serves, so the clocks that are nearer to the log's time decide.
 func TestWorldStartsAfterDowntimeWithOneWrongDate(t *testing.T) {
 	for _, offset := range []time.Duration{clockError, -clockError} {
 		runDateCases(t, versionsWithMarks, func(_ *testing.T, s *script) {
@@ -105,6 +121,40 @@ func TestWorldStartsAfterDowntimeWithOneWrongDate(t *testing.T) {
 			s.requireTrueTime(s.receiver)
 		})
 	}
+}
+
+// The first cell's clocks continue from its shutdown, so it has no gap and serves at once.
+func TestCellWithStoppedClocksDoesNotSetTheOthersDate(t *testing.T) {
+	for _, isSecondRegionCut := range []bool{false, true} {
+		runDateCases(t, allVersions, func(_ *testing.T, s *script) {
+			heal := func() {}
+			if isSecondRegionCut {
+				heal = s.network.cutLinks(s.machines[3:6], slices.Concat(s.machines[:3], s.machines[6:]), false)
+			}
+			s.restartAfterDowntime(s.machines, time.Hour, func() { setClockOffsets(s.machines[:3], -time.Hour) })
+			s.runFor(10 * time.Second)
+			s.requireTrueTime(s.receiver)
+			heal()
+			s.restartFirstCell(0)
+			s.awaitRecovery()
+		})
+	}
+}
+
+func TestCellWhoseLogLeadsItsClocksChecksItsDateOnce(t *testing.T) {
+	runDateCases(t, versionsWithMarks, func(_ *testing.T, s *script) {
+		s.startIsolatedWithWrongDate()()
+		s.restartFirstCell(0)
+		s.runFor(5 * time.Second)
+		request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: s.sender}}}
+		for end := s.now + 10*time.Second; s.now < end; s.runFor(20 * time.Millisecond) {
+			startedAt := s.now
+			code, _ := s.executeRead(s.shard, request)
+			if latency := s.now - startedAt; code != "ok" || latency > 50*time.Millisecond {
+				s.failRun("a local read has code=%q and latency=%s", code, latency)
+			}
+		}
+	})
 }
 
 func TestIsolatedCellServesByItsDateAfterDowntime(t *testing.T) {
