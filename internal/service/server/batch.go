@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -22,6 +23,11 @@ const (
 	// maxUnsentReadSizeBytes bounds the read responses that wait for a slow
 	// client. Further ones are replaced by refusals.
 	maxUnsentReadSizeBytes = 32 << 20
+	// A stream is congested once its writer has spent congestionTimeout on one set of
+	// responses. maxCongestedReadSizeBytes then applies, because the larger bound is
+	// seconds of a saturated link, and the load shedder sees only the wait for the CPU.
+	congestionTimeout         = 250 * time.Millisecond
+	maxCongestedReadSizeBytes = 1 << 20
 	// unmeasuredReadCount is the number of waiting responses whose size is not
 	// measured, because measuring takes time on the event loop.
 	unmeasuredReadCount = 64
@@ -60,6 +66,8 @@ type batchStream struct {
 	// The outstanding calls are those whose response has not been sent.
 	outstandingCount, outstandingSizeBytes int
 	unsentReadCount, unsentReadSizeBytes   int
+	// sendStartedAt is when the writer took the responses that it is sending, or zero.
+	sendStartedAt time.Time
 	// measuredResponse is the last one that was measured, which the next reads may share.
 	measuredResponse  *sunreachv1.ReadResponse
 	measuredSizeBytes int
@@ -109,12 +117,15 @@ func notify(signal chan struct{}) {
 func (s *batchStream) Complete(calls []*shard.Call) {
 	s.server.finishCalls(calls)
 	s.mutex.Lock()
+	isCongested := !s.sendStartedAt.IsZero() && time.Since(s.sendStartedAt) > congestionTimeout
 	for _, call := range calls {
 		if call.Query == nil || call.Response == nil {
 			continue
 		}
 		if s.unsentReadCount++; s.unsentReadSizeBytes > maxUnsentReadSizeBytes {
 			call.Response = slowClientResponse
+		} else if isCongested && s.unsentReadSizeBytes > maxCongestedReadSizeBytes {
+			call.Response = congestedStreamResponse
 		} else if s.budget.isExhausted() {
 			call.Response = exhaustedBudgetResponse
 		} else if s.unsentReadCount > unmeasuredReadCount || s.budget != nil {
@@ -135,6 +146,9 @@ func (s *batchStream) Complete(calls []*shard.Call) {
 
 var slowClientResponse = protocol.BuildReadError(command.CodeOverloaded,
 	"more than %d bytes of responses are waiting for the client to read them", maxUnsentReadSizeBytes)
+
+var congestedStreamResponse = protocol.BuildReadError(command.CodeOverloaded,
+	"the client has not received earlier responses within %v, and more than %d bytes are waiting behind them", congestionTimeout, maxCongestedReadSizeBytes)
 
 var exhaustedBudgetResponse = protocol.BuildReadError(command.CodeOverloaded,
 	"the streams of the token's subject hold more than %d bytes of requests and unread responses", maxReadOnlySizeBytes)
@@ -212,6 +226,7 @@ func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
 		}
 		s.free[kind] = append(s.free[kind], call)
 	}
+	s.sendStartedAt = time.Time{}
 	s.outstandingCount -= len(calls) + refusedCount
 	s.outstandingSizeBytes -= sizeBytes
 	s.chargeBudget(-sizeBytes - len(calls)*callSizeBytes)

@@ -49,6 +49,9 @@ func (s *batchStream) runWriter() error {
 		refused.reset()
 		refused, s.refused = s.refused, refused
 		s.unsentReadCount, s.unsentReadSizeBytes = 0, 0
+		if len(calls) > 0 {
+			s.sendStartedAt = time.Now()
+		}
 		remainingCount, isReaderDone, readerError := s.outstandingCount-len(calls)-refused.Len(), s.isReaderDone, s.readerError
 		s.mutex.Unlock()
 		if isMessageDue || len(calls)+refused.Len() > 0 {
