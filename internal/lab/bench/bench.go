@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/internal/base/cputime"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/lab/load"
 	"github.com/sulvane/sunreach/internal/lab/measure"
@@ -38,6 +39,8 @@ type run struct {
 	undecided string
 	// cores is the mean CPU use of this process over the scenario's duration.
 	cores float64
+	// clockStepAfter is a time by which the wall clock had not stepped.
+	clockStepAfter hlc.Timestamp
 }
 
 // Run executes a scenario. A violation or an invalid run is in the report, and
@@ -107,6 +110,10 @@ func (r *run) generateLoad(ctx context.Context) error {
 	tasks.Go(func() error { return r.faults.runFaults(ctx) })
 	tasks.Go(func() error { r.printWindows(ctx); return nil })
 	tasks.Go(func() error { r.cores = r.measureOwnCores(ctx); return nil })
+	tasks.Go(func() error {
+		r.clockStepAfter = findLastSteadyTime(ctx, r.clock, r.scenario.Duration.Duration, r.clock.GetWallClockStep)
+		return nil
+	})
 	if r.Action != nil {
 		tasks.Go(func() error {
 			r.clock.SleepUntil(ctx, -r.scenario.Warmup.Duration)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/checker"
 	"github.com/sulvane/sunreach/internal/lab/history"
@@ -14,6 +15,17 @@ import (
 
 // maxClockStep is the step beyond which a machine's suspension would hide from the timings.
 const maxClockStep = 50 * time.Millisecond
+
+// findLastSteadyTime polls getStep until end, and returns the last time before it exceeded maxClockStep, or zero.
+func findLastSteadyTime(ctx context.Context, clock measure.Clock, end time.Duration, getStep func() time.Duration) (steadyAt hlc.Timestamp) {
+	const pollInterval = 100 * time.Millisecond
+	for at := clock.Now(); at < end && getStep().Abs() <= maxClockStep; at = clock.Now() {
+		if steadyAt = clock.GetTimestamp(at); !clock.SleepUntil(ctx, min(at+pollInterval, end)) {
+			break
+		}
+	}
+	return steadyAt
+}
 
 // partResult is what each part contributes to the report.
 type partResult struct {
@@ -30,7 +42,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	var clockStep time.Duration
 	if step := r.clock.GetWallClockStep(); step.Abs() > maxClockStep {
 		clockStep = step
-		r.recorder.RecordClockStep(step)
+		r.recorder.RecordClockStep(step, r.clockStepAfter)
 	}
 	r.printf("Waiting for the last deliveries")
 	if r.Part.Index == 0 {

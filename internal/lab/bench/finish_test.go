@@ -2,7 +2,10 @@ package bench
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/lab/measure"
 )
 
 func TestClockStepInvalidatesRun(t *testing.T) {
@@ -12,4 +15,19 @@ func TestClockStepInvalidatesRun(t *testing.T) {
 			t.Errorf("step=%v: valid=%v with reasons %q, expected %v", step, report.Valid, report.InvalidReasons, isValid)
 		}
 	}
+}
+
+func TestLastSteadyTimePrecedesTheClockStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := measure.NewClock(0)
+		getStep := func() time.Duration {
+			if clock.Now() >= 5050*time.Millisecond {
+				return -time.Second
+			}
+			return 0
+		}
+		if actual, expected := findLastSteadyTime(t.Context(), clock, time.Minute, getStep), clock.GetTimestamp(5*time.Second); actual != expected {
+			t.Errorf("steady_at=%d, expected %d", actual, expected)
+		}
+	})
 }

@@ -79,7 +79,7 @@ func parsePlayerState(words []string, assets *catalog.Catalog) *history.PlayerSt
 
 // checkText checks a history in the format of testdata/history.txt. Further
 // kinds of line are "initial", which precedes a player or object line, "audit
-// MESSAGE", "in_transit PLAYER GOLD", "operator_action", "clock_step DURATION" and "bystander_p99_ms VALUE".
+// MESSAGE", "in_transit PLAYER GOLD", "operator_action", "clock_step DURATION AFTER" and "bystander_p99_ms VALUE".
 func checkText(text string) *Report { return checkTextAtVersion(format.Version1, text) }
 
 func checkTextAtVersion(version format.Version, text string) *Report {
@@ -118,7 +118,7 @@ func checkTextAtVersion(version format.Version, text string) *Report {
 		case "operator_action":
 			dump.OperatorActionCount++
 		case "clock_step":
-			recorder.RecordClockStep(must(time.ParseDuration(words[1])))
+			recorder.RecordClockStep(must(time.ParseDuration(words[1])), hlc.Timestamp(parseInteger(words[2])))
 		case "bystander_p99_ms":
 			recorder.RecordMeasurement(history.Measurement{Guarantee: "G9", Name: words[0], Value: float64(parseInteger(words[1])), Limit: 150})
 		}
@@ -262,12 +262,13 @@ player east:8 4 ore=1
 		clockStep          string
 		expectedCount      int
 	}{
-		{"expired", 8_100_000, 8_000_000, "0s", 0},
-		{"token does not cover the expiry", 8_100_000, 7_999_999, "0s", 1},
-		{"expired early", 5_000_000, 8_000_000, "0s", 1},
-		{"expired early by more than the clock's step", 5_000_000, 8_000_000, "1900ms", 1},
-		{"expired during a suspension", 5_000_000, 8_000_000, "3s", 0},
-		{"token does not cover the expiry after a suspension", 5_000_000, 7_999_999, "3s", 1},
+		{"expired", 8_100_000, 8_000_000, "0s 0", 0},
+		{"token does not cover the expiry", 8_100_000, 7_999_999, "0s 0", 1},
+		{"expired early", 5_000_000, 8_000_000, "0s 0", 1},
+		{"expired early by more than the clock's step", 5_000_000, 8_000_000, "1900ms 0", 1},
+		{"expired during a suspension", 5_000_000, 8_000_000, "3s 4900000", 0},
+		{"expired early before a suspension", 5_000_000, 8_000_000, "3s 5100000", 1},
+		{"token does not cover the expiry after a suspension", 5_000_000, 7_999_999, "3s 0", 1},
 	} {
 		report := checkText(correctHistory + fmt.Sprintf(text, testCase.completed, strconv.FormatInt(testCase.covered, 36), testCase.clockStep))
 		if report.ViolationCount != testCase.expectedCount || testCase.expectedCount > 0 && !strings.Contains(report.Violations[0].Message, "but lacks {id:8") {

@@ -156,7 +156,7 @@ func (c *checker) checkSearch(query *sunreachv1.SearchListingsRequest, read hist
 					continue
 				}
 				// The listing's end explains its absence only if the response's token covers it, and its time had come.
-				visibleUntil := min(hlc.Timestamp(covered[region]), read.Completed.Add(maxClockLead+c.history.MaxClockStep))
+				visibleUntil := min(hlc.Timestamp(covered[region]), read.Completed.Add(maxClockLead+c.history.GetClockStep(read.Call)))
 				if candidate.endedAt > visibleUntil {
 					c.addViolation(MonotonicReads, "search {%v} completed=%d must be current to %d and shows no change after %d, but lacks %+v",
 						query, read.Completed, required[region], visibleUntil, candidate)
@@ -179,7 +179,7 @@ func (c *checker) checkLeaderboard(read history.Read) {
 	board := read.Response.GetLeaderboard()
 	isStale := map[string]bool{}
 	for _, region := range board.GetRegions() {
-		if isStale[region.GetRegion()] = region.GetStale(); !region.GetStale() && hlc.Timestamp(region.GetAsOf()).Add(maxLeaderboardLag+c.history.MaxClockStep) < read.Invoked {
+		if isStale[region.GetRegion()] = region.GetStale(); !region.GetStale() && hlc.Timestamp(region.GetAsOf()).Add(maxLeaderboardLag+c.history.GetClockStep(read.Call)) < read.Invoked {
 			c.addViolation(Delivery, "a leaderboard invoked=%d does not mark {%v} as stale", read.Invoked, region)
 		}
 	}

@@ -132,7 +132,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "%d players (%d undetermined), %d listings, %d of %d drop copies sold, %d replicas compared\n",
 		r.PlayerCount, r.UndeterminedPlayerCount, r.ListingCount, r.DropSoldCount, r.DropStockCount, r.ReplicaCount)
 	if r.ClockStepMilliseconds > 0 {
-		fmt.Fprintf(table, "The wall clock stepped by %d ms; the limits on listings' ends and on leaderboards' age are that much wider\n", r.ClockStepMilliseconds)
+		fmt.Fprintf(table, "The wall clock stepped by %d ms; from then on, the limits on listings' ends and on leaderboards' age are that much wider\n", r.ClockStepMilliseconds)
 	}
 	if len(r.FaultCounts) > 0 {
 		fmt.Fprintln(table, "Faults:", strings.TrimPrefix(fmt.Sprint(r.FaultCounts), "map"))

@@ -26,6 +26,8 @@ type History struct {
 
 	source io.ReaderAt
 	blocks []block
+	// clockStepAfter is a time by which no wall clock had stepped.
+	clockStepAfter hlc.Timestamp
 }
 
 // Open reads the index and the low-volume records of a history of sizeBytes bytes.
@@ -56,10 +58,21 @@ func (h *History) addEvent(_ int, encoded []byte) error {
 		h.Measurements = append(h.Measurements, *record.Measurement)
 	case record.Dump != nil:
 		h.Dumps = append(h.Dumps, *record.Dump)
-	default:
+	case record.ClockStep != 0:
+		if h.MaxClockStep == 0 || record.ClockStepAfter < h.clockStepAfter {
+			h.clockStepAfter = record.ClockStepAfter
+		}
 		h.MaxClockStep = max(h.MaxClockStep, record.ClockStep.Abs())
 	}
 	return err
+}
+
+// GetClockStep returns how far a wall clock may have stepped by the completion of call.
+func (h *History) GetClockStep(call Call) time.Duration {
+	if call.Completed <= h.clockStepAfter {
+		return 0
+	}
+	return h.MaxClockStep
 }
 
 // GetCallSizeBytes returns the compressed size of all recorded calls.

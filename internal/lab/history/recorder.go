@@ -47,8 +47,10 @@ func (r *Recorder) RecordMeasurement(measurement Measurement) {
 	r.recordEvent(event{Measurement: &measurement})
 }
 
-// RecordClockStep records that the wall clock moved by step against the times of the calls.
-func (r *Recorder) RecordClockStep(step time.Duration) { r.recordEvent(event{ClockStep: step}) }
+// RecordClockStep records that the wall clock moved by step against the times of the calls, at some time later than after.
+func (r *Recorder) RecordClockStep(step time.Duration, after hlc.Timestamp) {
+	r.recordEvent(event{ClockStep: step, ClockStepAfter: after})
+}
 
 // RecordDump marks the players and objects of dump.Phase as complete.
 func (r *Recorder) RecordDump(dump Dump) { r.recordEvent(event{Dump: &dump}) }

@@ -76,6 +76,8 @@ type event struct {
 	Dump        *Dump        `json:"dump,omitempty"`
 	// ClockStep is in nanoseconds.
 	ClockStep time.Duration `json:"clock_step,omitempty"`
+	// ClockStepAfter accompanies ClockStep. The clock had not stepped by then.
+	ClockStepAfter hlc.Timestamp `json:"clock_step_after,omitempty"`
 }
 
 // Phase says when a dump was taken.
