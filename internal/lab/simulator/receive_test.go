@@ -4,6 +4,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +67,11 @@ func TestTruncatedRecordsAreDropped(t *testing.T) {
 // lose its value, and it adopts any later timestamp to keep cuts consistent.
 var trustedContentFailure = regexp.MustCompile(`economy\.\(\*State\)\.(applyMessage|requireValidMessage)|message from shard \S+ kind=\d+ is unknown|microseconds in the future`)
 
+// isDeliberateStop excludes a runtime error, such as an index out of range, wherever it is raised.
+func isDeliberateStop(failure string) bool {
+	return trustedContentFailure.MatchString(failure) && !strings.Contains(failure, "panic: runtime error")
+}
+
 // FuzzReceive requires that no records make a node panic, replicas diverge or
 // a leader stop answering. Peers are trusted, so well-formed records may mint
 // gold or change the topology: the run ends before the audit.
@@ -86,6 +92,6 @@ func FuzzReceive(f *testing.F) {
 			}
 			panic(errRunFailed) // With no recorded failure, this only ends the run.
 		})
-		reportFailures(t, slices.DeleteFunc(failures, trustedContentFailure.MatchString))
+		reportFailures(t, slices.DeleteFunc(failures, isDeliberateStop))
 	})
 }
