@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -68,6 +69,23 @@ func TestRestoreUnderWrongClockIssuesNoSerialTwice(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestoreUnderTwoWrongClocksIssuesNoSerialTwice(t *testing.T) {
+	w := newWorld(t, testLayout, 1)
+	ana := w.addPlayer(0, 1000)
+	restoreAt, startTime := w.backUpForRestoreAt(), w.now
+	var serials [2]uint64
+	for index := range serials {
+		w.now = startTime // The cells and the operator's machine start at one fixed time.
+		restoreAt(startTime)
+		serials[index] = w.requireWrite("ok", ana, "mint {reason: 'r' amounts {asset: 'sword' quantity: 1}}").Reference
+	}
+	var failure error
+	if serials[0] == serials[1] {
+		failure = fmt.Errorf("both restored worlds issued serial=%d", serials[0])
+	}
+	expectedfailure.Require(t, "K18", failure)
 }
 
 func TestRestoredShardIssuesIDsAfterItsClockIsSetBack(t *testing.T) {

@@ -15,4 +15,4 @@ may be a proxy's. Profiles are served only to loopback clients.
 **Tests.** `TestFailedAuthenticationsLimitAnAnonymousConnection`, `TestProfilesAreServedOnlyOnLoopback`.
 
 A caller can still reconnect, or put many HTTP/2 requests into one read. Limiting that needs its address, which only the proxy in front of the port
-knows.
+knows. `TestFailedAuthenticationsLimitACallerThatReconnects` is the expected failure.

@@ -11,5 +11,8 @@
 
 **Tests.** `TestWindowsWithoutFramesDoNotHideStalls`, `TestPathIsReportedSilentOnlyAfterASecond`.
 
-The p99 of 5.1 s and the flag of a loaded healthy node were seen on separate machines, and were not measured again. Thresholds that follow the load
-are tuning, and were not changed. A wrong flag costs only time.
+**Still open.** A healthy node is flagged while it sends a snapshot to a resumed peer, if that fills its link: its other frames wait in the same queue. The
+expected failure `TestCatchUpOfAPausedNodeLeavesItsPeersHealthy` shows it in the simulator at 100 kB/s, and does not at 100 MB/s. That this caused the flag on real machines is
+not shown. Thresholds that follow the load are tuning, and were not changed. A wrong flag costs only time.
+
+The p99 of 5.1 s was not measured again. It has no deterministic test, because the suspect is a saturated generator machine; the scenario that failed is `slow-node`.

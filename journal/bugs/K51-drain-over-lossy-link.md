@@ -11,5 +11,6 @@
 
 **Tests.** `TestReaderDoesNotWaitForARegionThatIsFarBehind`.
 
-The 1 to 3 s more for remote buys were not reproduced or changed. They need packet loss below TCP between machines, which neither the simulator nor
-the WAN emulator has.
+**Still open.** The backlog's window is a constant 512 KiB per channel, so a drain fills a queue in the network, where live frames wait behind it. The expected failure
+`TestDrainOverASlowLinkDoesNotDelayRemoteBuys` puts a router of 50 kB/s between two simulated regions: remote buys take 1.7 s instead of 0.2 s. At 50 MB/s they are not delayed.
+It stands for a lossy link, since the simulator has no TCP. The remedy, a window that follows the pings' round trip, is a congestion control and was not built.

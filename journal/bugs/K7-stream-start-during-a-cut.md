@@ -14,3 +14,5 @@ removes before the heal is not seen. In version 1 such a stream is refused, beca
 **Cost.** One optional field in the ledger's header, from cluster version 3. With a lagging clock the first event waits up to 0.5 s longer.
 
 **Tests.** `TestStreamThatOpensDuringACutAllowsForTheRemoteClock` and `TestEntriesPrunedFromBeforeTheOpeningDoNotExpireAStream` in `internal/service/history`.
+`TestStreamThatOpensDuringACutAllowsForAClockThatIsCorrectedBeforeTheHeal` is an expected failure: a clock that was a minute behind is corrected during the cut, and the first event is skipped.
+A fix needs a stored record of each shard's clock steps, which was not built.

@@ -1,10 +1,13 @@
 package connlimit
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 )
 
 func admitUntrusted(t *testing.T, pool *Pool, owner string) (*mockSocket, *connection) {
@@ -66,5 +69,24 @@ func TestFailedAuthenticationsLimitAnAnonymousConnection(t *testing.T) {
 				t.Errorf("isAuthenticated=%t: 100 failures took %v of virtual time, expected %v", isAuthenticated, elapsed, expected)
 			}
 		}
+	})
+}
+
+func TestFailedAuthenticationsLimitACallerThatReconnects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, startedAt := &Pool{MaxCount: 1}, time.Now()
+		for range 100 {
+			_, admitted := admitSocket(t, pool, false)
+			for range failureBurstCount - 1 {
+				RecordFailure(admitted.RemoteAddr())
+				_, _ = admitted.Read(nil)
+			}
+			_ = admitted.Close()
+		}
+		var failure error
+		if time.Since(startedAt) == 0 {
+			failure = errors.New("no failed authentication on 100 consecutive connections from one address was delayed")
+		}
+		expectedfailure.Require(t, "K45", failure)
 	})
 }

@@ -1,11 +1,14 @@
 package history
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 )
 
 func TestStreamThatOpensDuringACutAllowsForTheRemoteClock(t *testing.T) {
@@ -25,6 +28,31 @@ func TestStreamThatOpensDuringACutAllowsForTheRemoteClock(t *testing.T) {
 			checkQuantities(t, events.receiveEntries(2*time.Second), 2, 3)
 		})
 	}
+}
+
+func TestStreamThatOpensDuringACutAllowsForAClockThatIsCorrectedBeforeTheHeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		w.clockLags[1] = time.Minute
+		w.setUnreachable(oceaniaOnly)
+		w.advanceTime(2 * time.Minute)
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
+		w.mintAsset("oceania:1", "gold", 1)
+		w.mutex.Lock()
+		w.clockLags[1] = 0
+		w.mutex.Unlock()
+		w.advanceTime(time.Minute)
+		w.mintAsset("oceania:1", "gold", 2)
+		w.setUnreachable(0)
+		entries := events.receiveEntries(2 * time.Second)
+		var failure error
+		if quantities := listQuantities(entries); slices.Equal(quantities, []int64{2}) {
+			failure = fmt.Errorf("quantities = %v: the first event after the opening was skipped", quantities)
+		} else {
+			checkQuantities(t, entries, 1, 2)
+		}
+		expectedfailure.Require(t, "K7", failure)
+	})
 }
 
 func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -114,6 +115,30 @@ func TestSheddingSparesBystandersOfHotKeys(t *testing.T) {
 	if counts := result.refusedCounts; counts[0] == 0 || counts[1] == 0 || counts[2] > 0 || counts[3] > 0 {
 		t.Errorf("refused counts = %v, expected refusals only from and to the hot player", counts)
 	}
+}
+
+func TestBurstOfADropDoesNotDelayBystanders(t *testing.T) {
+	const maxBystanderDelay = 150 * time.Millisecond
+	model, bystanders := new(nodeModel), encodeTransfers(modelCapacity*3/4, "", "")
+	var buys [][]byte
+	for index := range 2 * modelCapacity {
+		buys = append(buys, grpccodec.AppendMessage(nil, &sunreachv1.WriteRequest{
+			Player: fmt.Sprint("europe:", 1000+index), Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: 1}},
+		}))
+	}
+	if model.run(time.Second, bystanders); model.queuedCount > 0 {
+		t.Fatalf("queued_count=%d before the drop, expected 0", model.queuedCount)
+	}
+	var worstDelay time.Duration
+	for range 100 {
+		model.run(10*time.Millisecond, buys, bystanders)
+		worstDelay = max(worstDelay, model.getQueueDelay())
+	}
+	var failure error
+	if worstDelay > maxBystanderDelay {
+		failure = fmt.Errorf("bystanders wait up to %v in the drop's first second", worstDelay)
+	}
+	expectedfailure.Require(t, "K48", failure)
 }
 
 func TestShortStallCausesNoShedding(t *testing.T) {
