@@ -130,7 +130,7 @@ func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 	}
 	for len(l.segments) > 0 {
 		oldest := l.segments[0]
-		if oldest.lastTimestamp.Add(l.retention) >= retentionTime && (l.sizeLimitBytes == 0 || l.sizeBytes <= l.sizeLimitBytes) {
+		if oldest.lastTimestamp.Add(l.retention) >= retentionTime && !l.isAboveSizeLimit(oldest) {
 			break
 		}
 		l.firstSequence = oldest.lastSequence + 1
@@ -140,6 +140,14 @@ func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 			l.prunedTimestamp = oldest.lastTimestamp
 		}
 	}
+}
+
+// isAboveSizeLimit reports whether the size limit prunes oldest. A segment from before that limit can be far larger than
+// a step, so from format.Version3 it stays until the newer ones are within two steps of the limit.
+func (l *Ledger) isAboveSizeLimit(oldest segment) bool {
+	maxShortfallBytes := 2 * max(l.sizeLimitBytes/segmentsPerRetention, pageCapacityBytes)
+	return l.sizeLimitBytes > 0 && l.sizeBytes > l.sizeLimitBytes &&
+		(l.version < format.Version3 || l.sizeBytes-oldest.sizeBytes >= l.sizeLimitBytes-maxShortfallBytes)
 }
 
 func (l *Ledger) closeSegment() {

@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -282,6 +283,31 @@ func TestPruningFollowsAgeAndSize(t *testing.T) {
 		if first, next := ledger.GetRange(); next-first < test.minRetainedCount || next-first > test.maxRetainedCount {
 			t.Errorf("%s: %d entries are retained, expected %d to %d", name, next-first, test.minRetainedCount, test.maxRetainedCount)
 		}
+	}
+}
+
+func TestNewSizeLimitPrunesOnlyTheExcess(t *testing.T) {
+	const sizeLimitBytes = 200_000
+	ledger, head, now := New(), uint64(0), testStart
+	ledger.SetVersion(format.Version3)
+	appendEntries := func(count int) {
+		for index := range count {
+			if index%100 == 0 {
+				now = now.Add(time.Millisecond)
+				ledger.Advance(now, now)
+			}
+			ledger.Append(&Entry{Kind: KindMint, Amount: 1}, &head)
+		}
+	}
+	appendEntries(60_000)
+	ledger.SetRetention(DefaultRetention, sizeLimitBytes)
+	for range 600 {
+		if appendEntries(100); ledger.sizeBytes < sizeLimitBytes*15/16 {
+			t.Fatalf("size=%d after sequence=%d, expected at least 15/16 of limit=%d", ledger.sizeBytes, ledger.nextSequence, sizeLimitBytes)
+		}
+	}
+	if ledger.sizeBytes > sizeLimitBytes+pageCapacityBytes {
+		t.Errorf("size=%d, expected at most limit=%d", ledger.sizeBytes, sizeLimitBytes)
 	}
 }
 
