@@ -284,6 +284,7 @@ func (g *group) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		message.Reject = new(!g.isFitToLead())
 		g.reportHistory(message)
+		g.reportDiskSpace(message)
 		leader := g.getRecipient(message)
 		leader.sendLater(raftMessage{g.shard, message})
 		leader.hasReadAcknowledgement = leader.hasReadAcknowledgement || len(message.GetContext()) > 0

@@ -42,6 +42,8 @@ type follower struct {
 	respondedAt   time.Duration
 	// fitSince is when the follower became able to lead, or zero if it is not.
 	fitSince time.Duration
+	// isDiskNearlyFull is from the follower's last heartbeat response.
+	isDiskNearlyFull bool
 
 	// deferredAppend has no entries, and is sent with the next heartbeat.
 	deferredAppend  *raftpb.Message
@@ -194,6 +196,7 @@ func (g *group) receiveResponse(message *raftpb.Message) {
 	follower.respondedAt = g.host.now
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		g.receiveHistoryReport(follower, message)
+		follower.isDiskNearlyFull = message.GetLogTerm() != 0
 	}
 	switch {
 	case message.GetType() == raftpb.MsgAppResp:

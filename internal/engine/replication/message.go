@@ -115,6 +115,7 @@ func appendMessageHeader(buffer []byte, kind uint8, shard topology.ShardID) []by
 //   - Reject of MsgHeartbeatResp means that the sender should not lead.
 //   - Index of MsgHeartbeatResp is the sender's applied index, from format.Version2.
 //   - RejectHint of MsgHeartbeatResp is nonzero if the sender may lack history.
+//   - LogTerm of MsgHeartbeatResp is nonzero if the sender's disk is nearly full, from format.Version3.
 //   - MsgForgetLeader means that the sender has stopped leading.
 type raftMessage struct {
 	shard topology.ShardID

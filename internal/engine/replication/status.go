@@ -18,6 +18,8 @@ type GroupStatus struct {
 	IsServing           bool
 	AppliedIndex        uint64
 	ConfirmedReadTicket uint64
+	// NeedsNearlyFullFollower means that this node leads, and cannot commit without a follower whose disk is nearly full.
+	NeedsNearlyFullFollower bool
 }
 
 // GetGroupStatus returns the status of the shard. It is cheap.
@@ -27,11 +29,12 @@ func (h *Host) GetGroupStatus(shard topology.ShardID) GroupStatus {
 		return GroupStatus{}
 	}
 	return GroupStatus{
-		Leader:              group.leader.getNode(),
-		Term:                group.term,
-		IsServing:           group.isServing(),
-		AppliedIndex:        group.data.applied.index,
-		ConfirmedReadTicket: group.confirmedReadTicket,
+		Leader:                  group.leader.getNode(),
+		Term:                    group.term,
+		IsServing:               group.isServing(),
+		AppliedIndex:            group.data.applied.index,
+		ConfirmedReadTicket:     group.confirmedReadTicket,
+		NeedsNearlyFullFollower: group.needsNearlyFullFollower(),
 	}
 }
 

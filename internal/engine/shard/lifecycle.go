@@ -40,6 +40,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 	}
 	status := e.host.GetGroupStatus(replica.shard)
 	e.observeService(replica, status)
+	replica.needsNearlyFullFollower = status.NeedsNearlyFullFollower
 	if replica.leader != nil && (status.Leader != e.self || status.Term != replica.leader.term) {
 		e.resign(replica)
 	}

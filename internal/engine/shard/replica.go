@@ -50,6 +50,8 @@ type replica struct {
 	changedAt               atomic.Int64
 	// hasSeenService is set once the replica has applied an entry of a running leader, which had checked its receipts.
 	hasSeenService bool
+	// needsNearlyFullFollower is from the replication.GroupStatus of the last cycle.
+	needsNearlyFullFollower bool
 	// knownTerm is the term of the last knownLeader, and leaderLostAt the time at which the replica lost it.
 	knownTerm    uint64
 	leaderLostAt time.Duration

@@ -77,7 +77,8 @@ func (l *leader) acceptCall(call *Call) {
 
 func (l *leader) enqueueWrite(write acceptedWrite) {
 	// The disk's reserve is for reads, for what is in transit, and for an operator who shortens a retention.
-	if write.isOverLimit || l.engine.host.IsDiskNearlyFull() && !command.Peek(write.call.Command).Operation.IsOperator() {
+	lacksDiskSpace := l.engine.host.IsDiskNearlyFull() || l.replica.needsNearlyFullFollower
+	if write.isOverLimit || lacksDiskSpace && !command.Peek(write.call.Command).Operation.IsOperator() {
 		l.shedCall(write.call)
 	} else if l.checkReschedule(write.call) {
 		l.queue.Enqueue(write.call, write.fairnessKey, write.cost, l.engine.now)

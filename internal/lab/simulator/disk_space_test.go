@@ -21,7 +21,35 @@ func TestCellWithNearlyFullDisksServesOnlyReadsRetriesAndOperators(t *testing.T)
 		for _, member := range cell {
 			member.isDiskNearlyFull = false
 		}
+		s.runFor(200 * time.Millisecond) // A heartbeat response tells the leader.
 		s.requireOutcome(s.beginTransfer(cell[0]), outcomeOK, "")
+	})
+}
+
+func TestLeaderWithSpaceDoesNotFillTheDisksThatItsQuorumNeeds(t *testing.T) {
+	runCase(t, func(s *script) {
+		cell := s.getCell()
+		followers := cell[1:]
+		requireTransfer := func(outcome sunreachv1.Outcome, code string) {
+			s.runFor(time.Second)
+			s.requireOutcome(s.beginTransfer(cell[0]), outcome, code)
+		}
+		for _, member := range followers {
+			member.isDiskNearlyFull = true
+		}
+		requireTransfer(sunreachv1.Outcome_OUTCOME_REFUSED, "overloaded")
+		s.setDefaultLedgerRetention()
+		for _, member := range followers[len(followers)/2:] {
+			member.isDiskNearlyFull = false
+		}
+		requireTransfer(outcomeOK, "")
+		stopped := followers[len(followers)-1]
+		stopped.killProcess()
+		requireTransfer(sunreachv1.Outcome_OUTCOME_REFUSED, "overloaded")
+		stopped.startProcess()
+		for _, member := range followers {
+			member.isDiskNearlyFull = false
+		}
 	})
 }
 
