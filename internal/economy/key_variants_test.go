@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 )
 
@@ -39,6 +40,20 @@ func TestKeyOfVersion1IsFoundInItsOtherSpellings(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestMixedCaseKeyOfVersion1IsFoundInLowerCase(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version1)
+	ana := w.addPlayer(0, 1000)
+	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "9B" + lowerCaseUUID[2:], text: chargeText, isFromOldNode: true})
+	w.setVersion(format.Version3)
+	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: lowerCaseUUID, text: chargeText})
+	var failure error
+	if balance := w.readOwnership(ana, "gold").total; balance != 900 {
+		failure = fmt.Errorf("gold=%d after one charge of 100 and its retry, expected 900", balance)
+	}
+	expectedfailure.Require(t, "K8", failure)
 }
 
 func TestEscapedKeyIsAnotherKeyAfterVersion1(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -87,6 +88,25 @@ func TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint(t *testing.T) {
 			w.requireRedirectedWrite("version_mismatch", keyedWrite{player: ana, key: "order-1002", text: conditionalChargeText})
 		}
 	}
+}
+
+func TestServiceDoesNotShareAForgedWriteOfItsOwnOperationFromVersion2(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version2)
+	ana := w.addPlayer(0, 1000)
+	charge := keyedWrite{player: ana, key: "order-1002", text: conditionalChargeText}
+	forged := charge
+	forged.isByPlayer, forged.modify = true, forgeFingerprint(t, command.OperationSink)
+	w.requireRedirectedWrite("ok", forged)
+	w.setVersion(format.Version3)
+	w.mintAsset(ana, "gems", 1)
+	key := w.queueWrite(charge.player, charge.key, "%s", charge.text)
+	w.runUntilIdle()
+	var failure error
+	if w.results[key].Code == command.CodeOK {
+		failure = fmt.Errorf("the charge of 100 is ok, and gold=%d of 1000", w.readOwnership(ana, "gold").total)
+	}
+	expectedfailure.Require(t, "guards-1", failure)
 }
 
 func TestExecutedRetryOfARejectedPlayerWriteIsTheStatusOfItsKey(t *testing.T) {

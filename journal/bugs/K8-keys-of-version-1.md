@@ -12,7 +12,7 @@ looks that up for an unused key, and redirects there if version 1 made the recor
 A node that has not yet learned of the finalization sends no variant, and could execute the other spelling after the canonical one. So a shard that comes from version 1 refuses its new opaque keys as `unavailable`.
 
 **What remains.** The original form is needed for a key that version 1 recorded in mixed case or partly decomposed, and for over six amounts or a quantity that the original had split.
-Only the hashes exist, and the candidates are exponentially many. For the amounts the answer is `key_conflict`, which executes nothing.
+Only the hashes exist, and the candidates are exponentially many. For the amounts the answer is `key_conflict`, which executes nothing. `TestMixedCaseKeyOfVersion1IsFoundInLowerCase` is the expected failure.
 
 **Cost.** A byte in each command with an opaque key, and 16 more if it has a variant. In an upgraded world, a second disk lookup for such a key. A field in the shard's header.
 

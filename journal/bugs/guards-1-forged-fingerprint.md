@@ -11,6 +11,7 @@ Replacing the 64 bits by a truncated SHA-256 was rejected on paper: a player who
 
 **What remains.** A record from before version 3 has no digest. One that was forged with the charge's own operation cannot be told from an honest one, and
 not sharing it would execute a game server's honest retry twice. A player token cannot `sink`, `mint` or `exchange`, so that concerns only a charge made as a transfer or purchase.
+`TestServiceDoesNotShareAForgedWriteOfItsOwnOperationFromVersion2` is the expected failure.
 
 **Cost.** 17 bytes in each record of a player token, 16 in each pending key, and one SHA-256 for each such write. Services' new writes compute none.
 
