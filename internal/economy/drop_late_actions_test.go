@@ -120,7 +120,7 @@ func TestAuctionClosesAfterDowntimeThoughRegionsDoNotAnswer(t *testing.T) {
 	restart := w.stopRegion(2)
 	w.advanceTime(time.Hour)
 	restart()
-	w.advanceTime(10*time.Second - time.Microsecond)
+	w.advanceWithEntries(10*time.Second - time.Microsecond)
 	w.requireAssets(bidder, "held:gold=10")
 	w.advanceTime(time.Microsecond)
 	w.requireAssets(bidder, "sword=1")

@@ -201,3 +201,50 @@ func TestUpgradeCountsEachSaleOfVersion1AuctionOnce(t *testing.T) {
 		requireEqual(t, "state and auction counts", fmt.Sprint(drop.GetState(), " ", drop.GetOpenAuctionCount(), drop.GetSoldAuctionCount()), expected)
 	}
 }
+
+// The stock of the draws exceeds the serials that their creator owns until the next restore.
+func TestRestoredDrawsTakeNoSerialOfLaterRestore(t *testing.T) {
+	w := newCheckedWorld(t)
+	var ids []uint64
+	entrants := map[uint64][]string{}
+	for range 11 {
+		id := w.createDrop("stock_count: 10000 " + drawTerms)
+		ids, entrants[id] = append(ids, id), w.enterDraw(id, 0, 1)
+	}
+	restore, lastSerial := w.backUp(), uint64(0)
+	for _, id := range []uint64{ids[10], ids[0]} {
+		restore()
+		w.requireWrite("ok", operator, controlDropFormat, id, "CLOSE")
+		w.requireReload()
+		w.advanceWithEntries(500 * time.Millisecond)
+		w.checkDraw(id, entrants[id])
+		requireEqual(t, "first_serial is above the serials of the previous restore", w.getDrop(id).GetFirstSerial() > lastSerial, true)
+		lastSerial = w.getDrop(id).GetFirstSerial()
+	}
+}
+
+// The winner's region is the last to reach version 3, and has the copy or still waits for it.
+func TestSoldOutDropOfVersion1IsNeverClosedDuringUpgrade(t *testing.T) {
+	for _, isDelivered := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_delivered=", isDelivered), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			w.setVersion(format.Version1)
+			buyer, id := w.addPlayer(southShard, 10), w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 1000")
+			if w.requireWrite("ok", buyer, bidFormat, w.getDrop(id).GetAuctionListingIds()[0], 10); !isDelivered {
+				w.getDelay = func(_, destination topology.ShardID) time.Duration {
+					return time.Duration(destination.Region()/2) * 3 * time.Second
+				}
+			}
+			w.advanceTime(time.Second)
+			if w.setVersion(format.Latest); isDelivered {
+				w.isolateRegion(2, true)
+			}
+			w.advanceWithEntries(time.Second)
+			w.requireReload()
+			requireEqual(t, "state before the winner's report", w.getDrop(id).GetState(), "open")
+			w.healNetwork()
+			w.advanceWithEntries(5 * time.Second)
+			requireEqual(t, "final state", w.getDrop(id).GetState(), "sold_out")
+		})
+	}
+}

@@ -18,7 +18,19 @@ const (
 	reportSold
 	// reportOlderSale corrects a reportUnsold of reportOlderAuctionEnds. The two arrive in either order.
 	reportOlderSale
+	// reportUpgrade follows a shard's reports of reportOlderAuctionEnds. Arguments.Signed is the number of its bids then.
+	reportUpgrade
+	// reportBidsSettled follows a reportUpgrade with bids, once the shard has none left.
+	reportBidsSettled
 )
+
+// upgradeProgress shows whether the creator of a drop of format.Version1 may still get a reportOlderSale.
+type upgradeProgress struct {
+	// bidCount is the number of this shard's bids on the drop's auctions, from the upgrade until it is first zero.
+	bidCount uint32
+	// The creator counts the shards that have sent a reportUpgrade, and those of them that owe a reportBidsSettled.
+	reportedShardCount, biddingShardCount uint32
+}
 
 // updateAuctions applies the change from previous to the drop's auctions on this shard.
 func (s *Set) updateAuctions(target *Drop, previous *Definition, isNew bool) {
@@ -75,6 +87,7 @@ func (s *Set) reportOlderAuctionEnds() {
 	for hold := range s.Holds.All {
 		if _, isOlder := claimCounts[hold.Value.Target]; isOlder && hold.Value.Operation == command.OperationBid {
 			claimCounts[hold.Value.Target]--
+			s.byListingID[hold.Value.Target].upgrade.bidCount++
 		}
 	}
 	for _, listingID := range slices.Sorted(maps.Keys(claimCounts)) {
@@ -82,6 +95,40 @@ func (s *Set) reportOlderAuctionEnds() {
 			s.sendAuctionReport(s.byListingID[listingID], reportOlderSale)
 		}
 	}
+}
+
+// sendUpgradeReport follows reportOlderAuctionEnds, or the later arrival of target.
+func (s *Set) sendUpgradeReport(target *Drop) {
+	if s.Version >= format.Version3 && target.IsOfVersion1() && target.Terms.AuctionCount > 0 {
+		s.markDirty(target)
+		s.Messages.SendNotice(s.Shards.GetObjectShard(target.ID), &message.Notice{
+			Kind: message.KindDropAuctionEnd, Target: target.ID, Arguments: message.Arguments{Unsigned: reportUpgrade, Signed: int64(target.upgrade.bidCount)},
+		})
+	}
+}
+
+// changeBidCount follows the start or the end of a bid's hold on an auction of parent.
+func (s *Set) changeBidCount(parent *Drop, change int32) {
+	if count := &parent.upgrade.bidCount; *count > 0 {
+		s.markDirty(parent)
+		if *count = uint32(int32(*count) + change); *count == 0 {
+			s.sendAuctionReport(parent, reportBidsSettled)
+		}
+	}
+}
+
+// GetConfirmedEndCount returns EndedAuctionCount without the ends that a reportOlderSale may still correct.
+// While such a copy may be on its way, it omits only the last end, which would make the drop closed.
+func (s *Set) GetConfirmedEndCount(target *Drop) uint32 {
+	limit := target.EndedAuctionCount
+	switch {
+	case !target.IsOfVersion1():
+	case int(target.upgrade.reportedShardCount) < len(s.Layout.ListShards()):
+		limit = target.SoldAuctionCount
+	case target.upgrade.biddingShardCount > 0:
+		limit = max(target.SoldAuctionCount, target.Terms.AuctionCount-1)
+	}
+	return min(target.EndedAuctionCount, limit)
 }
 
 func (s *Set) sendAuctionReport(parent *Drop, report uint64) {
@@ -103,11 +150,20 @@ func (s *Set) ReportAuctionEnd(listingID uint64, isSold bool) {
 
 func (s *Set) applyAuctionEnd(notice *message.Notice) error {
 	target := s.byID[notice.Target]
-	if notice.Arguments.Unsigned != reportOlderSale {
+	switch notice.Arguments.Unsigned {
+	case reportUnsold:
 		target.EndedAuctionCount++
-	}
-	if notice.Arguments.Unsigned != reportUnsold {
+	case reportSold:
+		target.EndedAuctionCount++
 		target.SoldAuctionCount++
+	case reportOlderSale:
+		target.SoldAuctionCount++
+	case reportUpgrade:
+		if target.upgrade.reportedShardCount++; notice.Arguments.Signed > 0 {
+			target.upgrade.biddingShardCount++
+		}
+	case reportBidsSettled:
+		target.upgrade.biddingShardCount--
 	}
 	s.markDirty(target)
 	return nil

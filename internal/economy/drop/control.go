@@ -158,8 +158,7 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 		}
 		if s.Version >= format.Version3 {
 			definition.pausedDuration = target.getPausedDuration(s.Clock.Now)
-			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 &&
-				(s.IsAnnounced(target) || target.isAnnouncedBy(s.Clock.Now))
+			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.mayBeAnnounced(target)
 		}
 	case !s.mayReschedule(target, arguments.opensAt):
 		return definition, command.NewResult(command.CodeDropAlreadyOpen)
@@ -167,7 +166,7 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 		if definition.isSealed() {
 			definition.round++
 		}
-		if definition.Terms.OpensAt = max(arguments.opensAt, s.Clock.Now); !s.IsAnnounced(target) {
+		if definition.Terms.OpensAt = max(arguments.opensAt, s.Clock.Now); !s.mayBeAnnounced(target) {
 			definition.Options.AnnouncesAt = s.moveAnnouncement(target, arguments.opensAt)
 		}
 	}

@@ -162,6 +162,8 @@ func (s *Set) fireDrawTimer(id uint64) {
 	case stageOpen:
 		s.updateEntryWindow(target)
 		s.scheduleClose(target)
+	case stageReported:
+		s.sendSeed(target)
 	case stageSettling:
 		s.settleEntries(target)
 	default:
@@ -212,6 +214,9 @@ func (s *Set) updateEntryWindow(target *Drop) {
 	state.updatedAt, state.outageDuration = now, outageDuration
 	if s.markDirty(target); !state.IsOpen() {
 		return
+	}
+	if s.IsAnnouncementOverdue(target) { // The shard's players could not enter so far, so they keep the whole duration.
+		state.ClosesAt = max(state.ClosesAt, apply.AddMilliseconds(now, target.Options.EntryDurationMilliseconds))
 	}
 	if target.Phase == PhaseClosed {
 		state.ClosesAt = min(state.ClosesAt, now)

@@ -85,6 +85,7 @@ type Drop struct {
 	PhaseChangeCount uint32
 	// Only the creator counts the auctions that have ended, and those of them that sold.
 	EndedAuctionCount, SoldAuctionCount uint32
+	upgrade                             upgradeProgress
 	// isDirty is for the next checkpoint. isChanged is for PublishChanges,
 	// which sends reports only if hasUnsentReport.
 	isDirty, isChanged, hasUnsentReport bool
@@ -138,7 +139,7 @@ func (s *Set) ListHandlers() module.Handlers {
 		Settings: map[message.SettingKind]func([]byte) error{message.SettingDrop: s.applyDefinition},
 		Timers: map[uint8]func(uint64){
 			apply.TimerDrop: s.fireTimer, apply.TimerDropAnnouncement: func(id uint64) { s.announceIfDue(s.byID[id]) },
-			apply.TimerDraw: s.fireDrawTimer, apply.TimerDropSync: func(id uint64) { s.setSync(s.byID[id], pendingSync{}) },
+			apply.TimerDraw: s.fireDrawTimer, apply.TimerDropSync: func(id uint64) { s.finishSync(s.byID[id]) },
 		},
 	}
 }
@@ -230,13 +231,14 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
 	hasMissedPause := !isNew && s.addMissedPauses(target, &merged, false)
-	if target.sync.deadline != 0 && merged.Phase != PhaseActive {
-		target.sync.knownUntil = max(target.sync.knownUntil, merged.phaseChangedAt)
-	}
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
 	}
+	// What was due before the action happens now, unless a reschedule has moved it.
+	if target.sync.deadline != 0 && merged.Phase != PhaseActive && merged.Terms.OpensAt == target.Terms.OpensAt {
+		target.sync.knownUntil = max(target.sync.knownUntil, merged.phaseChangedAt)
+	}
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
 	previous := target.Definition
 	if target.Definition = merged; merged.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
@@ -254,6 +256,9 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	if s.scheduleAnnouncement(target); target.wasAnnounced {
 		s.announceIfDue(target)
+	}
+	if s.publishAnnouncement(target); isNew {
+		s.sendUpgradeReport(target)
 	}
 	s.markDirty(target)
 	s.serveWaitlist(target)
@@ -290,7 +295,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 }
 
 func (d *Drop) listOptionalTimes() []*hlc.Timestamp {
-	times := []*hlc.Timestamp{&d.sync.knownUntil, &d.sync.deadline}
+	times := []*hlc.Timestamp{&d.sync.knownUntil, &d.sync.deadline, &d.sync.requestedAt}
 	if d.Draw != nil {
 		times = append(times, &d.Draw.closedBlockedDuration)
 	}
@@ -298,7 +303,10 @@ func (d *Drop) listOptionalTimes() []*hlc.Timestamp {
 }
 
 func (d *Drop) listOptionalCounts() []*uint32 {
-	return []*uint32{&d.EndedAuctionCount, &d.SoldAuctionCount, &d.PhaseChangeCount, &d.RequestCount}
+	return []*uint32{
+		&d.EndedAuctionCount, &d.SoldAuctionCount, &d.PhaseChangeCount, &d.RequestCount,
+		&d.upgrade.bidCount, &d.upgrade.reportedShardCount, &d.upgrade.biddingShardCount,
+	}
 }
 
 // LoadRecord implements records.Set.

@@ -45,6 +45,7 @@ func (d *Drop) getLimitKey() uint64 {
 func (s *Set) ChangeClaimCount(owner *holdings.Player, target uint64, change int32) {
 	parent := s.findByTarget(target)
 	if target != parent.ID {
+		s.changeBidCount(parent, change)
 		if previous, current := s.Holdings.ChangeCount(owner, target, change); previous != 0 && current != 0 {
 			return
 		}

@@ -22,7 +22,7 @@ const (
 	syncTimeout = 10 * time.Second
 )
 
-// The values of Arguments.Unsigned in a message.KindDropSync. Arguments.Signed is the request's deadline.
+// The values of Arguments.Unsigned in a message.KindDropSync. Arguments.Signed is the time of the request.
 const (
 	syncRequest = iota
 	syncResponse
@@ -31,9 +31,11 @@ const (
 // pendingSync is a shard's request for the state of a drop, after downtime. It is zero if there is none.
 type pendingSync struct {
 	// knownUntil is the time before which the shard has missed no action.
-	knownUntil, deadline hlc.Timestamp
-	awaitedRegions       topology.RegionSet
-	timer                flat.Handle
+	knownUntil hlc.Timestamp
+	// deadline is syncTimeout after requestedAt, or later if the shard has been down again.
+	requestedAt, deadline hlc.Timestamp
+	awaitedRegions        topology.RegionSet
+	timer                 flat.Handle
 }
 
 // getPausedDuration returns the time from the opening until now for which the drop has been paused.
@@ -59,10 +61,13 @@ func (s *Set) addMissedPauses(target *Drop, merged *Definition, isNew bool) bool
 	if merged.Phase != PhasePaused {
 		endedAt = min(now, merged.phaseChangedAt)
 	}
+	// The deadlines already include the time for which trading was off.
+	startedAt := endedAt - missed
+	added := missed - s.listings.GetOutageOverlap(max(startedAt, target.activeSince), endedAt)
 	// A deadline that had passed before the pause stays.
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendDropAuction(id, endedAt-missed, missed) })
-	if state := target.Draw; state != nil && state.ClosesAt+state.closedBlockedDuration+s.getUncountedBlockedTime(target) > endedAt-missed {
-		state.addBlockedTime(missed)
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendDropAuction(id, startedAt, added) })
+	if state := target.Draw; state != nil && !s.IsAnnouncementOverdue(target) && state.ClosesAt+state.closedBlockedDuration+s.getUncountedBlockedTime(target) > startedAt {
+		state.addBlockedTime(added)
 	}
 	return true
 }
@@ -83,31 +88,53 @@ func (d *Drop) isAnnouncedBy(deadline hlc.Timestamp) bool {
 	return d.isHidden && d.Phase < PhaseClosed && d.Options.AnnouncesAt <= deadline
 }
 
-// startSyncs follows downtime, for each drop whose announcement or auction would be due before an answer.
-func (s *Set) startSyncs(downSince hlc.Timestamp) {
+// IsAnnouncementOverdue reports whether the announcement of target is due but deferred, so that the shard cannot tell whether players know of it.
+func (s *Set) IsAnnouncementOverdue(target *Drop) bool {
+	return target != nil && target.isAnnouncedBy(s.Clock.Now) && target.isAnnouncementDeferred()
+}
+
+// needsSync reports whether the announcement or an auction of target would be due before a request times out.
+func (s *Set) needsSync(target *Drop) bool {
 	deadline := s.Clock.Now.Add(syncTimeout)
+	isDue := target.isAnnouncedBy(deadline)
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { isDue = isDue || s.listings.IsOpenAndDueBy(id, deadline) })
+	return isDue
+}
+
+// startSyncs follows downtime. A pending request stays valid, and the downtime counts as half of
+// minDowntime against its timeout, so that a shard whose entries are always late still makes progress.
+func (s *Set) startSyncs(downSince hlc.Timestamp) {
 	for _, id := range s.ListIDs() {
 		target := s.byID[id]
-		isDue := target.isAnnouncedBy(deadline)
-		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { isDue = isDue || s.listings.IsOpenAndDueBy(id, deadline) })
-		switch {
-		case !isDue:
-		case target.sync.deadline == 0:
+		if sync := target.sync; sync.deadline != 0 {
+			sync.deadline = sync.deadline.Add(s.Clock.Now.Sub(downSince) - minDowntime/2)
+			s.setSync(target, sync)
+		} else if s.needsSync(target) {
 			s.startSync(target, downSince)
-		case s.Clock.Now.Sub(downSince) > syncTimeout:
-			s.startSync(target, target.sync.knownUntil)
 		}
+	}
+}
+
+// finishSync follows the last response, or the timeout. A response may precede a later downtime, which needs another request.
+func (s *Set) finishSync(target *Drop) {
+	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
+		s.updateEntryWindow(target)
+	}
+	if sync := target.sync; sync.deadline > sync.requestedAt.Add(syncTimeout) && s.needsSync(target) {
+		s.startSync(target, max(sync.knownUntil, sync.requestedAt))
+	} else {
+		s.setSync(target, pendingSync{})
 	}
 }
 
 // startSync asks every region for the state of target.
 func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
-	sync := pendingSync{knownUntil: knownUntil, deadline: s.Clock.Now.Add(syncTimeout)}
+	sync := pendingSync{knownUntil: knownUntil, requestedAt: s.Clock.Now, deadline: s.Clock.Now.Add(syncTimeout)}
 	for region := range topology.RegionID(len(s.Layout)) {
 		// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
 		if peer := s.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != s.Shard {
 			sync.awaitedRegions = sync.awaitedRegions.With(region)
-			s.sendSync(target, peer, syncRequest, sync.deadline)
+			s.sendSync(target, peer, syncRequest, sync.requestedAt)
 		}
 	}
 	if sync.awaitedRegions != 0 {
@@ -115,25 +142,25 @@ func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
 	}
 }
 
-func (s *Set) sendSync(target *Drop, peer topology.ShardID, direction uint64, deadline hlc.Timestamp) {
+func (s *Set) sendSync(target *Drop, peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp) {
 	s.Messages.SendNotice(peer, &message.Notice{
-		Kind: message.KindDropSync, Target: target.ID, Arguments: message.Arguments{Unsigned: direction, Signed: int64(deadline)}, Payload: target.append(nil),
+		Kind: message.KindDropSync, Target: target.ID, Arguments: message.Arguments{Unsigned: direction, Signed: int64(requestedAt)}, Payload: target.append(nil),
 	})
 }
 
 func (s *Set) applySync(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
-	definition, deadline := readDefinition(&decoder, s.Layout), hlc.Timestamp(notice.Arguments.Signed)
+	definition, requestedAt := readDefinition(&decoder, s.Layout), hlc.Timestamp(notice.Arguments.Signed)
 	if decoder.Err() != nil {
 		return decoder.Err()
 	}
 	switch target := s.learnDrop(definition); {
 	case notice.Arguments.Unsigned == syncRequest:
-		s.sendSync(target, notice.Source, syncResponse, deadline)
-	case deadline == target.sync.deadline:
+		s.sendSync(target, notice.Source, syncResponse, requestedAt)
+	case requestedAt == target.sync.requestedAt:
 		target.sync.awaitedRegions &^= topology.RegionSet(0).With(notice.Source.Region())
 		if s.markDirty(target); target.sync.awaitedRegions == 0 {
-			s.setSync(target, pendingSync{})
+			s.finishSync(target)
 		}
 	}
 	return nil

@@ -47,13 +47,18 @@ func (s *Set) sealDraw(definition *Definition, seed command.DrawSeed) {
 // startRound applies definition, which has the next round, and sends it to the other shards.
 func (s *Set) startRound(definition *Definition) {
 	definition.Version += 2 // A reopening lowers the version that reads show by one.
+	s.sendDefinition(definition)
+	s.learnDrop(definition)
+}
+
+// sendDefinition sends definition to every other shard.
+func (s *Set) sendDefinition(definition *Definition) {
 	setting := definition.appendSetting(nil)
 	for _, shard := range s.Layout.ListShards() {
 		if shard != s.Shard {
 			s.Messages.SendNotice(shard, &message.Notice{Kind: message.KindSetting, Payload: setting})
 		}
 	}
-	s.learnDrop(definition)
 }
 
 // repeatRound discards the closes that the creator of target has counted.
@@ -89,11 +94,10 @@ func (s *Set) sealOlderDraws() {
 	}
 }
 
-// renewDraws replaces the seeds and serials that the world may have published after its backup.
+// renewDraws replaces the seeds that the world may have published after its backup.
 func (s *Set) renewDraws(entropy []byte) {
 	for _, target := range s.listUndrawn() {
 		definition := target.Definition
-		definition.FirstSerial = s.IDs.AllocateIDs(objectid.Serial, uint64(definition.Terms.StockCount))
 		s.sealDraw(&definition, sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(entropy), definition.ID)))
 		s.startRound(&definition)
 	}
@@ -129,7 +133,18 @@ func (s *Set) applyDrawClosed(notice *message.Notice) error {
 	return nil
 }
 
+// sendSeed ends the last round. The world may have issued the draw's serials after
+// its backup, so a restored creator first waits until it may allocate new ones.
 func (s *Set) sendSeed(target *Drop) {
+	if s.setDrawTimer(target, 0); s.IsBeforeEpoch(target.createdAt) {
+		count := uint64(target.Terms.StockCount)
+		if s.CheckIDs(objectid.Serial, count).Code != 0 {
+			s.setDrawTimer(target, s.Clock.Now.Add(minBlockedInterval))
+			return
+		}
+		target.FirstSerial = s.IDs.AllocateIDs(objectid.Serial, count)
+		target.Version++
+	}
 	state, secret := target.Draw, s.secretSeeds.Find(target.ID)
 	state.seed, state.hasSeed, state.Tally.reportCounts = secret.Value, true, [topology.MaxRegionCount]uint32{}
 	s.secretSeeds.Remove(secret)

@@ -217,8 +217,11 @@ func (s *Set) settleBuy(hold *holds.Hold, settlement *message.Settlement) {
 func (s *Set) DeliverCopy(buyer *holdings.Player, target uint64, settlement *message.Settlement) {
 	settlement.Refund[0].Quantity -= settlement.Result.GetPrice()
 	s.sellCopy(buyer, target, holdings.InMessage(settlement.Player), settlement.Result.GetSerial(), settlement.Result.GetPrice())
-	if parent := s.byListingID[target]; parent != nil && parent.IsOfVersion1() && s.Version >= format.Version3 && settlement.Version < format.Version3 {
-		s.sendAuctionReport(parent, reportOlderSale) // The copy was on its way during reportOlderAuctionEnds.
+	if parent := s.byListingID[target]; parent != nil && parent.IsOfVersion1() && s.Version >= format.Version3 {
+		if settlement.Version < format.Version3 {
+			s.sendAuctionReport(parent, reportOlderSale) // The copy was on its way during reportOlderAuctionEnds.
+		}
+		s.changeBidCount(parent, -1)
 	}
 }
 

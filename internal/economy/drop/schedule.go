@@ -41,6 +41,22 @@ func (s *Set) IsAnnounced(target *Drop) bool {
 	return !target.isHidden || target.wasAnnounced || target.isAnnouncedBy(s.Clock.Now) && !target.isAnnouncementDeferred()
 }
 
+// mayBeAnnounced reports whether this shard has announced target, or others may have while it was down.
+func (s *Set) mayBeAnnounced(target *Drop) bool {
+	return s.IsAnnounced(target) || s.IsAnnouncementOverdue(target)
+}
+
+// publishAnnouncement tells every shard if the creator, whose view players read, has announced
+// a drop that another shard has ended as unannounced.
+func (s *Set) publishAnnouncement(target *Drop) {
+	if s.Version >= format.Version3 && s.Shard == s.Shards.GetObjectShard(target.ID) &&
+		target.Phase >= PhaseClosed && target.Options.AnnouncesAt != 0 && !target.isHidden && !target.wasAnnounced {
+		target.wasAnnounced = true
+		s.markDirty(target)
+		s.sendDefinition(&target.Definition)
+	}
+}
+
 // IsHidden implements market.Drops.
 func (s *Set) IsHidden(listingID uint64) bool {
 	parent := s.byListingID[listingID]

@@ -29,6 +29,10 @@ func (s *Set) BeginEntry(transition Transition) {
 	if transition.PreviousVersion < format.Version3 {
 		s.reportOlderAuctionEnds()
 		s.sealOlderDraws()
+		for _, id := range s.ListIDs() {
+			s.sendUpgradeReport(s.byID[id])
+			s.publishAnnouncement(s.byID[id])
+		}
 	}
 	if s.Clock.Now.Sub(transition.PreviousTime) >= minDowntime {
 		s.startSyncs(transition.PreviousTime)

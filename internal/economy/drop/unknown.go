@@ -26,17 +26,14 @@ func (s *Set) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown
 	return creator, isUnknown && creator != s.Shard && s.Layout.HasShard(creator)
 }
 
-// HasEndedUnannounced reports whether id is a drop, or its auction, that ended before this shard announced it.
-func (s *Set) HasEndedUnannounced(id uint64) bool {
-	target := s.findByTarget(id)
-	return target != nil && target.Phase >= PhaseClosed && !s.IsAnnounced(target)
-}
+// IsVisibilityUnknown reports whether id is a drop, or its auction, whose announcement is overdue.
+func (s *Set) IsVisibilityUnknown(id uint64) bool { return s.IsAnnouncementOverdue(s.findByTarget(id)) }
 
 // RejectUnknown ends a command on a drop or a drop's auction that this shard
 // does not have or has not announced. It returns notFound only if id is known not to exist.
 func (s *Set) RejectUnknown(id uint64, notFound command.Code) command.Result {
-	if target := s.findByTarget(id); target != nil && target.isAnnouncedBy(s.Clock.Now) {
-		return command.NewResult(command.CodeUnavailable) // The announcement is deferred.
+	if s.IsVisibilityUnknown(id) {
+		return command.NewResult(command.CodeUnavailable)
 	}
 	creator, isUnknown := s.FindUnknownCreator(id)
 	if !isUnknown || s.IsTargetAbsent {

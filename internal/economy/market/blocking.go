@@ -20,15 +20,23 @@ import (
 
 const (
 	recordOutages = 'k'
+	// outageTagPeriod precedes each period in that record.
+	outageTagPeriod = 1
 	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
 	sweepStepAuctionCount = 8
+	// maxOutagePeriodCount bounds tradingOutages.periods.
+	maxOutagePeriodCount = 64
 )
+
+type outagePeriod struct{ startedAt, endedAt hlc.Timestamp }
 
 // tradingOutages sums the periods for which trading was switched off on the shard.
 type tradingOutages struct {
 	timers *flat.TimerHeap
 	// endedDuration is that of the periods that have ended. startedAt is zero while trading is on.
 	endedDuration, startedAt hlc.Timestamp
+	// periods has the latest of those that have ended under format.Version3, in order.
+	periods []outagePeriod
 	// sweepAt is zero unless an auction may lack a part of endedDuration.
 	sweepAt hlc.Timestamp
 	timer   flat.Handle
@@ -54,7 +62,11 @@ func (o *tradingOutages) BeginCheckpoint(batch *kv.Batch) { o.VisitRecords(batch
 
 func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
 	if o.endedDuration != 0 || o.startedAt != 0 {
-		visit([]byte{kv.SpaceState, recordOutages}, records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt)))
+		value := records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt))
+		for _, period := range o.periods {
+			value = records.AppendIntegers(append(value, outageTagPeriod), uint64(period.startedAt), uint64(period.endedAt))
+		}
+		visit([]byte{kv.SpaceState, recordOutages}, value)
 	}
 }
 
@@ -62,6 +74,9 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	records.ReadInteger(decoder, &o.endedDuration)
 	records.ReadInteger(decoder, &o.startedAt)
 	o.scheduleSweep(hlc.Timestamp(decoder.ReadUvarint()))
+	for decoder.SkipTag(outageTagPeriod) {
+		o.periods = append(o.periods, outagePeriod{hlc.Timestamp(decoder.ReadUvarint()), hlc.Timestamp(decoder.ReadUvarint())})
+	}
 }
 
 // blockState is what an auction knows of the time for which it was blocked.
@@ -79,6 +94,9 @@ func (l *Listings) SetTradingEnabled(isEnabled bool) {
 	switch outages := &l.outages; {
 	case l.Version < format.Version2, isEnabled == (outages.startedAt == 0):
 	case isEnabled:
+		if l.Version >= format.Version3 {
+			outages.periods = append(outages.periods[max(0, len(outages.periods)+1-maxOutagePeriodCount):], outagePeriod{outages.startedAt, l.Clock.Now})
+		}
 		// A period within one entry counts as a microsecond, so that the record never becomes empty again.
 		outages.endedDuration, outages.startedAt = max(outages.getDuration(l.Clock.Now), outages.endedDuration+1), 0
 		outages.sweepIDs = nil
@@ -157,6 +175,18 @@ func (l *Listings) addBlockedTime(target *Row) {
 	if l.setDeadline(value, value.ClosesAt+added); added > 0 {
 		l.publishListing(value, nil)
 	}
+}
+
+// GetOutageOverlap returns the time between start and end for which trading was switched off on the shard.
+func (l *Listings) GetOutageOverlap(start, end hlc.Timestamp) (overlap hlc.Timestamp) {
+	periods := l.outages.periods
+	if l.outages.startedAt != 0 {
+		periods = append(slices.Clip(periods), outagePeriod{l.outages.startedAt, l.Clock.Now})
+	}
+	for _, period := range periods {
+		overlap += max(0, min(end, period.endedAt)-max(start, period.startedAt))
+	}
+	return min(overlap, max(0, end-start)) // Periods can overlap after the clock was set back.
 }
 
 // GetOutageDuration returns the total time for which trading has been switched off on the shard.

@@ -25,10 +25,19 @@ func TestAnnouncedDropThatIsReportedMissingIsFound(t *testing.T) {
 	if report := checkTextAtVersion(format.Version3, announcementHistory+strings.Repeat("operator_action\n", 3)); report.ViolationCount != 0 {
 		t.Fatalf("violations of the correct history = %q", report.Violations)
 	}
-	for original, replacement := range map[string]string{`"drop_closed"`: `"drop_not_found"`, "write 1500000 1500010": "write 2500000 2500010"} {
-		report := checkTextAtVersion(format.Version3, strings.Replace(announcementHistory, original, replacement, 1)+strings.Repeat("operator_action\n", 3))
+	const early, late = "write 1500000 1500010", `"drop_closed"`
+	for name, replacements := range map[string][]string{
+		"after the close":                               {late, `"drop_not_found"`},
+		"after a read":                                  {early, "write 2500000 2500010"},
+		"without a read":                                {early, "write 3500000 3500010", "read 2000010 2000020", "read 6000000 6000010"},
+		"after a read and an early close":               {late, `"drop_not_found"`, "write 4000000 4000010", "write 2100000 2100010"},
+		"after a reschedule that left the announcement": {late, `"drop_not_found"`, "opens_at:2000000", "opens_at:9000000"},
+		"for an entry":                                  {early, "write 2500000 2500010", `"early" buy_drop{`, `"early" enter_draw{`},
+		"for a control":                                 {`player:"east:1" idempotency_key:"early" buy_drop{`, `idempotency_key:"early" control_drop{action:DROP_ACTION_PAUSE `, "version:1 error{code:\"drop_not_found", "version:2 error{code:\"drop_not_found", "player east:0 3\n", "player east:0 3\noperator_action\n"},
+	} {
+		report := checkTextAtVersion(format.Version3, strings.NewReplacer(replacements...).Replace(announcementHistory)+strings.Repeat("operator_action\n", 3))
 		if report.ViolationCount != 1 || !strings.Contains(report.Violations[0].Message, "version of drop") {
-			t.Errorf("with %q instead of %q: violations = %q, expected one about the version of the drop", replacement, original, report.Violations)
+			t.Errorf("drop_not_found %s: violations = %q, expected one about the version of the drop", name, report.Violations)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
 
@@ -30,6 +31,9 @@ func (r *drawRecord) addView(view *sunreachv1.Draw, call history.Call) {
 }
 
 func (c *checker) addEntryOrReversal(decided operation) {
+	if decided.Request.GetEnterDraw() != nil && hasCode(decided.Response.Error, command.CodeDropNotFound) {
+		c.addDropWrite(decided)
+	}
 	if !decided.isOK {
 		return
 	}

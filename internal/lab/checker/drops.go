@@ -14,7 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/lab/history"
 )
 
-// maxAnnouncementError is how far the time of a shard that ends a drop may be behind the clients'.
+// maxAnnouncementError is how far the time of a shard that announces or ends a drop may be behind the clients'.
 const maxAnnouncementError = time.Second
 
 // drop is everything that the history says about one limited drop.
@@ -39,22 +39,14 @@ type drop struct {
 	firstSoldOut *history.Write
 	// soldCounts and versions have the reads. In versions, -1 is a drop_not_found.
 	soldCounts, versions []observation
-	isCancelled          bool
-	final                *sunreachv1.Drop
+	// failedControls has the drop_not_found of controls, which also see an unannounced drop.
+	failedControls []observation
+	isCancelled    bool
+	final          *sunreachv1.Drop
 	// reschedules and endings have the successful reschedules, and the successful closes and cancellations.
 	reschedules, endings []*history.Write
 	// firstAnnounced is the read that first completed with the drop announced.
 	firstAnnounced history.Call
-}
-
-// getLatestAnnouncement returns the latest announcement time that any shard can have had for the drop.
-func (d *drop) getLatestAnnouncement() hlc.Timestamp {
-	latest := max(d.terms.GetAnnouncesAt(), d.final.GetTerms().GetAnnouncesAt())
-	for _, reschedule := range d.reschedules {
-		// An announcement moves no further than the opening, or to the present.
-		latest = max(latest, reschedule.Request.GetControlDrop().GetOpensAt()+d.terms.GetAnnouncesAt()-max(d.terms.GetOpensAt(), d.terms.GetAnnouncesAt()), int64(reschedule.Completed))
-	}
-	return hlc.Timestamp(latest)
 }
 
 // mayBeHidden reports whether call may find the drop unannounced.
@@ -62,16 +54,19 @@ func (c *checker) mayBeHidden(target *drop, call history.Call) bool {
 	if target.terms.GetAnnouncesAt() == 0 {
 		return false
 	}
-	latest := target.getLatestAnnouncement()
+	// A reschedule moves only a pending announcement, so the final state has the time of the creator's.
+	announcesAt := hlc.Timestamp(target.final.GetTerms().GetAnnouncesAt())
 	if c.history.Setup.ClusterVersion < format.Version3 {
 		// Each shard decides by itself, and a cut can hold back the action that moved the announcement.
-		return len(target.reschedules) > 0 || len(target.endings) > 0 || target.isCancelled || call.Invoked < latest.Add(maxCloseDelay)
+		return len(target.reschedules) > 0 || len(target.endings) > 0 || target.isCancelled || call.Invoked < announcesAt.Add(maxCloseDelay)
 	}
-	// The shard that ends a drop decides whether it was announced, by its own schedule and cell time.
-	if slices.ContainsFunc(target.endings, func(ending *history.Write) bool { return ending.Invoked < latest.Add(maxAnnouncementError) }) {
-		return true
+	if target.firstAnnounced.Completed != 0 && c.isBefore(target.firstAnnounced, call) {
+		return false
 	}
-	return call.Invoked < latest.Add(maxCloseDelay) && (target.firstAnnounced.Completed == 0 || !c.isBefore(target.firstAnnounced, call))
+	announcement := history.Call{Completed: announcesAt.Add(maxAnnouncementError)}
+	hasEndedFirst := target.isInitial && target.final.GetUnannounced() ||
+		slices.ContainsFunc(target.endings, func(ending *history.Write) bool { return !c.isBefore(announcement, ending.Call) })
+	return hasEndedFirst || !c.isBefore(announcement, call)
 }
 
 func (c *checker) addInitialDrop(source *sunreachv1.Drop) {
@@ -89,8 +84,10 @@ func (c *checker) addDropWrite(decided operation) {
 	if !isClaim && !isSoldOut && !isNotFound {
 		return
 	}
-	c.drops.update(cmp.Or(request.GetBuyDrop().GetDropId(), request.GetControlDrop().GetDropId(), response.Id), func(target *drop) {
+	c.drops.update(cmp.Or(request.GetBuyDrop().GetDropId(), request.GetEnterDraw().GetDropId(), request.GetControlDrop().GetDropId(), response.Id), func(target *drop) {
 		switch action := request.GetControlDrop().GetAction(); {
+		case isNotFound && request.GetControlDrop() != nil:
+			target.failedControls = append(target.failedControls, observation{decided.Call, -1, -1})
 		case isNotFound:
 			target.versions = append(target.versions, observation{decided.Call, -1, -1})
 		case request.GetBuyDrop() != nil:
@@ -205,7 +202,7 @@ func (c *checker) settleDrop(id uint64, target *drop) {
 	}
 	c.checkOrder("sold_count of drop", id, target.soldCounts)
 	target.versions = slices.DeleteFunc(target.versions, func(read observation) bool { return read.upper < 0 && c.mayBeHidden(target, read.Call) })
-	c.checkOrder("version of drop", id, append(target.versions, observation{target.creation, 0, -1}))
+	c.checkOrder("version of drop", id, slices.Concat(target.versions, target.failedControls, []observation{{target.creation, 0, -1}}))
 }
 
 // soldCopy is a fixed-price copy and its buyer.

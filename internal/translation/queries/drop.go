@@ -18,16 +18,15 @@ import (
 type DropLookup struct {
 	Creator topology.ShardID
 	Query   *sunreachv1.ReadRequest
-	// hidesUnannounced says that an unannounced drop counts as absent, and
-	// hasEndedUnannounced that the shard will never announce its own copy.
-	hidesUnannounced, hasEndedUnannounced bool
+	// hidesUnannounced says that an unannounced drop counts as absent.
+	hidesUnannounced bool
 }
 
 // IsAbsent reports whether the creator's response, which is nil if it did not answer, shows that the ID names nothing for players.
 func (l *DropLookup) IsAbsent(response *sunreachv1.ReadResponse) bool {
 	code := protocol.FindCode(response.GetError().GetCode())
 	return code == command.CodeDropNotFound || code == command.CodeListingNotFound ||
-		l.hidesUnannounced && response.GetDrop().GetUnannounced() || l.hasEndedUnannounced && response != nil
+		l.hidesUnannounced && response.GetDrop().GetUnannounced()
 }
 
 // PrepareDropLookup returns nil unless id may be a drop or a drop's auction
@@ -41,7 +40,15 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 	if objectid.IsDropAuction(id) {
 		query.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
 	}
-	return &DropLookup{creator, query, r.Version >= format.Version3, r.Drops.HasEndedUnannounced(id)}
+	return &DropLookup{creator, query, r.Version >= format.Version3}
+}
+
+// checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.
+func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
+	if !r.Drops.IsVisibilityUnknown(id) {
+		return nil
+	}
+	return protocol.BuildReadError(command.CodeUnavailable, "shard %s is catching up with the other regions, and cannot answer for id=%d yet", r.Shard, id)
 }
 
 // ListDrops returns the drops that this shard created, by ID.
@@ -57,6 +64,9 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	source := r.Drops.Find(id)
 	if source == nil {
 		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(id).BuildDetail()}
+	}
+	if refusal := r.checkVisibility(id); refusal != nil {
+		return refusal
 	}
 	view := r.buildDrop(source)
 	view.ShardEndedAuctionCount = r.Drops.CountEndedAuctions(source)
@@ -110,8 +120,9 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 		response.Version++
 	}
 	if r.Drops.CountsAuctions(source) {
-		response.OpenAuctionCount, response.SoldAuctionCount = terms.AuctionCount-source.EndedAuctionCount, source.SoldAuctionCount
-		if response.Version += uint64(source.EndedAuctionCount); source.IsOfVersion1() {
+		endedCount := r.Drops.GetConfirmedEndCount(source)
+		response.OpenAuctionCount, response.SoldAuctionCount = terms.AuctionCount-endedCount, source.SoldAuctionCount
+		if response.Version += uint64(endedCount); source.IsOfVersion1() {
 			response.Version += uint64(source.SoldAuctionCount) // A sale from before the upgrade is reported separately.
 		}
 	}

@@ -36,7 +36,7 @@ func (r *Reader) addDraw(source *drop.Drop, response *sunreachv1.Drop) {
 func (r *Reader) queryDrawEntries(query *sunreachv1.ListDrawEntriesRequest) *sunreachv1.ReadResponse {
 	position, failure := parsePageToken(query.GetPageToken())
 	source := r.Drops.Find(query.GetDropId())
-	switch {
+	switch failure = cmp.Or(failure, r.checkVisibility(query.GetDropId())); {
 	case failure != nil:
 		return failure
 	// Under format.Version2, a shard that hears of the close first never announces a draw that others have.

@@ -1,6 +1,8 @@
 package queries
 
 import (
+	"cmp"
+
 	"encoding/binary"
 	"errors"
 
@@ -63,7 +65,7 @@ func buildAuctionTerms(terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
 func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	formatter, consistencyToken := r.getFormatter(), r.formatToken()
 	if objectid.IsDropAuction(id) && r.Drops.IsHidden(id) {
-		return formatter.buildListingResponse(id, nil, consistencyToken), nil
+		return cmp.Or(r.checkVisibility(id), formatter.buildListingResponse(id, nil, consistencyToken)), nil
 	}
 	if report := r.Listings.EncodeReport(id); report != nil {
 		return formatter.buildListingResponse(id, report, consistencyToken), nil
