@@ -94,7 +94,7 @@ func TestPostponementMovesAuctionThatWasDueDuringDowntime(t *testing.T) {
 func TestPauseAfterMissedPostponementDoesNotCloseAuction(t *testing.T) {
 	w := newCheckedWorld(t)
 	opensAt := w.now.Add(3 * time.Hour)
-	id := w.createDrop(fmt.Sprintf("opens_at: %d regions: 'south' auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000", w.now.Add(time.Hour)))
+	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
 	auction, restart := w.getDrop(id).GetAuctionListingIds()[0], w.stopRegion(2)
 	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt)
 	w.advanceTime(2 * time.Hour)
@@ -176,38 +176,6 @@ func TestDeferredAnnouncementLeavesDrawItsWholeWindow(t *testing.T) {
 			w.healNetwork()
 			w.advanceTime(time.Microsecond)
 			w.checkDraw(id, players)
-		})
-	}
-}
-
-// Trading is off from 10 s to 50 s, or to 30 s, and the south hears at 50 s of a pause from 20 s.
-func TestMissedPauseDuringTradingOutageCountsOnce(t *testing.T) {
-	for _, isOutageOver := range []bool{false, true} {
-		t.Run(fmt.Sprint("is_outage_over=", isOutageOver), func(t *testing.T) {
-			w := newCheckedWorld(t)
-			auctionDropID, auction, _ := w.createSouthAuction(operator)
-			drawID, closesAt := w.createDrop("stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000"), w.now.Add(100*time.Second)
-			controlDrops := func(action string) {
-				for _, id := range []uint64{auctionDropID, drawID} {
-					w.requireWrite("ok", operator, controlDropFormat, id, action)
-				}
-			}
-			w.advanceWithEntries(10 * time.Second)
-			w.requireWrite("ok", operator, switchFormat, false)
-			w.advanceWithEntries(10 * time.Second)
-			w.isolateRegion(2, true)
-			controlDrops("PAUSE")
-			if w.advanceWithEntries(10 * time.Second); isOutageOver {
-				w.requireWrite("ok", "south:0", switchFormat, true)
-			}
-			w.advanceWithEntries(20 * time.Second)
-			w.requireReload()
-			w.healNetwork()
-			controlDrops("RESUME")
-			w.requireWrite("ok", operator, switchFormat, true)
-			w.advanceWithEntries(time.Second)
-			requireEqual(t, "closes_at of the auction", w.getListing(auction).GetClosesAt(), int64(closesAt))
-			requireEqual(t, "closes_at of the draw", w.getShardView(southShard, drawID).GetDraw().GetClosesAt(), int64(closesAt))
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
@@ -181,16 +182,27 @@ func (s *Set) updateDraw(target *Drop, previous *Definition, isNew bool) {
 		s.reopenEntries(target)
 	}
 	if state.IsOpen() && (isNew || target.Terms.OpensAt != previous.Terms.OpensAt) {
-		state.ClosesAt = apply.AddMilliseconds(s.getLocalOpening(target, previous), target.Options.EntryDurationMilliseconds)
+		closesAt := apply.AddMilliseconds(s.getLocalOpening(target, previous), target.Options.EntryDurationMilliseconds)
+		if s.Version >= format.Version3 && s.Clock.Now >= previous.Terms.OpensAt { // A late reschedule does not shorten a window that has opened here.
+			closesAt = max(closesAt, state.ClosesAt)
+		}
+		state.ClosesAt = closesAt
 	}
-	switch now := s.Clock.Now; {
-	case !isNew || s.Version < format.Version3:
-	case now >= min(state.ClosesAt, target.Terms.OpensAt.Add(maxBroadcastDelay)):
-		// The shard's players could not enter so far, so they get the whole duration.
-		state.ClosesAt = apply.AddMilliseconds(now, target.Options.EntryDurationMilliseconds)
-	default:
-		s.addMissedPauses(target, &target.Definition, true)
+	if isNew && s.Version >= format.Version3 && s.Clock.Now >= min(state.ClosesAt, target.Terms.OpensAt.Add(maxBroadcastDelay)) {
+		s.restartEntryWindow(target)
 	}
+}
+
+// restartEntryWindow leaves the whole duration to the shard's players, who could not enter so far.
+func (s *Set) restartEntryWindow(target *Drop) {
+	state := target.Draw
+	state.ClosesAt = max(state.ClosesAt, apply.AddMilliseconds(s.Clock.Now, target.Options.EntryDurationMilliseconds))
+	target.blocked.counted = market.Periods{}.Add(market.Period{Start: target.Terms.OpensAt, End: s.Clock.Now})
+}
+
+// advanceDraw follows updateDraw.
+func (s *Set) advanceDraw(target *Drop) {
+	state := target.Draw
 	if target.Phase == PhaseCancelled {
 		if state.IsOpen() {
 			s.closeEntries(target, s.beginSettlement)
@@ -215,14 +227,14 @@ func (s *Set) updateEntryWindow(target *Drop) {
 	if s.markDirty(target); !state.IsOpen() {
 		return
 	}
-	if s.IsAnnouncementOverdue(target) { // The shard's players could not enter so far, so they keep the whole duration.
-		state.ClosesAt = max(state.ClosesAt, apply.AddMilliseconds(now, target.Options.EntryDurationMilliseconds))
+	if s.IsAnnouncementOverdue(target) {
+		s.restartEntryWindow(target)
 	}
 	if target.Phase == PhaseClosed {
 		state.ClosesAt = min(state.ClosesAt, now)
 	}
 	switch {
-	case now < state.ClosesAt:
+	case now < state.ClosesAt+s.getPauseDelay(target):
 	case target.isSealed():
 		s.closeEntries(target, s.sendClose)
 	default:

@@ -43,6 +43,7 @@ const (
 	// tagFirstTime and the following tags are those of listOptionalTimes.
 	tagFirstTime = 32
 
+	tagCountedPeriod   = 47
 	tagSyncRegions     = 48
 	tagRoundEntryCount = 49
 	tagSeed            = 50
@@ -76,6 +77,7 @@ type Drop struct {
 	isHidden          bool
 	announcementTimer flat.Handle
 	sync              pendingSync
+	blocked           blockedTime
 	// Draw is nil unless the drop is a draw.
 	Draw *Draw
 	// RequestCount is the demand of this shard's players. soldSerials has the keys of their sales, in order.
@@ -225,34 +227,43 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	if !isNew && !isChanged {
 		return target
 	}
-	if isNew && s.Version >= format.Version3 && s.Clock.Now.Sub(target.createdAt) > maxBroadcastDelay && target.isAnnouncedBy(s.Clock.Now) {
-		s.startSync(target, 0) // A cancellation or a postponement may follow the definition.
+	if isNew && s.Version >= format.Version3 && s.mayBeOutdated(target) {
+		s.startSync(target, 0)
 	}
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
-	hasMissedPause := !isNew && s.addMissedPauses(target, &merged, false)
+	hasMissedPause := !isNew && merged.getPausedDuration(s.Clock.Now) > target.getPausedDuration(s.Clock.Now)
+	endedPause, setsDeadlines := getEndedPause(&target.Definition, &merged), isNew || merged.Terms.OpensAt != target.Terms.OpensAt
+	if isNew {
+		endedPause = getEndedPause(&Definition{}, &merged)
+	} else if !setsDeadlines {
+		s.addMissedTime(target, endedPause)
+	}
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
 	}
 	// What was due before the action happens now, unless a reschedule has moved it.
-	if target.sync.deadline != 0 && merged.Phase != PhaseActive && merged.Terms.OpensAt == target.Terms.OpensAt {
+	if target.sync.deadline != 0 && merged.Phase != PhaseActive && !setsDeadlines {
 		target.sync.knownUntil = max(target.sync.knownUntil, merged.phaseChangedAt)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
 	previous := target.Definition
+	s.recordPhase(target, &merged, isNew)
 	if target.Definition = merged; merged.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
 	}
 	if (isNew || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
 		target.activeSince = s.Clock.Now
 	}
-	s.updateAuctions(target, &previous, isNew)
-	if isNew && target.Draw == nil {
-		s.addMissedPauses(target, &merged, true)
+	if s.updateAuctions(target, &previous, isNew); target.Draw != nil {
+		s.updateDraw(target, &previous, isNew)
+	}
+	if setsDeadlines {
+		s.addMissedTime(target, endedPause)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
 	if target.Draw != nil {
-		s.updateDraw(target, &previous, isNew)
+		s.advanceDraw(target)
 	}
 	if s.scheduleAnnouncement(target); target.wasAnnounced {
 		s.announceIfDue(target)
@@ -285,6 +296,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	for index, timestamp := range d.listOptionalTimes() {
 		buffer = wire.AppendOptional(buffer, tagFirstTime+uint8(index), uint64(*timestamp))
 	}
+	buffer = d.blocked.counted.Append(buffer, tagCountedPeriod)
 	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.awaitedRegions)); d.Draw == nil {
 		return buffer
 	}
@@ -295,7 +307,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 }
 
 func (d *Drop) listOptionalTimes() []*hlc.Timestamp {
-	times := []*hlc.Timestamp{&d.sync.knownUntil, &d.sync.deadline, &d.sync.requestedAt}
+	times := []*hlc.Timestamp{&d.sync.knownUntil, &d.sync.deadline, &d.sync.requestedAt, &d.blocked.learnedAt, &d.blocked.pausedAt}
 	if d.Draw != nil {
 		times = append(times, &d.Draw.closedBlockedDuration)
 	}
@@ -334,6 +346,7 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	for index, timestamp := range loaded.listOptionalTimes() {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstTime + uint8(index)))
 	}
+	loaded.blocked.counted = market.ReadPeriods(decoder, tagCountedPeriod)
 	if loaded.sync.awaitedRegions = topology.RegionSet(decoder.ReadOptional(tagSyncRegions)); loaded.Draw != nil {
 		s.finishLoadingDraw(loaded, decoder)
 	}

@@ -69,7 +69,7 @@ func (s *Set) executeEntry(request *command.Command, entrant *holdings.Player) c
 	}
 	state := target.Draw
 	if s.updateEntryWindow(target); !state.IsOpen() {
-		if target.isSealed() && s.mayReopen(target) && s.Clock.Now < state.ClosesAt+state.closedBlockedDuration {
+		if s.hasClosedEarly(target) {
 			return command.NewResult(command.CodeUnavailable) // The shard has closed too early, and awaits the next round.
 		}
 		return command.NewResult(command.CodeDropClosed)

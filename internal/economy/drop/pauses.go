@@ -1,183 +1,101 @@
 package drop
 
 import (
-	"time"
+	"cmp"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/base/wire"
-	"github.com/sulvane/sunreach/internal/economy/apply"
-	"github.com/sulvane/sunreach/internal/economy/flat"
-	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/market"
 )
 
 // From format.Version3 a pause counts from its decision, however late a shard hears of it.
-// An announcement and an auction's close are final, so a shard that has been down first asks for the drop's state.
 
-const (
-	// minDowntime is the interval between two entries from which a shard was down. A serving one logs ten a second.
-	minDowntime = time.Second
-	// syncTimeout is how long a shard defers them for a region that does not answer.
-	syncTimeout = 10 * time.Second
-)
-
-// The values of Arguments.Unsigned in a message.KindDropSync. Arguments.Signed is the time of the request.
-const (
-	syncRequest = iota
-	syncResponse
-)
-
-// pendingSync is a shard's request for the state of a drop, after downtime. It is zero if there is none.
-type pendingSync struct {
-	// knownUntil is the time before which the shard has missed no action.
-	knownUntil hlc.Timestamp
-	// deadline is syncTimeout after requestedAt, or later if the shard has been down again.
-	requestedAt, deadline hlc.Timestamp
-	awaitedRegions        topology.RegionSet
-	timer                 flat.Handle
+// blockedTime is what a shard needs to count no period twice in the deadlines of a drop. It is zero before format.Version3.
+type blockedTime struct {
+	// learnedAt is when the shard heard of the drop, if that was after its opening. No earlier outage is counted.
+	learnedAt hlc.Timestamp
+	// pausedAt is when the shard heard of the current pause.
+	pausedAt hlc.Timestamp
+	// counted has the periods that the deadlines include, except the shard's own outages and the current pause.
+	counted market.Periods
 }
 
 // getPausedDuration returns the time from the opening until now for which the drop has been paused.
 func (d *Definition) getPausedDuration(now hlc.Timestamp) hlc.Timestamp {
+	if start := d.getPauseStart(); start != 0 {
+		return d.pausedDuration + max(0, now-start)
+	}
+	return d.pausedDuration
+}
+
+// getPauseStart returns the time from which the current pause counts, or zero if there is none or it is from format.Version1.
+func (d *Definition) getPauseStart() hlc.Timestamp {
 	if d.Phase != PhasePaused || d.phaseChangedAt == 0 {
-		return d.pausedDuration
+		return 0
 	}
-	return d.pausedDuration + max(0, now-max(d.phaseChangedAt, d.Terms.OpensAt))
+	return max(d.phaseChangedAt, d.Terms.OpensAt)
 }
 
-// addMissedPauses extends the deadlines of target by the paused time that merged has
-// and the shard has not counted, which is all of it if isNew. It reports whether there was any.
-func (s *Set) addMissedPauses(target *Drop, merged *Definition, isNew bool) bool {
-	now := s.Clock.Now
-	missed := merged.getPausedDuration(now)
-	if !isNew {
-		missed -= target.getPausedDuration(now)
+// getLocalPause returns the part of the current pause for which the shard has known of it. It is empty if there is none.
+func (s *Set) getLocalPause(target *Drop) market.Period {
+	if target.Phase != PhasePaused {
+		return market.Period{}
 	}
-	if missed = min(missed, now-merged.Terms.OpensAt); missed <= 0 || s.Version < format.Version3 {
-		return false
+	return market.Period{Start: cmp.Or(target.blocked.pausedAt, target.getPauseStart()), End: s.Clock.Now}
+}
+
+// getPauseDelay returns how late the shard heard of the current pause. The deadlines get that
+// time only with the resumption, which may be on its way.
+func (s *Set) getPauseDelay(target *Drop) hlc.Timestamp {
+	if start := target.getPauseStart(); start != 0 {
+		return max(0, s.getLocalPause(target).Start-start)
 	}
-	endedAt := now
-	if merged.Phase != PhasePaused {
-		endedAt = min(now, merged.phaseChangedAt)
+	return 0
+}
+
+// recordPhase precedes the change of the definition of target to merged.
+func (s *Set) recordPhase(target *Drop, merged *Definition, isNew bool) {
+	if s.Version < format.Version3 || !target.hasDeadlines() {
+		return
 	}
-	// The deadlines already include the time for which trading was off.
-	startedAt := endedAt - missed
-	added := missed - s.listings.GetOutageOverlap(max(startedAt, target.activeSince), endedAt)
-	// A deadline that had passed before the pause stays.
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendDropAuction(id, startedAt, added) })
-	if state := target.Draw; state != nil && !s.IsAnnouncementOverdue(target) && state.ClosesAt+state.closedBlockedDuration+s.getUncountedBlockedTime(target) > startedAt {
-		state.addBlockedTime(added)
+	blocked := &target.blocked
+	if isNew && s.Clock.Now > merged.Terms.OpensAt {
+		blocked.learnedAt = s.Clock.Now
 	}
-	return true
-}
-
-// IsCloseDeferred implements market.Drops.
-func (s *Set) IsCloseDeferred(listingID uint64, closesAt hlc.Timestamp) bool {
-	sync := &s.byListingID[listingID].sync
-	return sync.deadline != 0 && closesAt > sync.knownUntil
-}
-
-// isAnnouncementDeferred is IsCloseDeferred for the announcement.
-func (d *Drop) isAnnouncementDeferred() bool {
-	return d.sync.deadline != 0 && d.Options.AnnouncesAt > d.sync.knownUntil
-}
-
-// isAnnouncedBy reports whether the drop is hidden, and its schedule announces it by deadline.
-func (d *Drop) isAnnouncedBy(deadline hlc.Timestamp) bool {
-	return d.isHidden && d.Phase < PhaseClosed && d.Options.AnnouncesAt <= deadline
-}
-
-// IsAnnouncementOverdue reports whether the announcement of target is due but deferred, so that the shard cannot tell whether players know of it.
-func (s *Set) IsAnnouncementOverdue(target *Drop) bool {
-	return target != nil && target.isAnnouncedBy(s.Clock.Now) && target.isAnnouncementDeferred()
-}
-
-// needsSync reports whether the announcement or an auction of target would be due before a request times out.
-func (s *Set) needsSync(target *Drop) bool {
-	deadline := s.Clock.Now.Add(syncTimeout)
-	isDue := target.isAnnouncedBy(deadline)
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { isDue = isDue || s.listings.IsOpenAndDueBy(id, deadline) })
-	return isDue
-}
-
-// startSyncs follows downtime. A pending request stays valid, and the downtime counts as half of
-// minDowntime against its timeout, so that a shard whose entries are always late still makes progress.
-func (s *Set) startSyncs(downSince hlc.Timestamp) {
-	for _, id := range s.ListIDs() {
-		target := s.byID[id]
-		if sync := target.sync; sync.deadline != 0 {
-			sync.deadline = sync.deadline.Add(s.Clock.Now.Sub(downSince) - minDowntime/2)
-			s.setSync(target, sync)
-		} else if s.needsSync(target) {
-			s.startSync(target, downSince)
-		}
+	switch wasPaused := !isNew && target.Phase == PhasePaused; {
+	case merged.Phase == PhasePaused && !wasPaused:
+		blocked.pausedAt = s.Clock.Now
+	case merged.Phase != PhasePaused && wasPaused:
+		blocked.counted, blocked.pausedAt = blocked.counted.Add(s.getLocalPause(target)), 0
 	}
 }
 
-// finishSync follows the last response, or the timeout. A response may precede a later downtime, which needs another request.
-func (s *Set) finishSync(target *Drop) {
-	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
-		s.updateEntryWindow(target)
-	}
-	if sync := target.sync; sync.deadline > sync.requestedAt.Add(syncTimeout) && s.needsSync(target) {
-		s.startSync(target, max(sync.knownUntil, sync.requestedAt))
-	} else {
-		s.setSync(target, pendingSync{})
-	}
+func (d *Definition) hasDeadlines() bool { return d.Terms.AuctionCount > 0 || d.Options.IsDraw() }
+
+// getEndedPause returns the paused time that has ended in merged and not in previous. Several pauses are taken as one.
+func getEndedPause(previous, merged *Definition) market.Period {
+	duration := merged.pausedDuration - previous.pausedDuration
+	start := cmp.Or(previous.getPauseStart(), merged.phaseChangedAt-duration)
+	return market.Period{Start: start, End: start + duration}
 }
 
-// startSync asks every region for the state of target.
-func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
-	sync := pendingSync{knownUntil: knownUntil, requestedAt: s.Clock.Now, deadline: s.Clock.Now.Add(syncTimeout)}
-	for region := range topology.RegionID(len(s.Layout)) {
-		// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
-		if peer := s.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != s.Shard {
-			sync.awaitedRegions = sync.awaitedRegions.With(region)
-			s.sendSync(target, peer, syncRequest, sync.requestedAt)
-		}
+// addMissedTime extends the deadlines of target by the part of period that they do not include yet.
+func (s *Set) addMissedTime(target *Drop, period market.Period) {
+	if s.Version < format.Version3 || !target.hasDeadlines() {
+		return
 	}
-	if sync.awaitedRegions != 0 {
-		s.setSync(target, sync)
+	period = market.Period{Start: max(period.Start, target.Terms.OpensAt), End: min(period.End, s.Clock.Now)}
+	counted := slices.Concat(target.blocked.counted, s.listings.ListOutages(target.blocked.learnedAt), market.Periods{s.getLocalPause(target)})
+	added := counted.GetUncoveredDuration(period)
+	if added == 0 {
+		return
 	}
-}
-
-func (s *Set) sendSync(target *Drop, peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp) {
-	s.Messages.SendNotice(peer, &message.Notice{
-		Kind: message.KindDropSync, Target: target.ID, Arguments: message.Arguments{Unsigned: direction, Signed: int64(requestedAt)}, Payload: target.append(nil),
-	})
-}
-
-func (s *Set) applySync(notice *message.Notice) error {
-	decoder := wire.NewDecoder(notice.Payload)
-	definition, requestedAt := readDefinition(&decoder, s.Layout), hlc.Timestamp(notice.Arguments.Signed)
-	if decoder.Err() != nil {
-		return decoder.Err()
-	}
-	switch target := s.learnDrop(definition); {
-	case notice.Arguments.Unsigned == syncRequest:
-		s.sendSync(target, notice.Source, syncResponse, requestedAt)
-	case requestedAt == target.sync.requestedAt:
-		target.sync.awaitedRegions &^= topology.RegionSet(0).With(notice.Source.Region())
-		if s.markDirty(target); target.sync.awaitedRegions == 0 {
-			s.finishSync(target)
-		}
-	}
-	return nil
-}
-
-// setSync replaces the pending request, and suspends or continues the drop's announcement and auctions.
-func (s *Set) setSync(target *Drop, sync pendingSync) {
-	s.Timers.Remove(target.sync.timer)
-	target.sync = sync
-	s.scheduleSyncTimeout(target)
-	s.scheduleAnnouncement(target)
+	target.blocked.counted = target.blocked.counted.Add(period)
 	s.markDirty(target)
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
-}
-
-func (s *Set) scheduleSyncTimeout(target *Drop) {
-	if sync := &target.sync; sync.deadline != 0 {
-		sync.timer = s.Timers.Add(flat.Timer{Deadline: sync.deadline, ID: target.ID, Kind: apply.TimerDropSync})
+	// A deadline that had passed before the period stays.
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendDropAuction(id, period.Start, added) })
+	if state := target.Draw; state != nil && state.ClosesAt+state.closedBlockedDuration+s.getUncountedBlockedTime(target) > period.Start {
+		state.addBlockedTime(added)
 	}
 }

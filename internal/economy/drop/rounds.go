@@ -19,9 +19,12 @@ import (
 // creator has the seed, in a record of its own. Each shard says when it has closed its entries.
 // Once all have done so in one round, the creator sends them the seed and they report their tickets.
 //
-// A shard may have closed too early, because it had missed a pause or a postponement. The
+// A shard may have closed too early, because it had missed a pause, a postponement or the trading switch. The
 // creator then starts another round, in which every shard reopens and closes again when it is due.
 // Only the creator starts one, and never after it has sent the seed, so no entry follows the seed.
+
+// closeRetracted is the Arguments.Signed of a message.KindDrawClosed that takes back the shard's close.
+const closeRetracted = 1
 
 // IsSecretKey reports whether key is the store key of a seed that no export may have. A restore replaces the seed.
 func IsSecretKey(key []byte) bool {
@@ -111,6 +114,21 @@ func (s *Set) sendClose(target *Drop) {
 	target.Draw.stage = stageReported
 }
 
+// requestReopening asks the creator for another round if the shard has closed its entries with time left.
+func (s *Set) requestReopening(target *Drop) {
+	if s.updateEntryWindow(target); s.hasClosedEarly(target) {
+		s.Messages.SendNotice(topology.GetObjectCreator(target.ID), &message.Notice{
+			Kind: message.KindDrawClosed, Target: target.ID, Arguments: message.Arguments{Signed: closeRetracted}, Payload: target.append(nil),
+		})
+	}
+}
+
+// hasClosedEarly reports whether another round would reopen the shard's entries. It follows updateEntryWindow.
+func (s *Set) hasClosedEarly(target *Drop) bool {
+	state := target.Draw
+	return target.isSealed() && s.mayReopen(target) && target.Phase < PhaseClosed && s.Clock.Now < state.ClosesAt+state.closedBlockedDuration+s.getPauseDelay(target)
+}
+
 func (s *Set) applyDrawClosed(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
 	closed := readDefinition(&decoder, s.Layout)
@@ -120,7 +138,7 @@ func (s *Set) applyDrawClosed(notice *message.Notice) error {
 	target := s.learnDrop(closed)
 	switch tally := &target.Draw.Tally; {
 	case closed.round != target.round || !s.hasSecretSeed(target):
-	case target.Phase < PhaseClosed && closed.phaseChangedAt != target.phaseChangedAt:
+	case notice.Arguments.Signed == closeRetracted, target.Phase < PhaseClosed && closed.phaseChangedAt != target.phaseChangedAt:
 		s.repeatRound(target)
 	default:
 		tally.roundEntryCount += notice.Arguments.Unsigned

@@ -24,11 +24,7 @@ const (
 	outageTagPeriod = 1
 	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
 	sweepStepAuctionCount = 8
-	// maxOutagePeriodCount bounds tradingOutages.periods.
-	maxOutagePeriodCount = 64
 )
-
-type outagePeriod struct{ startedAt, endedAt hlc.Timestamp }
 
 // tradingOutages sums the periods for which trading was switched off on the shard.
 type tradingOutages struct {
@@ -36,7 +32,7 @@ type tradingOutages struct {
 	// endedDuration is that of the periods that have ended. startedAt is zero while trading is on.
 	endedDuration, startedAt hlc.Timestamp
 	// periods has the latest of those that have ended under format.Version3, in order.
-	periods []outagePeriod
+	periods Periods
 	// sweepAt is zero unless an auction may lack a part of endedDuration.
 	sweepAt hlc.Timestamp
 	timer   flat.Handle
@@ -63,10 +59,7 @@ func (o *tradingOutages) BeginCheckpoint(batch *kv.Batch) { o.VisitRecords(batch
 func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
 	if o.endedDuration != 0 || o.startedAt != 0 {
 		value := records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt))
-		for _, period := range o.periods {
-			value = records.AppendIntegers(append(value, outageTagPeriod), uint64(period.startedAt), uint64(period.endedAt))
-		}
-		visit([]byte{kv.SpaceState, recordOutages}, value)
+		visit([]byte{kv.SpaceState, recordOutages}, o.periods.Append(value, outageTagPeriod))
 	}
 }
 
@@ -74,9 +67,7 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	records.ReadInteger(decoder, &o.endedDuration)
 	records.ReadInteger(decoder, &o.startedAt)
 	o.scheduleSweep(hlc.Timestamp(decoder.ReadUvarint()))
-	for decoder.SkipTag(outageTagPeriod) {
-		o.periods = append(o.periods, outagePeriod{hlc.Timestamp(decoder.ReadUvarint()), hlc.Timestamp(decoder.ReadUvarint())})
-	}
+	o.periods = ReadPeriods(decoder, outageTagPeriod)
 }
 
 // blockState is what an auction knows of the time for which it was blocked.
@@ -95,7 +86,7 @@ func (l *Listings) SetTradingEnabled(isEnabled bool) {
 	case l.Version < format.Version2, isEnabled == (outages.startedAt == 0):
 	case isEnabled:
 		if l.Version >= format.Version3 {
-			outages.periods = append(outages.periods[max(0, len(outages.periods)+1-maxOutagePeriodCount):], outagePeriod{outages.startedAt, l.Clock.Now})
+			outages.periods = outages.periods.Add(Period{outages.startedAt, l.Clock.Now})
 		}
 		// A period within one entry counts as a microsecond, so that the record never becomes empty again.
 		outages.endedDuration, outages.startedAt = max(outages.getDuration(l.Clock.Now), outages.endedDuration+1), 0
@@ -177,16 +168,13 @@ func (l *Listings) addBlockedTime(target *Row) {
 	}
 }
 
-// GetOutageOverlap returns the time between start and end for which trading was switched off on the shard.
-func (l *Listings) GetOutageOverlap(start, end hlc.Timestamp) (overlap hlc.Timestamp) {
+// ListOutages returns the latest periods since start for which trading was switched off on the shard, in order.
+func (l *Listings) ListOutages(start hlc.Timestamp) Periods {
 	periods := l.outages.periods
 	if l.outages.startedAt != 0 {
-		periods = append(slices.Clip(periods), outagePeriod{l.outages.startedAt, l.Clock.Now})
+		periods = append(slices.Clip(periods), Period{l.outages.startedAt, l.Clock.Now})
 	}
-	for _, period := range periods {
-		overlap += max(0, min(end, period.endedAt)-max(start, period.startedAt))
-	}
-	return min(overlap, max(0, end-start)) // Periods can overlap after the clock was set back.
+	return periods.Clip(Period{start, l.Clock.Now})
 }
 
 // GetOutageDuration returns the total time for which trading has been switched off on the shard.

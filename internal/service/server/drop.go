@@ -67,7 +67,7 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 // checkAuctionEnds reports whether drop, the creator's view, lacks the end of an auction, and whether a shard did not answer.
 // It reads the shards after the creator, so that an equal count means the same auctions.
 func (r *dropReader) checkAuctionEnds(ctx context.Context, request *sunreachv1.ReadRequest, drop *sunreachv1.Drop) (isBehind, isUnconfirmed bool) {
-	if drop.GetOpenAuctionCount() == 0 || drop.GetState() == "scheduled" {
+	if drop.GetOpenAuctionCount() == 0 {
 		return false, false
 	}
 	var shards []topology.ShardID

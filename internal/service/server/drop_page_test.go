@@ -66,6 +66,22 @@ func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
 	}
 }
 
+// The west has missed a postponement, and may have sold its auction.
+func TestScheduledDropIsStaleIfShardOfAuctionDoesNotAnswer(t *testing.T) {
+	reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+		if id != 0 {
+			return nil
+		}
+		return &sunreachv1.Drop{
+			DropId: 1, State: "scheduled", Terms: &sunreachv1.CreateDrop{AuctionCount: 1}, OpenAuctionCount: 1,
+			AuctionListingIds: []uint64{objectid.NewDropAuction(westShards[0], 0, 0)},
+		}
+	})
+	if response, err := reader.readDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
+		t.Errorf("stale = %t with error=%v, expected true", response.GetDrop().GetStale(), err)
+	}
+}
+
 // The west's first shard has no bucket, and so no counts. Its bucket has heard of one of the two sales.
 func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
 	for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
