@@ -11,6 +11,9 @@ per-player limit still show. A copy that is on its way then is reported on deliv
 
 The first fix counted the earlier auctions as unsold, because their results are only in the archive, which apply cannot read and which is pruned. A drop that had sold everything was then `closed`.
 
-**Cost.** In a world with such auctions, each shard visits all its players once, in the entry that raises its version; we did not time it. Up to two messages for each ended auction.
+The second was `closed` until the winners' reports arrived, which ends a watch; a model reviewing it suspected that, and the test world showed it. Each shard now says when it has reported, and
+when its bids from before the upgrade are settled. Until then the creator does not count an end that may be a sale, so a read waits or is `stale`.
 
-**Tests.** `TestDropOfVersion1CountsItsAuctionsAfterUpgrade` and `TestUpgradeCountsEachSaleOfVersion1AuctionOnce`.
+**Cost.** In a world with such auctions, each shard visits all its players once, in the entry that raises its version; we did not time it. Up to two messages for each ended auction, and two for each shard and drop.
+
+**Tests.** `TestDropOfVersion1CountsItsAuctionsAfterUpgrade`, `TestSoldOutDropOfVersion1IsNeverClosedDuringUpgrade` and `TestUpgradeCountsEachSaleOfVersion1AuctionOnce`.

@@ -16,6 +16,13 @@ Zeroing the seed's bytes wherever they occur was rejected on paper: it changes q
 restart, so the seed must be stored from the start where the cell can read it without help. A key on the same nodes adds nothing. Randomness that is added at the close would
 close the gap, but it changes the published ticket, which breaks every verifier, and lets whoever supplies it choose the winners. Whoever reads a node can also sign an operator token.
 
+A second attempt stored zeros for the seed, as an export has. The restarted shard then had another state, and so could not have drawn under the published hash. Two more designs were rejected on paper:
+
+- Encryption under the token key protects a copied data directory, but not a node, which has that key. Retiring the key would lose the seed.
+- Shares in other regions need keys that each cell keeps from the others, because messages pass through the creator's log. The draw would wait for regions that take no part, and a world of one cell gains nothing.
+
+Whatever set of machines can finish a draw after a restart can also compute its tickets, so a world of one cell has no fix. A draw from version 2 keeps a seed that earlier exports and backups have.
+
 **Cost.** One more round trip between regions at the close. A shard hashes all its entries in one step then, instead of one with each entry. Two message kinds, a record type and a part of an entry.
 A restore changes the `seed_hash` of an open draw.
 

@@ -9,7 +9,7 @@ postponement had no entries in the new window, and one that heard of a draw afte
 
 **Fix**, from version 3.
 
-- The definition carries the paused time. A shard adds what it has not counted to each deadline that had not passed before the pause.
+- The definition carries the paused time. A shard adds what it has not counted to each deadline that had not passed before the pause ([draws-4](draws-4-missed-time.md) corrected the amount).
 - A sale is final, so a shard whose entries are over a second apart first asks every region for the definition of each drop with an auction that is about to close.
   A cancellation or a postponement during the downtime then counts too.
 - An announcement waits in the same way, also where the definition arrives over 5 s late. A drop that was cancelled first during an outage was otherwise announced for good,

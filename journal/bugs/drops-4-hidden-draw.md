@@ -10,9 +10,13 @@ or cancelled, and the simulator's drops opened too soon to be rescheduled.
 **Fix.** From version 3 the close or cancellation says whether the drop was announced, and a draw that is decided with entries is. At any version, only the creator hides the entries of a decided draw,
 so draws that version 2 left in this state can be verified.
 
-In a run at version 3 the checker allows no `drop_not_found` after a read has shown the drop as announced, unless the drop was ended before its announcement time. It keeps the allowance for runs
-that start at an earlier version, whose rules have the fault. The simulator reschedules three drops in ten.
+That left a region that had closed the drop as unannounced answering `drop_not_found` for good, while the creator showed it to players. The creator now tells every shard that it had announced the drop,
+also for drops that ended under version 2, and only the creator's answer makes a drop absent.
+
+In a run at version 3 the checker allows no `drop_not_found` after a read has shown the drop as announced. Without such a read it allows one until a second after the creator's announcement time,
+or if the drop was ended before then. Its first rule allowed 30 s after the latest time that any reschedule could have given, excused a drop that ended early even after such a read, excused controls,
+and ignored `enter_draw`; a model reviewing it suspected the gap. Runs that start at an earlier version keep the old allowance, because their rules have the fault. The simulator reschedules three drops in ten.
 
 **Cost.** An optional field in the definition.
 
-**Tests.** `TestDrawThatWasAnnouncedIsAnnouncedEverywhere`, `TestDropThatWasAnnouncedBeforeItsCloseIsAnnouncedWhereItArrivesLater` and `TestAnnouncedDropThatIsReportedMissingIsFound`.
+**Tests.** `TestDrawThatWasAnnouncedIsAnnouncedEverywhere`, `TestDropThatItsCreatorAnnouncedIsNotAbsentWhereItWasClosed`, `TestDropThatWasAnnouncedBeforeItsCloseIsAnnouncedWhereItArrivesLater` and `TestAnnouncedDropThatIsReportedMissingIsFound`.
