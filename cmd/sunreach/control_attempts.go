@@ -8,6 +8,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 // Each region has its own keys, and the latest change of a switch or a pause wins. So a
@@ -27,7 +28,7 @@ func isReversible(request *sunreachv1.WriteRequest) bool {
 
 // formatStartKey returns the key whose record tells every region that the command with key has started.
 func formatStartKey(key string) string {
-	return fmt.Sprintf("control-start-%x", sha256.Sum256([]byte(key)))
+	return fmt.Sprintf("control-start-%x", sha256.Sum256([]byte(command.CanonicalizeKey(key))))
 }
 
 // controlAttempts keeps the repetitions of request from executing after its command has reported success.

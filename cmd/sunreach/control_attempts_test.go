@@ -32,6 +32,23 @@ func TestUncertainRepetitionCannotExecuteAfterTheCommandSucceeds(t *testing.T) {
 	}
 }
 
+func TestEverySpellingOfAKeyHasOneStartKey(t *testing.T) {
+	const uuidV4, uuidV7 = "6f1c2a9e-3b4d-4c5e-8f70-a1b2c3d4e5f6", "019a2a9e-3b4d-7c5e-8f70-a1b2c3d4e5f6"
+	for _, testCase := range []struct {
+		key, otherKey string
+		isSameKey     bool
+	}{
+		{uuidV4, strings.ToUpper(uuidV4), true},
+		{uuidV7, strings.ToUpper(uuidV7), true},
+		{"caf\u00e9", "cafe\u0301", true},
+		{"ticket", "TICKET", false},
+	} {
+		if actual := formatStartKey(testCase.key) == formatStartKey(testCase.otherKey); actual != testCase.isSameKey {
+			t.Errorf("keys %+q and %+q have equal start keys: %t, expected %t", testCase.key, testCase.otherKey, actual, testCase.isSameKey)
+		}
+	}
+}
+
 func TestRetryDoesNotUndoALaterSwitchWhileItsRegionIsDown(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)

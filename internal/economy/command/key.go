@@ -46,16 +46,21 @@ func NewKeyID(player topology.PlayerID, key string) KeyID {
 	return id
 }
 
-// NewCanonicalKeyID returns the ID of the canonical spelling of a key that is no
-// UUIDv7, or zero if key has that spelling: lower case for a UUID, and Unicode's
-// NFC for any other text.
-func NewCanonicalKeyID(player topology.PlayerID, key string) KeyID {
-	canonical := norm.NFC.String(key)
+// CanonicalizeKey returns the canonical spelling of key: lower case for a UUID,
+// and Unicode's NFC for any other text.
+func CanonicalizeKey(key string) string {
 	if lower := strings.ToLower(key); lower != key {
 		if _, isUUID := parseUUID(key); isUUID {
-			canonical = lower
+			return lower
 		}
 	}
+	return norm.NFC.String(key)
+}
+
+// NewCanonicalKeyID returns the ID of the canonical spelling of a key that is no
+// UUIDv7, or zero if key has that spelling.
+func NewCanonicalKeyID(player topology.PlayerID, key string) KeyID {
+	canonical := CanonicalizeKey(key)
 	if canonical == key {
 		return KeyID{}
 	}
