@@ -10,6 +10,7 @@ import (
 	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -173,7 +174,12 @@ func (l *Listings) ExpireIfDue(id uint64) *Row {
 		return nil
 	}
 	if l.addBlockedTime(target); l.Clock.Now >= target.Value.ClosesAt && !target.Value.block.isSuspended {
+		caller := l.Caller
+		if l.Version >= format.Version3 {
+			l.Caller = nil // The ledger has no caller for the effect of a timer.
+		}
 		l.expireListing(target)
+		l.Caller = caller
 		return l.rows.Find(id)
 	}
 	return target
