@@ -15,7 +15,7 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		return
 	}
 	if *result = s.checkKey(request, evidence); result.Code != 0 {
-		if result.Code == command.CodeKeyConflict && s.context.Version >= format.Version3 {
+		if isUnusableKey(request, result.Code) && s.context.Version >= format.Version3 {
 			s.recordFailedAttempt(request, result)
 		}
 		return

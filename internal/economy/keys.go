@@ -178,11 +178,9 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 	switch result := s.checkKey(&s.lookupCommand, evidence); result.Code {
 	case 0, command.CodeNeedsLookup, command.CodeKeyExpired, command.CodeKeyInFuture:
 		return command.Passed, false
-	case command.CodeKeyConflict:
-		// Only an entry can add the attempt to the trail.
-		return result, !s.isMissingFromTrail(&s.lookupCommand)
 	default:
-		return result, true
+		// Only an entry can add the attempt to the trail.
+		return result, !isUnusableKey(&s.lookupCommand, result.Code) || !s.isMissingFromTrail(&s.lookupCommand)
 	}
 }
 

@@ -12,8 +12,14 @@ func (s *State) recordOperatorAction(request *command.Command, result *command.R
 	}
 }
 
-// recordFailedAttempt is recordOperatorAction for a result with command.OutcomeError. That leaves the key
-// unused, so from format.Version3 a record under the attempt ID keeps the retries out of the trail.
+// isUnusableKey reports whether code, which checkKey has returned, says that request cannot execute under its key.
+func isUnusableKey(request *command.Command, code command.Code) bool {
+	return code == command.CodeKeyConflict || code == command.CodeKeyExpired || code == command.CodeKeyInFuture ||
+		code == command.CodeKeyAbandoned && request.Operation != command.OperationAbandonKey
+}
+
+// recordFailedAttempt is recordOperatorAction for a result that the key does not record as that of
+// request, so from format.Version3 a record under the attempt ID keeps the retries out of the trail.
 // It replaces result if that record needs a lookup.
 func (s *State) recordFailedAttempt(request *command.Command, result *command.Result) {
 	if s.context.Version < format.Version3 {
@@ -29,6 +35,9 @@ func (s *State) recordFailedAttempt(request *command.Command, result *command.Re
 	}
 	attempt, failure := *request, *result
 	attempt.Key, failure.Operation = s.keyCheck.attemptKey, request.Operation
+	if s.getAttemptStatus() == idempotency.StatusExpired {
+		attempt.Key = attempt.Key.GetPermanentID()
+	}
 	s.recordResult(&attempt, &failure)
 	s.recordOperatorAction(request, &failure)
 }
@@ -39,8 +48,7 @@ func (s *State) isMissingFromTrail(request *command.Command) bool {
 	if len(request.OperatorRequest) == 0 || s.context.Version < format.Version3 {
 		return false
 	}
-	status := s.getAttemptStatus()
-	return status == idempotency.StatusNew || status == idempotency.StatusNeedsLookup
+	return !s.getAttemptStatus().HasRecord()
 }
 
 func (s *State) getAttemptStatus() idempotency.Status {

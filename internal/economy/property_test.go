@@ -153,6 +153,18 @@ func (l *workload) generateAttempts() (attempts []attempt) {
 	return attempts
 }
 
+// queueAttempt sends the writes of half the keys with a player token. The key decides, so a retry has the same caller.
+func (l *workload) queueAttempt(next attempt) {
+	request, failure := l.translateWrite(next.player, next.key, next.text)
+	if failure != nil {
+		l.t.Fatal(failure)
+	}
+	if next.id.Hash()%2 == 0 && !request.Operation.IsOperator() && len(request.Credits) == 0 {
+		request.Caller = []byte(command.PlayerCaller)
+	}
+	l.queueCommand(request)
+}
+
 // collectResults checks that a key's final result never changes, and learns new objects.
 func (l *workload) collectResults() {
 	for _, previous := range l.attempts {
@@ -227,7 +239,7 @@ func runRandomHistory(t *testing.T, seed uint64) map[command.Operation][]uint64 
 	}
 	for step := range 200 {
 		for _, next := range l.generateAttempts() {
-			l.queueWrite(next.player, next.key, "%s", next.text)
+			l.queueAttempt(next)
 		}
 		l.now = l.now.Add(time.Duration(l.choices.IntN(100)) * time.Millisecond)
 		l.runCycle()

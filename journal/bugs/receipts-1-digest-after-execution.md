@@ -5,4 +5,4 @@
 - **Cause.** The record's digest was computed after the execution, which adds the deposit and the attributes to the command's amounts.
 - **Fix.** It is computed before the execution, like the fingerprint.
 - **Cost.** A write that is then refused computes a digest too.
-- **Test.** `TestRetryMatchesAPlayerWriteWhoseExecutionChangedItsAmounts`.
+- **Tests.** `TestRetryMatchesAPlayerWriteWhoseExecutionChangedItsAmounts`. `TestRandomHistoriesKeepInvariants` now sends and retries writes of player tokens, and fails with the old order.

@@ -155,7 +155,7 @@ const (
 	StatusFinal
 	// StatusExpired means that the key is older than the retention.
 	StatusExpired
-	// StatusFuture means that the key is dated more than MaxClockLead ahead.
+	// StatusFuture means that the key is dated more than MaxClockLead ahead. From format.Version3 it also has no record.
 	StatusFuture
 	// StatusNeedsLookup means that the evidence is missing or too old.
 	StatusNeedsLookup
@@ -186,7 +186,9 @@ type Table struct {
 	retainsFromDecision bool
 	// deletesWholeBuckets is set from format.Version3; see getFirstStored.
 	deletesWholeBuckets bool
-	pending             pendingSet
+	// findsFutureRecords is set from format.Version3. A recorded key is in the future after the clock has been set back.
+	findsFutureRecords bool
+	pending            pendingSet
 	// generations has the non-empty generations from firstInMemory on, in order.
 	generations                 []*keySet
 	generationKeyCount          int
@@ -223,6 +225,7 @@ func (t *Table) SetRetention(retention time.Duration) { t.retention = retention 
 // later than that also gets a record under its permanent ID.
 func (t *Table) SetVersion(version format.Version) {
 	t.retainsFromDecision, t.deletesWholeBuckets = version >= format.Version2, version >= format.Version3
+	t.findsFutureRecords = version >= format.Version3
 }
 
 // Advance moves the watermarks to retentionTime, and the limit for keys from the
@@ -305,16 +308,18 @@ func (t *Table) CheckInto(record *Record, key command.KeyID, evidence []byte) (s
 		*record, status = t.checkEpochs(key, evidence)
 		return status
 	}
+	status = StatusNew
 	if key.GetTimestamp() > t.now.Add(MaxClockLead) {
-		return StatusFuture
+		if status = StatusFuture; !t.findsFutureRecords {
+			return status
+		}
 	}
 	if generation, _ := t.findGeneration(getGeneration(key)); generation != nil {
 		if value := generation.findValue(key); value != nil {
 			*record, status = interpretValue(value, key)
-			return status
 		}
 	}
-	return StatusNew
+	return status
 }
 
 // checkEpochs is Check for a key that is neither pending nor in a generation.
@@ -385,7 +390,7 @@ func interpretValue(value []byte, key command.KeyID) (Record, Status) {
 	return record, StatusFinal
 }
 
-// InsertFinal records the result of a key for which Check returned StatusNew.
+// InsertFinal records the result of a key for which Check returned StatusNew or, from format.Version3, StatusFuture.
 func (t *Table) InsertFinal(key command.KeyID, origin Origin, result *command.Result) {
 	target := t.currentEpoch
 	if t.isInGeneration(key) {
