@@ -104,5 +104,4 @@ machine were slow, not its writes. That machine did the same in one run before; 
 europe and southeast-asia had been flagged as slow, up to 13 times each, and one ended up with no shard. No profile was taken during that run.
 
 Two minutes later, new generators with another seed and no drop ran on the same nodes: baseline 44 ms, worst 58, 49 cores, and ledger reads at 4.3% of the CPU. So the amount of stored history is not the cause.
-Two candidates remain, and neither is tested: the state of one seed's busiest players (their inventories, listings and ledger chains), or the state of long-lived
-generators and their connections. A profile during the warm-up's last minute, and a repeat with the same seed, would separate them.
+It is the busiest players' inventories: see [K30](bugs/K30-aged-world-refuses-requests.md).
