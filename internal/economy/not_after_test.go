@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 func TestDelayedSwitchDoesNotExecuteAfterItsDeadline(t *testing.T) {
@@ -19,4 +21,22 @@ func TestDelayedSwitchDoesNotExecuteAfterItsDeadline(t *testing.T) {
 
 	_, failure := w.translateWrite(ana, w.newKey(), "not_after: 1 "+fmt.Sprintf(transferFormat, kai, 1))
 	requireEqual(t, "not_after of a transfer is an error", failure != nil, true)
+}
+
+func TestPauseWithADeadlineDoesNotWaitForTheDropsCreator(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.isolateRegion(westShard.Region(), false)
+	createKey := w.queueWrite(operator, w.newKey(), createDropFormat, "stock_count: 2")
+	w.runUntilIdle()
+	w.advanceTime(10 * time.Second) // The broadcast ends without the isolated region.
+	id := w.results[createKey].Reference
+	pauseText := fmt.Sprintf("not_after: %d "+controlDropFormat, w.now.Add(time.Second), id, "PAUSE")
+	pauseKey := w.queueWrite("west:0", w.newKey(), "%s", pauseText)
+	w.runUntilIdle()
+	result := w.results[pauseKey]
+	requireEqual(t, "outcome of the pause", result.GetOutcome(), command.OutcomeRefused)
+	w.advanceTime(10 * time.Second)
+	w.healNetwork()
+	requireEqual(t, "state after the deadline", w.getDrop(id).GetState(), "open")
+	w.requireWrite("drop_not_found", "west:0", "not_after: %d "+controlDropFormat, w.now.Add(time.Second), id+1, "PAUSE")
 }

@@ -100,6 +100,10 @@ func (s *Set) reserveControl(request *command.Command, operator *holdings.Player
 	}
 	arguments, parameters := controlArguments{request.DropAction, request.Drop.OpensAt}, "action="+request.DropAction.String()
 	target := s.byID[request.Target]
+	if request.NotAfter != 0 && arguments.action != command.DropActionReschedule && s.findByTarget(request.Target) == nil {
+		// A request to the creator could change the phase after request.NotAfter.
+		return s.RejectUnknown(request.Target, command.CodeDropNotFound)
+	}
 	if s.Version < format.Version2 || target == nil || arguments.action == command.DropActionReschedule {
 		return s.Holds.SendOperatorRequest(request, operator, decider, parameters, arguments.encode())
 	}
