@@ -140,3 +140,9 @@ func (r *Result) MarkPlayerWrite() { r.Value = 1 }
 func (r *Result) HasPlayerWrite() bool {
 	return (r.Code == CodeKeyAbandoned || r.Code == CodeKeyNotFound) && r.Value != 0
 }
+
+// NewHeldStepResult returns CodeUnavailable for a key that is dated by a clock step which the cell has not followed.
+func NewHeldStepResult() Result { return Result{Code: CodeUnavailable, Reference: 1} }
+
+// HasHeldStep reverses NewHeldStepResult.
+func (r *Result) HasHeldStep() bool { return r.Code == CodeUnavailable && r.Reference != 0 }

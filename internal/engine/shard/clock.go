@@ -7,6 +7,8 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/idempotency"
 )
 
 const (
@@ -27,6 +29,22 @@ func (e *Engine) GetCellTime() hlc.Timestamp { return e.host.GetCellTime() }
 func (e *Engine) AcceptClock() {
 	e.host.GetSteadyClock().AcceptStep()
 	e.clockAcceptedUntil = e.now + acceptancePeriod
+}
+
+// checkKeyTime refuses a write whose unused key is in the future of the cell's time, but not of this
+// node's wall clock. The step between them may be right, and then key_in_future would be a wrong answer.
+func (l *leader) checkKeyTime(call *Call) (isPassed bool) {
+	if !call.key.IsTimed() {
+		return true
+	}
+	steady, earliestTime := l.engine.host.GetSteadyClock(), call.key.GetTimestamp().Add(-idempotency.MaxClockLead)
+	if earliestTime <= max(l.cellTime, l.engine.GetCellTime()) || earliestTime > steady.Now().Add(steady.GetHeldStep()) {
+		return true
+	}
+	if !l.answerDuplicate(call) {
+		l.completeWrite(call, command.NewHeldStepResult())
+	}
+	return false
 }
 
 // observeReplicaTimestamps keeps all shards of the cell at one timestamp, which

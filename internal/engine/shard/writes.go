@@ -78,11 +78,16 @@ func (l *leader) acceptCall(call *Call) {
 func (l *leader) enqueueWrite(write acceptedWrite) {
 	// The disk's reserve is for reads, for what is in transit, and for an operator who shortens a retention.
 	lacksDiskSpace := l.engine.host.IsDiskNearlyFull() || l.replica.needsNearlyFullFollower
-	if write.isOverLimit || lacksDiskSpace && !command.Peek(write.call.Command).Operation.IsOperator() {
+	if write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(command.Peek(write.call.Command)) {
 		l.shedCall(write.call)
-	} else if l.checkReschedule(write.call) {
+	} else if l.checkKeyTime(write.call) && l.checkReschedule(write.call) {
 		l.queue.Enqueue(write.call, write.fairnessKey, write.cost, l.engine.now)
 	}
+}
+
+// mayUseDiskReserve includes the abandon_key under account 0 with which the command line starts a switch.
+func mayUseDiskReserve(header command.Header) bool {
+	return header.Operation.IsOperator() || header.Operation == command.OperationAbandonKey && header.Player.Account == 0
 }
 
 // isLikelyDuplicate spares first attempts a lookup on the event loop. Clients

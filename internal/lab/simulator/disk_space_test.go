@@ -5,6 +5,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 func TestCellWithNearlyFullDisksServesOnlyReadsRetriesAndOperators(t *testing.T) {
@@ -60,5 +61,20 @@ func TestNodeWithNearlyFullDiskGivesUpItsShards(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.requireOutcome(s.beginTransfer(leader), outcomeOK, "")
 		leader.isDiskNearlyFull = false
+	})
+}
+
+// The command line records a key under account 0 before a switch, so that a retry of the switch has a witness.
+func TestCellWithNearlyFullDisksAbandonsAnOperatorsKey(t *testing.T) {
+	runCase(t, func(s *script) {
+		for _, member := range s.machines {
+			member.isDiskNearlyFull = true
+		}
+		operator := s.world.Regions.FormatPlayer(topology.PlayerID{})
+		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(operator, "abandon_key{}")}), sunreachv1.Outcome_OUTCOME_REJECTED, "key_abandoned")
+		s.requireOutcome(s.beginAttempt(write{request: s.newRequest(s.sender, "abandon_key{}"), acceptsRefusal: true}), outcomeRefused, "overloaded")
+		for _, member := range s.machines {
+			member.isDiskNearlyFull = false
+		}
 	})
 }

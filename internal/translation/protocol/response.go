@@ -84,6 +84,9 @@ func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Res
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
 }
 
+// heldStepRetryAfterMilliseconds suits a refusal that an operator ends.
+const heldStepRetryAfterMilliseconds = 1000
+
 // BuildResultError returns the error of a result that is neither OK nor
 // pending, with the result's values in its message. It must not be modified.
 func BuildResultError(result *command.Result, layout topology.Layout, assets *catalog.Catalog) *sunreachv1.Error {
@@ -96,6 +99,12 @@ func BuildResultError(result *command.Result, layout topology.Layout, assets *ca
 	}
 	if refusal := result.GetCatalogRefusal(); refusal != 0 {
 		return BuildError(code, "update_catalog.catalog_toml: "+refusal.Describe(assets.GetAssetName(result.Asset), confirmationFieldName))
+	}
+	if result.HasHeldStep() {
+		detail := BuildError(code, "the idempotency key is dated by a forward step of the node's clock, which its cell has not followed; "+
+			"if the clocks are right, an operator must run `sunreach clock accept`")
+		detail.RetryAfterMs = heldStepRetryAfterMilliseconds
+		return detail
 	}
 	if result.HasPlayerWrite() {
 		detail := BuildError(code, "a player token has used the idempotency key, and no service's write was executed under it; "+
