@@ -207,8 +207,9 @@ func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
 }
 
 // releaseCalls clears calls whose responses have been sent, along with those
-// of refusedCount shed requests.
-func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
+// of refusedCount shed requests. It returns the number still outstanding. Only
+// if that is zero does the next request signal the writer.
+func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) (remainingCount int) {
 	sizeBytes := 0
 	for _, call := range calls {
 		sizeBytes += call.ReservedSizeBytes
@@ -237,7 +238,9 @@ func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) {
 		// The writer may have found nothing outstanding before these arrived.
 		notify(s.writerSignal)
 	}
+	remainingCount = s.outstandingCount
 	s.mutex.Unlock()
 	clear(calls)
 	notify(s.readerSignal)
+	return remainingCount
 }

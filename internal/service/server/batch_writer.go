@@ -43,7 +43,7 @@ func (s *batchStream) runWriter() error {
 	var calls []*shard.Call
 	var refused refusedIDs
 	// The first message tells the client that the stream is accepted.
-	for isMessageDue := true; ; {
+	for isMessageDue, isHeartbeatScheduled := true, false; ; {
 		s.mutex.Lock()
 		calls, s.completed = s.completed, calls[:0]
 		refused.reset()
@@ -52,23 +52,23 @@ func (s *batchStream) runWriter() error {
 		if len(calls) > 0 {
 			s.sendStartedAt = time.Now()
 		}
-		remainingCount, isReaderDone, readerError := s.outstandingCount-len(calls)-refused.Len(), s.isReaderDone, s.readerError
+		remainingCount, isReaderDone, readerError := s.outstandingCount, s.isReaderDone, s.readerError
 		s.mutex.Unlock()
 		if isMessageDue || len(calls)+refused.Len() > 0 {
 			if err := writer.sendResponses(calls, &refused); err != nil {
 				return err
 			}
-			s.releaseCalls(calls, refused.Len())
+			remainingCount, isHeartbeatScheduled = s.releaseCalls(calls, refused.Len()), false
 		}
 		switch {
-		case remainingCount > 0:
-			heartbeat.Reset(heartbeatInterval)
-		case isReaderDone:
+		case remainingCount == 0 && isReaderDone:
 			return readerError
-		case writer.control.Impaired: // The client learns that it lasts without sending a request.
-			heartbeat.Reset(heartbeatInterval)
-		default:
+		case remainingCount == 0 && !writer.control.Impaired: // The client learns that an impairment lasts without sending a request.
 			heartbeat.Stop()
+			isHeartbeatScheduled = false
+		case !isHeartbeatScheduled:
+			heartbeat.Reset(heartbeatInterval)
+			isHeartbeatScheduled = true
 		}
 		select {
 		case <-s.writerSignal:

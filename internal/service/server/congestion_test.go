@@ -61,6 +61,14 @@ type timedRead struct {
 }
 
 func openLimitedStream(t *testing.T) *limitedStream {
+	backend := &inventoryBackend{}
+	s, stream := newLimitedStream(t, backend, backend)
+	go func() { stream.serveDone <- s.serveBatchStream(stream) }()
+	return stream
+}
+
+// newLimitedStream initializes inventory, which backend is or embeds, and returns a stream that is not being served yet.
+func newLimitedStream(t *testing.T, backend Backend, inventory *inventoryBackend) (*Server, *limitedStream) {
 	path, ring := t.TempDir()+"/keys.toml", auth.NewKeyRing()
 	if err := ring.Save(path); err != nil {
 		t.Fatal(err)
@@ -74,16 +82,14 @@ func openLimitedStream(t *testing.T) *limitedStream {
 	if err != nil {
 		t.Fatal(err)
 	}
-	backend := &inventoryBackend{world: topology.World{ClusterVersion: format.Latest, Regions: topology.Layout{{Name: "europe", ShardCount: 1}}}}
-	backend.response.Result = &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Player: strings.Repeat("x", inventorySizeBytes)}}
+	inventory.world = topology.World{ClusterVersion: format.Latest, Regions: topology.Layout{{Name: "europe", ShardCount: 1}}}
+	inventory.response.Result = &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Player: strings.Repeat("x", inventorySizeBytes)}}
 	const maxReadCount = 50_000
 	stream := &limitedStream{
 		ctx: auth.NewContext(t.Context(), principal), requests: make(chan []byte, maxReadCount),
 		reads: make([]timedRead, maxReadCount), serveDone: make(chan error),
 	}
-	s := New(Config{Backend: backend, Verifier: verifier, Logger: slog.New(slog.DiscardHandler)})
-	go func() { stream.serveDone <- s.serveBatchStream(stream) }()
-	return stream
+	return New(Config{Backend: backend, Verifier: verifier, Logger: slog.New(slog.DiscardHandler)}), stream
 }
 
 func (s *limitedStream) Context() context.Context { return s.ctx }
