@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -131,6 +132,31 @@ func checkProductionConsole(t *testing.T, running *cluster.Cluster) {
 	}
 	if status, _ := send(operator, faultPath, `{"kind": "heal"}`); status != http.StatusMethodNotAllowed {
 		t.Errorf("fault: status=%d, expected no such route", status)
+	}
+}
+
+func TestConsoleAvoidsAnIsolatedNode(t *testing.T) {
+	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}, EmulateOwnRegion: true})
+	send, operator := startConsole(t, running.GetProfile(), nil), running.GetProfile().Token
+	if err := running.InjectFault(t.Context(), cluster.Fault{Kind: cluster.FaultCut, Target: running.GetWorld().ListNodes()[0].Name}); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := admin.PollUntil(ctx, func() error {
+		send(operator, "/api/overview", "")
+		for path, body := range map[string]string{
+			"/api/write?region=europe": `{"player": "europe:0", "idempotency_key": "k", "set_switch": {"feature": "FEATURE_TRADING"}}`,
+			"/api/read":                `{"list_drops": {}}`,
+		} {
+			if status, content := send(operator, path, body); status != http.StatusOK || strings.Contains(content, `"error"`) {
+				return fmt.Errorf("%s: status=%d %s", path, status, content)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 

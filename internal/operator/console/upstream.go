@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -48,12 +49,20 @@ func (c *console) listAddresses(region string) []string {
 }
 
 // selectUpstream prefers a node of region, which can serve the region's players during a partition.
+// It returns an impaired or draining node only if no other answers.
 func (c *console) selectUpstream(ctx context.Context, region string) (node *upstream, err error) {
+	var fallback *upstream
 	for _, address := range c.listAddresses(region) {
 		node, err = c.connectUpstream(ctx, address)
-		if code := status.Code(err); code == codes.OK || code == codes.Unauthenticated || code == codes.PermissionDenied {
+		switch code := status.Code(err); {
+		case code == codes.OK && !node.isHealthy(ctx):
+			fallback = cmp.Or(fallback, node)
+		case code == codes.OK, code == codes.Unauthenticated, code == codes.PermissionDenied:
 			return node, err
 		}
+	}
+	if fallback != nil {
+		return fallback, nil
 	}
 	return nil, status.Errorf(codes.Unavailable, "no node answers: %s", status.Convert(err).Message())
 }
@@ -71,6 +80,18 @@ func (c *console) connectUpstream(ctx context.Context, address string) (*upstrea
 	}
 	world, err := topology.ParseWorld([]byte(document.GetWorldToml()))
 	return &upstream{connection, world}, err
+}
+
+// isHealthy reads the first message of a batch stream, which says whether clients should prefer other nodes.
+func (u *upstream) isHealthy(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	stream, err := sunreachv1.NewEconomyServiceClient(u.connection).Batch(ctx)
+	if err != nil {
+		return false
+	}
+	response, err := stream.Recv()
+	return err == nil && !response.GetImpaired() && !response.GetDraining()
 }
 
 func (u *upstream) getCatalog(ctx context.Context) (*catalog.Catalog, error) {
