@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -89,6 +90,63 @@ func TestReadOnlyTokenHasItsOwnStreamLimit(t *testing.T) {
 	if _, err := openAcceptedBatch(t, connection, token); err != nil {
 		t.Errorf("a stream after another had ended failed: %v", err)
 	}
+}
+
+func TestReadOnlySubjectAtItsStreamLimitCanRead(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	connection, token := dial(t, world), world.IssueToken(t, auth.RoleReadOnly, "reader")
+	for range 256 {
+		if _, err := openAcceptedBatch(t, connection, token); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := sunreachv1.NewEconomyServiceClient(connection).GetPlayer(withToken(t, token), &sunreachv1.GetPlayerRequest{Player: "europe:1"}); err != nil {
+		t.Errorf("a unary read failed: %v", err)
+	}
+}
+
+// The reads have no response until the test ends, like watches of a listing that does not change.
+func TestWaitingBatchesOfAReadOnlySubjectCountBySize(t *testing.T) {
+	const attemptCount = 600
+	for name, test := range map[string]struct{ paddingSizeBytes, expectedCount int }{"Small": {0, attemptCount}, "Large": {40 << 10, 256}} {
+		for _, transport := range []string{"GRPC", "HTTP"} {
+			t.Run(name+transport, func(t *testing.T) {
+				world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool { return false }})
+				service, token := sunreachv1.NewEconomyServiceClient(dial(t, world)), world.IssueToken(t, auth.RoleReadOnly, "reader")
+				request := &sunreachv1.BatchRequest{ReadIds: []uint64{1}, Reads: []*sunreachv1.ReadRequest{servertest.NewGetPlayer("europe:1")}}
+				request.Reads[0].GetGetPlayer().PageToken = strings.Repeat("a", test.paddingSizeBytes)
+				isAccepted := func() bool {
+					if transport == "HTTP" {
+						return openHTTPBatch(t, world, token, request) == http.StatusOK
+					}
+					stream, err := service.SendBatch(withToken(t, token), request)
+					if err == nil {
+						_, err = stream.Recv()
+					}
+					return err == nil
+				}
+				acceptedCount := 0
+				for acceptedCount < attemptCount && isAccepted() {
+					acceptedCount++
+				}
+				if acceptedCount != test.expectedCount {
+					t.Errorf("accepted_count=%d, expected %d", acceptedCount, test.expectedCount)
+				}
+			})
+		}
+	}
+}
+
+// openHTTPBatch returns the status of a batch, whose response stays open until the test ends.
+func openHTTPBatch(t *testing.T, world *servertest.World, token string, batch *sunreachv1.BatchRequest) int {
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+world.Nodes[0].HTTPAddress+"/v1/batch", strings.NewReader(protojson.Format(batch)))
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = response.Body.Close() })
+	return response.StatusCode
 }
 
 // No stream reaches its own bound of 32 MiB, and no client reads before all responses exist.

@@ -85,7 +85,8 @@ func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			next(w, r, pathParameters)
 			return
 		}
-		err := s.budgets.run(r.Context(), func(ctx context.Context) error {
+		// Every POST that a read-only token may send is a stream.
+		err := s.budgets.run(r.Context(), streamingRPC, func(ctx context.Context) error {
 			next(w, r.WithContext(ctx), pathParameters)
 			return nil
 		})

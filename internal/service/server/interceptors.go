@@ -134,7 +134,7 @@ func (s *Server) receiveRequest(ctx context.Context, receive func(any) error, re
 	case principal.Role != auth.RoleReadOnly:
 		return receive(request)
 	}
-	err := s.budgets.run(ctx, func(ctx context.Context) error {
+	err := s.budgets.run(ctx, unaryRPC, func(ctx context.Context) error {
 		var frame grpccodec.Frame
 		if err := receive(&frame); err != nil {
 			return err
@@ -188,7 +188,7 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	return s.serveAdmitted(stream.Context(), info.FullMethod, func(ctx context.Context) error {
-		return s.budgets.run(ctx, func(ctx context.Context) error {
+		return s.budgets.run(ctx, streamingRPC, func(ctx context.Context) error {
 			return s.serveStream(service, &guardedStream{ServerStream: stream, server: s, ctx: ctx, principal: auth.FromContext(ctx)}, info, handler)
 		})
 	})

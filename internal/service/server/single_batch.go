@@ -28,7 +28,9 @@ func receiveEncodedBatch(receive func(any) error, request *sunreachv1.BatchReque
 
 // SendBatch serves a request from receiveEncodedBatch.
 func (e *economyService) SendBatch(request *sunreachv1.BatchRequest, rpc grpc.ServerStreamingServer[sunreachv1.BatchResponse]) error {
-	return e.server.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: request.ProtoReflect().GetUnknown()})
+	encoded := request.ProtoReflect().GetUnknown()
+	e.server.budgets.reduceReservation(rpc.Context(), len(encoded))
+	return e.server.serveBatchStream(&singleBatchStream{ServerStream: rpc, request: encoded})
 }
 
 // singleBatchStream presents a SendBatch RPC as a Batch RPC whose client
