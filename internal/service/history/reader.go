@@ -126,7 +126,7 @@ func (c *chunk) visitEntries(id topology.ShardID, position uint64, visit func(*l
 	switch {
 	case c.err != nil:
 		return c.err
-	case position != 0 && position < c.GetFirstRetained():
+	case position != 0 && c.skipGaps(position) < c.GetFirstRetained():
 		return newPrunedCursorError(id, position, c.GetFirstRetained())
 	case c.isInsideGap(position):
 		return newRestoredCursorError(id, position)
