@@ -60,15 +60,25 @@ func (w *world) getKeyStatus(player, key, options string) string {
 const chargeText = "sink {reason: 'store' amounts {asset: 'gold' quantity: 100}}"
 
 func TestPlayerCannotConsumeOrImitateKeyOfService(t *testing.T) {
+	t.Run("version=2", func(t *testing.T) { checkKeyOfPlayerAndService(t, format.Version2) })
+	t.Run("version=3", func(t *testing.T) { checkKeyOfPlayerAndService(t, format.Version3) })
+}
+
+func checkKeyOfPlayerAndService(t *testing.T, version format.Version) {
 	w := newCheckedWorld(t)
+	w.setVersion(version)
 	for _, playerWrite := range [][2]string{{"claim_deliveries {}", "ok"}, {"abandon_key {}", "key_abandoned"}} {
 		for _, key := range []string{"order-1002", w.newKey()} {
 			ana := w.addPlayer(0, 1000)
-			w.requireRedirectedWrite(playerWrite[1], keyedWrite{player: ana, key: key, text: playerWrite[0], isByPlayer: true})
+			original := w.requireRedirectedWrite(playerWrite[1], keyedWrite{player: ana, key: key, text: playerWrite[0], isByPlayer: true})
 			requireEqual(t, "status for the store", w.getKeyStatus(ana, key, ""), "key_not_found")
 			for range 2 {
-				w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: chargeText})
-				w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: playerWrite[0], isByPlayer: true})
+				expected, charge := original, w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: key, text: chargeText})
+				if version >= format.Version3 && original.Code != command.CodeOK {
+					expected = charge // A write that succeeded prevails over the player's rejection.
+				}
+				retry := keyedWrite{player: ana, key: key, text: playerWrite[0], isByPlayer: true}
+				requireEqual(t, "result for the player", w.requireRedirectedWrite(expected.Code.String(), retry), expected)
 				w.requireAssets(ana, "gold=900")
 				requireEqual(t, "status for the store", w.getKeyStatus(ana, key, ""), "")
 				requireEqual(t, "status with players' writes", w.getKeyStatus(ana, key, "include_player_writes: true"), "")

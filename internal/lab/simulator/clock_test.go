@@ -148,16 +148,24 @@ func TestFastRegionDoesNotMoveAnotherRegionsDeadlines(t *testing.T) {
 	}))
 }
 
-// An isolated cell that starts with a wrong date cannot tell it from a month of downtime.
+// A cell that starts with a wrong date, and that no two regions outvote, cannot tell it from a month of downtime.
 func TestCellThatStartsWithWrongDateDeletesNothing(t *testing.T) {
+	for _, isIsolated := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_isolated=", isIsolated), func(t *testing.T) { checkWrongDateDeletesNothing(t, isIsolated) })
+	}
+}
+
+func checkWrongDateDeletesNothing(t *testing.T, isIsolated bool) {
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		s.setDefaultLedgerRetention()
 		region := s.machines[6:]
-		s.awaitRecovery()
-		heal := s.cutRegions()
-		s.scheduleAfter(10*time.Second, heal)
-		s.restartWithClocks(region, clockError)
-		s.runFor(10 * time.Second)
+		if isIsolated {
+			s.awaitRecovery()
+			s.scheduleAfter(10*time.Second, s.cutRegions())
+		}
+		if s.restartWithClocks(region, clockError); isIsolated {
+			s.runFor(10 * time.Second)
+		}
 		s.startPeriodicTransfers(4 * time.Second)
 		s.checkWorldTime(t)
 		s.requireTrueTime(s.sender)

@@ -178,15 +178,19 @@ func TestShardOnOldDisksHaltsBeforeItServes(t *testing.T) {
 // Only the checksum shows the loss, and the receiver must not apply the fourth and fifth transfer.
 // The cell is cut off from its own region, so its transfers take the same lane as before.
 func TestShardOnOldDisksHaltsAfterPassingItsSequenceAgain(t *testing.T) {
-	newRollbackCase(allGatewaysSeed, format.Version2, newRegion(0, 6, 2)).runUntilHalted(t, 3, func(s *script) {
-		var heal func()
-		s.loseThreeTransfers(func() { heal = s.isolateFirstCell() })
-		s.requireTransfers(s.sender, 5)
-		if _, last := s.getState(s.shard).Outbox().GetRange(s.getShard(s.receiver), outbox.LaneTransfer); last != 5 {
-			s.failRun("the transfer lane is at sequence=%d, expected 5", last)
-		}
-		heal()
-	})
+	for _, version := range versionsWithReceipts {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			newRollbackCase(allGatewaysSeed, version, newRegion(0, 6, 2)).runUntilHalted(t, 3, func(s *script) {
+				var heal func()
+				s.loseThreeTransfers(func() { heal = s.isolateFirstCell() })
+				s.requireTransfers(s.sender, 5)
+				if _, last := s.getState(s.shard).Outbox().GetRange(s.getShard(s.receiver), outbox.LaneTransfer); last != 5 {
+					s.failRun("the transfer lane is at sequence=%d, expected 5", last)
+				}
+				heal()
+			})
+		})
+	}
 }
 
 // The shard serves during the cut. Those transfers take the backlog lane, whose checksum shows no loss.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,14 +15,23 @@ import (
 
 var allVersions = []format.Version{format.Version1, format.Version2, format.Latest}
 
-// runDateCases runs body in a world of three regions with one cell each. The sender is in the first, on machines 0 to 2.
+// runDateCases runs body in worlds of two and of three regions.
 func runDateCases(t *testing.T, versions []format.Version, body func(*testing.T, *script)) {
-	runRollbackCases(t, versions, func(t *testing.T, c rollbackCase) {
-		reportFailures(t, runScript(c.options, func(source) []topology.RegionSpecification { return append(c.regions, newRegion(2, 3, 1)) }, func(world *simulation) {
-			s := newFirstAndLastShardScript(world)
-			s.setDefaultLedgerRetention()
-			body(t, s)
-		}).Failures)
+	runDateCasesWithRegions(t, 2, versions, body)
+	runDateCasesWithRegions(t, 3, versions, body)
+}
+
+// runDateCasesWithRegions runs body in a world of regionCount regions with one cell each. The sender is in the first, on machines 0 to 2.
+func runDateCasesWithRegions(t *testing.T, regionCount int, versions []format.Version, body func(*testing.T, *script)) {
+	t.Run(fmt.Sprint("region_count=", regionCount), func(t *testing.T) {
+		runRollbackCases(t, versions, func(t *testing.T, c rollbackCase) {
+			regions := append(c.regions, newRegion(2, 3, 1))[:regionCount]
+			reportFailures(t, runScript(c.options, func(source) []topology.RegionSpecification { return regions }, func(world *simulation) {
+				s := newFirstAndLastShardScript(world)
+				s.setDefaultLedgerRetention()
+				body(t, s)
+			}).Failures)
+		})
 	})
 }
 
@@ -62,7 +72,7 @@ func (s *script) checkLedgerRetained(player string) error {
 }
 
 func TestCellThatStartsWithWrongDateTakesTheOthersTime(t *testing.T) {
-	runDateCases(t, allVersions, func(t *testing.T, s *script) {
+	runDateCasesWithRegions(t, 3, allVersions, func(t *testing.T, s *script) {
 		listingID := s.requireAuction(time.Hour)
 		// The second start has only the first one's entries to go by.
 		for range 2 {
@@ -112,9 +122,12 @@ func TestCellThatStartsInThePastTakesTheOthersTime(t *testing.T) {
 }
 
 func TestWorldStartsAfterDowntimeWithOneWrongDate(t *testing.T) {
-	for _, offset := range []time.Duration{clockError, -clockError} {
-		runDateCases(t, versionsWithMarks, func(_ *testing.T, s *script) {
-			s.restartAfterDowntime(s.machines, time.Hour, func() { setClockOffsets(s.machines[:3], offset) })
+	for _, test := range []struct {
+		regionCount int
+		offset      time.Duration
+	}{{3, clockError}, {3, -clockError}, {2, -clockError}} {
+		runDateCasesWithRegions(t, test.regionCount, versionsWithMarks, func(_ *testing.T, s *script) {
+			s.restartAfterDowntime(s.machines, time.Hour, func() { setClockOffsets(s.machines[:3], test.offset) })
 			s.awaitRecovery()
 			s.runFor(time.Second)
 			s.requireTrueTime(s.sender)
@@ -202,6 +215,38 @@ func TestIsolatedCellOfVersion1WithWrongDateKeepsItsLedger(t *testing.T) {
 			s.startIsolatedWithWrongDate()
 			s.runFor(time.Minute)
 			expectedfailure.Require(t, "K5", s.checkLedgerRetained(s.sender))
+		})
+	})
+}
+
+// With two regions the vote is a tie, which the later date wins.
+func TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion(t *testing.T) {
+	// The first cell restarts alone, or with the whole world.
+	for _, restartedCount := range []int{3, 6} {
+		runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
+			c.runWithoutAudit(t, func(s *script) {
+				s.cellClockLead = clockError
+				s.restartAfterDowntime(s.machines[:restartedCount], time.Hour, func() { setClockOffsets(s.machines[:3], clockError) })
+				s.runFor(10 * time.Second)
+				var failure error
+				if lead := s.getClock(s.sender).Now.Sub(s.getWallTime()); lead > time.Minute {
+					failure = fmt.Errorf("the time of shard=%s leads the true time by %v", s.shard, lead)
+				}
+				expectedfailure.Require(t, "K13", failure)
+			})
+		})
+	}
+}
+
+func TestWrongDateOfOneOfTwoRegionsPrunesNoLedgerOfVersion1(t *testing.T) {
+	runRollbackCases(t, []format.Version{format.Version1}, func(t *testing.T, c rollbackCase) {
+		c.runWithoutAudit(t, func(s *script) {
+			s.setDefaultLedgerRetention()
+			s.cellClockLead = clockError
+			s.restartFirstCell(clockError)
+			s.beginWrite(s.sender, transferFormat, s.receiver, 1)
+			s.runFor(time.Minute)
+			expectedfailure.Require(t, "K5", errors.Join(s.checkLedgerRetained(s.sender), s.checkLedgerRetained(s.receiver)))
 		})
 	})
 }

@@ -11,7 +11,13 @@ import (
 )
 
 func TestOnlyAnotherSpellingOfAnOpaqueKeyHasACanonicalKey(t *testing.T) {
-	translator := Translator{Layout: topology.Layout{{Name: "east", ShardCount: 1}}, Catalog: catalog.GetDefault(), Version: format.Version3}
+	t.Run("version=2", func(t *testing.T) { checkKeySpellings(t, format.Version2) })
+	t.Run("version=3", func(t *testing.T) { checkKeySpellings(t, format.Version3) })
+}
+
+func checkKeySpellings(t *testing.T, version format.Version) {
+	hasVariants := version >= format.Version3
+	translator := Translator{Layout: topology.Layout{{Name: "east", ShardCount: 1}}, Catalog: catalog.GetDefault(), Version: version}
 	for _, test := range []struct{ key, expectedCanonicalKey, expectedVariantKey string }{
 		{"0192F0C1-7A2B-4CDE-8F01-23456789ABCD", "0192f0c1-7a2b-4cde-8f01-23456789abcd", ""},
 		{"0192f0c1-7a2b-4cde-8f01-23456789abcd", "", "0192F0C1-7A2B-4CDE-8F01-23456789ABCD"},
@@ -35,10 +41,10 @@ func TestOnlyAnotherSpellingOfAnOpaqueKeyHasACanonicalKey(t *testing.T) {
 		if translated.CanonicalKey != expected {
 			t.Errorf("key=%q has CanonicalKey=%v, expected %v", test.key, translated.CanonicalKey, expected)
 		}
-		if expected = (command.KeyID{}); test.expectedVariantKey != "" {
+		if expected = (command.KeyID{}); hasVariants && test.expectedVariantKey != "" {
 			expected = command.NewKeyID(translated.Player, test.expectedVariantKey)
 		}
-		if translated.VariantKey != expected || translated.IsVariantKnown == translated.Key.IsTimed() {
+		if translated.VariantKey != expected || translated.IsVariantKnown != (hasVariants && !translated.Key.IsTimed()) {
 			t.Errorf("key=%q has VariantKey=%v and IsVariantKnown=%t, expected %v", test.key, translated.VariantKey, translated.IsVariantKnown, expected)
 		}
 	}
