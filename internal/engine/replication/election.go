@@ -51,8 +51,13 @@ func listPreferredLeaders(world *topology.World, shard topology.ShardID) []topol
 
 // mustGiveUpLeadership reports whether another node would lead better.
 func (g *group) mustGiveUpLeadership() bool {
+	return g.hasLeadershipRestriction() || g.host.getLogWriteAge() >= stalledDiskTimeout
+}
+
+// hasLeadershipRestriction reports whether even a node with a slower disk would lead better.
+func (g *group) hasLeadershipRestriction() bool {
 	h := g.host
-	return g.lacksHistory() || h.isDraining || h.IsDiskNearlyFull() || h.clock.isSkewed() || h.getLogWriteAge() >= stalledDiskTimeout
+	return g.lacksHistory() || h.isDraining || h.IsDiskNearlyFull() || h.clock.isSkewed()
 }
 
 // shouldCampaignLast includes a node that has stepped down for its impairment, which would otherwise win again.
@@ -61,7 +66,7 @@ func (g *group) shouldCampaignLast() bool {
 }
 
 func (g *group) isFitToLead() bool {
-	return !g.mustGiveUpLeadership() && max(g.host.getLogWriteAge(), g.host.logWriter.lastWriteDuration) < slowDiskTimeout && g.isCaughtUp()
+	return !g.mustGiveUpLeadership() && g.host.getLogWriteAge() < slowDiskTimeout && g.isCaughtUp()
 }
 
 func (g *group) canCampaign() bool {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,8 +9,10 @@ import (
 )
 
 const (
-	// handoverTimeout bounds the time for which a handover stops a shard's writes.
-	handoverTimeout = 400 * time.Millisecond
+	// handoverTimeout bounds the time for which a handover stops a shard's writes. A required
+	// one also gets twice the commit latency, up to maxHandoverTimeout, so that a slow disk can catch up.
+	handoverTimeout    = 400 * time.Millisecond
+	maxHandoverTimeout = 4 * time.Second
 	// rebalanceDelay is how long a node must have been fit before it is given
 	// leaderships back, so that a flapping node is not.
 	rebalanceDelay = 2 * time.Second
@@ -21,7 +24,9 @@ const (
 type handover struct {
 	// target is zero unless a transfer is in progress.
 	target    replicaID
-	startedAt time.Duration
+	expiresAt time.Duration
+	// leavingSince is the first tick at which the leader was not among the next voters, or zero.
+	leavingSince time.Duration
 	// failedTarget is passed over until failedAt is rebalanceDelay old.
 	failedTarget replicaID
 	failedAt     time.Duration
@@ -32,43 +37,81 @@ type handover struct {
 func (g *group) tickHandover() {
 	handover, now := &g.leadership.handover, g.host.now
 	if handover.target != 0 {
-		if now-handover.startedAt >= handoverTimeout {
+		if now >= handover.expiresAt {
 			g.node.TransferLeader(uint64(g.replica)) // A transfer to the leader itself cancels the one in progress.
 			handover.target, handover.failedTarget, handover.failedAt = 0, handover.target, now
 		}
 		return
 	}
+	if slices.Contains(g.data.configuration.voters, g.replica) {
+		handover.leavingSince = 0
+	} else if handover.leavingSince == 0 {
+		handover.leavingSince = now
+	}
 	var successor *follower
-	if g.mustGiveUpLeadership() || !slices.Contains(g.data.configuration.voters, g.replica) {
-		successor = g.findSuccessor()
+	timeout := handoverTimeout
+	if g.mustGiveUpLeadership() || handover.leavingSince != 0 {
+		successor = g.findRequiredSuccessor()
+		timeout = min(timeout+2*max(g.leadership.commitTimer.latency-tickInterval, 0), maxHandoverTimeout)
 	} else if successor = g.findPreferredSuccessor(); successor != nil {
 		g.host.nextRebalanceAt = now + rebalanceInterval
 	}
 	if successor != nil {
-		handover.target, handover.startedAt = successor.replica, now
+		handover.target, handover.expiresAt = successor.replica, now+timeout
 		g.node.TransferLeader(uint64(successor.replica))
 		g.hasInput = true
 	}
 }
 
-func (g *group) canSucceed(follower *follower) bool {
+// canTakeOver reports whether a handover to follower is possible, even if it is not fit to lead.
+func (g *group) canTakeOver(follower *follower) bool {
 	handover := &g.leadership.handover
-	return follower != nil && follower.fitSince != 0 && g.isFollowerCaughtUp(follower) &&
+	return follower != nil && g.isFollowerCaughtUp(follower) &&
 		slices.Contains(g.data.configuration.voters, follower.replica) &&
 		(follower.replica != handover.failedTarget || g.host.now-handover.failedAt >= rebalanceDelay)
 }
 
-// findSuccessor returns the best follower that can lead, or nil.
-func (g *group) findSuccessor() *follower {
+func (g *group) canSucceed(follower *follower) bool {
+	return g.canTakeOver(follower) && follower.fitSince != 0
+}
+
+// findRequiredSuccessor returns the successor of a leader that is leaving or should not lead, or nil.
+// A leader that blocks the shard's writes or its membership change accepts an unfit one.
+func (g *group) findRequiredSuccessor() *follower {
+	h, leavingSince := g.host, g.leadership.handover.leavingSince
+	if h.logWriter.isBehindQuorum || leavingSince != 0 && h.now-leavingSince >= rebalanceDelay {
+		return cmp.Or(g.findSuccessor(g.canSucceed), g.findMostAdvancedVoter())
+	}
+	if leavingSince != 0 || g.hasLeadershipRestriction() {
+		return g.findSuccessor(g.canSucceed)
+	}
+	// Only the log write is slow. A follower with an equally slow disk is fit between its writes, but avoids leading.
+	return g.findSuccessor(func(candidate *follower) bool {
+		return g.canSucceed(candidate) && h.getPeerCondition(candidate.replica.getNode()) == health.Healthy
+	})
+}
+
+// findSuccessor returns the best follower for which isEligible holds, or nil.
+func (g *group) findSuccessor(isEligible func(*follower) bool) *follower {
 	for _, node := range g.placement {
-		if follower := g.findFollower(findReplica(g.data.configuration.voters, node)); g.canSucceed(follower) {
+		if follower := g.findFollower(findReplica(g.data.configuration.voters, node)); isEligible(follower) {
 			return follower
 		}
 	}
-	if index := slices.IndexFunc(g.leadership.followers, g.canSucceed); index >= 0 {
+	if index := slices.IndexFunc(g.leadership.followers, isEligible); index >= 0 {
 		return g.leadership.followers[index]
 	}
 	return nil
+}
+
+// findMostAdvancedVoter returns the follower with the longest stored log among those that can take over, or nil.
+func (g *group) findMostAdvancedVoter() (best *follower) {
+	for _, candidate := range g.leadership.followers {
+		if g.canTakeOver(candidate) && (best == nil || candidate.match > best.match) {
+			best = candidate
+		}
+	}
+	return best
 }
 
 // findPreferredSuccessor returns the follower that can take over without delay and has the
@@ -115,7 +158,7 @@ func (h *Host) isRecovering() bool {
 // or possible. A new leader does not yet know its followers.
 func (g *group) canHandOver() bool {
 	return g.leadership != nil &&
-		(g.leadership.handover.target != 0 || g.host.now-g.leadership.startedAt < leaderTimeout || g.findSuccessor() != nil)
+		(g.leadership.handover.target != 0 || g.host.now-g.leadership.startedAt < leaderTimeout || g.findSuccessor(g.canSucceed) != nil)
 }
 
 // tryTakeover starts the election that the leader has asked for. The request

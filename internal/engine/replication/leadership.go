@@ -31,6 +31,7 @@ type leadership struct {
 	// historyIndex is at least the index up to which any member lacks history.
 	historyIndex uint64
 	handover     handover
+	commitTimer  commitTimer
 }
 
 // follower is the leader's view of another member.
@@ -262,6 +263,7 @@ func (g *group) tickLeadership() {
 	}
 	// RawNode accepts a local command only from one of its storage threads.
 	g.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)})
+	g.measureCommitLatency()
 	g.tickHandover()
 	g.reconcileMembership()
 	if g.leadership != nil {

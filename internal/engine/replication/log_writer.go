@@ -42,6 +42,8 @@ type logWriter struct {
 	lastWriteAt time.Duration
 	// lastWriteDuration is that of the latest write, without its wait for the one before.
 	lastWriteDuration time.Duration
+	// isBehindQuorum is set once the current write has stalled while a quorum of other disks makes progress.
+	isBehindQuorum bool
 	// cycleTime is the steady clock as of the latest cycle, for the write.
 	cycleTime atomic.Int64
 
@@ -255,7 +257,7 @@ func (h *Host) writeQueuedBatches() (logWrite, error) {
 
 func (h *Host) finishLogWrite(write logWrite) {
 	writer := &h.logWriter
-	writer.lastWriteDuration, writer.lastWriteAt = h.getLogWriteAge(), h.now
+	writer.lastWriteDuration, writer.lastWriteAt, writer.isBehindQuorum = h.getLogWriteAge(), h.now, false
 	h.comparison.SetWriteDelay(max(writer.lastWriteDuration-maxChargedWriteDelay, 0))
 	h.counters.logWriteCount++
 	h.counters.logBytes += uint64(write.sizeBytes)

@@ -49,6 +49,7 @@ type node struct {
 	// The process does not run before pausedUntil, nor its disk before stalledUntil.
 	pausedUntil, stalledUntil time.Duration
 	process                   *process
+	isDiskNearlyFull          bool
 	// queueLatencies delay both the work of a queue's tasks and their completion.
 	queueLatencies [executor.QueueCount]time.Duration
 	// If reopensInProcess is set, each start gets the previousRun.
@@ -95,7 +96,8 @@ func (n *node) start() {
 		OnMachine: func(shard topology.ShardID, machine replication.Machine) {
 			p.machines[shard], _ = machine.(*registerMachine)
 		},
-		Fatal: func(err error) { p.fatal = err },
+		Fatal:            func(err error) { p.fatal = err },
+		IsDiskNearlyFull: func() bool { return n.isDiskNearlyFull },
 	})
 	c.requireNoError(err)
 	p.runCycle(func() {})

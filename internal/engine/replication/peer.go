@@ -37,7 +37,7 @@ type peer struct {
 	hasReadAcknowledgement bool
 
 	clock peerClock
-	// avoidsLeadingAt is the last time that the peer was loading a replica or not healthy.
+	// avoidsLeadingAt is the last time that the peer was loading a replica, had a slow disk or was not healthy.
 	avoidsLeadingAt time.Duration
 	lastWarningAt   time.Duration
 }
@@ -125,7 +125,7 @@ func (h *Host) newFrame(to *peer, capacityBytes int) []byte {
 		challenge:           to.challenge,
 		echoedChallenge:     to.echoedChallenge,
 		wall:                h.clock.local.Now(),
-		avoidsLeading:       h.isRecovering() || h.comparison.GetCondition() != health.Healthy,
+		avoidsLeading:       h.isRecovering() || h.logWriter.lastWriteDuration >= slowDiskTimeout || h.comparison.GetCondition() != health.Healthy,
 	}.appendTo(make([]byte, 0, frameHeaderSizeBytes+capacityBytes))
 }
 

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,6 +26,18 @@ func TestEquallySlowDisksChangeNoLeader(t *testing.T) {
 			c.failf("%d elections took place with sync_duration=%v; expected none", c.countElections()-expectedCount, duration)
 		}
 		c.waitUntilWritable()
+	}
+}
+
+func TestEquallyStalledWritesCauseNoHandover(t *testing.T) {
+	t.Parallel()
+	c := newBalancedCluster(t, 0)
+	expectedCount := c.countElections()
+	for _, n := range c.nodes {
+		n.setSyncDuration(250 * time.Millisecond) // The delay applies before and after each write.
+	}
+	if c.runFor(30 * time.Second); c.countElections() != expectedCount {
+		c.failf("%d elections took place; expected none", c.countElections()-expectedCount)
 	}
 }
 
@@ -54,4 +67,73 @@ func TestMajorityWithVerySlowDisksElectsALeader(t *testing.T) {
 	}
 	c.runFor(time.Minute)
 	c.waitUntilWritable()
+}
+
+// runWithImpairedDisks runs body with each disk fault that still lets a node lead.
+func runWithImpairedDisks(t *testing.T, body func(t *testing.T, impairDisk func(*node))) {
+	for name, impairDisk := range map[string]func(*node){
+		"slow":        func(n *node) { n.setSyncDuration(60 * time.Millisecond) },
+		"slower":      func(n *node) { n.setSyncDuration(150 * time.Millisecond) },
+		"slowest":     func(n *node) { n.setSyncDuration(300 * time.Millisecond) },
+		"nearly full": func(n *node) { n.isDiskNearlyFull = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			body(t, impairDisk)
+		})
+	}
+}
+
+func TestLeaderWithStalledDiskHandsOverToImpairedDisks(t *testing.T) {
+	t.Parallel()
+	runWithImpairedDisks(t, func(t *testing.T, impairDisk func(*node)) {
+		c := newBalancedCluster(t, 1)
+		stalled := c.getNode(1)
+		impairDisk(c.getNode(2))
+		impairDisk(c.getNode(3))
+		c.runFor(5 * time.Second)
+		stalled.stalledUntil = c.now + time.Hour
+		if c.runFor(5 * time.Second); stalled.countLeaderships() != 0 {
+			c.failf("the stalled node leads %d shards; expected none", stalled.countLeaderships())
+		}
+		c.waitUntilWritable()
+	})
+}
+
+func TestShardMovesBetweenCellsWithImpairedDisks(t *testing.T) {
+	t.Parallel()
+	runWithImpairedDisks(t, func(t *testing.T, impairDisk func(*node)) {
+		c := newCluster(t, 1, 1, 3, 3)
+		for _, n := range c.nodes {
+			impairDisk(n)
+		}
+		c.moveShard(c.shards[0], 1)
+		c.runFor(30 * time.Second)
+		c.waitUntilHealthy()
+	})
+}
+
+func TestUnfitLeaderHandsOverToEquallySlowDisks(t *testing.T) {
+	t.Parallel()
+	for name, inject := range map[string]func(*node){
+		"drain":       func(n *node) { n.process.runCycle(n.process.host.BeginDrain) },
+		"nearly full": func(n *node) { n.isDiskNearlyFull = true },
+	} {
+		for _, duration := range []time.Duration{60 * time.Millisecond, 150 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " ", duration), func(t *testing.T) {
+				t.Parallel()
+				c := newSingleShardCluster(t, 3)
+				for _, n := range c.nodes {
+					n.setSyncDuration(duration)
+				}
+				c.runFor(5 * time.Second)
+				leader := c.findLeader(c.shards[0])
+				inject(leader)
+				if c.runFor(3 * time.Second); leader.countLeaderships() != 0 {
+					c.failf("node=%d still leads; expected a handover", leader.id)
+				}
+				c.waitUntilWritable()
+			})
+		}
+	}
 }
