@@ -70,6 +70,17 @@ func (s *State) sendMark(witness topology.ShardID) {
 
 func ignoreMark(*message.Notice) error { return nil }
 
+// SettlesUnallocatedHold reports whether batch has a settlement of a hold that the shard has never had.
+func (s *State) SettlesUnallocatedHold(batch outbox.Batch) bool {
+	var incoming message.Incoming
+	for encoded := range batch.Messages() {
+		if incoming.Decode(batch.Source, encoded) == nil && incoming.Kind == message.KindSettlement && incoming.Settlement.HoldID > s.holds.LastID {
+			return true
+		}
+	}
+	return false
+}
+
 // IsHalted reports whether the shard has lost entries that another shard depends on.
 // It then refuses every command, and no entry changes anything but its time.
 func (s *State) IsHalted() bool { return s.haltCause != 0 }

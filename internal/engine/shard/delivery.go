@@ -70,6 +70,7 @@ func (e *Engine) routeSegment(segment unroutedSegment) {
 		case leader.replica.IsHalted():
 		case segment.Count > 0 && !leader.mayExchangeMessages(segment.Source):
 			e.deferSegment(segment)
+		case !leader.checkSettlements(&segment.Segment):
 		default:
 			leader.receiver.Receive(segment.Segment, segment.previousHop)
 		}

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
+	"github.com/sulvane/sunreach/internal/engine/relay"
 )
 
 // The log of format.Version1 has no receipts and no halt. So a leader that gets an acknowledgement
@@ -22,6 +25,17 @@ func (l *leader) suspectReceiptLocally(receipt outbox.Receipt) {
 	if halt := &l.replica.receipts.localHalt; !halt.isConfirmed && (halt.readTicket == 0 || halt.term != l.term) {
 		*halt = localHalt{receipt: receipt, readTicket: l.engine.host.RequestRead(l.replica.shard), term: l.term}
 	}
+}
+
+// checkSettlements fails for a segment that settles a hold which the shard has lost. Its entry would stop every
+// replica's process. From format.Version3 the source's receipt comes first, and halts the shard.
+func (l *leader) checkSettlements(segment *relay.Segment) (isPassed bool) {
+	if l.engine.world.GetClusterVersion() >= format.Version3 || !l.replica.SettlesUnallocatedHold(segment.Batch) {
+		return true
+	}
+	// This receipt is ahead of every state, so only a deposed leader does not halt.
+	l.suspectReceiptLocally(outbox.Receipt{Peer: segment.Source, Acknowledged: math.MaxUint64})
+	return false
 }
 
 // checkLocalHalt runs on every tick. After the finalization it logs the receipt, which halts every replica.
