@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -39,16 +41,14 @@ func (c *Client) ListDeciders(ctx context.Context, world *topology.World, addres
 	})
 }
 
-// RecordKey abandons key under account 0 of each of deciders, so that ListDeciders finds it there. It
+// RecordKey records a rejection of key under account 0 of each of deciders, so that ListDeciders finds it there. It
 // returns the latest timestamp of those records. It leaves out a region that does not commit in time.
 func (c *Client) RecordKey(ctx context.Context, world *topology.World, addresses []string, deciders []Decider, key string) (timestamp int64) {
 	recorded := c.probeRegions(ctx, world, addresses, func(ctx context.Context, service sunreachv1.EconomyServiceClient, candidate *Decider) bool {
 		if !slices.ContainsFunc(deciders, func(decider Decider) bool { return decider.Region == candidate.Region }) {
 			return false
 		}
-		response, _ := service.Write(ctx, &sunreachv1.WriteRequest{ // After an error, the response is nil.
-			Player: candidate.Player, IdempotencyKey: key, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}},
-		})
+		response, _ := service.Write(ctx, newKeyRecordRequest(world.GetClusterVersion(), candidate.Player, key)) // After an error, the response is nil.
 		candidate.recordedAt = response.GetTimestamp()
 		return response.GetOutcome() == sunreachv1.Outcome_OUTCOME_REJECTED
 	})
@@ -56,6 +56,16 @@ func (c *Client) RecordKey(ctx context.Context, world *topology.World, addresses
 		timestamp = max(timestamp, decider.recordedAt)
 	}
 	return timestamp
+}
+
+// newKeyRecordRequest returns a write that is always rejected, and that a node admits whenever it admits an operator's action.
+func newKeyRecordRequest(version format.Version, player, key string) *sunreachv1.WriteRequest {
+	request := &sunreachv1.WriteRequest{Player: player, IdempotencyKey: key, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}}}
+	if version == format.Version1 {
+		// That version has no abandon_key, and no trail in which this action would appear.
+		request.Operation, request.ExpectedVersion = &sunreachv1.WriteRequest_FreezePlayer{FreezePlayer: &sunreachv1.FreezePlayer{}}, new(uint64(math.MaxInt64))
+	}
+	return request
 }
 
 // regionProbe sends one request for candidate, which it may change, and reports whether that was answered.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,12 +18,13 @@ import (
 const keyField protowire.Number = 1
 
 var (
-	transferField  = getWriteField("transfer")
-	buyField       = getWriteField("buy")
-	bidField       = getWriteField("bid")
-	buyDropField   = getWriteField("buy_drop")
-	enterDrawField = getWriteField("enter_draw")
-	operatorFields = listOperatorFields()
+	transferField   = getWriteField("transfer")
+	buyField        = getWriteField("buy")
+	bidField        = getWriteField("bid")
+	buyDropField    = getWriteField("buy_drop")
+	enterDrawField  = getWriteField("enter_draw")
+	abandonKeyField = getWriteField("abandon_key")
+	operatorFields  = listOperatorFields()
 )
 
 func listOperatorFields() (numbers []protowire.Number) {
@@ -71,6 +73,9 @@ func peekRequest(kind grpccodec.Kind, encoded []byte) (summary requestSummary) {
 			summary.keys[0] = value
 		case slices.Contains(operatorFields, number):
 			summary.isOperator = true
+		case number == abandonKeyField:
+			// The command line starts a switch with an abandon_key under account 0.
+			summary.isOperator = bytes.HasSuffix(summary.keys[0], []byte(":0"))
 		}
 	}
 	return summary

@@ -161,3 +161,13 @@ func TestPeekRequestAcceptsTruncatedInput(t *testing.T) {
 		}
 	}
 }
+
+// The command line abandons a key under account 0 before a switch, so that a retry of the switch has a witness.
+func TestAbandonmentUnderAccountZeroIsNotShed(t *testing.T) {
+	for player, expected := range map[string]bool{"europe:0": true, "europe:10": false} {
+		write := &sunreachv1.WriteRequest{Player: player, Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}}}
+		if actual := peekRequest(grpccodec.KindWrite, grpccodec.AppendMessage(nil, write)).isOperator; actual != expected {
+			t.Errorf("player=%s: isOperator = %t, expected %t", player, actual, expected)
+		}
+	}
+}
