@@ -113,6 +113,7 @@ func TestPollsOfAHotKeyShareARefreshThatStartsAfterThem(t *testing.T) {
 				})
 				time.Sleep(duration / callCount)
 			}
+			synctest.Wait() // A refresh ends at this instant, and its calls count while they are being answered.
 			if count := server.shedder.runningCount.Load(); count > 50 {
 				t.Errorf("{%v}: running_count=%d, expected only the refreshes to be load", testCase.query, count)
 			}
