@@ -131,6 +131,10 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 		if err != nil {
 			return hasReceived, err
 		}
+		// Recv returns buffered batches after a cancellation.
+		if err := ctx.Err(); err != nil {
+			return hasReceived, err
+		}
 		silence.Stop()
 		if f.isExport {
 			if err := checkOpeningTotals(f.cursor, batch); err != nil {

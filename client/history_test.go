@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -17,6 +20,33 @@ type mockHistory struct {
 
 func (h mockHistory) ExportLedger(request *sunreachv1.ExportLedgerRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
 	return rpc.Send(h.nextBatches[request.GetCursor()])
+}
+
+// StreamEvents sends batches until the stream ends.
+func (mockHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) (err error) {
+	for err == nil {
+		err = rpc.Send(&sunreachv1.LedgerBatch{Cursor: "1"})
+	}
+	return err
+}
+
+func TestCancelledStreamDiscardsItsBufferedBatches(t *testing.T) {
+	connected := connectToMock(t, &mockNode{history: mockHistory{}})
+	// gRPC selects at random between a buffered message and the cancellation.
+	for range 20 {
+		ctx, cancel := context.WithCancel(t.Context())
+		callCount := 0
+		err := connected.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{}, func(*sunreachv1.LedgerBatch) error {
+			if callCount++; callCount == 1 {
+				time.Sleep(10 * time.Millisecond) // Later batches fill the buffer.
+				cancel()
+			}
+			return nil
+		})
+		if cancel(); !errors.Is(err, context.Canceled) || callCount != 1 {
+			t.Fatalf("call_count=%d, error = %v; expected one call and context.Canceled", callCount, err)
+		}
+	}
 }
 
 func TestExportResumesUntilItsLastBatch(t *testing.T) {
