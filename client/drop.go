@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/draw"
 )
 
@@ -14,12 +15,16 @@ import (
 // The result is incomplete if it has MissingRegions.
 func (s *Session) ListDropWinners(ctx context.Context, dropID uint64) (*sunreachv1.DropWinnerPage, error) {
 	all := &sunreachv1.DropWinnerPage{}
+	var covered token.Token
 	for query := (&sunreachv1.ListDropWinnersRequest{DropId: dropID}); ; {
 		response, err := s.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDropWinners{ListDropWinners: query}})
 		if err != nil {
 			return nil, err
 		}
 		page := response.GetDropWinnerPage()
+		parsed, _ := token.Parse(response.GetConsistencyToken()) // A node has formatted it.
+		covered.Merge(parsed)
+		all.ConsistencyToken = covered.String()
 		all.Winners, all.Demand = append(all.Winners, page.GetWinners()...), page.GetDemand()
 		all.UncancelledRegions = slices.Compact(slices.Sorted(slices.Values(append(all.UncancelledRegions, page.GetUncancelledRegions()...))))
 		all.MissingRegions = slices.Compact(slices.Sorted(slices.Values(append(all.MissingRegions, page.GetMissingRegions()...))))

@@ -52,6 +52,21 @@ func TestReadsOfAPlayerCoverTheListingsThatTheyShow(t *testing.T) {
 	})
 }
 
+func TestWinnersOfADropCoverTheirAuctions(t *testing.T) {
+	w := newCheckedWorld(t)
+	dropID := w.createDrop(fmt.Sprintf("auction_count: %d auction {starting_bid: 10 buyout_price: 20} auction_duration_ms: 60000", len(w.shards)))
+	buyerShard := topology.GetObjectCreator(dropID)
+	for _, id := range w.getDrop(dropID).GetAuctionListingIds() {
+		w.advanceTime(time.Second)
+		w.requireWrite("ok", w.addPlayer(buyerShard, 100), bidFormat, id, 20)
+		response := w.sendQuery("list_drop_winners {drop_id: %d}", dropID)
+		covered, soldAt := parseToken(t, response.GetConsistencyToken())[topology.GetObjectRegion(id)], w.getListing(id).GetHistory()[0].GetTimestamp()
+		if len(response.GetDropWinnerPage().GetWinners()) == 0 || covered < soldAt {
+			t.Errorf("the page %v covers timestamp=%d, but listing_id=%d was sold at %d", response, covered, id, soldAt)
+		}
+	}
+}
+
 func TestDropWritesAndReadsCoverTheirAuctions(t *testing.T) {
 	w := newCheckedWorld(t)
 	requireCoverage := func(name, text string, dropID uint64) {

@@ -1274,8 +1274,10 @@ type DropWinnerPage struct {
 	MissingRegions []string `protobuf:"bytes,4,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
 	// Regions of which a shard has answered that it has no cancellation of the drop, so it may sell more.
 	UncancelledRegions []string `protobuf:"bytes,5,rep,name=uncancelled_regions,json=uncancelledRegions,proto3" json:"uncancelled_regions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
+	ConsistencyToken string `protobuf:"bytes,350,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DropWinnerPage) Reset() {
@@ -1341,6 +1343,13 @@ func (x *DropWinnerPage) GetUncancelledRegions() []string {
 		return x.UncancelledRegions
 	}
 	return nil
+}
+
+func (x *DropWinnerPage) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
 }
 
 // DropWinner is one delivered copy.
@@ -1609,7 +1618,7 @@ type DropBucket struct {
 	AvailableCount uint32                 `protobuf:"varint,4,opt,name=available_count,json=availableCount,proto3" json:"available_count,omitempty"`
 	WaitingCount   uint32                 `protobuf:"varint,5,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	SoldCount      uint32                 `protobuf:"varint,6,opt,name=sold_count,json=soldCount,proto3" json:"sold_count,omitempty"`
-	// The bucket could not be reached, so it may have sold more.
+	// The bucket could not be reached, or has not confirmed the end of the sale, so it may have sold more.
 	Stale         bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2367,13 +2376,14 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xf8\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xa6\x02\n" +
 	"\x0eDropWinnerPage\x121\n" +
 	"\awinners\x18\x01 \x03(\v2\x17.sunreach.v1.DropWinnerR\awinners\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x121\n" +
 	"\x06demand\x18\x03 \x03(\v2\x19.sunreach.v1.RegionDemandR\x06demand\x12'\n" +
 	"\x0fmissing_regions\x18\x04 \x03(\tR\x0emissingRegions\x12/\n" +
-	"\x13uncancelled_regions\x18\x05 \x03(\tR\x12uncancelledRegions\"n\n" +
+	"\x13uncancelled_regions\x18\x05 \x03(\tR\x12uncancelledRegions\x12,\n" +
+	"\x11consistency_token\x18\xde\x02 \x01(\tR\x10consistencyToken\"n\n" +
 	"\n" +
 	"DropWinner\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x16\n" +

@@ -227,6 +227,8 @@ func copyConsistencyToken(response *sunreachv1.ReadResponse) {
 		result.Drop.ConsistencyToken = text
 	case *sunreachv1.ReadResponse_DropPage:
 		result.DropPage.ConsistencyToken = text
+	case *sunreachv1.ReadResponse_DropWinnerPage:
+		result.DropWinnerPage.ConsistencyToken = text
 	case *sunreachv1.ReadResponse_LedgerEntryPage:
 		result.LedgerEntryPage.ConsistencyToken = text
 	case *sunreachv1.ReadResponse_ItemHistory:

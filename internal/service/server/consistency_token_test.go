@@ -17,6 +17,8 @@ func TestUnaryReadReturnsTheShardsToken(t *testing.T) {
 			call.Response.Result = &sunreachv1.ReadResponse_BidPage{BidPage: &sunreachv1.BidPage{}}
 		case *sunreachv1.ReadRequest_GetDrop:
 			call.Response.Result = &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{DropId: 1}}
+		case *sunreachv1.ReadRequest_ListDropWinners:
+			call.Response.Result = &sunreachv1.ReadResponse_DropWinnerPage{DropWinnerPage: &sunreachv1.DropWinnerPage{Demand: []*sunreachv1.RegionDemand{{}}}}
 		case *sunreachv1.ReadRequest_ListDrops:
 			call.Response.Result = &sunreachv1.ReadResponse_DropPage{DropPage: &sunreachv1.DropPage{Drops: []*sunreachv1.Drop{{DropId: 1}}}}
 			return true
@@ -24,7 +26,7 @@ func TestUnaryReadReturnsTheShardsToken(t *testing.T) {
 		call.Response.ConsistencyToken = ".z"
 		return true
 	}})
-	for _, path := range []string{"/v1/players/europe:1", "/v1/players/europe:1/bids", "/v1/drops/1", "/v1/drops"} {
+	for _, path := range []string{"/v1/players/europe:1", "/v1/players/europe:1/bids", "/v1/drops/1", "/v1/drops", "/v1/drops/1/winners"} {
 		if result := sendHTTP(t, world, path, ""); !strings.Contains(result.body, `".z"`) {
 			t.Errorf("%s: response = %s, expected the token", path, result.body)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 )
@@ -16,6 +17,8 @@ const (
 	bucketTimeout = 750 * time.Millisecond
 	// reportPollInterval separates the reads that wait for a report.
 	reportPollInterval = 20 * time.Millisecond
+	// maxConfirmationDelay exceeds the time from the creator's change of a drop to any shard's confirmation, which a control awaits for 5 s.
+	maxConfirmationDelay = 10 * time.Second
 	// maxKnownDropCount bounds dropReader.bucketShards.
 	maxKnownDropCount = 1024
 )
@@ -29,6 +32,7 @@ const (
 type dropReader struct {
 	readShard   func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
 	getShardMap func() topology.ShardMap
+	getCellTime func() time.Time
 
 	mutex sync.Mutex
 	// bucketShards has, by ID, the buckets of drops that were not sold out when last read. They
@@ -49,13 +53,13 @@ func (s *Server) readShard(ctx context.Context, id topology.ShardID, request *su
 
 func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	for deadline := time.Now().Add(bucketTimeout); ; time.Sleep(reportPollInterval) {
-		response, err := r.readFixedPriceSales(ctx, request)
+		response, bucketResponses, err := r.readFixedPriceSales(ctx, request)
 		drop := response.GetDrop()
 		if drop == nil {
 			return response, err
 		}
-		isBehind, isUnconfirmed := r.checkAuctionEnds(ctx, request, drop)
-		if !isBehind || time.Now().After(deadline) {
+		isBehind, isUnconfirmed := r.checkAuctionEnds(ctx, request, response)
+		if isSelling := markSellingBuckets(drop, bucketResponses); !isBehind && !isSelling || time.Now().After(deadline) {
 			drop.Stale = isBehind || isUnconfirmed || slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
 			drop.ShardEndedAuctionCount = 0
 			r.recordProgress(drop)
@@ -64,9 +68,10 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 	}
 }
 
-// checkAuctionEnds reports whether drop, the creator's view, lacks the end of an auction, and whether a shard did not answer.
-// It reads the shards after the creator, so that an equal count means the same auctions.
-func (r *dropReader) checkAuctionEnds(ctx context.Context, request *sunreachv1.ReadRequest, drop *sunreachv1.Drop) (isBehind, isUnconfirmed bool) {
+// checkAuctionEnds reports whether response, the creator's view, lacks the end of an auction, and whether a shard did not answer.
+// It reads the shards after the creator, so that an equal count means the same auctions. It extends response's token to them.
+func (r *dropReader) checkAuctionEnds(ctx context.Context, request *sunreachv1.ReadRequest, response *sunreachv1.ReadResponse) (isBehind, isUnconfirmed bool) {
+	drop := response.GetDrop()
 	if drop.GetOpenAuctionCount() == 0 {
 		return false, false
 	}
@@ -77,38 +82,60 @@ func (r *dropReader) checkAuctionEnds(ctx context.Context, request *sunreachv1.R
 		}
 	}
 	endedCount := int64(drop.GetShardEndedAuctionCount())
-	for _, count := range r.startCountReads(ctx, request, shards, func(_ int, view *sunreachv1.Drop) uint32 { return view.GetShardEndedAuctionCount() })() {
-		endedCount, isUnconfirmed = endedCount+max(count, 0), isUnconfirmed || count < 0
+	shardResponses := r.startShardReads(ctx, request, shards)()
+	for _, shardResponse := range shardResponses {
+		endedCount, isUnconfirmed = endedCount+int64(shardResponse.GetDrop().GetShardEndedAuctionCount()), isUnconfirmed || shardResponse == nil
 	}
+	response.ConsistencyToken = r.formatAuctionToken(parseShardToken(response), shards, shardResponses)
 	return endedCount > int64(drop.GetTerms().GetAuctionCount()-drop.GetOpenAuctionCount()), isUnconfirmed
 }
 
-// readFixedPriceSales returns the creator's view, with the buckets marked of which it may lack a sale.
-func (r *dropReader) readFixedPriceSales(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+// formatAuctionToken adds to creatorToken the time by which each of shards has applied the drop's
+// confirmed controls. The creator may have shown a control before they did.
+func (r *dropReader) formatAuctionToken(creatorToken token.Token, shards []topology.ShardID, responses []*sunreachv1.ReadResponse) string {
+	covered := creatorToken
+	for index, id := range shards {
+		if region := uint8(id.Region()); responses[index] != nil {
+			covered.Observe(region, parseShardToken(responses[index])[region])
+		} else if shownAt := creatorToken[region]; shownAt != 0 {
+			covered.Observe(region, min(shownAt+maxConfirmationDelay.Microseconds(), r.getCellTime().UnixMicro()))
+		}
+	}
+	return covered.String()
+}
+
+// parseShardToken returns the zero token for a nil response.
+func parseShardToken(response *sunreachv1.ReadResponse) token.Token {
+	parsed, _ := token.Parse(response.GetConsistencyToken()) // A shard has formatted it.
+	return parsed
+}
+
+// readFixedPriceSales returns the creator's view, with the buckets marked of which it may lack a sale, and the buckets' own views.
+func (r *dropReader) readFixedPriceSales(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, []*sunreachv1.ReadResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	id := request.GetGetDrop().GetDropId()
 	r.mutex.Lock()
 	knownShards := r.bucketShards[id]
 	r.mutex.Unlock()
-	waitForSoldCounts := r.startBucketReads(ctx, request, knownShards)
+	waitForBuckets := r.startShardReads(ctx, request, knownShards)
 	creator := topology.GetObjectCreator(id)
 	response, err := r.readShard(ctx, creator, request)
 	shards := r.rememberBuckets(id, response.GetDrop())
 	if shards == nil {
-		return response, err // The read failed, or no further sale is possible.
+		return response, nil, err // The read failed, or no further sale is possible.
 	}
 	if knownShards == nil {
-		waitForSoldCounts = r.startBucketReads(ctx, request, shards)
+		waitForBuckets = r.startShardReads(ctx, request, shards)
 	}
-	soldCounts := waitForSoldCounts()
-	for deadline := time.Now().Add(bucketTimeout); markStaleBuckets(response.GetDrop(), soldCounts) && time.Now().Before(deadline); {
+	bucketResponses := waitForBuckets()
+	for deadline := time.Now().Add(bucketTimeout); markStaleBuckets(response.GetDrop(), bucketResponses) && time.Now().Before(deadline); {
 		time.Sleep(reportPollInterval)
 		if response, err = r.readShard(ctx, creator, request); response.GetDrop() == nil {
 			break
 		}
 	}
-	return response, err
+	return response, bucketResponses, err
 }
 
 // rememberBuckets returns the shards of drop's buckets, or nil if drop is nil or sold out.
@@ -129,38 +156,46 @@ func (r *dropReader) rememberBuckets(id uint64, drop *sunreachv1.Drop) (shards [
 	return shards
 }
 
-// startBucketReads asks each bucket for its own sales.
-func (r *dropReader) startBucketReads(ctx context.Context, request *sunreachv1.ReadRequest, shards []topology.ShardID) (wait func() []int64) {
-	return r.startCountReads(ctx, request, shards, func(index int, view *sunreachv1.Drop) uint32 { return view.GetBuckets()[index].GetSoldCount() })
-}
-
-// startCountReads takes a count from each shard's view of a drop. That of a shard that does not answer is -1.
-func (r *dropReader) startCountReads(ctx context.Context, request *sunreachv1.ReadRequest, shards []topology.ShardID,
-	getCount func(shardIndex int, view *sunreachv1.Drop) uint32,
-) (wait func() []int64) {
-	counts := make([]int64, len(shards))
+// startShardReads reads each shard's view of a drop. The response of a shard that does not return one is nil.
+func (r *dropReader) startShardReads(ctx context.Context, request *sunreachv1.ReadRequest, shards []topology.ShardID) (wait func() []*sunreachv1.ReadResponse) {
+	responses := make([]*sunreachv1.ReadResponse, len(shards))
 	var group sync.WaitGroup
 	for index, id := range shards {
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
 			defer cancel()
-			counts[index] = -1
 			if response, err := r.readShard(ctx, id, request); err == nil && response.GetDrop() != nil {
-				counts[index] = int64(getCount(index, response.GetDrop()))
+				responses[index] = response
 			}
 		})
 	}
-	return func() []int64 {
+	return func() []*sunreachv1.ReadResponse {
 		group.Wait()
-		return counts
+		return responses
 	}
 }
 
-// markStaleBuckets reports whether drop lacks a sale that soldCounts has.
-func markStaleBuckets(drop *sunreachv1.Drop, soldCounts []int64) (isBehind bool) {
+// markStaleBuckets reports whether drop lacks a sale that a bucket's own view has.
+func markStaleBuckets(drop *sunreachv1.Drop, bucketResponses []*sunreachv1.ReadResponse) (isBehind bool) {
 	for index, bucket := range drop.GetBuckets() {
-		lacksSale := int64(bucket.GetSoldCount()) < soldCounts[index]
-		bucket.Stale, isBehind = lacksSale || soldCounts[index] < 0, isBehind || lacksSale
+		view := bucketResponses[index].GetDrop()
+		lacksSale := view != nil && bucket.GetSoldCount() < view.GetBuckets()[index].GetSoldCount()
+		bucket.Stale, isBehind = lacksSale || view == nil, isBehind || lacksSale
 	}
 	return isBehind
+}
+
+// markSellingBuckets reports whether drop shows the end of a sale although a bucket
+// has not heard of it, or has waiters of which drop shows none. It marks those as stale.
+func markSellingBuckets(drop *sunreachv1.Drop, bucketResponses []*sunreachv1.ReadResponse) (isSelling bool) {
+	if drop.GetDraw() != nil || drop.GetState() != "closed" && drop.GetState() != "cancelled" {
+		return false
+	}
+	for index, response := range bucketResponses {
+		view, bucket := response.GetDrop(), drop.GetBuckets()[index]
+		if view != nil && (!slices.Contains(lateDropStates, view.GetState()) || view.GetBuckets()[index].GetWaitingCount() > 0 && bucket.GetWaitingCount() == 0) {
+			bucket.Stale, isSelling = true, true
+		}
+	}
+	return isSelling
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -81,5 +82,9 @@ func (s *Server) readWinnerPage(ctx context.Context, request *sunreachv1.ReadReq
 		merged.Winners = merged.GetWinners()[:pageSize]
 		merged.NextPageToken = strconv.FormatUint(merged.GetWinners()[pageSize-1].GetSerial()+1, 10)
 	}
-	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropWinnerPage{DropWinnerPage: merged}}, ctx.Err()
+	var covered token.Token
+	for _, response := range responses {
+		covered.Merge(parseShardToken(response))
+	}
+	return &sunreachv1.ReadResponse{ConsistencyToken: covered.String(), Result: &sunreachv1.ReadResponse_DropWinnerPage{DropWinnerPage: merged}}, ctx.Err()
 }

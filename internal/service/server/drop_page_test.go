@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -63,6 +64,39 @@ func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
 				t.Errorf("sold_auction_count and stale = %q with error=%v, expected %q", actual, err, test.expected)
 			}
 		})
+	}
+}
+
+// The west's bucket shows laggingView for laggingReadCount reads. It then has heard of the end and sold one more copy, which the creator knows.
+func TestEndedDropWaitsForTheLastSaleOfEachBucket(t *testing.T) {
+	newView := func(state string, soldCount, waitingCount uint32) *sunreachv1.Drop {
+		return &sunreachv1.Drop{
+			DropId: 1, State: state, SoldCount: soldCount, Terms: &sunreachv1.CreateDrop{StockCount: 10},
+			Buckets: []*sunreachv1.DropBucket{{Shard: uint32(westShards[0]), SoldCount: soldCount, WaitingCount: waitingCount}},
+		}
+	}
+	for _, state := range []string{"closed", "cancelled"} {
+		for _, laggingView := range []*sunreachv1.Drop{newView("open", 1, 0), newView("paused", 1, 0), newView("closed", 1, 1)} {
+			for laggingReadCount, expected := range map[int]string{3: "2 false false", 1000: "1 true true"} {
+				synctest.Test(t, func(t *testing.T) {
+					var bucketReadCount atomic.Int64
+					reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+						switch {
+						case id != 0 && bucketReadCount.Add(1) <= int64(laggingReadCount):
+							return laggingView
+						case bucketReadCount.Load() <= int64(laggingReadCount):
+							return newView(state, 1, 0)
+						}
+						return newView(state, 2, 0)
+					})
+					response, err := reader.readDrop(t.Context(), getDropRequest)
+					drop := response.GetDrop()
+					if actual := fmt.Sprint(drop.GetSoldCount(), drop.GetStale(), drop.GetBuckets()[0].GetStale()); err != nil || actual != expected {
+						t.Errorf("state=%s, bucket %v: sold_count and stale flags = %q with error=%v, expected %q", state, laggingView, actual, err, expected)
+					}
+				})
+			}
+		}
 	}
 }
 

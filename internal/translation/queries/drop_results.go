@@ -95,5 +95,5 @@ func (r *Reader) queryDropWinners(query *sunreachv1.ListDropWinnersRequest) *sun
 			Player: r.Layout.FormatPlayer(r.GetPlayerID(sold.Account)), Serial: serial, Price: sold.Price, Reversed: sold.IsReversed,
 		})
 	}
-	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropWinnerPage{DropWinnerPage: page}}
+	return &sunreachv1.ReadResponse{ConsistencyToken: r.formatWinnerToken(source), Result: &sunreachv1.ReadResponse_DropWinnerPage{DropWinnerPage: page}}
 }

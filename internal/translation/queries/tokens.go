@@ -29,16 +29,30 @@ type auctionState struct {
 	phase           drop.Phase
 	endedCount      uint32
 	isUnannounced   bool
+	// saleCount is set only for list_drop_winners.
+	saleCount int
 }
 
 // formatDropToken returns the time at which the Reader first showed this state of the drop's auctions, for their regions.
 func (r *Reader) formatDropToken(source *drop.Drop, view *sunreachv1.Drop) string {
-	state := auctionState{source.ID, source.Version + uint64(source.PhaseChangeCount), source.Phase, source.EndedAuctionCount, view.GetUnannounced()}
+	state := auctionState{source.ID, source.Version + uint64(source.PhaseChangeCount), source.Phase, source.EndedAuctionCount, view.GetUnannounced(), 0}
+	return r.formatAuctionToken(source, state)
+}
+
+// formatWinnerToken is formatDropToken for the shard's own sales, each of which may be the end of an auction.
+func (r *Reader) formatWinnerToken(source *drop.Drop) string {
+	return r.formatAuctionToken(source, auctionState{dropID: source.ID, phase: source.Phase, saleCount: source.CountSales()})
+}
+
+func (r *Reader) formatAuctionToken(source *drop.Drop, state auctionState) string {
+	if source.Terms.AuctionCount == 0 {
+		return ""
+	}
 	text, isKnown := r.dropTokens[state]
 	if !isKnown {
 		var covered token.Token
-		for _, id := range view.GetAuctionListingIds() {
-			covered[topology.GetObjectRegion(id)] = int64(r.Clock.Timestamp)
+		for copyIndex := range int(source.Terms.AuctionCount) {
+			covered[topology.GetObjectRegion(source.GetAuctionListingID(r.Layout, copyIndex))] = int64(r.Clock.Timestamp)
 		}
 		if r.dropTokens == nil || len(r.dropTokens) >= maxDropTokenCount {
 			r.dropTokens = map[auctionState]string{}
