@@ -2,11 +2,16 @@ package economy_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 const southAuctionTerms = "regions: 'south' auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000"
@@ -148,4 +153,72 @@ func TestLateDrawWithRescheduleKeepsItsWholeWindow(t *testing.T) {
 	players := w.enterDraw(id, southShard, 2)
 	w.advanceTime(time.Microsecond)
 	w.checkDraw(id, players)
+}
+
+// TestRandomOutagesLeaveNoDropUnfinished overlaps controls and the trading switch with downtime, cuts and an upgrade.
+// Once nothing is blocked, no deadline is further away than the duration.
+func TestRandomOutagesLeaveNoDropUnfinished(t *testing.T) {
+	const duration = 3 * time.Second
+	for seed := range getSeedCount() * 5 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random, w := rand.New(rand.NewPCG(seed, 6)), newWorld(t, testLayout, seed)
+			w.setVersion(choose(random, format.Version2, format.Latest))
+			chooseOperator := func() string { return choose(random, w.layout...).Name + ":0" }
+			chooseRegion := func() topology.RegionID { return topology.RegionID(random.IntN(len(w.layout))) }
+			if random.IntN(2) == 0 {
+				w.isolateRegion(chooseRegion(), true)
+			}
+			var ids []uint64
+			for _, terms := range []string{"stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: %d", "auction_count: 3 auction {starting_bid: 1} auction_duration_ms: %d"} {
+				opensAt := w.now.Add(2 * time.Second)
+				terms = fmt.Sprintf(terms+" opens_at: %d announces_at: %d", duration.Milliseconds(), opensAt, choose(random, 0, opensAt))
+				key := w.queueWrite(chooseOperator(), w.newKey(), createDropFormat, terms)
+				w.advanceWithEntries(time.Millisecond)
+				if result := w.results[key]; result.Code == command.CodeOK {
+					ids = append(ids, result.Reference)
+				}
+			}
+			restart, upgradeStep := func() {}, random.IntN(60)
+			for step := range 60 {
+				if step == upgradeStep {
+					w.setVersion(format.Latest)
+				}
+				actor := chooseOperator()
+				switch roll := random.IntN(20); {
+				case roll < 2:
+					restart()
+					restart = w.stopRegion(chooseRegion())
+				case roll < 3:
+					w.isolateRegion(chooseRegion(), true)
+				case roll < 6:
+					restart()
+					restart = func() {}
+					w.restoreLinks()
+				case len(ids) == 0 || !slices.ContainsFunc(w.shards, func(shard *testShard) bool { return w.layout[shard.id.Region()].Name+":0" == actor }):
+				case roll < 9:
+					w.queueWrite(actor, w.newKey(), switchFormat, random.IntN(2) == 0)
+				case roll < 11:
+					w.queueWrite(actor, w.newKey(), rescheduleFormat, choose(random, ids...), w.now.Add(time.Duration(random.IntN(3000))*time.Millisecond))
+				default:
+					w.queueWrite(actor, w.newKey(), controlDropFormat, choose(random, ids...), choose(random, "PAUSE", "PAUSE", "RESUME"))
+				}
+				w.advanceWithEntries(time.Duration(1+random.IntN(1500)) * time.Millisecond)
+			}
+			restart()
+			w.healNetwork()
+			w.requireReload()
+			w.advanceWithEntries(3 * time.Second) // Every opening has passed.
+			w.requireWrite("ok", operator, switchFormat, true)
+			for _, id := range ids {
+				w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+			}
+			w.advanceWithEntries(duration + 200*time.Millisecond)
+			for _, id := range ids {
+				requireEqual(t, fmt.Sprint("state of ", w.getDrop(id)), w.getDrop(id).GetState(), "closed")
+			}
+			w.checkInvariants()
+			w.checkDrained()
+		})
+	}
 }
