@@ -159,7 +159,11 @@ func TestLateDrawWithRescheduleKeepsItsWholeWindow(t *testing.T) {
 // Once nothing is blocked, no deadline is further away than the duration.
 func TestRandomOutagesLeaveNoDropUnfinished(t *testing.T) {
 	const duration = 3 * time.Second
+	seeds := []uint64{153, 1181} // These have blocked time from before the upgrade, and a pause that spans it.
 	for seed := range getSeedCount() * 5 {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random, w := rand.New(rand.NewPCG(seed, 6)), newWorld(t, testLayout, seed)

@@ -42,7 +42,7 @@ func (s *Set) getLocalPause(target *Drop) market.Period {
 	if target.Phase != PhasePaused {
 		return market.Period{}
 	}
-	return market.Period{Start: cmp.Or(target.blocked.pausedAt, target.getPauseStart()), End: s.Clock.Now}
+	return market.Period{Start: target.blocked.pausedAt, End: s.Clock.Now}
 }
 
 // getPauseDelay returns how late the shard heard of the current pause. The deadlines get that
@@ -68,6 +68,16 @@ func (s *Set) recordPhase(target *Drop, merged *Definition, isNew bool) {
 		blocked.pausedAt = s.Clock.Now
 	case merged.Phase != PhasePaused && wasPaused:
 		blocked.counted, blocked.pausedAt = blocked.counted.Add(s.getLocalPause(target)), 0
+	}
+}
+
+// markOlderTimeCounted follows the upgrade to format.Version3. The earlier rules counted blocked time until end without recording its periods.
+func (s *Set) markOlderTimeCounted(target *Drop, end hlc.Timestamp) {
+	if target.hasDeadlines() {
+		target.blocked.counted = target.blocked.counted.Add(market.Period{Start: target.Terms.OpensAt, End: end})
+		if s.markDirty(target); target.Phase == PhasePaused {
+			target.blocked.pausedAt = cmp.Or(target.phaseChangedAt, end)
+		}
 	}
 }
 

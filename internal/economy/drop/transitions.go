@@ -30,6 +30,7 @@ func (s *Set) BeginEntry(transition Transition) {
 		s.reportOlderAuctionEnds()
 		s.sealOlderDraws()
 		for _, id := range s.ListIDs() {
+			s.markOlderTimeCounted(s.byID[id], transition.PreviousTime)
 			s.sendUpgradeReport(s.byID[id])
 			s.publishAnnouncement(s.byID[id])
 		}
