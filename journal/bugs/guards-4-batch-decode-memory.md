@@ -17,5 +17,20 @@ and unread responses.
 `TestReadOnlyTokenHasItsOwnStreamLimit`, `TestReadOnlyStreamsShareOneResponseBound` (360 MiB kept before). `guards-4-batch-decode-memory.py` peaks at
 1,022 MiB.
 
-By reading, and not tried: a subject can still make a node hold 256 partly received messages of 4 MiB, and unary responses that it does not read are
-bounded only per connection.
+## Incomplete requests and unread responses
+
+**How it showed.** Two leads from reading held in tests. A node waited for a player's message of 4 MiB, although its limit is 64 KiB, and for any number of a `read_only`
+subject's up to 256. And it kept each response of an ended call that the client did not read, outside every limit but that of 1,024 RPCs per connection.
+
+**Cause.** gRPC buffers a whole message before the handler sees its size, and queues a response without waiting for the client.
+
+**Fix.** For those two roles the server reads a message's size from gRPC's transport stream first, and gives gRPC each response in a buffer whose release it sees. One subject's
+large arriving requests and unread responses share a bound, over gRPC and HTTP. A write's result is never replaced by the refusal.
+
+**Cost.** One more copy of those roles' responses. Their unary calls start only after the client has half-closed. The transport stream's two methods are not gRPC's documented API; the tests fail if they go.
+What a closed connection had queued counts until the next garbage collection.
+
+**What remains.** The bounds are per subject, so they add up over many players' tokens. An open stream holds its last response and up to 1 MiB of unread requests, within the limits on streams.
+
+**Tests.** `TestPlayerRequestIsRejectedBeforeItsOversizedMessageArrives`, `TestIncompleteRequestsOfAReadOnlySubjectAreBounded`, `TestIncompleteHTTPBodiesOfAReadOnlySubjectAreBounded`,
+`TestUnreadResponsesOfASubjectAreBounded` and `TestUnreadResponsesOfEndedStreamsAreBounded` failed without the fix. The count of unread HTTP responses has no test.

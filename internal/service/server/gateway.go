@@ -19,7 +19,6 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/auth"
-	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -90,16 +89,15 @@ func (s *Server) serveGateway(w http.ResponseWriter, r *http.Request) {
 		rejectRequest(w, r, err)
 		return
 	}
-	maxBodySizeBytes := int64(grpccodec.MaxMessageSizeBytes)
-	if principal.Role == auth.RolePlayer {
-		maxBodySizeBytes = maxPlayerRequestSizeBytes
-	}
 	r = r.WithContext(auth.NewContext(r.Context(), principal))
 	// Without a RawPath, the gateway would unescape the path a second time.
 	r.URL.RawPath = r.URL.EscapedPath()
-	r.Body = requestBody{http.MaxBytesReader(w, r.Body, maxBodySizeBytes), func(sizeBytes int, decode func() error) error {
+	r.Body = requestBody{http.MaxBytesReader(w, r.Body, int64(getMaxRequestSizeBytes(principal))), func(sizeBytes int, decode func() error) error {
 		return s.runDecoder(r.Context(), sizeBytes, decode)
 	}}
+	if account := s.bufferAccounts.findAccount(principal); account != nil {
+		w = countingWriter{w, account}
+	}
 	s.gateway.ServeHTTP(w, r)
 }
 

@@ -87,8 +87,7 @@ func (s *Server) guardRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 		}
 		// Every POST that a read-only token may send is a stream.
 		err := s.budgets.run(r.Context(), streamingRPC, func(ctx context.Context) error {
-			next(w, r.WithContext(ctx), pathParameters)
-			return nil
+			return s.findBufferAccount(ctx).runWithBody(r.WithContext(ctx), func(r *http.Request) { next(w, r, pathParameters) })
 		})
 		if err != nil {
 			rejectRequest(w, r, err)

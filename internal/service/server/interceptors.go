@@ -91,11 +91,14 @@ func (s *Server) serveAdmitted(ctx context.Context, fullMethod string, serve fun
 	return convertError(serve(auth.NewContext(ctx, principal)))
 }
 
-// admitCaller checks the role and the rate of an RPC. Unless it fails, call
+// admitCaller checks the role, the buffered bytes and the rate of an RPC. Unless it fails, call
 // releaseCaller when the RPC ends.
 func (s *Server) admitCaller(principal *auth.Principal, fullMethod string) error {
 	if !principal.Role.CanCall(fullMethod) {
 		return newCallDeniedError(principal.Role, fullMethod)
+	}
+	if err := s.bufferAccounts.findAccount(principal).checkBound(); err != nil {
+		return err
 	}
 	if principal.Role == auth.RolePlayer {
 		if err := s.playerLimiter.Acquire(principal.Subject); err != nil {
@@ -119,19 +122,20 @@ func (s *Server) releaseCaller(principal *auth.Principal) {
 // It checks the size of an untrusted request first, because a decoded message
 // can be fifty times as large.
 func (s *Server) receiveRequest(ctx context.Context, receive func(any) error, request any) error {
-	principal, maxSizeBytes := auth.FromContext(ctx), grpccodec.MaxMessageSizeBytes
+	principal := auth.FromContext(ctx)
+	if account := s.findBufferAccount(ctx); account != nil {
+		if stream := findTransportStream(ctx); stream != nil {
+			_, isClientStream := request.(*grpccodec.Frame)
+			receive = boundedReceiver{stream, account, isClientStream}.receiveMessage
+		}
+	}
 	switch request := request.(type) {
 	case *grpccodec.Frame: // A batch stream decodes its own messages.
 		return receive(request)
 	case *sunreachv1.BatchRequest:
 		return receiveEncodedBatch(receive, request)
 	}
-	switch {
-	case principal == nil:
-		maxSizeBytes = maxPublicRequestSizeBytes
-	case principal.Role == auth.RolePlayer:
-		maxSizeBytes = maxPlayerRequestSizeBytes
-	case principal.Role != auth.RoleReadOnly:
+	if principal != nil && principal.Role != auth.RolePlayer && principal.Role != auth.RoleReadOnly {
 		return receive(request)
 	}
 	err := s.budgets.run(ctx, unaryRPC, func(ctx context.Context) error {
@@ -139,8 +143,8 @@ func (s *Server) receiveRequest(ctx context.Context, receive func(any) error, re
 		if err := receive(&frame); err != nil {
 			return err
 		}
-		if len(frame.Data) > maxSizeBytes {
-			return protocol.NewErrorf(command.CodeInvalidArgument, "request size %d exceeds the caller's limit of %d bytes", len(frame.Data), maxSizeBytes)
+		if err := checkRequestSize(principal, len(frame.Data)); err != nil {
+			return err
 		}
 		return s.runDecoder(ctx, len(frame.Data), func() error {
 			if err := proto.Unmarshal(frame.Data, request.(proto.Message)); err != nil {
@@ -179,7 +183,9 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
 		err = s.serveAdmitted(ctx, fullMethod, func(ctx context.Context) (err error) {
 			response, err = handler(service, ctx, func(request any) error { return s.receiveRequest(ctx, receive, request) }, nil)
-			response = hideReserves(ctx, response)
+			if err == nil {
+				response, err = s.countUnaryResponse(ctx, hideReserves(ctx, response))
+			}
 			return err
 		})
 		return response, err
@@ -189,7 +195,11 @@ func (s *Server) guardUnary(fullMethod string, handler grpc.MethodHandler) grpc.
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	return s.serveAdmitted(stream.Context(), info.FullMethod, func(ctx context.Context) error {
 		return s.budgets.run(ctx, streamingRPC, func(ctx context.Context) error {
-			return s.serveStream(service, &guardedStream{ServerStream: stream, server: s, ctx: ctx, principal: auth.FromContext(ctx)}, info, handler)
+			guarded := &guardedStream{ServerStream: stream, server: s, ctx: ctx, principal: auth.FromContext(ctx), unsent: s.newUnsentResponses(ctx)}
+			if guarded.unsent != nil {
+				defer guarded.unsent.startCounting()
+			}
+			return s.serveStream(service, guarded, info, handler)
 		})
 	})
 }
@@ -226,6 +236,8 @@ type guardedStream struct {
 	// principal is nil for a public RPC.
 	principal *auth.Principal
 	isBatch   bool
+	// unsent is nil unless the caller has a bufferAccount.
+	unsent *unsentResponses
 }
 
 func (g *guardedStream) Context() context.Context { return g.ctx }
@@ -240,7 +252,14 @@ func (g *guardedStream) SendMsg(message any) error {
 			return convertError(failure)
 		}
 	}
-	return g.ServerStream.SendMsg(message)
+	if g.unsent == nil {
+		return g.ServerStream.SendMsg(message)
+	}
+	encoded, err := g.unsent.encodeResponse(message)
+	if err != nil {
+		return err
+	}
+	return g.ServerStream.SendMsg(encoded)
 }
 
 func checkValidity(principal *auth.Principal) *protocol.Error {

@@ -117,6 +117,7 @@ type Server struct {
 	playerLimiter                               *auth.PlayerLimiter
 	streamSlots                                 map[auth.Role]*semaphore.Weighted
 	budgets                                     callerBudgets
+	bufferAccounts                              bufferAccounts
 	serviceDecodingSlots, readOnlyDecodingSlots *semaphore.Weighted
 	shedder                                     loadShedder
 	catalogChecker                              *sharedReader

@@ -34,11 +34,13 @@ type Codec struct{}
 // Name returns the content subtype.
 func (Codec) Name() string { return "proto" }
 
-// Marshal encodes a Frame or a protobuf message.
+// Marshal encodes a Frame or a protobuf message. It takes ownership of a mem.BufferSlice, which is already encoded.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	var data []byte
 	var err error
 	switch message := value.(type) {
+	case mem.BufferSlice:
+		return message, nil
 	case *Frame:
 		return mem.BufferSlice{mem.Copy(message.Data, bufferPool)}, nil
 	case Message:

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"google.golang.org/grpc/mem"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+)
+
+// minTrackedSizeBytes is above the capacity up to which gRPC does not return a buffer to its pool.
+const minTrackedSizeBytes = 2 << 10
+
+// unsentResponses are the responses of one RPC that gRPC has queued. It keeps
+// them after the handler has returned, for as long as the client does not read.
+type unsentResponses struct {
+	account   *bufferAccount
+	mutex     sync.Mutex
+	sizeBytes int
+	// isCounted is set once the handler has returned. Until then the limits on open RPCs apply.
+	isCounted bool
+}
+
+// newUnsentResponses returns nil unless ctx is that of a gRPC caller with a bufferAccount.
+func (s *Server) newUnsentResponses(ctx context.Context) *unsentResponses {
+	if account := s.findBufferAccount(ctx); account != nil && findTransportStream(ctx) != nil {
+		return &unsentResponses{account: account}
+	}
+	return nil
+}
+
+func (u *unsentResponses) addSize(deltaBytes int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.sizeBytes += deltaBytes; u.isCounted {
+		u.account.addSize(deltaBytes)
+	}
+}
+
+// startCounting adds the responses to the account, and reports whether that was below its bound.
+func (u *unsentResponses) startCounting() (wasBelowBound bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.isCounted = true
+	return u.account.addSize(u.sizeBytes)
+}
+
+// encodeResponse returns the encoding of response, which is part of u until it is freed.
+func (u *unsentResponses) encodeResponse(response any) (mem.BufferSlice, error) {
+	encoded, err := grpccodec.Codec{}.Marshal(response)
+	if err != nil {
+		return nil, err
+	}
+	defer encoded.Free()
+	sizeBytes := max(encoded.Len(), minTrackedSizeBytes)
+	data := make([]byte, encoded.Len(), sizeBytes)
+	encoded.CopyTo(data)
+	u.addSize(sizeBytes)
+	pool := &releasingPool{release: sync.OnceFunc(func() { u.addSize(-sizeBytes) })}
+	// gRPC does not free what it has queued on a connection that closes.
+	pool.cleanup = runtime.AddCleanup(pool, func(release func()) { release() }, pool.release)
+	return mem.BufferSlice{mem.NewBuffer(&data, pool)}, nil
+}
+
+// releasingPool is the mem.BufferPool of one buffer, and calls release when that is freed.
+type releasingPool struct {
+	mem.NopBufferPool
+	release func()
+	cleanup runtime.Cleanup
+}
+
+func (p *releasingPool) Put(*[]byte) {
+	p.cleanup.Stop()
+	p.release()
+}
+
+// countUnaryResponse returns what to send for response. Concurrent RPCs have all passed the
+// bound at their admission, so it is checked again, unless the response is a write's result.
+func (s *Server) countUnaryResponse(ctx context.Context, response any) (any, error) {
+	_, isWrite := response.(*sunreachv1.WriteResponse)
+	unsent := s.newUnsentResponses(ctx)
+	if unsent == nil {
+		if isWrite {
+			return response, nil
+		}
+		return response, s.findBufferAccount(ctx).checkBound()
+	}
+	encoded, err := unsent.encodeResponse(response)
+	if err != nil {
+		return nil, err
+	}
+	if !unsent.startCounting() && !isWrite {
+		encoded.Free()
+		return nil, unsent.account.newOverloadError()
+	}
+	return encoded, nil
+}
