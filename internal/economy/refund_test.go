@@ -84,6 +84,23 @@ func TestLoweredLimitOfOneAssetDoesNotLiftThatOfAnother(t *testing.T) {
 	w.requireAssets(buyer, "gold=1000000 ore=5 claimable:gold=900")
 }
 
+func TestEachStackOfARejectedOfferHasItsOwnLimit(t *testing.T) {
+	w := newCheckedWorld(t)
+	limited := strings.Replace(testCatalog, `name = "ore",`, `name = "ore", balance_limit = 5,`, 1)
+	w.broadcastWrite(updateCatalogFormat, limited)
+	opener, ana := w.addPlayer(westShard, 0), w.addPlayer(0, 1000)
+	tradeID := w.requireWrite("ok", opener, openTradeFormat, ana, "").Reference
+	w.requireWrite("ok", opener, "cancel_trade {trade_id: %d}", tradeID)
+	w.mintAsset(ana, "ore", 5)
+	w.isolateRegion(1, false)
+	w.requireWrite("pending", ana, "offer_trade {trade_id: %d amounts %s amounts {asset: 'gold' quantity: 900}}", tradeID, fiveOre)
+	w.mintAsset(ana, "ore", 5)
+	w.broadcastWrite(updateCatalogFormat, strings.Replace(limited, "1_000_000", "500", 1))
+	w.restartLeaders()
+	w.healNetwork()
+	w.requireAssets(ana, "gold=1000 ore=5 claimable:ore=5")
+}
+
 func TestRefundIsClaimableIfACreditHasFilledTheBalance(t *testing.T) {
 	for _, limit := range []int64{math.MaxInt64, math.MaxInt64 - 1} {
 		t.Run(fmt.Sprint("limit=", limit), func(t *testing.T) {

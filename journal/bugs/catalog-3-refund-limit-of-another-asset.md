@@ -2,6 +2,7 @@
 
 - **Found by** a model testing this release's fixes to the catalog (`catalog-3.py`).
 - **Cause.** The fix of economy-3 gives a pending offer an unbounded limit when any limit is lowered, because its record has no assets. Each later request inherited that, and passed it on.
-- **Fix.** A request inherits a balance only from a request in one of its own assets, or a bounded one from an offer.
-- **Cost.** That one offer can still return above an unchanged limit, by at most its own amounts. The refund of a request that overlaps it can become claimable.
-- **Test.** `TestLoweredLimitOfOneAssetDoesNotLiftThatOfAnother`.
+- **First fix.** An unbounded limit was no longer inherited. A model checking its record of requests then saw the offer itself return 120 copper under a limit of 60.
+- **Fix.** A pending offer records the limit of each of its stacks, and a request inherits only those of its own assets.
+- **Cost.** About 12 bytes for each stack of a pending offer.
+- **Tests.** `TestLoweredLimitOfOneAssetDoesNotLiftThatOfAnother`, `TestEachStackOfARejectedOfferHasItsOwnLimit`.

@@ -11,7 +11,7 @@ trade offer under a lowered capacity, had the same fault.
 them from the player's earlier pending ones, and gets the previous limits if an update lowers one meanwhile.
 
 **Failed attempt.** A flag that let the refund ignore the limits passed the first tests. But a credit that arrives while the request is pending then stays too, so a player could grow without bound.
-A trade offer has one balance for all of its stacks, so that bound is loose for an offer of several.
+One balance for all stacks of a trade offer [failed too](catalog-3-refund-limit-of-another-asset.md).
 
 **Cost.** Two optional fields in a hold's record. An update that lowers a limit visits each shard's holds.
 

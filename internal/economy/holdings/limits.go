@@ -41,6 +41,11 @@ func (h *Holdings) GetExcess(owner *Player, amounts []command.Amount) (excess Li
 	return excess
 }
 
+// GetMaxBalance returns the limit of asset, or the balance of owner if that is above it.
+func (h *Holdings) GetMaxBalance(owner *Player, asset catalog.AssetID) int64 {
+	return max(h.getAsset(asset).BalanceLimit, h.GetBalance(owner, asset))
+}
+
 // FitsWithin reports whether amount fits in the inventory of owner under limits.
 func (h *Holdings) FitsWithin(owner *Player, amount *command.Amount, limits Limits) bool {
 	asset, balance := h.getAsset(amount.Asset), h.GetBalance(owner, amount.Asset)

@@ -74,6 +74,8 @@ type Table struct {
 	leadingBids map[bidKey]uint64
 	// refundLimitCounts has the number of each account's holds that have refundLimits.
 	refundLimitCounts map[uint64]int
+	// stackLimits is by hold ID. It replaces refundLimits.Balance for a trade offer, which has no Currency.
+	stackLimits map[uint64]map[catalog.AssetID]int64
 
 	// Completions has those of the current entry, in order.
 	Completions []Completion
@@ -85,8 +87,11 @@ type Table struct {
 
 // NewTable returns an empty table, and registers its records.
 func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
-	t := &Table{context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{}, refundLimitCounts: map[uint64]int{}}
-	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: appendHold, Load: t.loadHold})
+	t := &Table{
+		context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{},
+		refundLimitCounts: map[uint64]int{}, stackLimits: map[uint64]map[catalog.AssetID]int64{},
+	}
+	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: t.appendHold, Load: t.loadHold})
 	t.broadcasts.Register(&context.Records, recordBroadcast, records.Codec[broadcast]{Append: appendBroadcast, Load: t.loadBroadcast})
 	return t
 }
@@ -121,10 +126,12 @@ func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Re
 // SendRequest moves request.Debits, which CheckDebits has passed, to decider,
 // which CheckDecider has passed. It makes the current command pending.
 func (t *Table) SendRequest(request *command.Command, owner *holdings.Player, decider topology.ShardID, arguments message.Arguments) command.Result {
-	cause, refundLimits := holdings.Cause{Kind: ledger.KindHeld, Reference: request.Target}, t.getRefundLimits(request, owner)
+	cause := holdings.Cause{Kind: ledger.KindHeld, Reference: request.Target}
+	refundLimits, stackLimits := t.getRefundLimits(request, owner)
 	t.holdings.MoveAll(holdings.InInventory(t.holdings.ChangePlayer(owner)), holdings.InMessage(request.Player), request.Debits, &cause)
 	hold := t.createHold(request, owner, request.Target, decider)
 	t.setRefundLimits(&hold.Value, refundLimits)
+	t.setStackLimits(hold, stackLimits)
 	t.messages.SendRequest(decider, &message.Request{
 		Envelope: message.NewCommandEnvelope(request), Operation: request.Operation, Player: request.Player, Target: request.Target,
 		HoldID: hold.Key, Amounts: request.Debits, Arguments: arguments,
@@ -197,12 +204,12 @@ func (t *Table) PrefetchPendingCount(target uint64) {
 	t.pendingCounts.Prefetch(&t.context.PrefetchQueue, target)
 }
 
-func appendHold(buffer []byte, source *Hold) []byte {
+func (t *Table) appendHold(buffer []byte, source *Hold) []byte {
 	value := &source.Value
 	buffer = records.AppendIntegers(command.AppendKeyID(buffer, value.Key), value.Account, value.Target, uint64(value.CreatedAt),
 		uint64(value.Quantity), uint64(value.Currency), uint64(value.Decider), uint64(value.Operation), uint64(value.acknowledgementCount))
 	buffer = wire.AppendOptional(wire.AppendBool(buffer, value.IsPending), holdTagRefundBalance, uint64(value.refundLimits.Balance))
-	return wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount))
+	return appendStackLimits(wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount)), t.stackLimits[source.Key])
 }
 
 func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
@@ -216,5 +223,6 @@ func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
 	records.ReadInteger(decoder, &value.acknowledgementCount)
 	value.IsPending = decoder.ReadBool()
 	t.setRefundLimits(value, holdings.Limits{Balance: int64(decoder.ReadOptional(holdTagRefundBalance)), SlotCount: int(decoder.ReadOptional(holdTagRefundSlotCount))})
+	t.setStackLimits(target, readStackLimits(decoder))
 	t.indexHold(t.holdings.FindLoadedPlayer(decoder, value.Account), target)
 }

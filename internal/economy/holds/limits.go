@@ -1,14 +1,17 @@
 package holds
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
 // A lowered limit takes nothing from a player, and a rejection has no effect. So from format.Version3 the refund
@@ -18,31 +21,74 @@ import (
 const (
 	holdTagRefundBalance = iota + 1
 	holdTagRefundSlotCount
+	holdTagStackLimits
 )
 
 // getRefundLimits returns those of a request that is about to debit owner. They are zero unless
-// owner is above a limit, or earlier requests may return it there.
-func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player) (limits holdings.Limits) {
+// owner is above a limit, or earlier requests may return it there. A trade offer always has stackLimits.
+func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player) (limits holdings.Limits, stackLimits map[catalog.AssetID]int64) {
 	if t.context.Version < format.Version3 || len(request.Debits) == 0 {
-		return limits
+		return limits, nil
 	}
 	limits = t.holdings.GetExcess(owner, request.Debits)
-	if t.refundLimitCounts[owner.Key] > 0 {
-		for id := range t.holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
-			limits = limits.Max(t.rows.Find(id).Value.getInheritedLimits(request.Debits))
+	if !request.Operation.HasPayment() {
+		stackLimits = map[catalog.AssetID]int64{}
+		for _, debit := range request.Debits {
+			if debit.Serial == 0 {
+				stackLimits[debit.Asset] = t.holdings.GetMaxBalance(owner, debit.Asset)
+			}
 		}
+	}
+	if t.refundLimitCounts[owner.Key] == 0 {
+		return limits, stackLimits
+	}
+	for id := range t.holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
+		earlier := t.rows.Find(id)
+		limits = limits.Max(t.getAssetRefundLimits(earlier, request.Debits[0].Asset))
+		for asset, limit := range stackLimits {
+			stackLimits[asset] = max(limit, t.getAssetRefundLimits(earlier, asset).Balance)
+		}
+	}
+	return limits, stackLimits
+}
+
+// getAssetRefundLimits returns the limits of hold that apply to asset.
+func (t *Table) getAssetRefundLimits(hold *Hold, asset catalog.AssetID) holdings.Limits {
+	limits := hold.Value.refundLimits
+	if asset != hold.Value.Currency {
+		limits.Balance = t.stackLimits[hold.Key][asset]
 	}
 	return limits
 }
 
-// getInheritedLimits returns what a later request with debits takes over. The record of a trade offer has no
-// currency, and its limit applies to each of its stacks. An unbounded one therefore stays with that offer.
-func (r *Record) getInheritedLimits(debits []command.Amount) holdings.Limits {
-	hasCurrency := slices.ContainsFunc(debits, func(debit command.Amount) bool { return debit.Asset == r.Currency })
-	if hasCurrency || r.Currency == 0 && r.refundLimits.Balance != math.MaxInt64 {
-		return r.refundLimits
+func (t *Table) setStackLimits(hold *Hold, stackLimits map[catalog.AssetID]int64) {
+	if len(stackLimits) > 0 {
+		t.stackLimits[hold.Key] = stackLimits
 	}
-	return holdings.Limits{SlotCount: r.refundLimits.SlotCount}
+}
+
+func appendStackLimits(buffer []byte, stackLimits map[catalog.AssetID]int64) []byte {
+	if len(stackLimits) == 0 {
+		return buffer
+	}
+	buffer = wire.AppendOptional(buffer, holdTagStackLimits, uint64(len(stackLimits)))
+	for _, asset := range slices.Sorted(maps.Keys(stackLimits)) {
+		buffer = records.AppendIntegers(buffer, uint64(asset), uint64(stackLimits[asset]))
+	}
+	return buffer
+}
+
+func readStackLimits(decoder *wire.Decoder) map[catalog.AssetID]int64 {
+	count := decoder.ReadOptional(holdTagStackLimits)
+	if count == 0 {
+		return nil
+	}
+	stackLimits := map[catalog.AssetID]int64{}
+	for ; count > 0 && decoder.Err() == nil; count-- {
+		asset := catalog.AssetID(decoder.ReadUvarint())
+		stackLimits[asset] = int64(decoder.ReadUvarint())
+	}
+	return stackLimits
 }
 
 func (t *Table) setRefundLimits(value *Record, limits holdings.Limits) {
@@ -59,6 +105,7 @@ func (t *Table) setRefundLimits(value *Record, limits holdings.Limits) {
 }
 
 // KeepRefundLimits gives the pending requests the limits of previous, after a catalog update that lowers one.
+// The Balance of a trade offer only turns its stackLimits on.
 func (t *Table) KeepRefundLimits(previous *catalog.Catalog) {
 	for hold := range t.rows.All {
 		if !hold.Value.IsPending {
@@ -73,9 +120,10 @@ func (t *Table) KeepRefundLimits(previous *catalog.Catalog) {
 }
 
 // getRefundPosition returns where amount, of the refund of settlement, goes. The refund of an accepted offer is an earlier offer, and so like any credit.
-func (t *Table) getRefundPosition(value *Record, owner *holdings.Player, settlement *message.Settlement, amount *command.Amount) holdings.Position {
+func (t *Table) getRefundPosition(hold *Hold, owner *holdings.Player, settlement *message.Settlement, amount *command.Amount) holdings.Position {
+	value := &hold.Value
 	isOwnDebit := settlement.Result.Code != command.CodeOK || value.Operation.HasPayment()
-	if value.refundLimits != (holdings.Limits{}) && isOwnDebit && t.holdings.FitsWithin(owner, amount, value.refundLimits) {
+	if value.refundLimits != (holdings.Limits{}) && isOwnDebit && t.holdings.FitsWithin(owner, amount, t.getAssetRefundLimits(hold, amount.Asset)) {
 		return holdings.InInventoryAboveLimits(owner)
 	}
 	return holdings.InInventory(owner)

@@ -26,7 +26,7 @@ func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *mess
 	cause := holdings.Cause{Kind: settlement.RefundKind, Reference: value.Target}
 	for index := range settlement.Refund {
 		amount := &settlement.Refund[index]
-		t.holdings.Move(holdings.InMessage(settlement.Player), t.getRefundPosition(value, owner, settlement, amount), amount, &cause)
+		t.holdings.Move(holdings.InMessage(settlement.Player), t.getRefundPosition(hold, owner, settlement, amount), amount, &cause)
 	}
 	if value.IsPending {
 		t.completeRequest(hold, owner, &settlement.Result)
@@ -34,7 +34,9 @@ func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *mess
 		t.unindexLeadingBid(hold, owner)
 	}
 	t.holdings.ChangeHeldFunds(owner, value.Currency, -value.Quantity)
-	t.rows.Remove(hold)
+	id := hold.Key
+	t.rows.Remove(hold) // A running checkpoint encodes the hold with its stackLimits.
+	delete(t.stackLimits, id)
 }
 
 // KeepLeadingBid completes the request, and keeps hold for a second settlement.
