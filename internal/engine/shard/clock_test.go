@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
+	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/replication"
 )
 
@@ -39,5 +41,21 @@ func TestGapIsMarkedAfterFailedProposal(t *testing.T) {
 	}
 	if actual := state.GetClock().UnconfirmedGap; actual.Round(time.Second) != gap {
 		t.Errorf("unconfirmed gap = %v, expected %v", actual, gap)
+	}
+}
+
+// A new leader of the first release answers with the timestamp of its last entry before a downtime.
+func TestTimestampIsADateSampleOnlyOnceItHasAdvanced(t *testing.T) {
+	const stoppedAt = hlc.Timestamp(1_800_000_000_000_000)
+	world := &topology.World{Regions: topology.Layout{{Name: "europe"}}, Cells: []topology.Cell{{Name: "europe-1", Nodes: []topology.Node{{ID: 1}}}}}
+	engine := &Engine{health: health.NewReachability(1, world, 0)}
+	engine.date = dateCheck{samples: map[string]hlc.Timestamp{}, firstTimestamps: map[string]hlc.Timestamp{}}
+	read, currentTime := dateRead{engine, &world.Cells[0]}, stoppedAt.Add(5*time.Minute)
+	for _, step := range []struct{ answer, expected hlc.Timestamp }{{0, 0}, {stoppedAt, 0}, {stoppedAt, 0}, {currentTime, currentTime}} {
+		result := &sunreachv1.ReadResponse_ShardLedger{ShardLedger: &sunreachv1.ShardLedger{Timestamp: int64(step.answer)}}
+		read.Complete([]*Call{{Response: &sunreachv1.ReadResponse{Result: result}}})
+		if actual := engine.date.samples["europe-1"]; actual != step.expected {
+			t.Fatalf("sample=%d after timestamp=%d, expected %d", actual, step.answer, step.expected)
+		}
 	}
 }

@@ -35,6 +35,8 @@ type dateCheck struct {
 	samples                  map[string]hlc.Timestamp
 	startedAt, nextRequestAt time.Duration
 	requestCount             int
+	// firstTimestamps has the first answer of each cell before format.Version3.
+	firstTimestamps map[string]hlc.Timestamp
 	// checkedBase is the last result minus the monotonic time. It is valid until checkedUntil,
 	// and again once an entry has moved logTime from checkedLogTime.
 	checkedBase, checkedLogTime hlc.Timestamp
@@ -61,7 +63,7 @@ func (e *Engine) updateDateCheck() {
 	hasEntrySinceCheck := check.checkedUntil != 0 && check.logTime != check.checkedLogTime
 	isChecked := (e.now < check.checkedUntil || hasEntrySinceCheck) && isSameDate(now, check.checkedBase.Add(e.now))
 	if check.isUnchecked = e.needsDateCheck(now) && !isChecked; (check.isUnchecked || e.host.IsClockTied()) && check.samples == nil {
-		check.samples, check.startedAt = map[string]hlc.Timestamp{}, e.now
+		check.samples, check.firstTimestamps, check.startedAt = map[string]hlc.Timestamp{}, map[string]hlc.Timestamp{}, e.now
 	}
 }
 
@@ -149,8 +151,8 @@ func (e *Engine) listDateVotes(earliest hlc.Timestamp, ownTimes ...hlc.Timestamp
 }
 
 // electDate returns the median of the regions' votes. A cell whose clocks stopped during a downtime agrees with every log, so
-// a tie goes to the later time unless a clock of this cell has the earlier. The result is never further from the log's time
-// than own, so a date of the future cannot spread to a cell that has the right one.
+// a tie goes to the later time unless a clock of this cell has the earlier. The result is later than own only if own precedes the
+// log's time, so a date of the future does not spread to a cell that has the right one.
 func (e *Engine) electDate(own hlc.Timestamp) hlc.Timestamp {
 	if own < e.date.logTime {
 		return max(own, getUpperMedian(e.listDateVotes(0, own)))
@@ -172,7 +174,7 @@ func (e *Engine) requestDate(to *peer) {
 	query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadShardLedger{
 		ReadShardLedger: &sunreachv1.ReadShardLedgerRequest{FirstSequence: math.MaxInt64},
 	}}
-	shard := to.cell.Shards[e.date.requestCount%len(to.cell.Shards)]
+	shard := to.cell.Shards[int(e.self)%len(to.cell.Shards)]
 	e.startCall(&Call{Shard: shard, Query: query, Receiver: &dateRead{e, to.cell}, attempt: attempt{origin: e.self}})
 }
 
@@ -182,10 +184,13 @@ type dateRead struct {
 	cell   *topology.Cell
 }
 
-// Complete takes the timestamp as a sample.
+// Complete takes the timestamp as a sample once it has advanced. A new leader can answer with that of the shard's last entry before a downtime.
 func (r *dateRead) Complete(calls []*Call) {
-	if timestamp := calls[0].Response.GetShardLedger().GetTimestamp(); timestamp != 0 {
-		r.engine.addDateSample(r.cell, hlc.Timestamp(timestamp))
+	timestamp, firstTimestamps := hlc.Timestamp(calls[0].Response.GetShardLedger().GetTimestamp()), r.engine.date.firstTimestamps
+	if first := firstTimestamps[r.cell.Name]; first == 0 {
+		firstTimestamps[r.cell.Name] = timestamp
+	} else if timestamp > first {
+		r.engine.addDateSample(r.cell, timestamp)
 	}
 }
 

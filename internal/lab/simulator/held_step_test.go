@@ -21,7 +21,7 @@ func TestKeyDatedByAHeldStepIsRefusedUntilTheStepIsAccepted(t *testing.T) {
 	const step = time.Hour
 	runDateCases(t, allVersions, func(_ *testing.T, s *script) {
 		s.cellClockLead = step
-		s.requireOutcome(s.beginAttempt(write{request: s.newDatedTransfer(step)}), sunreachv1.Outcome_OUTCOME_ERROR, "key_in_future")
+		s.requireOutcome(s.beginAttempt(write{request: s.newDatedTransfer(step), entry: s.machines[0]}), sunreachv1.Outcome_OUTCOME_ERROR, "key_in_future")
 		setClockOffsets(s.machines, step)
 		s.runFor(2 * time.Minute)
 		for _, entry := range s.machines[:4] {
@@ -32,7 +32,7 @@ func TestKeyDatedByAHeldStepIsRefusedUntilTheStepIsAccepted(t *testing.T) {
 				s.failRun("the refusal has message=%q, expected it to name `clock accept`", message)
 			}
 		}
-		s.requireOutcome(s.beginAttempt(write{request: s.newDatedTransfer(2 * step)}), sunreachv1.Outcome_OUTCOME_ERROR, "key_in_future")
+		s.requireOutcome(s.beginAttempt(write{request: s.newDatedTransfer(2 * step), entry: s.machines[0]}), sunreachv1.Outcome_OUTCOME_ERROR, "key_in_future")
 		s.requireTrueTime(s.sender)
 
 		var final *sunreachv1.WriteResponse
