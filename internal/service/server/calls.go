@@ -124,6 +124,10 @@ func failCall(call *shard.Call, failure *protocol.Error) {
 
 // fillWriteResponse overwrites response with the result of a completed write.
 func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call *shard.Call) {
+	if result := &call.Result; result.Asset != 0 && result.GetOutcome() == command.OutcomeRejected && b.translator.Catalog.GetAsset(result.Asset) == nil {
+		// It is no refusal, because this attempt may have recorded the rejection.
+		failCall(call, protocol.NewErrorf(command.CodeUnknown, "the result names asset id=%d, which is not in this node's catalog yet", result.Asset))
+	}
 	protocol.FillWriteResponse(response, &call.Result, b.translator.Layout, b.translator.Catalog)
 	if call.Response != nil {
 		response.Error = call.Response.GetError()

@@ -5,6 +5,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
@@ -26,5 +27,21 @@ func TestUnknownAssetIsNotFinalWhileOnlyTheCatalogShardHasAnUpdate(t *testing.T)
 	writes, _, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{WriteIds: []uint64{1}, Writes: []*sunreachv1.WriteRequest{write}})
 	if failure := writes[1].GetError(); err != nil || failure.GetCode() != "unavailable" {
 		t.Errorf("error={%v} and err=%v, expected code=unavailable", failure, err)
+	}
+}
+
+func TestRejectionForAnAssetThatTheNodeLacksIsUnknown(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+		call.Result = command.Result{Code: command.CodeInsufficientItems, Operation: command.OperationSink, Asset: 60_000}
+		return true
+	}})
+	write := &sunreachv1.WriteRequest{Player: "europe:1", IdempotencyKey: "k", Operation: &sunreachv1.WriteRequest_AbandonKey{AbandonKey: &sunreachv1.AbandonKey{}}}
+	writes, _, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{WriteIds: []uint64{1}, Writes: []*sunreachv1.WriteRequest{write}})
+	if err != nil || writes[1].GetOutcome() != sunreachv1.Outcome_OUTCOME_UNKNOWN {
+		t.Errorf("batch: response={%v} and err=%v, expected OUTCOME_UNKNOWN", writes[1], err)
+	}
+	response, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Write(withToken(t, world.Token), write)
+	if err != nil || response.GetOutcome() != sunreachv1.Outcome_OUTCOME_UNKNOWN {
+		t.Errorf("unary: response={%v} and err=%v, expected OUTCOME_UNKNOWN", response, err)
 	}
 }
