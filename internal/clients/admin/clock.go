@@ -16,14 +16,17 @@ import (
 const maxQuietLead = time.Second
 
 // AcceptClocks confirms the wall clock of every node of world that agrees with this machine's.
+// A departing node's clock counts in its cell too, but that node may have been stopped.
 func (c *Client) AcceptClocks(ctx context.Context, world *topology.World) error {
-	nodes := world.ListNodes()
+	nodes := world.ListPeers()
 	_, errs := callNodes(ctx, c, listGRPCAddresses(nodes),
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.AcceptClockResponse, error) {
 			return service.AcceptClock(ctx, &sunreachv1.AcceptClockRequest{CurrentTime: time.Now().UnixMicro()})
 		})
 	for index, err := range errs {
-		if err != nil {
+		if isUnreachableError(err) && world.IsDeparting(nodes[index].ID) {
+			errs[index] = nil
+		} else if err != nil {
 			errs[index] = fmt.Errorf("node %s: %w", nodes[index].Name, err)
 		}
 	}

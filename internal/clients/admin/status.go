@@ -162,9 +162,13 @@ func (c *Client) collectReports(ctx context.Context, nodes []topology.Node, requ
 	reports := make([]NodeReport, len(nodes))
 	for index, node := range nodes {
 		reports[index] = NodeReport{Node: node, Status: statuses[index], Error: status.Convert(errs[index]).Message()}
-		reports[index].isUnreachable = slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded}, status.Code(errs[index]))
+		reports[index].isUnreachable = isUnreachableError(errs[index])
 	}
 	return reports
+}
+
+func isUnreachableError(err error) bool {
+	return slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded}, status.Code(err))
 }
 
 // GetCurrentStatus is GetStatus for the current topology.
