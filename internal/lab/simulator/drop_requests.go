@@ -105,7 +105,7 @@ func (w *workload) drawDropOptions(terms *sunreachv1.CreateDrop) {
 	}
 }
 
-// crowdDraw has most players enter a draw, and sometimes any region cancel it as it closes.
+// crowdDraw has most players enter a draw, and sometimes any region cancel it as it closes or is decided.
 func (w *workload) crowdDraw(id uint64, terms *sunreachv1.CreateDrop) {
 	opening := hlc.Timestamp(terms.OpensAt).Sub(w.getWallTime())
 	closing := opening + time.Duration(terms.EntryDurationMs)*time.Millisecond
@@ -121,10 +121,13 @@ func (w *workload) crowdDraw(id uint64, terms *sunreachv1.CreateDrop) {
 			schedule(opening, closing, entrant, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_EnterDraw{EnterDraw: &sunreachv1.EnterDraw{DropId: id}}})
 		}
 	}
+	control := &sunreachv1.ControlDrop{DropId: id, Action: sunreachv1.DropAction_DROP_ACTION_CANCEL}
+	cancellation := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}}
 	if w.random.drawBool(0.3) {
-		control := &sunreachv1.ControlDrop{DropId: id, Action: sunreachv1.DropAction_DROP_ACTION_CANCEL}
-		schedule(closing-50*time.Millisecond, closing+100*time.Millisecond, w.drawPlayer(),
-			&sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{ControlDrop: control}})
+		schedule(closing-50*time.Millisecond, closing+100*time.Millisecond, w.drawPlayer(), cancellation)
+	} else if w.world.GetClusterVersion() >= format.Version3 && w.random.drawBool(0.6) {
+		// The shards report their tickets one round trip after the close, once they have the seed.
+		schedule(closing+100*time.Millisecond, closing+400*time.Millisecond, w.drawPlayer(), cancellation)
 	}
 }
 
