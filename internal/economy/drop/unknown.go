@@ -2,6 +2,7 @@ package drop
 
 import (
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -28,6 +29,12 @@ func (s *Set) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown
 
 // IsVisibilityUnknown reports whether id is a drop, or its auction, whose announcement is overdue.
 func (s *Set) IsVisibilityUnknown(id uint64) bool { return s.IsAnnouncementOverdue(s.findByTarget(id)) }
+
+// IsAnnouncementUnapplied reports whether id is a drop, or its auction, whose announcement is after the last entry and due by deadline.
+func (s *Set) IsAnnouncementUnapplied(id uint64, deadline hlc.Timestamp) bool {
+	target := s.findByTarget(id)
+	return target != nil && !s.IsAnnounced(target) && target.isAnnouncedBy(deadline)
+}
 
 // RejectUnknown ends a command on a drop or a drop's auction that this shard
 // does not have or has not announced. It returns notFound only if id is known not to exist.

@@ -163,6 +163,7 @@ func (e *Engine) serveReads() {
 // executeReads changes nothing of the Engine, so shards may run it concurrently.
 func (l *leader) executeReads() {
 	reads := &l.reads
+	l.replica.reader.CellTime = l.engine.GetCellTime()
 	l.replica.reader.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
 	for _, call := range reads.arrived {
 		reads.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, l.engine.now)

@@ -115,3 +115,23 @@ func TestMadeUpDropIDsAreRejectedWithoutHoldingFunds(t *testing.T) {
 		}
 	})
 }
+
+// The leader confirms reads without its disk, but applies no entry with the current time.
+func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
+	runCase(t, func(s *script) {
+		cell, announcesAt := s.getCell(), s.getWallTime().Add(time.Second)
+		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d announces_at:%d}`, announcesAt, announcesAt).Id
+		s.runFor(announcesAt.Sub(s.getWallTime()) - 100*time.Millisecond)
+		for _, member := range cell {
+			s.scheduleAfter(time.Second, s.stallDisk(member))
+		}
+		s.runFor(700 * time.Millisecond)
+		if code, response := s.executeRead(s.shard, newDropQuery(id)); code != "unavailable" {
+			s.failRun("600 ms after announces_at a read has code=%s and response={%v}, expected unavailable", code, response)
+		}
+		s.runFor(3 * time.Second)
+		if code, response := s.executeRead(s.shard, newDropQuery(id)); code != "ok" || response.GetDrop().GetUnannounced() {
+			s.failRun("after the stall a read has code=%s and response={%v}, expected an announced drop", code, response)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package queries
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -12,6 +13,9 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
+
+// maxAnnouncementLag is how long after announces_at a read may still find a drop unannounced. A serving shard logs ten entries a second.
+const maxAnnouncementLag = 500 * time.Millisecond
 
 // DropLookup is a read that fails with drop_not_found or listing_not_found if,
 // and only if, an ID does not exist. See IsAbsent for an unannounced drop.
@@ -45,7 +49,7 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 
 // checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.
 func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
-	if !r.Drops.IsVisibilityUnknown(id) {
+	if !r.Drops.IsVisibilityUnknown(id) && !r.Drops.IsAnnouncementUnapplied(id, r.CellTime.Add(-maxAnnouncementLag)) {
 		return nil
 	}
 	return protocol.BuildReadError(command.CodeUnavailable, "shard %s is catching up with the other regions, and cannot answer for id=%d yet", r.Shard, id)

@@ -7,6 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -19,6 +20,8 @@ import (
 // Reader answers the reads of one replica. It runs where the state's Apply does.
 type Reader struct {
 	economy.View
+	// CellTime is the current time, or zero. The state's is that of its last entry, which may precede a downtime.
+	CellTime        hlc.Timestamp
 	state           *economy.State
 	skippedRowCount int
 	// encodedRows is the buffer of encodeInventoryPage.
