@@ -5,6 +5,7 @@
 - **Cause.** Nothing told a wrong date from a downtime.
 - **Fix.** A cell whose date is over 4 minutes from its log's asks the other regions first. [../clocks.md](../clocks.md) has the options.
 - **Open.** A cell that reaches no other region, or only one, serves by its own date, as it must after a true downtime. `TestIsolatedCellWithWrongDateKeepsItsAuctionOpen` and
-  `TestIsolatedCellOfVersion1WithWrongDateKeepsItsLedger` are the expected failures.
+  `TestIsolatedCellOfVersion1WithWrongDateKeepsItsLedger` are the expected failures without another region, and `TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion` and
+  `TestWrongDateOfOneOfTwoRegionsPrunesNoLedgerOfVersion1` with one.
 - **Cost.** Such a start serves one round trip later, or 3 s later while a cell is silent. Two frame records from version 3.
 - **Tests.** `wrong_date_test.go` of the simulator.

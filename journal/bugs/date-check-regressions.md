@@ -10,4 +10,4 @@
 | During an upgrade from the first release, a downtime of 5 minutes set a cell's time back although every clock was right | An old leader answered with its last timestamp before the downtime | A timestamp counts once a second read shows that it advances | `TestTimestampIsADateSampleOnlyOnceItHasAdvanced` |
 
 **Cost.** Before version 3 the check takes 300 ms longer. In a world of two regions, a cell most of whose clocks start with a late date keeps it, as in both releases: that looks the same as the first row with the regions exchanged.
-So the tests of K13 have a third region.
+So two tests of K13 need a third region.

@@ -1,0 +1,30 @@
+# Tests that changed after 7db0073
+
+**Read by** a model that wrote none of these changes. The table has those that loosen or alter an expectation; the others only add checks.
+
+| Test or checker | Change, and its reason | Verdict |
+| --- | --- | --- |
+| `runDateCases` | Three regions instead of two, because [one region no longer outvotes another](date-check-regressions.md) | **Weaker; restored.** Both sizes run. Two tests fail with two regions, and are expected failures of K13 there. So is K5: in version 1 both connected regions prune their ledgers |
+| The simulator's draws | From version 3 the tickets are reported after the workload's cancellations, and a quarter of the seeds start at version 2 | **Weaker; restored.** 0 of 100 seeds caught `draw-early-refund`, against 5 at the release. Later cancellations make it 4, and showed [a bug](drop-hidden-by-stale-time.md) |
+| `no-inbox-deduplication.patch` | It no longer compiled, which ended `run.sh` | **Refreshed.** The simulator catches all 11 defects |
+| `TestCellThatStartsWithWrongDateDeletesNothing` | The cell is cut off, or it would have taken the others' date | **Restored:** since the tie rule the connected case passes again, and both run |
+| `TestShardOnOldDisksHaltsAfterPassingItsSequenceAgain` | Version 2 and one region: [a restarted shard waits for other regions](K2-cell-on-old-disks.md) | Justified, and **version 3 added**. Ignoring the checksum fails it at version 2 only |
+| `TestPlayerCannotConsumeOrImitateKeyOfService` | A service's success [prevails over a player's `key_abandoned`](economy-9-K9-K10-keys-of-players-and-services.md) | Documented. **Version 2's retry restored**, and whole results are compared. The status read has the new rule in version 2 too |
+| `TestOnlyAnotherSpellingOfAnOpaqueKeyHasACanonicalKey` | Moved to version 3 | **Version 2 restored** |
+| `TestTransferOvertakesCatalogUpdate`, `TestDerivedDataConvergesAfterLateCatalogUpdate` | Pinned to version 2: [no transfer overtakes an update](economy-1-K21-record-3-outdated-catalog.md) in version 3 | Justified; version 3 has its own tests |
+| `TestRescheduleThatArrivesAfterAnAuctionClosedLeavesItClosed` | Logs entries until the close: an hour without any is now a downtime | Documented. `TestPostponementMovesAuctionThatWasDueDuringDowntime` has the old schedule |
+| `TestCancellationOfADrawIsAllOrNothing` | One more second, for the seed's round trip | Justified; it fails with `draw-early-refund` |
+| `TestFactsRejectWithoutRoundTrip` | The bidder is outbid: [a winner's shard learns of the close](economy-6-sold-auction-bid-too-low.md) | Justified; same assertions |
+| `TestRedeliveryAfterCrashCreditsOnce` | Counts the transfer lane, since the outbox also has marks | As strict |
+| `TestCellWithNearlyFullDisksServesOnlyReadsRetriesAndOperators` | Waits 200 ms after space returns, for [the followers' reports](K26-full-disks.md) | Justified; every refusal is still checked |
+| `TestShardDecidesWhetherCatalogUpdateResetsOrPrunes` | The message names the key without its values: [it is now recorded](record-4-rejected-catalog-update.md) | Justified |
+| The importer's tests | One more request per player, and [other counts](operations-3-import-miscounts.md) | Documented; still exact |
+| `TestNodeRemovalIsJudgedByMembership`, `TestGoodputAveragesStepsWithOneOfferedRate`, `FuzzApplyCommand` | A refusal instead of an acceptance, the lowest goodput, no skip | Stricter |
+| `TestFinalizeUpgrade` | Expects `key_abandoned` from a world of version 2 | As strict: the first release's case is unchanged |
+| The audit's `applyWrite` | Accepts `pending` for a catalog update | Only a new test sends one |
+| `TestPollsOfAHotKeyShareARefreshThatStartsAfterThem` | Samples once the simulated instant's work is done | Justified; same limit |
+| Checker: returned offers | Allows the return of [an unpaid offer that is bound in transit](economy-4-traded-item-bound-in-transit.md) | Documented. A history that starts below version 3 has the allowance before its finalization too |
+| Checker: blocked keys | Allows [either payload](checker-blocked-receipt-payloads.md) | Justified: still one effect, of an attempt whose outcome is unknown |
+| Checker: hidden drops | Excuses an initial drop that ends unannounced | Stricter at version 3: 1 s instead of 30 s |
+| The simulator's operator and network | Another rule for republishing, and frames of later nodes, [like the transport](K33-topology-does-not-converge.md) | It republishes in no case in which it did not before |
+| The simulator's workload | Follows a duplicate's draw, repeats a switch whose key its own conflict took, and reschedules drops | Justified: the first two ended runs with a draw still open. No check changed |
