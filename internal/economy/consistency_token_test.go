@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -50,6 +52,27 @@ func TestReadsOfAPlayerCoverTheListingsThatTheyShow(t *testing.T) {
 		w.restartLeaders()
 		w.requirePlayerTokens(t, kai, offer)
 	})
+}
+
+func TestTokenOfTradingSwitchCoversEveryExtendedAuction(t *testing.T) {
+	w := newCheckedWorld(t)
+	seller := w.addPlayer(0, 10_000)
+	var lastID uint64
+	for range 3000 {
+		lastID = w.listOre(seller, 1, "auction {starting_bid: 10}")
+	}
+	closesAt := w.getListing(lastID).GetClosesAt()
+	w.requireWrite("ok", operator, tradingSwitchFormat, false)
+	w.advanceTime(time.Second)
+	key := w.queueWrite(operator, w.newKey(), tradingSwitchFormat, true)
+	for w.results[key].Code != command.CodeOK && w.runCycle() {
+	}
+	w.requireCode(key, "ok")
+	var failure error
+	if w.getListing(lastID).GetClosesAt() == closesAt {
+		failure = fmt.Errorf("set_switch is confirmed, but closes_at=%d of listing_id=%d lacks the outage", closesAt, lastID)
+	}
+	expectedfailure.Require(t, "switch-confirmed-before-sweep", failure)
 }
 
 func TestWinnersOfADropCoverTheirAuctions(t *testing.T) {
