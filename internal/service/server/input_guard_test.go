@@ -142,6 +142,16 @@ func TestIgnoredInputIsAnError(t *testing.T) {
 	}
 }
 
+func TestInvalidUTF8InAURLIsTheCallersError(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1})
+	for role, subject := range map[auth.Role]string{auth.RoleReadOnly: "reader", auth.RolePlayer: "europe:1"} {
+		result := sendHTTP(t, world, "/v1/players/europe:1?page_token=%ff", "", "Authorization", "Bearer "+world.IssueToken(t, role, subject))
+		if result.status != http.StatusBadRequest || !strings.Contains(result.body, "UTF-8") {
+			t.Errorf("role=%s: response = %d %s, expected 400", role, result.status, result.body)
+		}
+	}
+}
+
 func TestKeyHeaderIsAStructuredString(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
 	for header, key := range map[string]string{`"a\\b"`: `a\b`, `"\"a\\\""`: `"a\"`, `a\\b"`: `a\\b"`} {

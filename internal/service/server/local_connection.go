@@ -11,7 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // localConnection is a grpc.ClientConnInterface that calls the server's
@@ -50,8 +52,11 @@ func newHandlerContext(ctx context.Context) context.Context {
 
 func copyMessage(destination, source any) (err error) {
 	if frame, isFrame := destination.(*grpccodec.Frame); isFrame {
-		frame.Data, err = proto.Marshal(source.(proto.Message))
-		return err
+		// The gateway does not check that the strings from a URL are UTF-8.
+		if frame.Data, err = proto.Marshal(source.(proto.Message)); err != nil {
+			return protocol.NewErrorf(command.CodeInvalidArgument, "%v", err)
+		}
+		return nil
 	}
 	proto.Merge(destination.(proto.Message), source.(proto.Message))
 	return nil
