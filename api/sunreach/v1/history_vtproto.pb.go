@@ -809,6 +809,13 @@ func (m *ShardLedger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CatalogRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogRevision))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.GapBounds) > 0 {
 		var pksize2 int
 		for _, num := range m.GapBounds {
@@ -1298,6 +1305,9 @@ func (m *ShardLedger) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CatalogRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3773,6 +3783,25 @@ func (m *ShardLedger) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GapBounds", wireType)
+			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogRevision", wireType)
+			}
+			m.CatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6366,6 +6395,25 @@ func (m *ShardLedger) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GapBounds", wireType)
+			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogRevision", wireType)
+			}
+			m.CatalogRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

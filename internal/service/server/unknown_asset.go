@@ -17,7 +17,7 @@ import (
 
 // A node's catalog may be behind, for example after a pause. unknown_asset is
 // final, so a node answers it only once the shard that orders the updates has confirmed,
-// after the request arrived, that its catalog has no more assets than the node's had.
+// after the request arrived, that its catalog has no more assets and no later revision than the node's had.
 
 // catalogCheckInterval is the least time between the starts of two such checks.
 const catalogCheckInterval = 20 * time.Millisecond
@@ -47,7 +47,7 @@ func hasUnknownAsset(call *shard.Call) bool {
 // receiver. It replaces the failure by a refusal unless used is confirmed as current.
 func (s *Server) startCatalogCheck(call *shard.Call, used *catalog.Catalog, receiver shard.Receiver) {
 	s.catalogChecker.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) {
-		if current := response.GetShardLedger(); current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) {
+		if current := response.GetShardLedger(); current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) || current.GetCatalogRevision() > used.GetRevision() {
 			failCall(call, errCatalogBehind)
 		}
 		receiver.Complete([]*shard.Call{call})

@@ -19,12 +19,17 @@ func TestUnknownCategoryIsFinalOnlyIfTheCatalogIsCurrent(t *testing.T) {
 		return nil, failure
 	}
 	search := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_SearchListings{SearchListings: &sunreachv1.SearchListingsRequest{Category: "hat"}}}
-	for extraAssetCount, expected := range []string{"invalid_argument", "unavailable"} {
+	for _, test := range []struct {
+		extraAssetCount uint32
+		revision        uint64
+		expected        string
+	}{{0, 0, "invalid_argument"}, {1, 0, "unavailable"}, {0, 1, "unavailable"}} {
 		world := servertest.Start(t, servertest.Options{
 			NodeCount: 1,
 			Script: func(node topology.NodeID, call *shard.Call) bool {
 				servertest.AnswerOK(node, call)
-				call.Response.GetShardLedger().AssetCount += uint32(extraAssetCount)
+				call.Response.GetShardLedger().AssetCount += test.extraAssetCount
+				call.Response.GetShardLedger().CatalogRevision = test.revision
 				return true
 			},
 			Register: func(target *server.Server) {
@@ -32,8 +37,8 @@ func TestUnknownCategoryIsFinalOnlyIfTheCatalogIsCurrent(t *testing.T) {
 			},
 		})
 		_, reads, err := exchangeBatch(openBatch(t, world), &sunreachv1.BatchRequest{ReadIds: []uint64{1}, Reads: []*sunreachv1.ReadRequest{search}})
-		if err != nil || reads[1].GetError().GetCode() != expected {
-			t.Errorf("response = %v, error = %v; expected %s", reads[1], err, expected)
+		if err != nil || reads[1].GetError().GetCode() != test.expected {
+			t.Errorf("response = %v, error = %v; expected %s", reads[1], err, test.expected)
 		}
 	}
 }

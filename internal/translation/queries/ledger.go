@@ -107,7 +107,7 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 	}
 	if r.Version >= format.Version3 {
 		result.TimestampLead, result.PrunedTimestamp = int64(r.Clock.Timestamp-r.Clock.Now), int64(r.Holdings.Ledger.GetPrunedTimestamp())
-		result.GapBounds = query.view.ListGapBounds()
+		result.GapBounds, result.CatalogRevision = query.view.ListGapBounds(), r.Catalog.GetRevision()
 	}
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: result}}
 	if request.GetSerial() != 0 {
