@@ -23,11 +23,14 @@ func (n *network) cutAfterSpareSessions(t *testing.T, first, second *endpoint) {
 	})
 	n.emulator.SetRegionCut(0, 1, true)
 	n.emulator.SetRegionCut(1, 0, true)
-	droppedCount := first.GetStatistics().DroppedFrameCount
-	sendUntil(t, first, "stale frames are dropped", func() bool {
-		second.hasFrame()
-		return first.GetStatistics().DroppedFrameCount > droppedCount
-	})
+	// The first drop can be a write to the closed connection, before the dial has met the cut.
+	for range 2 {
+		droppedCount := first.GetStatistics().DroppedFrameCount
+		sendUntil(t, first, "stale frames are dropped", func() bool {
+			second.hasFrame()
+			return first.GetStatistics().DroppedFrameCount > droppedCount
+		})
+	}
 }
 
 func (n *network) healAndDeliver(t *testing.T, first, second *endpoint, text string) {
@@ -83,14 +86,17 @@ func TestPeerThatLostItsSpareSessionIsRedialed(t *testing.T) {
 	first, second := n.startEndpoints(t)
 	n.cutAfterSpareSessions(t, first, second)
 	second.stop()
+	earlierCount := first.restoredPathCount.Load()
 	config := n.configs[1]
 	var err error
 	if config.Listener, err = net.Listen("tcp", config.Listener.Addr().String()); err != nil {
 		t.Fatal(err)
 	}
 	n.healAndDeliver(t, first, startEndpoint(t, config), "healed")
-	if resetCount, restoredPathCount := first.resetCount.Load(), first.restoredPathCount.Load(); resetCount != 0 || restoredPathCount != 2 {
-		t.Errorf("reset_count=%d and restored_path_count=%d, expected 0, and 2 for the rejected and the new connection", resetCount, restoredPathCount)
+	// The redial reports a third if its first attempt takes longer than the interval between attempts.
+	resetCount, restoredPathCount := first.resetCount.Load(), first.restoredPathCount.Load()-earlierCount
+	if resetCount != 0 || restoredPathCount < 2 || restoredPathCount > 3 {
+		t.Errorf("reset_count=%d and restored_path_count=%d, expected 0, and 2 or 3 for the rejected and the new connection", resetCount, restoredPathCount)
 	}
 }
 
