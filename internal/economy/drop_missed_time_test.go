@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -113,21 +112,6 @@ func TestTradingOutageDuringDowntimeStopsDrops(t *testing.T) {
 			w.checkDraw(drawID, players)
 		})
 	}
-}
-
-func TestTradingOutageDuringDowntimeStopsAuctionOfPlayer(t *testing.T) {
-	w := newCheckedWorld(t)
-	auction := w.listOre(w.addPlayer(southShard, 1000), 1, "auction {starting_bid: 10}")
-	restart := w.stopRegion(2)
-	w.requireWrite("ok", operator, switchFormat, false)
-	w.advanceWithEntries(2 * time.Minute)
-	restart()
-	w.healNetwork()
-	var failure error
-	if state := w.getListing(auction).GetState().String(); state != "LISTING_STATE_OPEN" {
-		failure = fmt.Errorf("an auction of a minute has state=%s, although trading has been off since its start", state)
-	}
-	expectedfailure.Require(t, "draws-3", failure)
 }
 
 // The first schedule's close has passed when the south hears of the drop, and then of its postponement.

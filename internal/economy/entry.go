@@ -138,6 +138,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
+	s.listings.BeginEntry(previousTime)
 	s.drops.BeginEntry(transition)
 	s.deliverLocalMessages()
 	s.fireTimers(previousTime)

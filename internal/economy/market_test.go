@@ -240,6 +240,7 @@ func TestBidDelayedPastCloseIsRefunded(t *testing.T) {
 	w.isolateRegion(1, false)
 	w.requireKeyedWrite("pending", ana, key, bidFormat, id, 90)
 	w.isolateRegion(1, true)
+	w.advanceWithEntries(time.Minute)
 	w.advanceTime(30 * time.Hour) // A pending key outlives the retention.
 	w.restartLeaders()
 	w.requireKeyedWrite("key_conflict", ana, key, bidFormat, id, 91)

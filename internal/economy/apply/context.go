@@ -26,6 +26,7 @@ const (
 	TimerAuctionSweep
 	TimerDropSync
 	TimerQuotaUsage
+	TimerOutageSync
 )
 
 // Context is shared by the modules of one replica. Only economy.State, and

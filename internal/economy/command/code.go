@@ -92,6 +92,7 @@ const (
 	CodeSaleNotFound
 	CodeDrawNotDecided
 	CodeQuotaExceeded // Reference: the Quota, Value: its limit
+	CodeListingSuspended
 	// CodeCount exceeds every code.
 	CodeCount
 )
@@ -173,6 +174,7 @@ var codeDescriptions = [CodeCount]codeDescription{
 	CodeNotEligible:          {"not_eligible", OutcomeRejected, "the drop excludes the player's region, or the player lacks its eligibility asset"},
 	CodeSaleNotFound:         {"sale_not_found", OutcomeRejected, "the player did not get that copy from the drop, or its sale is already reversed"},
 	CodeDrawNotDecided:       {"draw_not_decided", OutcomeError, "the drop is not a draw whose winners have been decided"},
+	CodeListingSuspended:     {"listing_suspended", OutcomeRejected, "closes_at has passed, and the auction's shard is checking whether trading was off during its downtime"},
 	CodeUpgradeNotFinalized:  {"upgrade_not_finalized", OutcomeError, "the request needs a later cluster version; an operator must run `sunreach upgrade finalize`"},
 }
 

@@ -76,7 +76,7 @@ type Drop struct {
 	// isHidden is set until this shard announces the drop, which is final.
 	isHidden          bool
 	announcementTimer flat.Handle
-	sync              pendingSync
+	sync              market.PendingSync
 	blocked           blockedTime
 	// Draw is nil unless the drop is a draw.
 	Draw *Draw
@@ -243,8 +243,8 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		s.updateEntryWindow(target)
 	}
 	// What was due before the action happens now, unless a reschedule has moved it.
-	if target.sync.deadline != 0 && merged.Phase != PhaseActive && !setsDeadlines {
-		target.sync.knownUntil = max(target.sync.knownUntil, merged.phaseChangedAt)
+	if target.sync.Deadline != 0 && merged.Phase != PhaseActive && !setsDeadlines {
+		target.sync.KnownUntil = max(target.sync.KnownUntil, merged.phaseChangedAt)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
 	previous := target.Definition
@@ -297,7 +297,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 		buffer = wire.AppendOptional(buffer, tagFirstTime+uint8(index), uint64(*timestamp))
 	}
 	buffer = d.blocked.counted.Append(buffer, tagCountedPeriod)
-	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.awaitedRegions)); d.Draw == nil {
+	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.AwaitedRegions)); d.Draw == nil {
 		return buffer
 	}
 	if buffer = wire.AppendOptional(buffer, tagRoundEntryCount, d.Draw.Tally.roundEntryCount); d.Draw.hasSeed {
@@ -307,7 +307,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 }
 
 func (d *Drop) listOptionalTimes() []*hlc.Timestamp {
-	times := []*hlc.Timestamp{&d.sync.knownUntil, &d.sync.deadline, &d.sync.requestedAt, &d.blocked.learnedAt, &d.blocked.pausedAt}
+	times := []*hlc.Timestamp{&d.sync.KnownUntil, &d.sync.Deadline, &d.sync.RequestedAt, &d.blocked.learnedAt, &d.blocked.pausedAt}
 	if d.Draw != nil {
 		times = append(times, &d.Draw.closedBlockedDuration)
 	}
@@ -347,7 +347,7 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstTime + uint8(index)))
 	}
 	loaded.blocked.counted = market.ReadPeriods(decoder, tagCountedPeriod)
-	if loaded.sync.awaitedRegions = topology.RegionSet(decoder.ReadOptional(tagSyncRegions)); loaded.Draw != nil {
+	if loaded.sync.AwaitedRegions = topology.RegionSet(decoder.ReadOptional(tagSyncRegions)); loaded.Draw != nil {
 		s.finishLoadingDraw(loaded, decoder)
 	}
 	s.scheduleAnnouncement(loaded)

@@ -104,7 +104,7 @@ func (s *Set) addMissedTime(target *Drop, period market.Period) {
 	target.blocked.counted = target.blocked.counted.Add(period)
 	s.markDirty(target)
 	// A deadline that had passed before the period stays.
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendDropAuction(id, period.Start, added) })
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendAuction(id, period.Start, added) })
 	if state := target.Draw; state != nil && state.ClosesAt+state.closedBlockedDuration+s.getUncountedBlockedTime(target) > period.Start {
 		state.addBlockedTime(added)
 	}

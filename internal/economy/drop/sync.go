@@ -2,7 +2,6 @@ package drop
 
 import (
 	"math"
-	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -16,41 +15,17 @@ import (
 // From format.Version3 a shard that has been down asks every region for the state of each running drop, and for the
 // time for which trading was off. An announcement and an auction's close are final, so they wait for the responses.
 
-const (
-	// minDowntime is the interval between two entries from which a shard was down. A serving one logs ten a second.
-	minDowntime = time.Second
-	// syncTimeout is how long a shard defers them for a region that does not answer.
-	syncTimeout = 10 * time.Second
-)
-
-// The values of Arguments.Unsigned in a message.KindDropSync. Arguments.Signed is the time of the request.
-const (
-	syncRequest = iota
-	syncResponse
-)
-
-// syncTagPeriod precedes each period after the definition: a request's downtime, or a response's outages within it.
+// syncTagPeriod precedes each period after the definition: a request's downtime, or a response's outages during it.
 const syncTagPeriod = 1
-
-// pendingSync is a shard's request for the state of a drop, after downtime. It is zero if there is none.
-type pendingSync struct {
-	// knownUntil is the time before which the shard has missed no action.
-	knownUntil hlc.Timestamp
-	// deadline is syncTimeout after requestedAt, or later if the shard has been down again.
-	requestedAt, deadline hlc.Timestamp
-	awaitedRegions        topology.RegionSet
-	timer                 flat.Handle
-}
 
 // IsCloseDeferred implements market.Drops.
 func (s *Set) IsCloseDeferred(listingID uint64, closesAt hlc.Timestamp) bool {
-	sync := &s.byListingID[listingID].sync
-	return sync.deadline != 0 && closesAt > sync.knownUntil
+	return s.byListingID[listingID].sync.IsDeferred(closesAt)
 }
 
 // isAnnouncementDeferred is IsCloseDeferred for the announcement.
 func (d *Drop) isAnnouncementDeferred() bool {
-	return d.sync.deadline != 0 && d.Options.AnnouncesAt > d.sync.knownUntil
+	return d.sync.IsDeferred(d.Options.AnnouncesAt)
 }
 
 // isAnnouncedBy reports whether the drop is hidden, and its schedule announces it by deadline.
@@ -65,7 +40,7 @@ func (s *Set) IsAnnouncementOverdue(target *Drop) bool {
 
 // needsSync reports whether target has an announcement or a running time that downtime can affect, before a request times out.
 func (s *Set) needsSync(target *Drop) bool {
-	deadline := s.Clock.Now.Add(syncTimeout)
+	deadline := s.Clock.Now.Add(market.SyncTimeout)
 	hasDeadline := target.Draw != nil && target.Draw.IsOpen()
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { hasDeadline = hasDeadline || s.listings.IsOpenAndDueBy(id, math.MaxInt64) })
 	return target.isAnnouncedBy(deadline) || hasDeadline && target.Terms.OpensAt <= deadline
@@ -82,13 +57,12 @@ func (s *Set) mayBeOutdated(target *Drop) bool {
 	return hasAuction && now >= apply.AddMilliseconds(target.Terms.OpensAt, target.AuctionDurationMilliseconds)
 }
 
-// startSyncs follows downtime. A pending request stays valid, and the downtime counts as half of
-// minDowntime against its timeout, so that a shard whose entries are always late still makes progress.
+// startSyncs follows downtime.
 func (s *Set) startSyncs(downSince hlc.Timestamp) {
 	for _, id := range s.ListIDs() {
 		target := s.byID[id]
-		if sync := target.sync; sync.deadline != 0 {
-			sync.deadline = sync.deadline.Add(s.Clock.Now.Sub(downSince) - minDowntime/2)
+		if sync := target.sync; sync.Deadline != 0 {
+			sync.ExtendDeadline(s.Clock.Now.Sub(downSince))
 			s.setSync(target, sync)
 		} else if s.needsSync(target) {
 			s.startSync(target, downSince)
@@ -96,29 +70,24 @@ func (s *Set) startSyncs(downSince hlc.Timestamp) {
 	}
 }
 
-// finishSync follows the last response, or the timeout. A response may precede a later downtime, which needs another request.
+// finishSync follows the last response, or the timeout.
 func (s *Set) finishSync(target *Drop) {
 	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
 		s.updateEntryWindow(target)
 	}
-	if sync := target.sync; sync.deadline > sync.requestedAt.Add(syncTimeout) && s.needsSync(target) {
-		s.startSync(target, max(sync.knownUntil, sync.requestedAt))
+	if sync := target.sync; sync.IsOutdated() && s.needsSync(target) {
+		s.startSync(target, max(sync.KnownUntil, sync.RequestedAt))
 	} else {
-		s.setSync(target, pendingSync{})
+		s.setSync(target, market.PendingSync{})
 	}
 }
 
 // startSync asks every region for the state of target.
 func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
-	sync := pendingSync{knownUntil: knownUntil, requestedAt: s.Clock.Now, deadline: s.Clock.Now.Add(syncTimeout)}
-	for region := range topology.RegionID(len(s.Layout)) {
-		// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
-		if peer := s.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != s.Shard {
-			sync.awaitedRegions = sync.awaitedRegions.With(region)
-			s.sendSync(target, peer, syncRequest, sync.requestedAt, market.Periods{{Start: knownUntil, End: sync.requestedAt}})
-		}
-	}
-	if sync.awaitedRegions != 0 {
+	sync := market.StartSync(s.Context, knownUntil, func(peer topology.ShardID) {
+		s.sendSync(target, peer, market.SyncRequest, s.Clock.Now, market.Periods{{Start: knownUntil, End: s.Clock.Now}})
+	})
+	if sync.Deadline != 0 {
 		s.setSync(target, sync)
 	}
 }
@@ -138,12 +107,8 @@ func (s *Set) applySync(notice *message.Notice) error {
 		return decoder.Err()
 	}
 	target := s.learnDrop(definition)
-	if notice.Arguments.Unsigned == syncRequest {
-		var outages market.Periods
-		for _, downtime := range periods {
-			outages = append(outages, s.listings.ListOutages(0).Clip(downtime)...)
-		}
-		s.sendSync(target, notice.Source, syncResponse, requestedAt, outages)
+	if notice.Arguments.Unsigned == market.SyncRequest {
+		s.sendSync(target, notice.Source, market.SyncResponse, requestedAt, s.listings.ListOutagesDuring(periods))
 		return nil
 	}
 	for _, outage := range periods {
@@ -152,18 +117,15 @@ func (s *Set) applySync(notice *message.Notice) error {
 	if target.Draw != nil && len(periods) > 0 {
 		s.requestReopening(target)
 	}
-	if requestedAt == target.sync.requestedAt {
-		target.sync.awaitedRegions &^= topology.RegionSet(0).With(notice.Source.Region())
-		if s.markDirty(target); target.sync.awaitedRegions == 0 {
-			s.finishSync(target)
-		}
+	if s.markDirty(target); target.sync.RecordResponse(notice.Source, requestedAt) {
+		s.finishSync(target)
 	}
 	return nil
 }
 
 // setSync replaces the pending request, and suspends or continues the drop's announcement and auctions.
-func (s *Set) setSync(target *Drop, sync pendingSync) {
-	s.Timers.Remove(target.sync.timer)
+func (s *Set) setSync(target *Drop, sync market.PendingSync) {
+	s.Timers.Remove(target.sync.Timer)
 	target.sync = sync
 	s.scheduleSyncTimeout(target)
 	s.scheduleAnnouncement(target)
@@ -172,7 +134,7 @@ func (s *Set) setSync(target *Drop, sync pendingSync) {
 }
 
 func (s *Set) scheduleSyncTimeout(target *Drop) {
-	if sync := &target.sync; sync.deadline != 0 {
-		sync.timer = s.Timers.Add(flat.Timer{Deadline: sync.deadline, ID: target.ID, Kind: apply.TimerDropSync})
+	if sync := &target.sync; sync.Deadline != 0 {
+		sync.Timer = s.Timers.Add(flat.Timer{Deadline: sync.Deadline, ID: target.ID, Kind: apply.TimerDropSync})
 	}
 }

@@ -3,6 +3,7 @@ package drop
 import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
@@ -35,7 +36,7 @@ func (s *Set) BeginEntry(transition Transition) {
 			s.publishAnnouncement(s.byID[id])
 		}
 	}
-	if s.Clock.Now.Sub(transition.PreviousTime) >= minDowntime {
+	if s.Clock.Now.Sub(transition.PreviousTime) >= market.MinDowntime {
 		s.startSyncs(transition.PreviousTime)
 	}
 }

@@ -170,8 +170,8 @@ func (l *Listings) IsOpenAndDueBy(id uint64, deadline hlc.Timestamp) bool {
 	return target != nil && target.Value.ClosesAt <= deadline
 }
 
-// ExtendDropAuction adds blocked time that began at pausedAt to an open auction, unless it was due by then.
-func (l *Listings) ExtendDropAuction(id uint64, pausedAt, duration hlc.Timestamp) {
+// ExtendAuction adds blocked time that began at pausedAt to an open auction, unless it was due by then.
+func (l *Listings) ExtendAuction(id uint64, pausedAt, duration hlc.Timestamp) {
 	if target := l.rows.Find(id); target != nil {
 		if l.addBlockedTime(target); target.Value.ClosesAt > pausedAt || target.Value.block.pausedAt != 0 {
 			value := l.rows.Edit(target)

@@ -22,6 +22,8 @@ const (
 	recordOutages = 'k'
 	// outageTagPeriod precedes each period in that record.
 	outageTagPeriod = 1
+	// outageTagSync precedes its PendingSync, and outageTagMissed each missed period.
+	outageTagSync, outageTagMissed = 2, 3
 	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
 	sweepStepAuctionCount = 8
 )
@@ -33,6 +35,10 @@ type tradingOutages struct {
 	endedDuration, startedAt hlc.Timestamp
 	// periods has the latest of those that have ended under format.Version3, in order.
 	periods Periods
+	// missed has the latest periods that other shards have reported, and that the auctions of players include.
+	missed Periods
+	// sync keeps RequestedAt after its end, so that the record never becomes empty again.
+	sync PendingSync
 	// sweepAt is zero unless an auction may lack a part of endedDuration.
 	sweepAt hlc.Timestamp
 	timer   flat.Handle
@@ -57,9 +63,13 @@ func (o *tradingOutages) scheduleSweep(sweepAt hlc.Timestamp) {
 func (o *tradingOutages) BeginCheckpoint(batch *kv.Batch) { o.VisitRecords(batch.Set) }
 
 func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
-	if o.endedDuration != 0 || o.startedAt != 0 {
+	if o.endedDuration != 0 || o.startedAt != 0 || o.sync.RequestedAt != 0 {
 		value := records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt))
-		visit([]byte{kv.SpaceState, recordOutages}, o.periods.Append(value, outageTagPeriod))
+		if value = o.periods.Append(value, outageTagPeriod); o.sync.RequestedAt != 0 {
+			value = records.AppendIntegers(append(value, outageTagSync),
+				uint64(o.sync.KnownUntil), uint64(o.sync.RequestedAt), uint64(o.sync.Deadline), uint64(o.sync.AwaitedRegions))
+		}
+		visit([]byte{kv.SpaceState, recordOutages}, o.missed.Append(value, outageTagMissed))
 	}
 }
 
@@ -67,7 +77,15 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	records.ReadInteger(decoder, &o.endedDuration)
 	records.ReadInteger(decoder, &o.startedAt)
 	o.scheduleSweep(hlc.Timestamp(decoder.ReadUvarint()))
-	o.periods = ReadPeriods(decoder, outageTagPeriod)
+	if o.periods = ReadPeriods(decoder, outageTagPeriod); decoder.SkipTag(outageTagSync) {
+		var sync PendingSync
+		records.ReadInteger(decoder, &sync.KnownUntil)
+		records.ReadInteger(decoder, &sync.RequestedAt)
+		records.ReadInteger(decoder, &sync.Deadline)
+		records.ReadInteger(decoder, &sync.AwaitedRegions)
+		o.setSync(sync)
+	}
+	o.missed = ReadPeriods(decoder, outageTagMissed)
 }
 
 // blockState is what an auction knows of the time for which it was blocked.
@@ -98,20 +116,28 @@ func (l *Listings) SetTradingEnabled(isEnabled bool) {
 	}
 }
 
-// isBehind reports whether the end of an outage has yet to reach a listing.
+// isBehind reports whether the end of an outage has yet to reach a listing. It is false after addBlockedTime,
+// also for a deferred auction, because a replica that has lost sweepIDs must not visit an auction again.
 func (l *Listings) isBehind(value *record) bool {
-	return value.IsAuction() && value.block.pausedAt == 0 && (value.block.isSuspended || value.block.outageDuration != l.outages.endedDuration)
+	return value.IsAuction() && value.block.pausedAt == 0 &&
+		(value.block.isSuspended && !l.isCloseDeferred(value, value.ClosesAt) || value.block.outageDuration != l.outages.endedDuration)
+}
+
+// listIDs returns the IDs of the open listings for which isIncluded is true, in ascending order.
+func (l *Listings) listIDs(isIncluded func(*record) bool) (ids []uint64) {
+	for candidate := range l.rows.All {
+		if isIncluded(&candidate.Value) {
+			ids = append(ids, candidate.Key)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (l *Listings) sweepAuctions(uint64) {
 	outages := &l.outages
 	if outages.sweepIDs == nil {
-		for candidate := range l.rows.All {
-			if l.isBehind(&candidate.Value) {
-				outages.sweepIDs = append(outages.sweepIDs, candidate.Key)
-			}
-		}
-		slices.Sort(outages.sweepIDs)
+		outages.sweepIDs = l.listIDs(l.isBehind)
 	}
 	for updatedCount := 0; updatedCount < sweepStepAuctionCount; outages.sweepIDs = outages.sweepIDs[1:] {
 		if len(outages.sweepIDs) == 0 {
@@ -127,7 +153,7 @@ func (l *Listings) sweepAuctions(uint64) {
 	outages.scheduleSweep(l.Clock.Now)
 }
 
-// UpdateBlock follows the pause or the resumption of the drop of auction id.
+// UpdateBlock follows the start or the end of a pause or a deferral of auction id.
 func (l *Listings) UpdateBlock(id uint64) {
 	if target := l.rows.Find(id); target != nil {
 		l.addBlockedTime(target)
@@ -157,7 +183,7 @@ func (l *Listings) addBlockedTime(target *Row) {
 	}
 	// An auction whose time had run out before an outage began still closes.
 	next.isSuspended = next.pausedAt != 0 || l.outages.startedAt != 0 && now < target.Value.ClosesAt+added
-	next.isSuspended = next.isSuspended || target.Value.DropID != 0 && l.Drops.IsCloseDeferred(target.Key, target.Value.ClosesAt+added)
+	next.isSuspended = next.isSuspended || l.isCloseDeferred(&target.Value, target.Value.ClosesAt+added)
 	if next == previous {
 		return
 	}

@@ -101,8 +101,10 @@ func (l *Listings) ListHandlers() module.Handlers {
 			command.OperationBuy:           {Reserve: l.reserveBuy, Decide: l.decideBuy, Settle: l.settleBuy},
 			command.OperationBid:           {Reserve: l.reserveBid, Decide: l.decideBid, Settle: l.settleBid},
 		},
+		Notices: map[message.Kind]func(*message.Notice) error{message.KindOutageSync: l.applyOutageSync},
 		Timers: map[uint8]func(uint64){
 			apply.TimerListing: func(id uint64) { l.ExpireIfDue(id) }, apply.TimerAuctionSweep: l.sweepAuctions,
+			apply.TimerOutageSync: func(uint64) { l.finishOutageSync() },
 		},
 	}
 }
@@ -157,6 +159,8 @@ func (l *Listings) executeCreate(request *command.Command, seller *holdings.Play
 // findOpenListing returns a listing of this shard, or the rejection.
 func (l *Listings) findOpenListing(id uint64) (*Row, command.Result) {
 	switch target := l.ExpireIfDue(id); {
+	case target != nil && target.Value.DropID == 0 && l.Clock.Now >= target.Value.ClosesAt && l.isCloseDeferred(&target.Value, target.Value.ClosesAt):
+		return nil, command.NewResult(command.CodeListingSuspended)
 	case target != nil:
 		return target, command.Passed
 	case l.HasCreated(id):

@@ -42,6 +42,8 @@ const (
 	KindTradeOffer
 	// KindMark has no effect. It gives its destination a receipt for the source's entries so far. It needs format.Version3.
 	KindMark
+	// KindOutageSync asks for or gives the periods of a downtime for which trading was off. It needs format.Version3.
+	KindOutageSync
 	// KindCount exceeds every kind.
 	KindCount
 )

@@ -1,0 +1,130 @@
+package market
+
+import (
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/message"
+)
+
+// From format.Version3 a shard with auctions of players that has been down asks every region for the time for which trading
+// was off meanwhile, and adds it to their deadlines. A close is final, so it waits for the responses. Each drop has its own request.
+
+func (l *Listing) isPlayerAuction() bool { return l.IsAuction() && l.DropID == 0 }
+
+func (l *Listings) hasPlayerAuction() bool {
+	for candidate := range l.rows.All {
+		if candidate.Value.isPlayerAuction() {
+			return true
+		}
+	}
+	return false
+}
+
+// isCloseDeferred reports whether value, if it is an auction that closes at closesAt, waits for the responses to a request.
+func (l *Listings) isCloseDeferred(value *record, closesAt hlc.Timestamp) bool {
+	if value.DropID != 0 {
+		return l.Drops.IsCloseDeferred(value.ID, closesAt)
+	}
+	return value.IsAuction() && l.outages.sync.IsDeferred(closesAt)
+}
+
+// BeginEntry runs before the timers of the entry that follows the one of previousTime.
+func (l *Listings) BeginEntry(previousTime hlc.Timestamp) {
+	switch downtime, sync := l.Clock.Now.Sub(previousTime), l.outages.sync; {
+	case l.Version < format.Version3 || downtime < MinDowntime:
+	case sync.Deadline != 0:
+		sync.ExtendDeadline(downtime)
+		l.outages.setSync(sync)
+	default:
+		l.startOutageSync(previousTime)
+	}
+}
+
+func (l *Listings) startOutageSync(knownUntil hlc.Timestamp) {
+	if !l.hasPlayerAuction() {
+		return
+	}
+	sync := StartSync(l.Context, knownUntil, func(peer topology.ShardID) {
+		l.sendOutageSync(peer, SyncRequest, l.Clock.Now, Periods{{knownUntil, l.Clock.Now}})
+	})
+	if sync.Deadline != 0 {
+		l.outages.setSync(sync)
+	}
+}
+
+// finishOutageSync follows the last response, or the timeout.
+func (l *Listings) finishOutageSync() {
+	finished := l.outages.sync
+	if l.outages.setSync(PendingSync{RequestedAt: finished.RequestedAt}); finished.IsOutdated() {
+		l.startOutageSync(finished.RequestedAt)
+	}
+	for _, id := range l.listIDs(func(value *record) bool { return value.isPlayerAuction() && value.block.isSuspended }) {
+		l.UpdateBlock(id)
+	}
+}
+
+func (o *tradingOutages) setSync(sync PendingSync) {
+	o.timers.Remove(o.sync.Timer)
+	if o.sync, o.sync.Timer = sync, 0; sync.Deadline != 0 {
+		o.sync.Timer = o.timers.Add(flat.Timer{Deadline: sync.Deadline, Kind: apply.TimerOutageSync})
+	}
+}
+
+// sendOutageSync sends a request, whose period is its downtime, or a response, whose periods are of ListOutagesDuring.
+func (l *Listings) sendOutageSync(peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp, periods Periods) {
+	l.Messages.SendNotice(peer, &message.Notice{
+		Kind: message.KindOutageSync, Arguments: message.Arguments{Unsigned: direction, Signed: int64(requestedAt)},
+		Payload: periods.Append(nil, outageTagPeriod),
+	})
+}
+
+// ListOutagesDuring returns the shard's outages that overlap the downtimes of another, from the start of the downtime.
+// The switch reaches that shard only once it has reconnected, so they include up to SyncTimeout after the downtime.
+func (l *Listings) ListOutagesDuring(downtimes Periods) (outages Periods) {
+	for _, downtime := range downtimes {
+		for _, outage := range l.ListOutages(downtime.Start) {
+			if outage.Start < downtime.End {
+				outages = append(outages, Period{outage.Start, min(outage.End, downtime.End.Add(SyncTimeout))})
+			}
+		}
+	}
+	return outages
+}
+
+func (l *Listings) applyOutageSync(notice *message.Notice) error {
+	decoder := wire.NewDecoder(notice.Payload)
+	periods, requestedAt := ReadPeriods(&decoder, outageTagPeriod), hlc.Timestamp(notice.Arguments.Signed)
+	if decoder.Err() != nil {
+		return decoder.Err()
+	}
+	if notice.Arguments.Unsigned == SyncRequest {
+		l.sendOutageSync(notice.Source, SyncResponse, requestedAt, l.ListOutagesDuring(periods))
+		return nil
+	}
+	if l.addMissedOutages(periods.Clip(Period{End: l.Clock.Now})); l.outages.sync.RecordResponse(notice.Source, requestedAt) {
+		l.finishOutageSync()
+	}
+	return nil
+}
+
+// addMissedOutages extends the auctions of players by the parts of periods that their deadlines do not include yet.
+func (l *Listings) addMissedOutages(periods Periods) {
+	for _, period := range periods {
+		counted := slices.Concat(l.outages.missed, l.ListOutages(0)).Clip(period)
+		if counted.GetUncoveredDuration(period) == 0 {
+			continue
+		}
+		l.outages.missed = l.outages.missed.Add(period)
+		for _, id := range l.listIDs((*record).isPlayerAuction) {
+			if added := counted.GetUncoveredDuration(Period{max(period.Start, l.rows.Find(id).Value.CreatedAt), period.End}); added > 0 {
+				l.ExtendAuction(id, period.Start, added)
+			}
+		}
+	}
+}

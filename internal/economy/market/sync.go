@@ -1,0 +1,72 @@
+package market
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+)
+
+const (
+	// MinDowntime is the interval between two entries from which a shard was down. A serving one logs ten a second.
+	MinDowntime = time.Second
+	// SyncTimeout is how long a shard defers a final action for a region that does not answer.
+	SyncTimeout = 10 * time.Second
+)
+
+// The values of Arguments.Unsigned in a message.KindDropSync or KindOutageSync. Arguments.Signed is the time of the request.
+const (
+	SyncRequest = iota
+	SyncResponse
+)
+
+// PendingSync is a shard's request to every region for what it has missed during downtime. Deadline is zero if there is none.
+type PendingSync struct {
+	// KnownUntil is the time before which the shard has missed no action.
+	KnownUntil hlc.Timestamp
+	// Deadline is SyncTimeout after RequestedAt, or later if the shard has been down again.
+	RequestedAt, Deadline hlc.Timestamp
+	AwaitedRegions        topology.RegionSet
+	Timer                 flat.Handle
+}
+
+// StartSync calls sendRequest for one shard of each region. The result is zero if there is no shard to ask.
+func StartSync(context *apply.Context, knownUntil hlc.Timestamp, sendRequest func(peer topology.ShardID)) PendingSync {
+	sync := PendingSync{KnownUntil: knownUntil, RequestedAt: context.Clock.Now, Deadline: context.Clock.Now.Add(SyncTimeout)}
+	for region := range topology.RegionID(len(context.Layout)) {
+		// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
+		if peer := context.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != context.Shard {
+			sync.AwaitedRegions = sync.AwaitedRegions.With(region)
+			sendRequest(peer)
+		}
+	}
+	if sync.AwaitedRegions == 0 {
+		return PendingSync{}
+	}
+	return sync
+}
+
+// IsDeferred reports whether a final action that is due at dueAt waits for the responses.
+func (s *PendingSync) IsDeferred(dueAt hlc.Timestamp) bool {
+	return s.Deadline != 0 && dueAt > s.KnownUntil
+}
+
+// ExtendDeadline follows further downtime. The request stays valid, and downtime counts as half of
+// MinDowntime against its timeout, so that a shard whose entries are always late still makes progress.
+func (s *PendingSync) ExtendDeadline(downtime time.Duration) {
+	s.Deadline = s.Deadline.Add(downtime - MinDowntime/2)
+}
+
+// IsOutdated reports whether the responses may precede a later downtime, which needs another request.
+func (s *PendingSync) IsOutdated() bool { return s.Deadline > s.RequestedAt.Add(SyncTimeout) }
+
+// RecordResponse reports whether the response of source to the request of requestedAt is the last one awaited.
+func (s *PendingSync) RecordResponse(source topology.ShardID, requestedAt hlc.Timestamp) bool {
+	if s.Deadline == 0 || requestedAt != s.RequestedAt {
+		return false
+	}
+	s.AwaitedRegions &^= topology.RegionSet(0).With(source.Region())
+	return s.AwaitedRegions == 0
+}

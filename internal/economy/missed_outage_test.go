@@ -1,0 +1,142 @@
+package economy_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// createSouthPlayerAuction creates an auction of a minute in the south that has a bid of 10.
+func (w *world) createSouthPlayerAuction() (auction uint64, bidder string) {
+	auction, bidder = w.listOre(w.addPlayer(southShard, 1000), 1, "auction {starting_bid: 10}"), w.addPlayer(southShard, 1000)
+	w.requireWrite("ok", bidder, bidFormat, auction, 10)
+	return auction, bidder
+}
+
+// Trading is off from 50 s to 90 s, or until after the south has restarted at 120 s and reconnected.
+func TestTradingOutageDuringDowntimeStopsAuctionOfPlayer(t *testing.T) {
+	for _, test := range []struct {
+		isOver         bool
+		reconnectDelay time.Duration
+	}{{false, 0}, {false, 3 * time.Second}, {true, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			auction, _ := w.createSouthPlayerAuction()
+			_, dropAuction, _ := w.createSouthAuction(operator)
+			closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+			w.advanceWithEntries(50 * time.Second)
+			w.requireWrite("ok", operator, switchFormat, false)
+			extension := 40 * time.Second
+			if w.advanceWithEntries(extension); test.isOver {
+				w.requireWrite("ok", operator, switchFormat, true)
+			} else {
+				extension = 70*time.Second + test.reconnectDelay + time.Minute
+			}
+			w.advanceWithEntries(30 * time.Second)
+			restart()
+			w.advanceWithEntries(test.reconnectDelay)
+			w.healNetwork()
+			if w.requireReload(); !test.isOver {
+				w.advanceWithEntries(time.Minute)
+				w.requireWrite("ok", operator, switchFormat, true)
+				w.requireWrite("ok", w.addPlayer(westShard, 1000), bidFormat, auction, 900)
+			}
+			for _, id := range []uint64{auction, dropAuction} {
+				// An outage that starts and ends within one entry counts as a microsecond.
+				requireEqual(t, "extension", hlc.Timestamp(w.getListing(id).GetClosesAt()).Sub(closesAt).Truncate(time.Millisecond), extension)
+			}
+			w.advanceWithEntries(10*time.Second + time.Millisecond)
+			requireEqual(t, "state", w.getListing(auction).GetState().String(), "LISTING_STATE_SOLD")
+		})
+	}
+}
+
+func TestAuctionOfPlayerThatWasDueBeforeMissedOutageCloses(t *testing.T) {
+	w := newCheckedWorld(t)
+	_, bidder := w.createSouthPlayerAuction()
+	restart := w.stopRegion(2)
+	w.advanceWithEntries(61 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.advanceWithEntries(time.Minute)
+	restart()
+	w.healNetwork()
+	w.requireAssets(bidder, "gold=990 ore=1")
+}
+
+func TestIsolatedRegionServesAndClosesAuctionsAfterDowntime(t *testing.T) {
+	w := newCheckedWorld(t)
+	auction, bidder := w.createSouthPlayerAuction()
+	fixedPrice, rival := w.listOre(w.addPlayer(southShard, 1000), 1, "unit_price: 10"), w.addPlayer(southShard, 1000)
+	restart := w.stopRegion(2)
+	w.advanceWithEntries(time.Minute)
+	restart()
+	w.requireWrite("listing_suspended", rival, bidFormat, auction, 900)
+	w.requireWrite("listing_closed", rival, buyFormat, fixedPrice, 1, 10)
+	w.createSouthPlayerAuction()
+	w.advanceWithEntries(10 * time.Second)
+	w.requireAssets(bidder, "gold=990 ore=1")
+	w.requireWrite("listing_closed", rival, bidFormat, auction, 900)
+	w.requireAssets(rival, "gold=1000")
+	w.healNetwork()
+}
+
+// The leader keeps the sweep's cache, and the follower reloads.
+func TestSweepOfDeferredAuctionsIsDeterministic(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.createDrop("regions: 'south' auction_count: 300 auction {starting_bid: 10} auction_duration_ms: 60000")
+	w.requireWrite("ok", operator, switchFormat, false)
+	restart := w.stopRegion(2)
+	w.advanceWithEntries(2 * time.Second)
+	restart()
+	w.queueWrite("south:0", w.newKey(), switchFormat, true)
+	for cycleCount := 0; w.runCycle(); cycleCount++ {
+		if w.requireReload(); cycleCount > 100 {
+			t.Fatalf("the sweep has not ended after cycle_count=%d", cycleCount)
+		}
+	}
+	w.healNetwork()
+}
+
+// Regions other than the operator's stop at random. No auction closes before it has had its duration with trading on,
+// and each closes once trading has stayed on for that duration.
+func TestRandomDowntimeLeavesAuctionsOfPlayersTheirDuration(t *testing.T) {
+	const duration = time.Minute
+	for seed := range getSeedCount() {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random, w := rand.New(rand.NewPCG(seed, 7)), newWorld(t, testLayout, seed)
+			var ids []uint64
+			for _, shard := range w.shards {
+				ids = append(ids, w.listOre(w.addPlayer(shard.id, 1000), 1, "auction {starting_bid: 10}"))
+			}
+			var enabledDuration time.Duration
+			for enabledDuration < duration {
+				for _, id := range ids {
+					requireEqual(t, fmt.Sprint("state after ", enabledDuration), w.getListing(id).GetState().String(), "LISTING_STATE_OPEN")
+				}
+				restart := w.stopRegion(topology.RegionID(1 + random.IntN(2)))
+				for range 1 + random.IntN(4) {
+					isEnabled := random.IntN(2) == 0
+					w.requireWrite("ok", operator, switchFormat, isEnabled)
+					step := time.Duration(1000+random.IntN(15000)) * time.Millisecond
+					if w.advanceWithEntries(step); isEnabled {
+						enabledDuration += step
+					}
+				}
+				restart()
+				w.healNetwork()
+			}
+			w.requireWrite("ok", operator, switchFormat, true)
+			w.advanceWithEntries(duration + time.Millisecond)
+			for _, id := range ids {
+				requireEqual(t, "final state", w.getListing(id).GetState().String(), "LISTING_STATE_EXPIRED")
+			}
+			w.checkInvariants()
+			w.checkDrained()
+		})
+	}
+}
