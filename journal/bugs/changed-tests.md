@@ -23,6 +23,9 @@
 | `TestFinalizeUpgrade` | Expects `key_abandoned` from a world of version 2 | As strict: the first release's case is unchanged |
 | The audit's `applyWrite` | Accepts `pending` for a catalog update | Only a new test sends one |
 | `TestPollsOfAHotKeyShareARefreshThatStartsAfterThem` | Samples once the simulated instant's work is done | Justified; same limit |
+| `TestBidDelayedPastCloseIsRefunded`, `TestAuctionClosesAfterDowntimeThoughRegionsDoNotAnswer` | Log entries while they wait, since [a gap defers an auction's close](draws-3-missed-trading-switch.md) | Documented; same assertions |
+| The transport's spare session tests | [Wait for a second dropped frame](spare-session-tests-flaky.md), and allow 2 or 3 restored paths instead of 2 | Justified: a slow dial reports one more. Without the report of a rejected session, 5 of 5 runs fail |
+| `TestKeyDatedByAHeldStepIsRefusedUntilTheStepIsAccepted` | Two attempts have a fixed entry node | Justified: without one the client can draw a timeout of 20 ms, which failed it |
 | Checker: returned offers | Allows the return of [an unpaid offer that is bound in transit](economy-4-traded-item-bound-in-transit.md) | Documented. A history that starts below version 3 has the allowance before its finalization too |
 | Checker: blocked keys | Allows [either payload](checker-blocked-receipt-payloads.md) | Justified: still one effect, of an attempt whose outcome is unknown |
 | Checker: hidden drops | Excuses an initial drop that ends unannounced | Stricter at version 3: 1 s instead of 30 s |
