@@ -50,6 +50,33 @@ func TestPartialCatalogResetsNothingByOmission(t *testing.T) {
 	}
 }
 
+func TestPartialCatalogLeavesUnchangedCurrenciesAlone(t *testing.T) {
+	initial := strings.Replace(testCatalog, "1_000_000", "2_000_000", 1)
+	for name, file := range map[string]string{
+		"rule": strings.Replace(initial, "points = 500", "points = 400", 1),
+		"item": strings.Replace(formatCatalogWith(`{ id = 100, name = "item100", kind = "stackable" },`), "1_000_000", "2_000_000", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t)
+			w.broadcastWrite(updateCatalogFormat, initial)
+			next, err := catalog.Parse([]byte(file))
+			requireNoError(t, err)
+			partial, err := w.shards[0].leader.state.GetCatalog().BuildPartial(next)
+			requireNoError(t, err)
+			partialFile, err := partial.FilterFile([]byte(file))
+			requireNoError(t, err)
+
+			const format = "update_catalog {catalog_toml: %q merged_sha256: '%x'}"
+			w.broadcastWrite(updateCatalogFormat, testCatalog)
+			w.requireWrite("invalid_argument", operator, format, partialFile, next.ComputeDigest())
+			w.requireCatalogEverywhere(testCatalog)
+			w.broadcastWrite(updateCatalogFormat, initial)
+			w.broadcastWrite(format, partialFile, next.ComputeDigest())
+			w.requireCatalogEverywhere(file)
+		})
+	}
+}
+
 // The size of the checkpoint stands for the work: a shard encodes, decodes and stores the whole catalog while it applies an update.
 func TestFeeUpdateDoesNotRewriteEveryAsset(t *testing.T) {
 	w := newCheckedWorld(t)

@@ -124,6 +124,11 @@ type Catalog struct {
 
 // New validates rules and a copy of assets and returns their Catalog.
 func New(rules Rules, assets []Asset) (*Catalog, error) {
+	return requireCurrency(newPartial(rules, assets))
+}
+
+// newPartial is New for a partial catalog.
+func newPartial(rules Rules, assets []Asset) (*Catalog, error) {
 	if err := validateRules(rules); err != nil {
 		return nil, err
 	}
@@ -136,7 +141,9 @@ func New(rules Rules, assets []Asset) (*Catalog, error) {
 		bySparseID: map[AssetID]int32{},
 		byName:     make(map[string]*Asset, len(assets)),
 	}
-	catalog.byDenseID = make([]int32, min(catalog.assets[len(assets)-1].ID, denseIDCount-1)+1)
+	if len(assets) > 0 {
+		catalog.byDenseID = make([]int32, min(catalog.assets[len(assets)-1].ID, denseIDCount-1)+1)
+	}
 	for index := range catalog.assets {
 		asset := &catalog.assets[index]
 		catalog.byName[asset.Name], catalog.ids[index] = asset, asset.ID

@@ -59,19 +59,20 @@ func Decode(data []byte) (*Catalog, error) {
 	if known := latestDecoded.catalog.Value(); known != nil && latestDecoded.digest == digest {
 		return known, nil
 	}
-	decoded, err := decodeCatalog(data)
+	decoded, err := requireCurrency(DecodePartial(data))
 	if err == nil {
 		latestDecoded.digest, latestDecoded.catalog = digest, weak.Make(decoded)
 	}
 	return decoded, err
 }
 
-func decodeCatalog(data []byte) (*Catalog, error) {
+// DecodePartial is Decode for a partial catalog.
+func DecodePartial(data []byte) (*Catalog, error) {
 	decoded, err := decodeContents(data)
 	if err != nil {
 		return nil, err
 	}
-	created, err := New(decoded.rules, decoded.assets)
+	created, err := newPartial(decoded.rules, decoded.assets)
 	if err == nil {
 		created.revision = decoded.revision
 	}

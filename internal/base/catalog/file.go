@@ -85,7 +85,10 @@ func LoadFile(path string) (*Catalog, error) {
 }
 
 // Parse parses and validates a TOML catalog. An unknown key is an error.
-func Parse(data []byte) (*Catalog, error) {
+func Parse(data []byte) (*Catalog, error) { return requireCurrency(ParsePartial(data)) }
+
+// ParsePartial is Parse for a partial catalog.
+func ParsePartial(data []byte) (*Catalog, error) {
 	if len(data) > MaxFileSizeBytes {
 		return nil, fmt.Errorf("file has %d bytes; the limit is %d", len(data), MaxFileSizeBytes)
 	}
@@ -110,7 +113,7 @@ func Parse(data []byte) (*Catalog, error) {
 			return nil, wrapAssetError(index, entry.Name, err)
 		}
 	}
-	return New(rules, assets)
+	return newPartial(rules, assets)
 }
 
 func (f *fileContents) convertRules() (Rules, error) {

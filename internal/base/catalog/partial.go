@@ -10,7 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 )
 
-// A catalog that is too large for a request is updated by a partial one, which lacks the unchanged assets.
+// A catalog that is too large for a request is updated by a partial one, which lacks the unchanged assets, and so may have no currency.
 
 // ComputeDigest returns the SHA-256 of the catalog's rules and assets.
 func (c *Catalog) ComputeDigest() []byte {
@@ -18,13 +18,9 @@ func (c *Catalog) ComputeDigest() []byte {
 	return digest[:]
 }
 
-// BuildPartial returns the partial catalog that MergePartial turns into next. It has a currency, as every catalog does.
+// BuildPartial returns the partial catalog that MergePartial turns into next.
 func (c *Catalog) BuildPartial(next *Catalog) (*Catalog, error) {
-	assets := c.listChangedAssets(next)
-	if isCurrency := func(asset Asset) bool { return asset.Kind == KindCurrency }; !slices.ContainsFunc(assets, isCurrency) {
-		assets = append(assets, next.assets[slices.IndexFunc(next.assets, isCurrency)])
-	}
-	return New(next.rules, assets)
+	return newPartial(next.rules, c.listChangedAssets(next))
 }
 
 // MergePartial returns a catalog with the rules and assets of partial, and the other assets of c.

@@ -57,7 +57,6 @@ func validateAssets(assets []Asset) error {
 	namesByID := make(map[AssetID]string, len(assets))
 	// Names that differ only in letter case would be mistaken for each other.
 	idsByFoldedName := make(map[string]AssetID, len(assets))
-	hasCurrency := false
 	for index, asset := range assets {
 		if err := validateAsset(asset); err != nil {
 			return wrapAssetError(index, asset.Name, err)
@@ -70,12 +69,16 @@ func validateAssets(assets []Asset) error {
 			return wrapAssetError(index, asset.Name, fmt.Errorf("name is already used by id=%d (%q)", id, namesByID[id]))
 		}
 		namesByID[asset.ID], idsByFoldedName[foldedName] = asset.Name, asset.ID
-		hasCurrency = hasCurrency || asset.Kind == KindCurrency
-	}
-	if !hasCurrency {
-		return errors.New(`assets must include at least one entry with kind="currency"`)
 	}
 	return nil
+}
+
+// requireCurrency passes on the result of a constructor, unless that is a catalog without a currency.
+func requireCurrency(created *Catalog, err error) (*Catalog, error) {
+	if err == nil && created.currencyCount == 0 {
+		return nil, errors.New(`assets must include at least one entry with kind="currency"`)
+	}
+	return created, err
 }
 
 func wrapAssetError(index int, name string, err error) error {

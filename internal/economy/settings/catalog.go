@@ -54,7 +54,7 @@ func (r *Registers) decodeUpdate(request *command.Command) (stated, next *catalo
 		stated, err = catalog.Decode(request.Text)
 		return stated, stated, err
 	}
-	if stated, err = catalog.Decode(request.PartialCatalog); err == nil {
+	if stated, err = catalog.DecodePartial(request.PartialCatalog); err == nil {
 		next, err = r.Catalog.MergePartial(stated)
 	}
 	return stated, next, err

@@ -53,7 +53,11 @@ func (t *Translator) encodeOperatorRequest(request *sunreachv1.WriteRequest) []b
 // the updates and knows a retry. A shard of format.Version1 cannot tell which keys were omitted.
 func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 	c, file := t.beginOperation(command.OperationUpdateCatalog), []byte(update.GetCatalogToml())
-	next, err := catalog.Parse(file)
+	parseFile := catalog.Parse
+	if update.GetMergedSha256() != "" {
+		parseFile = catalog.ParsePartial
+	}
+	next, err := parseFile(file)
 	var omissions catalog.Omissions
 	if err == nil {
 		c.Text = next.Append(nil)
@@ -77,11 +81,11 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 }
 
 func (t *Translator) listCatalogChanges(update *command.Command) []catalog.Change {
-	encoded := update.Text
+	encoded, decodeCatalog := update.Text, catalog.Decode
 	if len(update.PartialCatalog) > 0 {
-		encoded = update.PartialCatalog
+		encoded, decodeCatalog = update.PartialCatalog, catalog.DecodePartial
 	}
-	next, err := catalog.Decode(encoded)
+	next, err := decodeCatalog(encoded)
 	if err != nil {
 		return nil
 	}
