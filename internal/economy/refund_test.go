@@ -101,6 +101,31 @@ func TestEachStackOfARejectedOfferHasItsOwnLimit(t *testing.T) {
 	w.requireAssets(ana, "gold=1000 ore=5 claimable:ore=5")
 }
 
+func TestOfferInheritsTheLimitOfEachOfItsStacks(t *testing.T) {
+	w := newCheckedWorld(t)
+	opener, ana := w.addPlayer(westShard, 1000), w.addPlayer(0, 1000)
+	listingID, tradeID := w.listClosedOre(opener), w.requireWrite("ok", opener, openTradeFormat, ana, "").Reference
+	w.requireWrite("ok", opener, "cancel_trade {trade_id: %d}", tradeID)
+	w.mintAsset(ana, "ore", 5)
+	w.updateAsset("gold", "balance_limit = 500")
+	w.isolateRegion(1, false)
+	w.requireWrite("pending", ana, buyFormat, listingID, 1, 600)
+	w.requireWrite("pending", ana, "offer_trade {trade_id: %d amounts %s amounts {asset: 'gold' quantity: 300}}", tradeID, fiveOre)
+	w.healNetwork()
+	w.requireAssets(ana, "gold=1000 ore=5")
+}
+
+func TestLimitThatIsLoweredMeanwhileKeepsOnlyWhatThePlayerHad(t *testing.T) {
+	w := newCheckedWorld(t)
+	buyer, id := w.addPlayer(0, 400), w.listClosedOre(w.addPlayer(westShard, 1000))
+	w.isolateRegion(1, false)
+	w.requireWrite("pending", buyer, buyFormat, id, 1, 400)
+	w.broadcastWrite(updateCatalogFormat, strings.Replace(testCatalog, "1_000_000", "500", 1))
+	w.mintAsset(buyer, "gold", 500)
+	w.healNetwork()
+	w.requireAssets(buyer, "gold=500 claimable:gold=400")
+}
+
 func TestRefundIsClaimableIfACreditHasFilledTheBalance(t *testing.T) {
 	for _, limit := range []int64{math.MaxInt64, math.MaxInt64 - 1} {
 		t.Run(fmt.Sprint("limit=", limit), func(t *testing.T) {

@@ -8,7 +8,7 @@ trade offer under a lowered capacity, had the same fault.
 **Cause.** A request's own refund was credited like a delivery.
 
 **Fix.** From version 3 a pending request remembers the balance and slot count that its player had above the limits, and its refund may restore them. A request inherits
-them from the player's earlier pending ones, and gets the previous limits if an update lowers one meanwhile.
+them from the player's earlier pending ones, and gets what the player then has if an update lowers a limit meanwhile.
 
 **Failed attempt.** A flag that let the refund ignore the limits passed the first tests. But a credit that arrives while the request is pending then stays too, so a player could grow without bound.
 One balance for all stacks of a trade offer [failed too](catalog-3-refund-limit-of-another-asset.md).

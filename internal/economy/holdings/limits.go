@@ -26,24 +26,17 @@ func (h *Holdings) countUsedSlots(owner *Player) int {
 	return count
 }
 
-// GetExcess returns the greatest balance of amounts that owner has above its limit, and the number of
-// used slots if one of amounts has a slot and that number is above the capacity. A field is otherwise zero.
-func (h *Holdings) GetExcess(owner *Player, amounts []command.Amount) (excess Limits) {
-	for index := range amounts {
-		asset := h.getAsset(amounts[index].Asset)
-		if balance := h.GetBalance(owner, amounts[index].Asset); balance > asset.BalanceLimit {
-			excess.Balance = max(excess.Balance, balance)
-		}
-		if asset.Kind != catalog.KindCurrency && excess.SlotCount == 0 && !h.hasFreeSlots(owner, 0) {
-			excess.SlotCount = h.countUsedSlots(owner)
-		}
+// GetExcess returns the balance of id if owner has it above its limit, and the number of used
+// slots if the asset has a slot and that number is above the capacity. A field is otherwise zero.
+func (h *Holdings) GetExcess(owner *Player, id catalog.AssetID) (excess Limits) {
+	asset := h.getAsset(id)
+	if balance := h.GetBalance(owner, id); balance > asset.BalanceLimit {
+		excess.Balance = balance
+	}
+	if asset.Kind != catalog.KindCurrency && !h.hasFreeSlots(owner, 0) {
+		excess.SlotCount = h.countUsedSlots(owner)
 	}
 	return excess
-}
-
-// GetMaxBalance returns the limit of asset, or the balance of owner if that is above it.
-func (h *Holdings) GetMaxBalance(owner *Player, asset catalog.AssetID) int64 {
-	return max(h.getAsset(asset).BalanceLimit, h.GetBalance(owner, asset))
 }
 
 // FitsWithin reports whether amount fits in the inventory of owner under limits.

@@ -74,8 +74,8 @@ type Table struct {
 	leadingBids map[bidKey]uint64
 	// refundLimitCounts has the number of each account's holds that have refundLimits.
 	refundLimitCounts map[uint64]int
-	// stackLimits is by hold ID. It replaces refundLimits.Balance for a trade offer, which has no Currency.
-	stackLimits map[uint64]map[catalog.AssetID]int64
+	// offeredStacks is by hold ID, for the pending trade offers from format.Version3.
+	offeredStacks map[uint64]offeredStacks
 
 	// Completions has those of the current entry, in order.
 	Completions []Completion
@@ -89,7 +89,7 @@ type Table struct {
 func NewTable(context *apply.Context, shardHoldings *holdings.Holdings, messages *message.Sender) *Table {
 	t := &Table{
 		context: context, holdings: shardHoldings, messages: messages, leadingBids: map[bidKey]uint64{},
-		refundLimitCounts: map[uint64]int{}, stackLimits: map[uint64]map[catalog.AssetID]int64{},
+		refundLimitCounts: map[uint64]int{}, offeredStacks: map[uint64]offeredStacks{},
 	}
 	t.rows.Register(&context.Records, recordHold, records.Codec[Record]{Append: t.appendHold, Load: t.loadHold})
 	t.broadcasts.Register(&context.Records, recordBroadcast, records.Codec[broadcast]{Append: appendBroadcast, Load: t.loadBroadcast})
@@ -127,11 +127,11 @@ func (t *Table) CheckDecider(decider topology.ShardID, target uint64) command.Re
 // which CheckDecider has passed. It makes the current command pending.
 func (t *Table) SendRequest(request *command.Command, owner *holdings.Player, decider topology.ShardID, arguments message.Arguments) command.Result {
 	cause := holdings.Cause{Kind: ledger.KindHeld, Reference: request.Target}
-	refundLimits, stackLimits := t.getRefundLimits(request, owner)
+	refundLimits, stacks := t.getRefundLimits(request, owner)
 	t.holdings.MoveAll(holdings.InInventory(t.holdings.ChangePlayer(owner)), holdings.InMessage(request.Player), request.Debits, &cause)
 	hold := t.createHold(request, owner, request.Target, decider)
 	t.setRefundLimits(&hold.Value, refundLimits)
-	t.setStackLimits(hold, stackLimits)
+	t.setOfferedStacks(hold, stacks)
 	t.messages.SendRequest(decider, &message.Request{
 		Envelope: message.NewCommandEnvelope(request), Operation: request.Operation, Player: request.Player, Target: request.Target,
 		HoldID: hold.Key, Amounts: request.Debits, Arguments: arguments,
@@ -209,7 +209,7 @@ func (t *Table) appendHold(buffer []byte, source *Hold) []byte {
 	buffer = records.AppendIntegers(command.AppendKeyID(buffer, value.Key), value.Account, value.Target, uint64(value.CreatedAt),
 		uint64(value.Quantity), uint64(value.Currency), uint64(value.Decider), uint64(value.Operation), uint64(value.acknowledgementCount))
 	buffer = wire.AppendOptional(wire.AppendBool(buffer, value.IsPending), holdTagRefundBalance, uint64(value.refundLimits.Balance))
-	return appendStackLimits(wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount)), t.stackLimits[source.Key])
+	return appendOfferedStacks(wire.AppendOptional(buffer, holdTagRefundSlotCount, uint64(value.refundLimits.SlotCount)), t.offeredStacks[source.Key])
 }
 
 func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
@@ -223,6 +223,6 @@ func (t *Table) loadHold(decoder *wire.Decoder, target *Hold) {
 	records.ReadInteger(decoder, &value.acknowledgementCount)
 	value.IsPending = decoder.ReadBool()
 	t.setRefundLimits(value, holdings.Limits{Balance: int64(decoder.ReadOptional(holdTagRefundBalance)), SlotCount: int(decoder.ReadOptional(holdTagRefundSlotCount))})
-	t.setStackLimits(target, readStackLimits(decoder))
+	t.setOfferedStacks(target, readOfferedStacks(decoder))
 	t.indexHold(t.holdings.FindLoadedPlayer(decoder, value.Account), target)
 }

@@ -21,74 +21,78 @@ import (
 const (
 	holdTagRefundBalance = iota + 1
 	holdTagRefundSlotCount
-	holdTagStackLimits
+	holdTagStacks
 )
 
-// getRefundLimits returns those of a request that is about to debit owner. They are zero unless
-// owner is above a limit, or earlier requests may return it there. A trade offer always has stackLimits.
-func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player) (limits holdings.Limits, stackLimits map[catalog.AssetID]int64) {
+// offeredStack is one asset of a pending trade offer.
+type offeredStack struct {
+	quantity int64
+	// refundBalance replaces refundLimits.Balance, which is the greatest of them.
+	refundBalance int64
+}
+
+type offeredStacks map[catalog.AssetID]offeredStack
+
+// getRefundLimits returns those of a request that is about to debit owner, and its stacks if it is a trade offer.
+// The limits are zero unless owner is above a limit, or earlier requests may return it there.
+func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player) (limits holdings.Limits, stacks offeredStacks) {
 	if t.context.Version < format.Version3 || len(request.Debits) == 0 {
 		return limits, nil
 	}
-	limits = t.holdings.GetExcess(owner, request.Debits)
 	if !request.Operation.HasPayment() {
-		stackLimits = map[catalog.AssetID]int64{}
-		for _, debit := range request.Debits {
-			if debit.Serial == 0 {
-				stackLimits[debit.Asset] = t.holdings.GetMaxBalance(owner, debit.Asset)
+		stacks = offeredStacks{}
+	}
+	for _, debit := range request.Debits {
+		assetLimits := t.holdings.GetExcess(owner, debit.Asset)
+		if t.refundLimitCounts[owner.Key] > 0 {
+			for id := range t.holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
+				assetLimits = assetLimits.Max(t.getAssetRefundLimits(t.rows.Find(id), debit.Asset))
 			}
 		}
-	}
-	if t.refundLimitCounts[owner.Key] == 0 {
-		return limits, stackLimits
-	}
-	for id := range t.holdings.IndexedIDs(owner, holdings.IndexPendingHolds, 0) {
-		earlier := t.rows.Find(id)
-		limits = limits.Max(t.getAssetRefundLimits(earlier, request.Debits[0].Asset))
-		for asset, limit := range stackLimits {
-			stackLimits[asset] = max(limit, t.getAssetRefundLimits(earlier, asset).Balance)
+		if limits = limits.Max(assetLimits); stacks != nil && debit.Serial == 0 {
+			stacks[debit.Asset] = offeredStack{stacks[debit.Asset].quantity + debit.Quantity, assetLimits.Balance}
 		}
 	}
-	return limits, stackLimits
+	return limits, stacks
 }
 
 // getAssetRefundLimits returns the limits of hold that apply to asset.
 func (t *Table) getAssetRefundLimits(hold *Hold, asset catalog.AssetID) holdings.Limits {
 	limits := hold.Value.refundLimits
 	if asset != hold.Value.Currency {
-		limits.Balance = t.stackLimits[hold.Key][asset]
+		limits.Balance = t.offeredStacks[hold.Key][asset].refundBalance
 	}
 	return limits
 }
 
-func (t *Table) setStackLimits(hold *Hold, stackLimits map[catalog.AssetID]int64) {
-	if len(stackLimits) > 0 {
-		t.stackLimits[hold.Key] = stackLimits
+func (t *Table) setOfferedStacks(hold *Hold, stacks offeredStacks) {
+	if len(stacks) > 0 {
+		t.offeredStacks[hold.Key] = stacks
 	}
 }
 
-func appendStackLimits(buffer []byte, stackLimits map[catalog.AssetID]int64) []byte {
-	if len(stackLimits) == 0 {
+func appendOfferedStacks(buffer []byte, stacks offeredStacks) []byte {
+	if len(stacks) == 0 {
 		return buffer
 	}
-	buffer = wire.AppendOptional(buffer, holdTagStackLimits, uint64(len(stackLimits)))
-	for _, asset := range slices.Sorted(maps.Keys(stackLimits)) {
-		buffer = records.AppendIntegers(buffer, uint64(asset), uint64(stackLimits[asset]))
+	buffer = wire.AppendOptional(buffer, holdTagStacks, uint64(len(stacks)))
+	for _, asset := range slices.Sorted(maps.Keys(stacks)) {
+		buffer = records.AppendIntegers(buffer, uint64(asset), uint64(stacks[asset].quantity), uint64(stacks[asset].refundBalance))
 	}
 	return buffer
 }
 
-func readStackLimits(decoder *wire.Decoder) map[catalog.AssetID]int64 {
-	count := decoder.ReadOptional(holdTagStackLimits)
+func readOfferedStacks(decoder *wire.Decoder) offeredStacks {
+	count := decoder.ReadOptional(holdTagStacks)
 	if count == 0 {
 		return nil
 	}
-	stackLimits := map[catalog.AssetID]int64{}
+	stacks := offeredStacks{}
 	for ; count > 0 && decoder.Err() == nil; count-- {
 		asset := catalog.AssetID(decoder.ReadUvarint())
-		stackLimits[asset] = int64(decoder.ReadUvarint())
+		stacks[asset] = offeredStack{int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())}
 	}
-	return stackLimits
+	return stacks
 }
 
 func (t *Table) setRefundLimits(value *Record, limits holdings.Limits) {
@@ -104,18 +108,48 @@ func (t *Table) setRefundLimits(value *Record, limits holdings.Limits) {
 	value.refundLimits = limits
 }
 
-// KeepRefundLimits gives the pending requests the limits of previous, after a catalog update that lowers one.
-// The Balance of a trade offer only turns its stackLimits on.
+// getPendingStacks returns what a pending hold has debited, without unique items.
+func (t *Table) getPendingStacks(hold *Hold) offeredStacks {
+	if value := &hold.Value; value.Currency != 0 {
+		return offeredStacks{value.Currency: {value.Quantity, value.refundLimits.Balance}}
+	}
+	return t.offeredStacks[hold.Key]
+}
+
+// KeepRefundLimits follows a catalog update that lowers a limit. The pending requests may then
+// restore what their players would have had without them, within the limits of previous.
 func (t *Table) KeepRefundLimits(previous *catalog.Catalog) {
+	type balanceKey struct {
+		account uint64
+		asset   catalog.AssetID
+	}
+	var pending []*Hold
+	balances := map[balanceKey]int64{}
 	for hold := range t.rows.All {
 		if !hold.Value.IsPending {
 			continue
 		}
-		limits := holdings.Limits{Balance: math.MaxInt64, SlotCount: previous.GetRules().InventoryCapacity}
-		if currency := previous.GetAsset(hold.Value.Currency); currency != nil {
-			limits.Balance = currency.BalanceLimit
+		pending = append(pending, hold)
+		for asset, stack := range t.getPendingStacks(hold) {
+			key, limit := balanceKey{hold.Value.Account, asset}, int64(math.MaxInt64)
+			if known := previous.GetAsset(asset); known != nil {
+				limit = known.BalanceLimit
+			}
+			balance, isKnown := balances[key]
+			if !isKnown {
+				balance = t.holdings.GetBalance(t.holdings.FindPlayer(key.account), asset)
+			}
+			balances[key] = balance + min(stack.quantity, limit-balance)
 		}
-		t.setRefundLimits(t.rows.Edit(hold), limits.Max(hold.Value.refundLimits))
+	}
+	for _, hold := range pending {
+		value, stacks := t.rows.Edit(hold), t.getPendingStacks(hold)
+		limits := value.refundLimits.Max(holdings.Limits{SlotCount: previous.GetRules().InventoryCapacity})
+		for asset, stack := range stacks {
+			stack.refundBalance = max(stack.refundBalance, balances[balanceKey{value.Account, asset}])
+			stacks[asset], limits.Balance = stack, max(limits.Balance, stack.refundBalance)
+		}
+		t.setRefundLimits(value, limits)
 	}
 }
 

@@ -35,8 +35,8 @@ func (t *Table) ReleaseHold(hold *Hold, owner *holdings.Player, settlement *mess
 	}
 	t.holdings.ChangeHeldFunds(owner, value.Currency, -value.Quantity)
 	id := hold.Key
-	t.rows.Remove(hold) // A running checkpoint encodes the hold with its stackLimits.
-	delete(t.stackLimits, id)
+	t.rows.Remove(hold) // A running checkpoint encodes the hold with its offeredStacks.
+	delete(t.offeredStacks, id)
 }
 
 // KeepLeadingBid completes the request, and keeps hold for a second settlement.
