@@ -179,6 +179,11 @@ func (h *Host) GetEarliestClock() hlc.Timestamp { return h.clock.estimates[0] }
 // HasJoinedCellTime reports whether GetCellTime has had the agreement of a majority of the cell.
 func (h *Host) HasJoinedCellTime() bool { return h.clock.hasJoined }
 
+// HasMajorityTime reports whether the node has joined, or GetCellTime is the untied median of a majority's clocks, which may all disagree.
+func (h *Host) HasMajorityTime() bool {
+	return h.clock.hasJoined || !h.clock.isTied && len(h.clock.estimates) > (len(h.cellPeers)+1)/2
+}
+
 // AdoptTime makes this node's clock continue from now, and hold its wall clock's date as a step.
 // The cell's time follows once a majority of its nodes has done so.
 func (h *Host) AdoptTime(now hlc.Timestamp) {

@@ -119,6 +119,7 @@ type Engine struct {
 	// clockAcceptedUntil ends the effect of AcceptClock.
 	clockAcceptedUntil time.Duration
 	date               dateCheck
+	timeConfirmation   timeConfirmation
 
 	pacer        roundPacer
 	entryBuilder economy.EntryBuilder

@@ -13,6 +13,9 @@ func (n *Node) GetCellTime() time.Time {
 	return hlc.Timestamp(n.loop.cellTimeBase.Load()).Add(time.Since(n.loop.createdAt)).Time()
 }
 
+// IsCellTimeConfirmed is false while a later GetCellTime may return the time of a wrong clock, as after a start.
+func (n *Node) IsCellTimeConfirmed() bool { return n.loop.isCellTimeConfirmed.Load() }
+
 // AcceptClock confirms the node's wall clock.
 func (n *Node) AcceptClock(ctx context.Context) error {
 	return n.loop.execute(ctx, n.loop.engine.AcceptClock)

@@ -67,6 +67,8 @@ type eventLoop struct {
 	// cellTimeBase is the cell's time at createdAt, as of the last cycle.
 	createdAt    time.Time
 	cellTimeBase atomic.Int64
+	// isCellTimeConfirmed is stored after cellTimeBase.
+	isCellTimeConfirmed atomic.Bool
 
 	engine *shard.Engine
 	wake   chan struct{}
@@ -114,7 +116,9 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		now := time.Now()
 		l.recordQueueDelay(&current, now)
 		l.engine.Advance(now.Sub(startedAt), hlc.FromTime(now))
-		l.cellTimeBase.Store(int64(l.engine.GetCellTime().Add(-now.Sub(l.createdAt))))
+		cellTime, isConfirmed := l.engine.EstimateCellTime()
+		l.cellTimeBase.Store(int64(cellTime.Add(-now.Sub(l.createdAt))))
+		l.isCellTimeConfirmed.Store(isConfirmed)
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)
 		}

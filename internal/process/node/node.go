@@ -137,7 +137,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	})
 	defer n.transport.Close()
 	defer n.loop.stop()
-	credentials.verifier.GetTime = n.GetCellTime
+	credentials.verifier.GetTime, credentials.verifier.IsTimeConfirmed = n.GetCellTime, n.IsCellTimeConfirmed
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
@@ -165,6 +165,8 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	}
 
 	go func() {
+		// Before the first cycle, tokens would expire by the wall clock alone. Serve returns at once after a stop.
+		_ = n.loop.execute(loopContext, func() {})
 		if err := apiServer.Serve(listeners[1], listeners[2]); err != nil {
 			stopLoop(fmt.Errorf("serving clients: %w", err))
 		}

@@ -25,10 +25,15 @@ const (
 	maxEarlyReloadsPerSecond = 10
 )
 
+// ErrTimeUnconfirmed marks a failure that depends on a time that may be wrong, so another node or a retry may succeed.
+var ErrTimeUnconfirmed = errors.New("the node has not confirmed its time with its cell yet")
+
 // Verifier checks tokens against a key ring file. It is safe for concurrent use.
 type Verifier struct {
 	// GetTime is the clock by which tokens expire. Replace it only before the first use.
 	GetTime func() time.Time
+	// IsTimeConfirmed reports whether a later GetTime is reliable. Replace it only before the first use.
+	IsTimeConfirmed func() bool
 
 	parser *jwt.Parser
 	path   string
@@ -47,7 +52,10 @@ func NewVerifier(path string) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	verifier := &Verifier{GetTime: time.Now, path: path, cache: cache, earlyReloads: rate.NewLimiter(maxEarlyReloadsPerSecond, 1)}
+	verifier := &Verifier{
+		GetTime: time.Now, IsTimeConfirmed: func() bool { return true },
+		path: path, cache: cache, earlyReloads: rate.NewLimiter(maxEarlyReloadsPerSecond, 1),
+	}
 	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience),
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return verifier.GetTime() }))
 	if err := verifier.reload(); err != nil {
@@ -107,6 +115,7 @@ func (v *Verifier) Verify(token string) (*Principal, error) {
 func (v *Verifier) parseToken(token string) (*Principal, error) {
 	principal := &Principal{verifier: v}
 	var claims payload
+	isTimeConfirmed := v.IsTimeConfirmed()
 	_, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
 		id, _ := parsed.Header["kid"].(string)
 		if v.ring.Load().findKey(id) == nil && v.earlyReloads.Allow() {
@@ -120,6 +129,9 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 		principal.key = *key
 		return []byte(key.Secret), nil
 	})
+	if !isTimeConfirmed && (errors.Is(err, jwt.ErrTokenExpired) || errors.Is(err, jwt.ErrTokenNotValidYet)) {
+		return nil, fmt.Errorf("%w, but %w", err, ErrTimeUnconfirmed)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -162,8 +174,12 @@ func (p *Principal) GetCaller() []byte { return p.caller }
 // CheckValidity returns an error once the token has expired or its key has been
 // removed. It is cheap enough to call for each message of a stream.
 func (p *Principal) CheckValidity() error {
-	if !p.verifier.GetTime().Before(p.ExpiresAt) {
-		return fmt.Errorf("the token expired at %s", p.ExpiresAt.UTC().Format(time.RFC3339))
+	if isTimeConfirmed := p.verifier.IsTimeConfirmed(); !p.verifier.GetTime().Before(p.ExpiresAt) {
+		err := fmt.Errorf("the token expired at %s", p.ExpiresAt.UTC().Format(time.RFC3339))
+		if !isTimeConfirmed {
+			return fmt.Errorf("%w, but %w", err, ErrTimeUnconfirmed)
+		}
+		return err
 	}
 	if !slices.Contains(p.verifier.ring.Load().Keys, p.key) {
 		return errors.New("the token's key has been removed")
@@ -177,6 +193,9 @@ func (p *Principal) IssuePlayerToken(player string, lifetime time.Duration) (str
 	claims := Claims{Role: RolePlayer, Subject: player}
 	if err := claims.checkLifetime(lifetime); err != nil {
 		return "", time.Time{}, err
+	}
+	if !p.verifier.IsTimeConfirmed() {
+		return "", time.Time{}, ErrTimeUnconfirmed
 	}
 	expiresAt := p.verifier.GetTime().Add(lifetime).Truncate(jwt.TimePrecision)
 	if expiresAt.After(p.ExpiresAt) {

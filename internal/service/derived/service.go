@@ -39,6 +39,8 @@ type Backend interface {
 	GetUnreachableRegions() topology.RegionSet
 	// GetCellTime is the clock to compare with timestamps, since the machine's may be wrong.
 	GetCellTime() time.Time
+	// IsCellTimeConfirmed is false while a later GetCellTime may be wrong.
+	IsCellTimeConfirmed() bool
 	// InspectShard calls inspect on the event loop with the local replica's state.
 	InspectShard(ctx context.Context, shard topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error
 	Submit(calls []*shard.Call)

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -97,6 +98,9 @@ func (e *economyService) IssuePlayerToken(ctx context.Context, request *sunreach
 	}
 	lifetime := cmp.Or(time.Duration(request.GetLifetimeSeconds())*time.Second, time.Hour)
 	token, expiresAt, err := auth.FromContext(ctx).IssuePlayerToken(layout.FormatPlayer(player), lifetime)
+	if errors.Is(err, auth.ErrTimeUnconfirmed) {
+		return nil, convertTokenError(err)
+	}
 	if err != nil {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "lifetime_seconds=%d: %v", request.GetLifetimeSeconds(), err)
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -63,9 +64,17 @@ func (s *Server) verifyAuthorization(authorization string) (*auth.Principal, err
 	}
 	principal, err := s.config.Verifier.Verify(strings.TrimSpace(token))
 	if err != nil {
-		return nil, protocol.NewErrorf(command.CodeUnauthenticated, "%v", err)
+		return nil, convertTokenError(err)
 	}
 	return principal, nil
+}
+
+// convertTokenError is final unless the node's own time may be the cause of err.
+func convertTokenError(err error) *protocol.Error {
+	if errors.Is(err, auth.ErrTimeUnconfirmed) {
+		return protocol.NewErrorf(command.CodeUnavailable, "%v", err)
+	}
+	return protocol.NewErrorf(command.CodeUnauthenticated, "%v", err)
 }
 
 // AuthenticateHTTP returns the holder of the request's bearer token.
@@ -267,7 +276,7 @@ func checkValidity(principal *auth.Principal) *protocol.Error {
 		return errNoToken
 	}
 	if err := principal.CheckValidity(); err != nil {
-		return protocol.NewErrorf(command.CodeUnauthenticated, "%v", err)
+		return convertTokenError(err)
 	}
 	return nil
 }

@@ -1,0 +1,23 @@
+package shard
+
+import "github.com/sulvane/sunreach/internal/base/hlc"
+
+// timeConfirmation is what a started node knows about the true time before its cell has confirmed one.
+type timeConfirmation struct {
+	// isFinal is set once the time has been confirmed against a log. From then on the steady clocks hold any step.
+	isFinal bool
+	// earliestBase is the greatest applied cell time minus the monotonic time at which the node had it.
+	earliestBase hlc.Timestamp
+}
+
+// EstimateCellTime returns the time for decisions outside the log, such as a token's expiry. Call it in each cycle.
+// Until isConfirmed, now may be that of one wrong clock, but is not before the log's time plus the time since it was applied.
+func (e *Engine) EstimateCellTime() (now hlc.Timestamp, isConfirmed bool) {
+	confirmation, logTime := &e.timeConfirmation, e.date.logTime
+	if confirmation.isFinal || e.host.HasMajorityTime() && !e.date.isUnchecked {
+		confirmation.isFinal = confirmation.isFinal || logTime != 0
+		return e.GetCellTime(), true
+	}
+	confirmation.earliestBase = max(confirmation.earliestBase, logTime.Add(-e.now))
+	return max(e.GetCellTime(), confirmation.earliestBase.Add(e.now)), false
+}
