@@ -140,3 +140,54 @@ func TestRandomDowntimeLeavesAuctionsOfPlayersTheirDuration(t *testing.T) {
 		})
 	}
 }
+
+// The auction closes at 60 s, and the action is at 70 s. Trading is off from outageStart to 65 s.
+func TestActionAfterMissedOutageAffectsAuctionThatHadTimeLeft(t *testing.T) {
+	for _, test := range []struct {
+		action         string
+		outageStart    time.Duration
+		expectedAssets string
+	}{
+		{"CANCEL", 54 * time.Second, "gold=10"}, {"PAUSE", 54 * time.Second, "held:gold=10"}, {"CLOSE", 30 * time.Second, "held:gold=10"},
+		{"CANCEL", 56 * time.Second, "sword=1"}, {"PAUSE", 56 * time.Second, "sword=1"}, {"CANCEL", 61 * time.Second, "sword=1"},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, bidder := w.createSouthAuction(operator)
+			restart := w.stopRegion(2)
+			w.advanceWithEntries(test.outageStart)
+			w.requireWrite("ok", operator, switchFormat, false)
+			w.advanceWithEntries(65*time.Second - test.outageStart)
+			w.requireWrite("ok", operator, switchFormat, true)
+			w.advanceWithEntries(5 * time.Second)
+			w.requireWrite("ok", operator, controlDropFormat, id, test.action)
+			w.advanceWithEntries(10 * time.Second)
+			restart()
+			w.healNetwork()
+			w.requireReload()
+			if w.requireAssets(bidder, test.expectedAssets); test.action == "PAUSE" && test.expectedAssets != "sword=1" {
+				w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+				requireEqual(t, "remaining time", hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(w.now).Truncate(time.Millisecond), time.Second)
+			}
+		})
+	}
+}
+
+// The south hears of the pause, which starts after its deadlines, before it hears of the earlier outage.
+func TestMissedPauseAfterMissedOutageIsAdded(t *testing.T) {
+	w := newCheckedWorld(t)
+	drawID, control, requireClosingTime := w.createTimedDrops(operator)
+	restart := w.stopRegion(2)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.advanceWithEntries(70 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, true)
+	control("PAUSE")
+	w.advanceWithEntries(80 * time.Second)
+	control("RESUME")
+	restart()
+	w.healNetwork()
+	requireClosingTime(150 * time.Second)
+	players := w.enterDraw(drawID, southShard, 2)
+	w.advanceWithEntries(time.Minute + time.Millisecond)
+	w.checkDraw(drawID, players)
+}

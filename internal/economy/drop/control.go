@@ -161,7 +161,7 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 			definition.phaseChangedAt = max(s.Clock.Timestamp, definition.phaseChangedAt+1)
 		}
 		if s.Version >= format.Version3 {
-			definition.pausedDuration = target.getPausedDuration(s.Clock.Now)
+			definition.pausedDuration, definition.blockedDuration = target.getPausedDuration(s.Clock.Now), s.getBlockedDuration(target, definition.phaseChangedAt)
 			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.mayBeAnnounced(target)
 		}
 	case !s.mayReschedule(target, arguments.opensAt):

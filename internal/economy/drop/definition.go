@@ -30,6 +30,7 @@ const (
 	definitionTagRound = iota + 1
 	definitionTagPausedDuration
 	definitionTagAnnounced
+	definitionTagBlockedDuration
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -71,6 +72,8 @@ type Definition struct {
 	round uint64
 	// pausedDuration sums the pauses between the opening and phaseChangedAt.
 	pausedDuration hlc.Timestamp
+	// blockedDuration is the getBlockedDuration of the shard that changed the phase, until phaseChangedAt.
+	blockedDuration hlc.Timestamp
 	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
 	wasAnnounced bool
 }
@@ -88,7 +91,7 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 	if cmp.Or(cmp.Compare(max(other.Phase, PhasePaused), max(d.Phase, PhasePaused)), cmp.Compare(other.phaseChangedAt, d.phaseChangedAt), tieBreak) > 0 {
 		prevailing = other
 	}
-	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
+	merged.Phase, merged.phaseChangedAt, merged.blockedDuration = prevailing.Phase, prevailing.phaseChangedAt, prevailing.blockedDuration
 	merged.pausedDuration, merged.wasAnnounced = max(d.pausedDuration, other.pausedDuration), d.wasAnnounced || other.wasAnnounced
 	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration || merged.wasAnnounced != d.wasAnnounced
 }
@@ -184,13 +187,14 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	if buffer = wire.AppendOptional(buffer, definitionTagPausedDuration, uint64(d.pausedDuration)); d.wasAnnounced {
 		buffer = append(buffer, definitionTagAnnounced)
 	}
-	return buffer
+	return wire.AppendOptional(buffer, definitionTagBlockedDuration, uint64(d.blockedDuration))
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
 	fields := wire.NewDecoder(decoder.ReadBytes())
 	d.round, d.pausedDuration = fields.ReadOptional(definitionTagRound), hlc.Timestamp(fields.ReadOptional(definitionTagPausedDuration))
-	if d.wasAnnounced = fields.SkipTag(definitionTagAnnounced); fields.Err() != nil || fields.Len() != 0 {
+	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
+	if d.blockedDuration = hlc.Timestamp(fields.ReadOptional(definitionTagBlockedDuration)); fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}
 }

@@ -242,9 +242,10 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
 	}
-	// What was due before the action happens now, unless a reschedule has moved it.
+	// What was due before the action happens now, unless a reschedule or a trading outage that the shard has missed has moved it.
 	if target.sync.Deadline != 0 && merged.Phase != PhaseActive && !setsDeadlines {
-		target.sync.KnownUntil = max(target.sync.KnownUntil, merged.phaseChangedAt)
+		missedDuration := max(0, merged.blockedDuration-s.getBlockedDuration(target, merged.phaseChangedAt))
+		target.sync.KnownUntil = max(target.sync.KnownUntil, merged.phaseChangedAt-missedDuration)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
 	previous := target.Definition

@@ -90,22 +90,32 @@ func getEndedPause(previous, merged *Definition) market.Period {
 	return market.Period{Start: start, End: start + duration}
 }
 
+// listCountedPeriods returns the blocked periods that the shard's deadlines of target include.
+func (s *Set) listCountedPeriods(target *Drop) market.Periods {
+	return slices.Concat(target.blocked.counted, s.listings.ListOutages(target.blocked.learnedAt), market.Periods{s.getLocalPause(target)})
+}
+
+// getBlockedDuration returns the time between the opening and end that the shard's deadlines of target include.
+func (s *Set) getBlockedDuration(target *Drop, end hlc.Timestamp) hlc.Timestamp {
+	bounds := market.Period{Start: min(target.Terms.OpensAt, end), End: end}
+	return bounds.End - bounds.Start - s.listCountedPeriods(target).GetUncoveredDuration(bounds)
+}
+
 // addMissedTime extends the deadlines of target by the part of period that they do not include yet.
 func (s *Set) addMissedTime(target *Drop, period market.Period) {
 	if s.Version < format.Version3 || !target.hasDeadlines() {
 		return
 	}
 	period = market.Period{Start: max(period.Start, target.Terms.OpensAt), End: min(period.End, s.Clock.Now)}
-	counted := slices.Concat(target.blocked.counted, s.listings.ListOutages(target.blocked.learnedAt), market.Periods{s.getLocalPause(target)})
-	added := counted.GetUncoveredDuration(period)
+	added := s.listCountedPeriods(target).GetUncoveredDuration(period)
 	if added == 0 {
 		return
 	}
 	target.blocked.counted = target.blocked.counted.Add(period)
 	s.markDirty(target)
-	// A deadline that had passed before the period stays.
+	// An earlier period may still arrive, so a deadline before this one moves too. Without such a period it stays in the past.
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendAuction(id, period.Start, added) })
-	if state := target.Draw; state != nil && state.ClosesAt+state.closedBlockedDuration+s.getUncountedBlockedTime(target) > period.Start {
+	if state := target.Draw; state != nil {
 		state.addBlockedTime(added)
 	}
 }

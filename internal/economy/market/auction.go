@@ -170,10 +170,10 @@ func (l *Listings) IsOpenAndDueBy(id uint64, deadline hlc.Timestamp) bool {
 	return target != nil && target.Value.ClosesAt <= deadline
 }
 
-// ExtendAuction adds blocked time that began at pausedAt to an open auction, unless it was due by then.
+// ExtendAuction adds blocked time that began at pausedAt to an open auction, unless it was due by then and its close is not deferred.
 func (l *Listings) ExtendAuction(id uint64, pausedAt, duration hlc.Timestamp) {
 	if target := l.rows.Find(id); target != nil {
-		if l.addBlockedTime(target); target.Value.ClosesAt > pausedAt || target.Value.block.pausedAt != 0 {
+		if l.addBlockedTime(target); target.Value.ClosesAt > pausedAt || target.Value.block.pausedAt != 0 || l.isCloseDeferred(&target.Value, target.Value.ClosesAt) {
 			value := l.rows.Edit(target)
 			value.latestClosesAt += duration
 			l.setDeadline(value, value.ClosesAt+duration)
