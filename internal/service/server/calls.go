@@ -108,6 +108,9 @@ func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error
 		if handler.FullMethod != "" && !b.principal.Role.CanCall(handler.FullMethod) {
 			return nil, newCallDeniedError(b.principal.Role, handler.FullMethod)
 		}
+		if handler.playerHandler != nil && b.principal.Role == auth.RolePlayer {
+			return handler.playerHandler, nil
+		}
 		return handler, nil
 	}
 	if !hasShard {

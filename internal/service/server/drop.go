@@ -34,6 +34,9 @@ type dropReader struct {
 	getShardMap func() topology.ShardMap
 	getCellTime func() time.Time
 
+	// announcedIDs has the drops that players have read.
+	announcedIDs sync.Map
+
 	mutex sync.Mutex
 	// bucketShards has, by ID, the buckets of drops that were not sold out when last read. They
 	// never change, so they are read together with the creator, in one round trip.
@@ -66,6 +69,18 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 			return response, err
 		}
 	}
+}
+
+// readDropForPlayer reads only the creator of an unannounced drop, so that the answer takes as long as that for an unused ID.
+func (r *dropReader) readDropForPlayer(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	id := request.GetGetDrop().GetDropId()
+	if _, isAnnounced := r.announcedIDs.Load(id); !isAnnounced {
+		if response, err := r.readShard(ctx, topology.GetObjectCreator(id), request); response.GetDrop() == nil || response.GetDrop().GetUnannounced() {
+			return response, err
+		}
+		r.announcedIDs.Store(id, nil)
+	}
+	return r.readDrop(ctx, request)
 }
 
 // checkAuctionEnds reports whether response, the creator's view, lacks the end of an auction, and whether a shard did not answer.

@@ -24,11 +24,12 @@ func (s *Server) readVisibleDrop(ctx context.Context, request *sunreachv1.ReadRe
 	return response.GetDrop(), err
 }
 
-// watchVisibleDrop does not let a player's watch wait on an unannounced drop, which would show that it exists.
+// watchVisibleDrop does not let a player's watch reach an unannounced drop, whose latency would show that it exists.
 func (s *Server) watchVisibleDrop(ctx context.Context, request *sunreachv1.WatchRequest) (*sunreachv1.Drop, error) {
-	if request.GetAfterVersion() != 0 && auth.FromContext(ctx).Role == auth.RolePlayer {
+	if auth.FromContext(ctx).Role == auth.RolePlayer {
 		if _, isAnnounced := s.announcedDrops.Load(request.GetId()); !isAnnounced {
-			if _, err := s.watchVisibleDrop(ctx, &sunreachv1.WatchRequest{Id: request.GetId()}); err != nil {
+			query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: request.GetId()}}
+			if _, err := s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: query}); err != nil {
 				return nil, err
 			}
 			s.announcedDrops.Store(request.GetId(), nil)

@@ -33,6 +33,8 @@ type ReadHandler struct {
 	// response, or with nil soon after isCancelled has become true. Calls may
 	// share a response, so whoever adapts it to a caller's rights copies it first.
 	Start func(request *sunreachv1.ReadRequest, isCancelled func() bool, answer func(*sunreachv1.ReadResponse))
+	// playerHandler, if set, replaces the handler for a player token, which cannot send a batch.
+	playerHandler *ReadHandler
 }
 
 // RegisterReadHandler routes the reads whose Query has the type of query, such

@@ -29,8 +29,12 @@ var tooManySharedCallsResponse = protocol.BuildReadError(command.CodeOverloaded,
 
 // registerSharedReads makes the load on the owner of a drop or a hot listing independent of its number of viewers.
 func (s *Server) registerSharedReads() {
-	drops := &dropReader{readShard: s.readShard, getCellTime: s.getCellTime, getShardMap: func() topology.ShardMap { return s.config.Backend.GetWorld().GetShardMap() }}
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead})
+	getShardMap := func() topology.ShardMap { return s.config.Backend.GetWorld().GetShardMap() }
+	drops := &dropReader{readShard: s.readShard, getCellTime: s.getCellTime, getShardMap: getShardMap}
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
+		Start:         s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead,
+		playerHandler: &ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.readDropForPlayer).startRead},
+	})
 
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{
 		Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {

@@ -10,6 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -23,6 +26,7 @@ const testRoundTrip = 200 * time.Millisecond
 type remoteBackend struct {
 	Backend
 	version, readCount atomic.Uint64
+	isUnannounced      bool
 }
 
 func (*remoteBackend) GetCellTime() time.Time       { return time.Now() }
@@ -39,7 +43,7 @@ func (b *remoteBackend) Submit(calls []*shard.Call) {
 		b.readCount.Add(1)
 		if call.Query.GetGetDrop() != nil {
 			call.Response = newDropResponse(1, 1, 1, 1, 1)
-			call.Response.GetDrop().Version = b.version.Load()
+			call.Response.GetDrop().Version, call.Response.GetDrop().Unannounced = b.version.Load(), b.isUnannounced
 		} else {
 			call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Listing{Listing: &sunreachv1.Listing{Version: b.version.Load()}}}
 		}
@@ -49,7 +53,7 @@ func (b *remoteBackend) Submit(calls []*shard.Call) {
 
 // runWithRemoteBackend gives test a function that reads as an operator.
 func runWithRemoteBackend(t *testing.T, test func(*testing.T, *Server, *remoteBackend, func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)) {
-	principal := newTestPrincipal(t)
+	principal := newTestPrincipal(t, auth.Claims{Role: auth.RoleOperator, Subject: "tester"})
 	synctest.Test(t, func(t *testing.T) {
 		backend := new(remoteBackend)
 		server := New(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)})
@@ -67,9 +71,9 @@ func runWithRemoteBackend(t *testing.T, test func(*testing.T, *Server, *remoteBa
 	})
 }
 
-func newTestPrincipal(t *testing.T) *auth.Principal {
+func newTestPrincipal(t *testing.T, claims auth.Claims) *auth.Principal {
 	keys, path := auth.NewKeyRing(), t.TempDir()+"/keys.toml"
-	token, issueErr := keys.Issue(auth.Claims{Role: auth.RoleOperator, Subject: "tester"}, time.Hour)
+	token, issueErr := keys.Issue(claims, time.Hour)
 	saveErr := keys.Save(path)
 	verifier, err := auth.NewVerifier(path)
 	if err := errors.Join(issueErr, saveErr, err); err != nil {
@@ -123,6 +127,21 @@ func TestPollsOfAHotKeyShareARefreshThatStartsAfterThem(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The read of an unused ID is one round trip to its creator.
+func TestPlayerReadsOnlyTheCreatorOfAnUnannouncedDrop(t *testing.T) {
+	player := newTestPrincipal(t, auth.Claims{Role: auth.RolePlayer, Subject: "europe:7"})
+	runWithRemoteBackend(t, func(t *testing.T, server *Server, backend *remoteBackend, _ func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse) {
+		backend.isUnannounced = true
+		ctx := auth.NewContext(t.Context(), player)
+		_, getErr := server.readVisibleDrop(ctx, dropQuery)
+		time.Sleep(time.Second)
+		_, watchErr := server.watchVisibleDrop(ctx, &sunreachv1.WatchRequest{Id: 1})
+		if count := backend.readCount.Load(); count != 2 || status.Code(getErr) != codes.NotFound || status.Code(watchErr) != codes.NotFound {
+			t.Errorf("read_count=%d with errors %v and %v, expected 2 with drop_not_found", count, getErr, watchErr)
+		}
+	})
 }
 
 func TestKnownDropAndColdListingsTakeOneRoundTrip(t *testing.T) {
