@@ -171,6 +171,9 @@ type Principal struct {
 // GetCaller returns the name that the ledger records for the principal's writes.
 func (p *Principal) GetCaller() []byte { return p.caller }
 
+// IsTimeConfirmed reports whether the time by which the token expires is reliable.
+func (p *Principal) IsTimeConfirmed() bool { return p.verifier.IsTimeConfirmed() }
+
 // CheckValidity returns an error once the token has expired or its key has been
 // removed. It is cheap enough to call for each message of a stream.
 func (p *Principal) CheckValidity() error {

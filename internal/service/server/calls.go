@@ -37,12 +37,15 @@ func (b *callBuilder) loadConfiguration() {
 	backend := b.server.config.Backend
 	world := backend.GetWorld()
 	b.translator.Layout, b.translator.Version, b.translator.Catalog = world.Regions, world.GetClusterVersion(), backend.GetCatalog()
-	b.translator.GetCellTime = b.server.getCellTime
 }
 
 // beginRequests does the checks that the requests of one message share.
 func (b *callBuilder) beginRequests() {
 	b.loadConfiguration()
+	// A slow clock would date a buy before its drop's opening, or before earlier buys.
+	if b.translator.GetCellTime = nil; b.principal != nil && b.principal.IsTimeConfirmed() {
+		b.translator.GetCellTime = b.server.getCellTime
+	}
 	b.translator.HasOperatorToken = b.principal != nil && b.principal.Role == auth.RoleOperator
 	if b.failure = checkValidity(b.principal); b.failure == nil && b.translator.Catalog == nil {
 		b.failure = errNoCatalog

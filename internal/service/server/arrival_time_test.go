@@ -1,0 +1,33 @@
+package server_test
+
+import (
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/service/server"
+	"github.com/sulvane/sunreach/internal/service/server/servertest"
+)
+
+func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
+	for _, isTimeConfirmed := range []bool{false, true} {
+		world := servertest.Start(t, servertest.Options{
+			NodeCount: 1,
+			Configure: func(config *server.Config) { config.Verifier.IsTimeConfirmed = func() bool { return isTimeConfirmed } },
+			Script: func(node topology.NodeID, call *shard.Call) bool {
+				var buy command.Command
+				if err := buy.Decode(call.Command); err != nil || (buy.ReceivedAt != 0) != isTimeConfirmed {
+					t.Errorf("received_at=%d with is_time_confirmed=%v, error = %v", buy.ReceivedAt, isTimeConfirmed, err)
+				}
+				return servertest.AnswerOK(node, call)
+			},
+		})
+		request := &sunreachv1.WriteRequest{Player: "europe:1", IdempotencyKey: "buy", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: 1}}}
+		response, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Write(withToken(t, world.Token), request)
+		if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+			t.Errorf("response = %v, error = %v; expected ok", response, err)
+		}
+	}
+}
