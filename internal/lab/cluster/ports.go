@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -100,14 +101,23 @@ func arePortsFree(firstPort, count int) bool {
 		if err != nil {
 			return false
 		}
-		_ = listener.Close()
+		closeListener(listener)
 	}
 	return true
 }
 
 func (a *portAllocator) close() {
 	for _, listener := range a.locks {
-		_ = listener.Close()
+		closeListener(listener)
 	}
 	a.locks, a.nextPort, a.endPort = nil, 0, 0
+}
+
+// closeListener frees a TCP port at once. After Close alone, a child process that is
+// between its fork and its exec would keep the socket listening.
+func closeListener(listener net.Listener) {
+	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
+	}
+	_ = listener.Close()
 }

@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"net"
+	"testing"
+)
+
+// A child process has a copy of every descriptor between its fork and its exec.
+func TestClosedListenerFreesItsPortDespiteACopiedDescriptor(t *testing.T) {
+	var allocator portAllocator
+	defer allocator.close()
+	machines, err := allocator.allocateMachines(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := formatLoopbackAddress(machines[0].Port)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	copied, err := listener.(*net.TCPListener).File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer copied.Close()
+	closeListener(listener)
+	if listener, err = net.Listen("tcp", address); err != nil {
+		t.Fatal(err)
+	}
+	closeListener(listener)
+}
