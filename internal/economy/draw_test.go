@@ -183,7 +183,7 @@ func TestCancellationOfADrawIsAllOrNothing(t *testing.T) {
 			return time.Duration(destination.Region()/2) * time.Second
 		}
 		if isAfterReport {
-			w.advanceTime(10 * time.Second)
+			w.advanceWithEntries(10 * time.Second)
 			w.advanceTime(time.Second) // The south gets the seed, and reports its tickets.
 		}
 		w.isolateRegion(2, true)

@@ -94,7 +94,8 @@ func TestRestoredDrawWithClosedEntriesKeepsItsWinners(t *testing.T) {
 	w := newCheckedWorld(t)
 	id := w.createDrop("stock_count: 2 " + drawTerms)
 	players := append(w.enterDraw(id, 0, 2), w.enterDraw(id, southShard, 2)...)
-	w.now = w.now.Add(10 * time.Second)
+	w.advanceWithEntries(10*time.Second - time.Millisecond)
+	w.now = w.now.Add(time.Millisecond)
 	for range 2 { // The shards close, and the creator sends the seed.
 		w.runCycle()
 	}

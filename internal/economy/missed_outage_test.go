@@ -191,3 +191,40 @@ func TestMissedPauseAfterMissedOutageIsAdded(t *testing.T) {
 	w.advanceWithEntries(time.Minute + time.Millisecond)
 	w.checkDraw(drawID, players)
 }
+
+func TestDrawOfOneRegionWaitsForMissedOutage(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.requireWrite("ok", "south:0", createDropFormat, "regions: 'south' stock_count: 1 "+drawTerms).Reference
+	player, restart := w.addPlayer(southShard, 100), w.stopRegion(2)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.advanceWithEntries(time.Minute)
+	w.requireWrite("ok", operator, switchFormat, true)
+	restart()
+	w.requireKeyedWrite("unavailable", player, "entry", enterDrawFormat, id)
+	w.healNetwork()
+	w.requireKeyedWrite("ok", player, "entry", enterDrawFormat, id)
+	w.advanceWithEntries(11 * time.Second)
+	w.checkDraw(id, []string{player})
+}
+
+// Both pauses reach the south in one definition, from the east or the west.
+func TestMissedPausesAroundMissedOutageAreAddedExactly(t *testing.T) {
+	for _, actors := range [][]string{{operator, "west:0"}, {"west:0", operator}} {
+		w := newCheckedWorld(t)
+		id, auction, _ := w.createSouthAuction(operator)
+		closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+		w.requireWrite("ok", actors[0], controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(time.Second)
+		w.requireWrite("ok", actors[1], controlDropFormat, id, "RESUME")
+		w.requireWrite("ok", operator, switchFormat, false)
+		w.advanceWithEntries(12 * time.Second)
+		w.requireWrite("ok", operator, switchFormat, true)
+		w.requireWrite("ok", actors[1], controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(12 * time.Second)
+		w.requireWrite("ok", actors[0], controlDropFormat, id, "RESUME")
+		restart()
+		w.healNetwork()
+		w.requireReload()
+		requireEqual(t, "extension", hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), 25*time.Second)
+	}
+}

@@ -11,7 +11,7 @@
 The first model also saw, once in 14 upgrades under faults, a draw that stayed `drawing` for 45 s; its logs were lost. `TestRandomOutagesLeaveNoDropUnfinished` leaves a drop unfinished in 14 of 60 seeds
 without these fixes, so this is the likely cause. It also found that time from before the upgrade could still count twice; a shard now takes that time as counted. All of 3,600 seeds then passed.
 
-Several pauses that arrive in one definition are taken as one period of their total length, so their overlap with an outage is an estimate.
+Several pauses that arrived in one definition were taken as one period, which [pauses-7](pauses-7-merged-pauses.md) corrected.
 
 **Cost.** A drop's record has up to 64 periods.
 

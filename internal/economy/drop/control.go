@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
+	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
@@ -162,6 +163,9 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 		}
 		if s.Version >= format.Version3 {
 			definition.pausedDuration, definition.blockedDuration = target.getPausedDuration(s.Clock.Now), s.getBlockedDuration(target, definition.phaseChangedAt)
+			if start := target.getPauseStart(); start != 0 && start < s.Clock.Now {
+				definition.endedPauses = target.endedPauses.Merge(market.Periods{{Start: start, End: s.Clock.Now}})
+			}
 			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.mayBeAnnounced(target)
 		}
 	case !s.mayReschedule(target, arguments.opensAt):

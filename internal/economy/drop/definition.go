@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/records"
@@ -31,6 +32,7 @@ const (
 	definitionTagPausedDuration
 	definitionTagAnnounced
 	definitionTagBlockedDuration
+	definitionTagPause
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -72,6 +74,8 @@ type Definition struct {
 	round uint64
 	// pausedDuration sums the pauses between the opening and phaseChangedAt.
 	pausedDuration hlc.Timestamp
+	// endedPauses has the latest of those pauses, in order.
+	endedPauses market.Periods
 	// blockedDuration is the getBlockedDuration of the shard that changed the phase, until phaseChangedAt.
 	blockedDuration hlc.Timestamp
 	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
@@ -93,7 +97,9 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 	}
 	merged.Phase, merged.phaseChangedAt, merged.blockedDuration = prevailing.Phase, prevailing.phaseChangedAt, prevailing.blockedDuration
 	merged.pausedDuration, merged.wasAnnounced = max(d.pausedDuration, other.pausedDuration), d.wasAnnounced || other.wasAnnounced
-	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration || merged.wasAnnounced != d.wasAnnounced
+	merged.endedPauses = d.endedPauses.Merge(other.endedPauses)
+	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration ||
+		merged.wasAnnounced != d.wasAnnounced || !slices.Equal(merged.endedPauses, d.endedPauses)
 }
 
 // IsOfVersion1 reports whether the drop was created under the rules of format.Version1.
@@ -187,14 +193,15 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	if buffer = wire.AppendOptional(buffer, definitionTagPausedDuration, uint64(d.pausedDuration)); d.wasAnnounced {
 		buffer = append(buffer, definitionTagAnnounced)
 	}
-	return wire.AppendOptional(buffer, definitionTagBlockedDuration, uint64(d.blockedDuration))
+	return d.endedPauses.Append(wire.AppendOptional(buffer, definitionTagBlockedDuration, uint64(d.blockedDuration)), definitionTagPause)
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
 	fields := wire.NewDecoder(decoder.ReadBytes())
 	d.round, d.pausedDuration = fields.ReadOptional(definitionTagRound), hlc.Timestamp(fields.ReadOptional(definitionTagPausedDuration))
 	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
-	if d.blockedDuration = hlc.Timestamp(fields.ReadOptional(definitionTagBlockedDuration)); fields.Err() != nil || fields.Len() != 0 {
+	d.blockedDuration = hlc.Timestamp(fields.ReadOptional(definitionTagBlockedDuration))
+	if d.endedPauses = market.ReadPeriods(&fields, definitionTagPause); fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}
 }

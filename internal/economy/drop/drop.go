@@ -233,11 +233,11 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
 	hasMissedPause := !isNew && merged.getPausedDuration(s.Clock.Now) > target.getPausedDuration(s.Clock.Now)
-	endedPause, setsDeadlines := getEndedPause(&target.Definition, &merged), isNew || merged.Terms.OpensAt != target.Terms.OpensAt
+	knownPauses, setsDeadlines := target.endedPauses, isNew || merged.Terms.OpensAt != target.Terms.OpensAt
 	if isNew {
-		endedPause = getEndedPause(&Definition{}, &merged)
+		knownPauses = nil
 	} else if !setsDeadlines {
-		s.addMissedTime(target, endedPause)
+		s.addEndedPauses(target, merged.endedPauses, knownPauses)
 	}
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
@@ -260,7 +260,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		s.updateDraw(target, &previous, isNew)
 	}
 	if setsDeadlines {
-		s.addMissedTime(target, endedPause)
+		s.addEndedPauses(target, merged.endedPauses, knownPauses)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
 	if target.Draw != nil {

@@ -69,8 +69,8 @@ func (s *Set) executeEntry(request *command.Command, entrant *holdings.Player) c
 	}
 	state := target.Draw
 	if s.updateEntryWindow(target); !state.IsOpen() {
-		if s.hasClosedEarly(target) {
-			return command.NewResult(command.CodeUnavailable) // The shard has closed too early, and awaits the next round.
+		if s.hasClosedEarly(target) || s.mayHaveClosedEarly(target) {
+			return command.NewResult(command.CodeUnavailable) // The shard awaits the next round, or the responses that may start one.
 		}
 		return command.NewResult(command.CodeDropClosed)
 	}

@@ -83,11 +83,13 @@ func (s *Set) markOlderTimeCounted(target *Drop, end hlc.Timestamp) {
 
 func (d *Definition) hasDeadlines() bool { return d.Terms.AuctionCount > 0 || d.Options.IsDraw() }
 
-// getEndedPause returns the paused time that has ended in merged and not in previous. Several pauses are taken as one.
-func getEndedPause(previous, merged *Definition) market.Period {
-	duration := merged.pausedDuration - previous.pausedDuration
-	start := cmp.Or(previous.getPauseStart(), merged.phaseChangedAt-duration)
-	return market.Period{Start: start, End: start + duration}
+// addEndedPauses is addMissedTime for each of pauses that is not among known.
+func (s *Set) addEndedPauses(target *Drop, pauses, known market.Periods) {
+	for _, pause := range pauses {
+		if !slices.Contains(known, pause) {
+			s.addMissedTime(target, pause)
+		}
+	}
 }
 
 // listCountedPeriods returns the blocked periods that the shard's deadlines of target include.

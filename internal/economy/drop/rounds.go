@@ -116,7 +116,11 @@ func (s *Set) sendClose(target *Drop) {
 
 // requestReopening asks the creator for another round if the shard has closed its entries with time left.
 func (s *Set) requestReopening(target *Drop) {
-	if s.updateEntryWindow(target); s.hasClosedEarly(target) {
+	switch s.updateEntryWindow(target); {
+	case !s.hasClosedEarly(target):
+	case s.hasSecretSeed(target):
+		s.repeatRound(target) // A message would arrive after finishRound.
+	default:
 		s.Messages.SendNotice(topology.GetObjectCreator(target.ID), &message.Notice{
 			Kind: message.KindDrawClosed, Target: target.ID, Arguments: message.Arguments{Signed: closeRetracted}, Payload: target.append(nil),
 		})
@@ -127,6 +131,11 @@ func (s *Set) requestReopening(target *Drop) {
 func (s *Set) hasClosedEarly(target *Drop) bool {
 	state := target.Draw
 	return target.isSealed() && s.mayReopen(target) && target.Phase < PhaseClosed && s.Clock.Now < state.ClosesAt+state.closedBlockedDuration+s.getPauseDelay(target)
+}
+
+// mayHaveClosedEarly reports whether the shard has closed its entries after downtime, and has yet to learn of blocked time meanwhile.
+func (s *Set) mayHaveClosedEarly(target *Drop) bool {
+	return target.isSealed() && s.mayReopen(target) && target.Phase < PhaseClosed && target.sync.IsDeferred(target.Draw.ClosesAt)
 }
 
 func (s *Set) applyDrawClosed(notice *message.Notice) error {
@@ -144,11 +153,17 @@ func (s *Set) applyDrawClosed(notice *message.Notice) error {
 		tally.roundEntryCount += notice.Arguments.Unsigned
 		tally.EntryCount = max(tally.EntryCount, tally.roundEntryCount)
 		tally.reportCounts[notice.Source.Region()]++
-		if s.markDirty(target); len(target.ListAwaitedRegions()) == 0 {
-			s.sendSeed(target)
-		}
+		s.markDirty(target)
+		s.finishRound(target)
 	}
 	return nil
+}
+
+// finishRound sends the seed once every shard has closed its entries, unless the creator may have to start another round.
+func (s *Set) finishRound(target *Drop) {
+	if s.hasSecretSeed(target) && len(target.ListAwaitedRegions()) == 0 && !s.mayHaveClosedEarly(target) {
+		s.sendSeed(target)
+	}
 }
 
 // sendSeed ends the last round. The world may have issued the draw's serials after

@@ -13,7 +13,7 @@ import (
 )
 
 // From format.Version3 a shard that has been down asks every region for the state of each running drop, and for the
-// time for which trading was off. An announcement and an auction's close are final, so they wait for the responses.
+// time for which trading was off. An announcement, an auction's close and a draw's seed are final, so they wait for the responses.
 
 // syncTagPeriod precedes each period after the definition: a request's downtime, or a response's outages during it.
 const syncTagPeriod = 1
@@ -80,6 +80,7 @@ func (s *Set) finishSync(target *Drop) {
 	} else {
 		s.setSync(target, market.PendingSync{})
 	}
+	s.finishRound(target)
 }
 
 // startSync asks every region for the state of target.

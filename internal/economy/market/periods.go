@@ -26,6 +26,14 @@ func (p Periods) Add(added Period) Periods {
 	return append(p[max(0, len(p)+1-maxPeriodCount):], added)
 }
 
+// Merge returns the latest distinct periods of both, in order. The result does not depend on the order of merges.
+func (p Periods) Merge(other Periods) Periods {
+	merged := slices.Concat(p, other)
+	slices.SortFunc(merged, func(a, b Period) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
+	merged = slices.Compact(merged)
+	return merged[max(0, len(merged)-maxPeriodCount):]
+}
+
 // Clip returns the parts of the periods that are within bounds, in a new slice.
 func (p Periods) Clip(bounds Period) (clipped Periods) {
 	for _, period := range p {
