@@ -126,6 +126,24 @@ func TestLimitThatIsLoweredMeanwhileKeepsOnlyWhatThePlayerHad(t *testing.T) {
 	w.requireAssets(buyer, "gold=500 claimable:gold=400")
 }
 
+func TestCapacityThatIsLoweredMeanwhileKeepsOnlyTheSlotsThatThePlayerHad(t *testing.T) {
+	for mintedCount, expected := range []string{"gold=1000 ore=5 sword=1", "gold=1000 sword=1 sword=1 claimable:ore=5"} {
+		w := newCheckedWorld(t)
+		opener, ana := w.addPlayer(westShard, 0), w.addPlayer(0, 1000)
+		tradeID, serial := w.requireWrite("ok", opener, openTradeFormat, ana, "").Reference, w.mintAsset(ana, "sword", 1)
+		w.requireWrite("ok", opener, "cancel_trade {trade_id: %d}", tradeID)
+		w.mintAsset(ana, "ore", 5)
+		w.isolateRegion(1, false)
+		w.requireWrite("pending", ana, "offer_trade {trade_id: %d amounts {asset: 'sword' serial: %d} amounts %s}", tradeID, serial, fiveOre)
+		w.broadcastWrite(updateCatalogFormat, strings.Replace(testCatalog, "capacity_slots = 4", "capacity_slots = 1", 1))
+		for range mintedCount {
+			w.mintAsset(ana, "sword", 1)
+		}
+		w.healNetwork()
+		w.requireAssets(ana, expected)
+	}
+}
+
 func TestRefundIsClaimableIfACreditHasFilledTheBalance(t *testing.T) {
 	for _, limit := range []int64{math.MaxInt64, math.MaxInt64 - 1} {
 		t.Run(fmt.Sprint("limit=", limit), func(t *testing.T) {

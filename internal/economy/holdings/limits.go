@@ -16,7 +16,8 @@ func (l Limits) Max(other Limits) Limits {
 	return Limits{max(l.Balance, other.Balance), max(l.SlotCount, other.SlotCount)}
 }
 
-func (h *Holdings) countUsedSlots(owner *Player) int {
+// CountUsedSlots returns the number of inventory slots that owner's available items use.
+func (h *Holdings) CountUsedSlots(owner *Player) int {
 	count := owner.Value.stacks.Len() + owner.Value.serials.Len()
 	for _, currency := range h.context.Currencies {
 		if h.stacks.Get(owner.Value.stacks, currency) != nil {
@@ -34,7 +35,7 @@ func (h *Holdings) GetExcess(owner *Player, id catalog.AssetID) (excess Limits) 
 		excess.Balance = balance
 	}
 	if asset.Kind != catalog.KindCurrency && !h.hasFreeSlots(owner, 0) {
-		excess.SlotCount = h.countUsedSlots(owner)
+		excess.SlotCount = h.CountUsedSlots(owner)
 	}
 	return excess
 }
@@ -43,5 +44,5 @@ func (h *Holdings) GetExcess(owner *Player, id catalog.AssetID) (excess Limits) 
 func (h *Holdings) FitsWithin(owner *Player, amount *command.Amount, limits Limits) bool {
 	asset, balance := h.getAsset(amount.Asset), h.GetBalance(owner, amount.Asset)
 	needsSlot := asset.Kind != catalog.KindCurrency && balance == 0
-	return amount.Quantity <= max(asset.BalanceLimit, limits.Balance)-balance && (!needsSlot || h.HasFreeSlot(owner) || h.countUsedSlots(owner) < limits.SlotCount)
+	return amount.Quantity <= max(asset.BalanceLimit, limits.Balance)-balance && (!needsSlot || h.HasFreeSlot(owner) || h.CountUsedSlots(owner) < limits.SlotCount)
 }

@@ -2,7 +2,6 @@ package holds
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
@@ -49,7 +48,7 @@ func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player
 				assetLimits = assetLimits.Max(t.getAssetRefundLimits(t.rows.Find(id), debit.Asset))
 			}
 		}
-		if limits = limits.Max(assetLimits); stacks != nil && debit.Serial == 0 {
+		if limits = limits.Max(assetLimits); stacks != nil {
 			stacks[debit.Asset] = offeredStack{stacks[debit.Asset].quantity + debit.Quantity, assetLimits.Balance}
 		}
 	}
@@ -108,7 +107,7 @@ func (t *Table) setRefundLimits(value *Record, limits holdings.Limits) {
 	value.refundLimits = limits
 }
 
-// getPendingStacks returns what a pending hold has debited, without unique items.
+// getPendingStacks returns what a pending hold has debited.
 func (t *Table) getPendingStacks(hold *Hold) offeredStacks {
 	if value := &hold.Value; value.Currency != 0 {
 		return offeredStacks{value.Currency: {value.Quantity, value.refundLimits.Balance}}
@@ -124,27 +123,33 @@ func (t *Table) KeepRefundLimits(previous *catalog.Catalog) {
 		asset   catalog.AssetID
 	}
 	var pending []*Hold
-	balances := map[balanceKey]int64{}
+	balances, returningSlotCounts := map[balanceKey]int64{}, map[uint64]int{}
 	for hold := range t.rows.All {
 		if !hold.Value.IsPending {
 			continue
 		}
 		pending = append(pending, hold)
 		for asset, stack := range t.getPendingStacks(hold) {
-			key, limit := balanceKey{hold.Value.Account, asset}, int64(math.MaxInt64)
-			if known := previous.GetAsset(asset); known != nil {
-				limit = known.BalanceLimit
+			key, definition := balanceKey{hold.Value.Account, asset}, previous.GetAsset(asset)
+			if definition == nil {
+				continue
 			}
 			balance, isKnown := balances[key]
 			if !isKnown {
 				balance = t.holdings.GetBalance(t.holdings.FindPlayer(key.account), asset)
 			}
-			balances[key] = balance + min(stack.quantity, limit-balance)
+			if definition.Kind == catalog.KindUnique {
+				returningSlotCounts[key.account] += int(stack.quantity)
+			} else if definition.Kind == catalog.KindStackable && balance == 0 {
+				returningSlotCounts[key.account]++
+			}
+			balances[key] = balance + min(stack.quantity, definition.BalanceLimit-balance)
 		}
 	}
 	for _, hold := range pending {
 		value, stacks := t.rows.Edit(hold), t.getPendingStacks(hold)
-		limits := value.refundLimits.Max(holdings.Limits{SlotCount: previous.GetRules().InventoryCapacity})
+		slotCount := t.holdings.CountUsedSlots(t.holdings.FindPlayer(value.Account)) + returningSlotCounts[value.Account]
+		limits := value.refundLimits.Max(holdings.Limits{SlotCount: min(slotCount, previous.GetRules().InventoryCapacity)})
 		for asset, stack := range stacks {
 			stack.refundBalance = max(stack.refundBalance, balances[balanceKey{value.Account, asset}])
 			stacks[asset], limits.Balance = stack, max(limits.Balance, stack.refundBalance)
