@@ -28,7 +28,6 @@ subject's up to 256. And it kept each response of an ended call that the client 
 large arriving requests and unread responses share a bound, over gRPC and HTTP. A write's result is never replaced by the refusal.
 
 **Cost.** One more copy of those roles' responses. Their unary calls start only after the client has half-closed. The transport stream's two methods are not gRPC's documented API; the tests fail if they go.
-What a closed connection had queued counts until the next garbage collection.
 
 **What remains.** The bounds are per subject, so they add up over many players' tokens. An open stream holds its last response and up to 1 MiB of unread requests, within the limits on streams.
 

@@ -30,7 +30,7 @@ func admitSocket(t *testing.T, pool *Pool, isAuthenticated bool) (*mockSocket, *
 	if slot == nil {
 		return socket, nil
 	}
-	admitted := &connection{socket, slot}
+	admitted := newConnection(socket, slot)
 	if isAuthenticated {
 		MarkAuthenticated(admitted.RemoteAddr())
 	}

@@ -37,7 +37,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if slot == nil {
 		return nil, net.ErrClosed
 	}
-	return &connection{socket, slot}, nil
+	return newConnection(socket, slot), nil
 }
 
 func (l *listener) Close() error {
@@ -48,6 +48,14 @@ func (l *listener) Close() error {
 type connection struct {
 	net.Conn
 	slot *Slot
+	// lifetime is cancelled by Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+func newConnection(socket net.Conn, slot *Slot) *connection {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &connection{socket, slot, lifetime, cancel}
 }
 
 // Read first waits for the failures that RecordFailure has reported.
@@ -60,16 +68,29 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 func (c *connection) Close() error {
 	defer c.slot.Release()
+	defer c.cancel()
 	return c.Conn.Close()
 }
 
 // slotAddress leads from an RPC to its slot: gRPC shows a handler no more of its connection than the addresses.
 type slotAddress struct {
 	net.Addr
-	slot *Slot
+	slot     *Slot
+	lifetime context.Context
 }
 
-func (c *connection) RemoteAddr() net.Addr { return slotAddress{c.Conn.RemoteAddr(), c.slot} }
+func (c *connection) RemoteAddr() net.Addr {
+	return slotAddress{c.Conn.RemoteAddr(), c.slot, c.lifetime}
+}
+
+// GetLifetime returns a context that ends when the connection of a NewListener whose
+// RemoteAddr is remoteAddress is closed. For any other address it never ends.
+func GetLifetime(remoteAddress net.Addr) context.Context {
+	if address, hasSlot := remoteAddress.(slotAddress); hasSlot {
+		return address.lifetime
+	}
+	return context.Background()
+}
 
 // MarkAuthenticated lets the connection of a NewListener whose RemoteAddr is remoteAddress keep its slot.
 func MarkAuthenticated(remoteAddress net.Addr) {

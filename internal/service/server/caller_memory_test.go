@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"testing"
@@ -151,7 +151,6 @@ func waitForAdmission(t *testing.T, world *servertest.World, token string) {
 	t.Helper()
 	service := sunreachv1.NewEconomyServiceClient(dial(t, world))
 	servertest.WaitUntil(t, "the node serves the subject again", func() bool {
-		runtime.GC() // gRPC leaves the unsent messages of a closed connection to the garbage collector.
 		_, err := service.GetPlayer(withToken(t, token), &sunreachv1.GetPlayerRequest{Player: "europe:1"})
 		return err == nil
 	})
@@ -193,6 +192,21 @@ func TestUnreadResponsesOfASubjectAreBounded(t *testing.T) {
 			waitForAdmission(t, world, token)
 		})
 	}
+}
+
+func TestClosedConnectionReleasesItsResponsesWithoutAGarbageCollection(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	world := startWorldWithLargePlayers(t)
+	token := world.IssueToken(t, auth.RolePlayer, "europe:1")
+	caller, request := dialStalledClient(t, world, token), grpccodec.AppendMessage(nil, servertest.NewGetPlayer("europe:1").GetGetPlayer())
+	for index, expected := range []codes.Code{codes.OK, codes.OK, codes.OK, codes.OK, codes.ResourceExhausted} {
+		caller.sendRequest(sunreachv1.EconomyService_GetPlayer_FullMethodName, len(request), request)
+		if code := caller.readCode(); code != expected {
+			t.Fatalf("request %d has code=%v, expected %v", index, code, expected)
+		}
+	}
+	_ = caller.socket.Close()
+	waitForAdmission(t, world, token)
 }
 
 func TestUnreadResponsesOfEndedStreamsAreBounded(t *testing.T) {

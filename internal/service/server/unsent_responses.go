@@ -6,8 +6,10 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/platform/connlimit"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -17,7 +19,10 @@ const minTrackedSizeBytes = 2 << 10
 // unsentResponses are the responses of one RPC that gRPC has queued. It keeps
 // them after the handler has returned, for as long as the client does not read.
 type unsentResponses struct {
-	account   *bufferAccount
+	account *bufferAccount
+	// connectionLifetime ends when the RPC's connection is closed.
+	connectionLifetime context.Context
+
 	mutex     sync.Mutex
 	sizeBytes int
 	// isCounted is set once the handler has returned. Until then the limits on open RPCs apply.
@@ -27,7 +32,8 @@ type unsentResponses struct {
 // newUnsentResponses returns nil unless ctx is that of a gRPC caller with a bufferAccount.
 func (s *Server) newUnsentResponses(ctx context.Context) *unsentResponses {
 	if account := s.findBufferAccount(ctx); account != nil && findTransportStream(ctx) != nil {
-		return &unsentResponses{account: account}
+		caller, _ := peer.FromContext(ctx) // Every transport stream has one.
+		return &unsentResponses{account: account, connectionLifetime: connlimit.GetLifetime(caller.Addr)}
 	}
 	return nil
 }
@@ -59,8 +65,13 @@ func (u *unsentResponses) encodeResponse(response any) (mem.BufferSlice, error) 
 	data := make([]byte, encoded.Len(), sizeBytes)
 	encoded.CopyTo(data)
 	u.addSize(sizeBytes)
-	pool := &releasingPool{release: sync.OnceFunc(func() { u.addSize(-sizeBytes) })}
-	// gRPC does not free what it has queued on a connection that closes.
+	subtractSize := sync.OnceFunc(func() { u.addSize(-sizeBytes) })
+	// gRPC does not free what it has queued on a connection that closes. The cleanup covers any other buffer that it drops.
+	stop := context.AfterFunc(u.connectionLifetime, subtractSize)
+	pool := &releasingPool{release: func() {
+		stop()
+		subtractSize()
+	}}
 	pool.cleanup = runtime.AddCleanup(pool, func(release func()) { release() }, pool.release)
 	return mem.BufferSlice{mem.NewBuffer(&data, pool)}, nil
 }
