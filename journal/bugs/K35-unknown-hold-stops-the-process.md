@@ -17,9 +17,17 @@ gateways, the settlement was logged and apply panicked.
 **Fix.** Before version 3 the leader drops a segment that settles a hold ID which the shard has never assigned. Once a ReadIndex round has shown that it still leads, it halts
 the shard as for a receipt. Any unknown hold would not do as evidence: it can also come from a source that has lost entries.
 
-**Cost.** Before version 3 the leader decodes each arriving message once more.
+**A source on old disks.** A model testing the fix on real processes found that in version 1 a cell on old disks crashed a healthy one at every start, with no request of a client.
+It closed auctions whose leading bid had since been refunded, so a settlement named a hold that its destination had released. The leader now also drops a segment in which a
+settlement above the channel's high-water mark has neither a hold nor an open broadcast. It halts nothing, since either end can be at fault. A hold lasts until its last
+settlement, so a healthy world has no such segment, whatever the replica's lag. With the source's latest disks the channel continues.
 
-**Open.** In those versions a cell on old disks that serves new requests first assigns the lost ID again. The settlement then meets another request's hold, or still stops the process.
-That is by reading, and is the part of [K2](K2-cell-on-old-disks.md) that only version 3 closes (`TestShardWithoutMessagesOnOldDisksRefusesWritesBeforeVersion3`, an expected failure).
+**Cost.** Before version 3 the leader decodes each arriving message once more. Market messages from a source on old disks stall behind a dropped segment.
 
-**Test.** `TestShardOnOldDisksHaltsAtASettlementOfALostHold`.
+**Open.** In version 1 that source does not halt, because the acknowledgement is of a sequence number that it has assigned again. And before version 3 a cell on old disks that serves new
+requests first assigns a lost hold ID again. The settlement then meets another request's hold: in the test it releases a leading bid. By reading, that auction's close then
+stops the process if it is on the same shard, and stalls its channel otherwise. Comparing the player would only narrow this: the frozen settlement has no target or key, so it cannot be
+told from that of the same player's new request to the same shard. Both are the part of [K2](K2-cell-on-old-disks.md) that only version 3 closes.
+
+**Tests.** `TestShardOnOldDisksHaltsAtASettlementOfALostHold`, `TestSettlementFromOldDisksDoesNotCrashItsDestination` and `TestRetransmittedSettlementNamesNoUnknownHold`.
+`TestSettlementOfLostHoldLeavesOtherHoldsBeforeVersion3` is an expected failure.

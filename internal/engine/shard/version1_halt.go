@@ -27,15 +27,19 @@ func (l *leader) suspectReceiptLocally(receipt outbox.Receipt) {
 	}
 }
 
-// checkSettlements fails for a segment that settles a hold which the shard has lost. Its entry would stop every
-// replica's process. From format.Version3 the source's receipt comes first, and halts the shard.
+// checkSettlements fails for a segment that settles an unknown hold. Its entry would stop every replica's
+// process. From format.Version3 receipts come first, and halt the shard that has lost entries.
 func (l *leader) checkSettlements(segment *relay.Segment) (isPassed bool) {
-	if l.engine.world.GetClusterVersion() >= format.Version3 || !l.replica.SettlesUnallocatedHold(segment.Batch) {
+	if l.engine.world.GetClusterVersion() >= format.Version3 {
 		return true
 	}
-	// This receipt is ahead of every state, so only a deposed leader does not halt.
-	l.suspectReceiptLocally(outbox.Receipt{Peer: segment.Source, Acknowledged: math.MaxUint64})
-	return false
+	// A released hold halts nothing, because the source may be the shard that has lost entries.
+	hasUnallocated, hasReleased := l.replica.FindUnknownHolds(segment.Batch)
+	if hasUnallocated {
+		// This receipt is ahead of every state, so only a deposed leader does not halt.
+		l.suspectReceiptLocally(outbox.Receipt{Peer: segment.Source, Acknowledged: math.MaxUint64})
+	}
+	return !hasUnallocated && !hasReleased
 }
 
 // checkLocalHalt runs on every tick. After the finalization it logs the receipt, which halts every replica.

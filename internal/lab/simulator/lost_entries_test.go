@@ -109,9 +109,13 @@ func (s *script) loseWritesAtOnce(write func()) {
 		oldDisks = append(oldDisks, member.disk.copyAfterPowerLoss(s.random))
 	}
 	write()
+	s.restartOnDisks(cell, oldDisks)
+}
+
+func (s *script) restartOnDisks(cell []*machine, disks []disk) {
 	for index, member := range cell {
 		member.killProcess()
-		member.disk = oldDisks[index]
+		member.disk = disks[index]
 	}
 	clear(s.digests)
 	for _, member := range cell {
@@ -312,21 +316,11 @@ func TestLatestDisksServeAgainAfterStartOnOldDisks(t *testing.T) {
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		var latestDisks []disk
 		s.loseThreeTransfers(func() {
-			for _, member := range s.machines[:3] {
-				member.killProcess()
-				latestDisks = append(latestDisks, member.disk)
-			}
+			latestDisks = stopAndGetDisks(s.machines[:3])
 			s.requireWrite(s.receiver, transferFormat, s.sender, 10)
 		})
 		s.runFor(5 * time.Second)
-		for index, member := range s.machines[:3] {
-			member.killProcess()
-			member.disk = latestDisks[index]
-		}
-		clear(s.digests)
-		for _, member := range s.machines[:3] {
-			member.startProcess()
-		}
+		s.restartOnDisks(s.machines[:3], latestDisks)
 		s.requireGold(s.sender, 1007)
 	}))
 }

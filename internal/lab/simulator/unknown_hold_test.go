@@ -1,9 +1,15 @@
 package simulator
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 )
 
@@ -49,4 +55,83 @@ func TestShardOnOldDisksHaltsAtASettlementOfALostHold(t *testing.T) {
 			})
 		})
 	}
+}
+
+func stopAndGetDisks(cell []*machine) (disks []disk) {
+	for _, member := range cell {
+		member.killProcess()
+		disks = append(disks, member.disk)
+	}
+	return disks
+}
+
+// The old disks close two auctions that the receiver leads. The first settlement has the sequence number of
+// the lost refund, so its acknowledgement halts nothing. The second names the hold that the refund has released.
+func TestSettlementFromOldDisksDoesNotCrashItsDestination(t *testing.T) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
+		reportFailures(t, runScript(c.options, func(source) []topology.RegionSpecification { return c.regions }, func(world *simulation) {
+			s := newFirstAndLastShardScript(world)
+			rival, cell := s.createPlayer(s.shard, 2000), s.listShardMachines(s.shard)
+			s.requireBid(s.receiver, s.requireAuction(15*time.Second), 20)
+			listingID := s.requireAuction(15 * time.Second)
+			s.requireBid(s.receiver, listingID, 20)
+			var latestDisks []disk
+			s.loseWrites(func() {
+				s.requireBid(rival, listingID, 50)
+				s.requireGold(s.receiver, 980)
+				latestDisks = stopAndGetDisks(cell)
+			})
+			s.runFor(20 * time.Second)
+			if s.getState(s.getShard(s.receiver)).IsHalted() {
+				s.failRun("the receiver's shard has halted")
+			}
+			s.requireWrite(s.receiver, mintGoldFormat)
+			s.restartOnDisks(cell, latestDisks)
+			s.requireGold(s.receiver, 981)
+		}).Failures)
+	})
+}
+
+func TestRetransmittedSettlementNamesNoUnknownHold(t *testing.T) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
+		c.runWithoutAudit(t, func(s *script) {
+			rival, listingID, destination := s.createPlayer(s.shard, 2000), s.requireAuction(time.Hour), s.getShard(s.receiver)
+			s.requireBid(s.receiver, listingID, 20)
+			s.awaitRecovery()
+			s.network.cutLinks(s.machines[3:], s.machines[:3], true)
+			s.requireBid(rival, listingID, 50)
+			s.runFor(time.Second)
+			messages, state := s.getState(s.shard).Outbox(), s.getState(destination)
+			_, last := messages.GetRange(destination, outbox.LaneMarket)
+			refund := messages.Read(destination, outbox.LaneMarket, last, 1<<10)
+			if hasUnallocated, hasReleased := state.FindUnknownHolds(refund); hasUnallocated || hasReleased {
+				s.failRun("the applied refund has hasUnallocated=%t hasReleased=%t", hasUnallocated, hasReleased)
+			}
+			refund.FirstSequence++
+			if hasUnallocated, hasReleased := state.FindUnknownHolds(refund); hasUnallocated || !hasReleased {
+				s.failRun("a second refund has hasUnallocated=%t hasReleased=%t", hasUnallocated, hasReleased)
+			}
+		})
+	})
+}
+
+// A settlement names its hold only by ID, which the old disks assign again, here to a bid on a local auction.
+func TestSettlementOfLostHoldLeavesOtherHoldsBeforeVersion3(t *testing.T) {
+	newRollbackCase(directSeed, format.Version1, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
+		bidder, listingID := s.createPlayer(s.shard, 2000), s.requireAuction(time.Hour)
+		var heal func()
+		s.loseBid(func() { heal = s.isolateFirstCell() })
+		s.requireBid(bidder, listingID, 30)
+		countHolds := func() int { return len(slices.Collect(s.getState(s.shard).Holds())) }
+		if holdCount := countHolds(); holdCount != 1 {
+			s.failRun("the shard has %d holds before the heal, expected 1", holdCount)
+		}
+		heal()
+		s.runFor(10 * time.Second)
+		var failure error
+		if countHolds() == 0 {
+			failure = fmt.Errorf("the settlement of a lost bid of player=%s has released the leading bid of player=%s", s.sender, bidder)
+		}
+		expectedfailure.Require(t, "K35", failure)
+	})
 }
