@@ -157,9 +157,10 @@ func waitForAdmission(t *testing.T, world *servertest.World, token string) {
 }
 
 func startWorldWithLargePlayers(t *testing.T) *servertest.World {
-	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{NextPageToken: strings.Repeat("0", 1<<20)}}}
+	padding := strings.Repeat("0", 1<<20)
 	return servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
-		call.Response = response
+		// As in the engine, each call owns its response: a unary RPC modifies it.
+		call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{NextPageToken: padding}}}
 		return true
 	}})
 }
