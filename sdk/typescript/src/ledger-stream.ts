@@ -9,6 +9,8 @@ import { checkOpeningTotals } from "./version1-export.js";
 
 /** Allows for a stream's start and for two lost heartbeats. */
 const SILENCE_TIMEOUT_MS = 3000;
+/** Makes the default attempt timeout of a stream's request equal to SILENCE_TIMEOUT_MS. */
+const START_WAIT_MS = 2000;
 const RECONNECT_DELAY_MS = 80;
 /**
  * A node that is cut off from the others still sends heartbeats. So a stream whose batches have had missing regions for
@@ -39,7 +41,7 @@ export async function* followLedger(
   while (!options?.signal?.aborted) {
     const { endpointIndex } = transport;
     let result: OpenResult = await transport.attempt(
-      { ...options, ...buildCall(cursor) },
+      { ...options, ...buildCall(cursor), waitMs: START_WAIT_MS },
       SILENCE_TIMEOUT_MS,
       openStream,
     );
@@ -47,6 +49,7 @@ export async function* followLedger(
     mayRefreshToken &&= !needsToken;
     if (result.stream) {
       mayRefreshToken = transport.refreshesToken;
+      let hasProgressed = false;
       try {
         let mayEnd = false;
         let hasReceived = false;
@@ -58,7 +61,7 @@ export async function* followLedger(
             checkOpeningTotals(cursor ?? "", batch);
           }
           // Any node sends a first batch, even one that then fails at each attempt.
-          const hasProgressed = hasReceived || batch.cursor !== cursor;
+          hasProgressed = hasReceived || batch.cursor !== cursor;
           cursor = batch.cursor;
           hasReceived = true;
           yield batch;
@@ -68,9 +71,6 @@ export async function* followLedger(
           // A node of version 1 does not mark the last batch.
           mayEnd = batch.isLast === undefined && !isEndless;
           const now = performance.now();
-          if (hasProgressed) {
-            deadline = now + timeoutMs;
-          }
           if (batch.missingRegions.length === 0) {
             completeAt = now;
             missingTimeoutMs = now - openedAt >= COMPLETE_CONNECTION_AGE_MS ? MIN_MISSING_TIMEOUT_MS : missingTimeoutMs;
@@ -84,6 +84,10 @@ export async function* followLedger(
         }
         throw new Error("the stream ended before its last batch");
       } catch (error) {
+        // The time to detect a silence does not count against timeoutMs.
+        if (hasProgressed) {
+          deadline = performance.now() + timeoutMs;
+        }
         // A node ends a stream whose token has expired; the next one may have a fresh token.
         const detail = error instanceof StreamError ? error.detail : undefined;
         result = detail && detail.code !== "unauthenticated" ? classifyDetail(detail) : describeFailure(error, true);

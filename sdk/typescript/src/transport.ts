@@ -64,6 +64,11 @@ export class Transport {
   readonly #options: ClientOptions;
   #endpointIndex: number;
   #avoidedEndpoint: { index: number; until: number } | undefined;
+  /**
+   * The earliest attempt timeout of the requests that the current endpoint has got since its last response, on the clock
+   * of performance.now. It outlives an aborted call, whose own timer does not.
+   */
+  #silenceDeadline = Infinity;
 
   constructor(options: ClientOptions) {
     if (options.endpoints.length === 0) {
@@ -137,8 +142,14 @@ export class Transport {
               headers: { authorization, "content-type": "application/json" },
               body: JSON.stringify(body),
             };
+      if (index === this.#endpointIndex) {
+        this.#silenceDeadline = Math.min(this.#silenceDeadline, performance.now() + this.getAttemptTimeoutMs(call));
+      }
       // Nodes forbid caching. The option cache: "no-store" would also bypass a browser's preflight cache.
       const response = await send(endpoints[index] + call.path, { ...request, signal });
+      if (index === this.#endpointIndex) {
+        this.#silenceDeadline = Infinity;
+      }
       if (response.headers.has("Sunreach-Impaired")) {
         this.#avoidEndpoint(index);
       }
@@ -158,9 +169,18 @@ export class Transport {
   /** The index of the endpoint that the next attempt goes to. */
   get endpointIndex(): number {
     if (this.#avoidedEndpoint && performance.now() >= this.#avoidedEndpoint.until) {
-      [this.#endpointIndex, this.#avoidedEndpoint] = [this.#avoidedEndpoint.index, undefined];
+      this.#selectEndpoint(this.#avoidedEndpoint.index);
+      this.#avoidedEndpoint = undefined;
+    } else if (performance.now() >= this.#silenceDeadline) {
+      this.#selectEndpoint(this.#endpointIndex + 1);
     }
     return this.#endpointIndex;
+  }
+
+  /** Moves to the endpoint with the given index, modulo the endpoint count. */
+  #selectEndpoint(index: number): void {
+    this.#endpointIndex = index % this.endpointCount;
+    this.#silenceDeadline = Infinity;
   }
 
   /** Moves to a random other endpoint, because the next one would get all clients of the one with the given index. */
@@ -168,14 +188,14 @@ export class Transport {
     const { length } = this.#options.endpoints;
     if (index === this.#endpointIndex) {
       this.#avoidedEndpoint ??= { index, until: performance.now() + AVOIDANCE_DURATION_MS };
-      this.#endpointIndex = (index + 1 + Math.floor(Math.random() * (length - 1))) % length;
+      this.#selectEndpoint(index + 1 + Math.floor(Math.random() * (length - 1)));
     }
   }
 
   /** Moves on from the endpoint with the given index if it could not answer, once however many calls failed on it. */
   recordResult(index: number, { outcome, detail }: AttemptResult): void {
     if (index === this.#endpointIndex && (outcome === Outcome.UNKNOWN || detail?.code === "unavailable")) {
-      this.#endpointIndex = (index + 1) % this.#options.endpoints.length;
+      this.#selectEndpoint(index + 1);
     }
   }
 }

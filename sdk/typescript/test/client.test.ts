@@ -455,3 +455,66 @@ test("abandon_key without a key gets none", async () => {
   await assert.rejects(client.write({ player: "europe:1", operation: { case: "abandonKey", value: {} } }));
   assert.deepEqual(requests[0]?.body, { player: "europe:1", abandon_key: {} });
 });
+
+test("a silent node is left although each call is aborted before its attempt timeout", async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => time);
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  const write = (client: Client, signal: AbortSignal) => client.write(purchase, { signal });
+  const cases: [sendCall: (client: Client, signal: AbortSignal) => Promise<unknown>, timeoutMs: number][] = [
+    [write, 3000],
+    [(client, signal) => client.getPlayer({ player: "europe:1" }, { signal }), 1000],
+    [(client, signal) => Promise.all([write(client, signal), write(client, signal)]), 1000],
+  ];
+  // A batch outlives its aborted calls, and would keep the process running.
+  const lateReply = new Promise<Answer>((resolve) => context.after(() => resolve([200, ""])));
+  for (const [sendCall, timeoutMs] of cases) {
+    const { client, requests } = createClient(Array(5).fill(lateReply));
+    const startTime = time;
+    for (const elapsedMs of [0, timeoutMs - 1, timeoutMs, 2 * timeoutMs - 1, 2 * timeoutMs]) {
+      time = startTime + elapsedMs;
+      const controller = new AbortController();
+      const expectedCount = requests.length + 1;
+      sendCall(client, controller.signal).catch(() => {});
+      while (requests.length < expectedCount) {
+        await new Promise(setImmediate);
+      }
+      controller.abort();
+    }
+    assert.deepEqual(
+      requests.map(({ url }) => url.host === requests[0]?.url.host),
+      [true, true, false, false, true],
+    );
+  }
+});
+
+test("a node that responds after an aborted call is not left", async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => time);
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  const { client, requests } = createClient(["silence", OK, OK]);
+  const controller = new AbortController();
+  setImmediate(() => controller.abort());
+  await assert.rejects(client.write(purchase, { signal: controller.signal }), { outcome: Outcome.UNKNOWN });
+  await client.write(purchase);
+  time += 60_000;
+  await client.write(purchase);
+  assert.equal(new Set(requests.map(({ url }) => url.host)).size, 1);
+});
+
+test("a stream's timeout starts when a connection that has progressed ends", async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => time);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const bodies = [
+    new ReadableStream({ start: (stream) => stream.enqueue(new TextEncoder().encode('{"result":{"cursor":"1"}}\n')) }),
+    '{"result":{"cursor":"last","is_last":true}}\n',
+  ];
+  const { client } = createClient([], { timeoutMs: 2000, fetch: async () => new Response(bodies.shift()) });
+  const clock = setInterval(() => {
+    time += 100;
+    context.mock.timers.tick(100);
+  });
+  context.after(() => clearInterval(clock));
+  assert.deepEqual(await listCursors(client.exportLedger({ follow: true })), ["1", "last"]);
+});
