@@ -68,6 +68,10 @@ type cellClock struct {
 	// offset is the local clock minus the median.
 	offset    time.Duration
 	estimates []hlc.Timestamp
+	// upperBounds has the latest possible time of each clock, as estimates has the earliest.
+	upperBounds []hlc.Timestamp
+	// mayBeDelayed means that a peer is heard over a path whose round trip is unknown or over clockTolerance.
+	mayBeDelayed bool
 	// hasJoined means that a majority of the cell has agreed on the time since
 	// this process started.
 	hasJoined bool
@@ -89,23 +93,38 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	clock := &h.clock
 	clock.local.Advance(h.monotonic, wall)
 	clock.estimates = append(clock.estimates[:0], clock.local.Now())
+	clock.upperBounds = append(clock.upperBounds[:0], clock.local.Now())
+	unchangedTime := clock.medianBase.Add(h.monotonic)
+	clock.mayBeDelayed = false
 	for _, peer := range h.cellPeers {
 		peer.clock.consumeSample(h.monotonic-step, h.now, clock.medianBase)
 		switch {
 		case peer.clock.isKnown && !peer.clock.hasExpired(h.now):
-			clock.estimates = append(clock.estimates, max(peer.clock.currentBase, peer.clock.previousBase).Add(h.monotonic))
+			estimate := max(peer.clock.currentBase, peer.clock.previousBase).Add(h.monotonic)
+			upperBound := estimate
+			maxLead, isReported := h.comparison.GetMaxClockLead(peer.node)
+			if isReported {
+				upperBound = max(estimate, clock.local.Now().Add(maxLead))
+			}
+			clock.mayBeDelayed = clock.mayBeDelayed || !isReported || upperBound.Sub(estimate) > clockTolerance
+			clock.estimates, clock.upperBounds = append(clock.estimates, estimate), append(clock.upperBounds, upperBound)
 		case clock.hasJoined:
 			// A silent peer votes for no change, so its last sample cannot form a
 			// majority with a clock that goes wrong later. So does one that has never started.
-			clock.estimates = append(clock.estimates, clock.medianBase.Add(h.monotonic))
+			clock.estimates, clock.upperBounds = append(clock.estimates, unchangedTime), append(clock.upperBounds, unchangedTime)
 		}
 	}
 	slices.Sort(clock.estimates)
+	slices.Sort(clock.upperBounds)
 	// Of two middle values take the lower: time that is dragged forward cannot
 	// be taken back.
-	median := clock.estimates[(len(clock.estimates)-1)/2]
+	medianIndex := (len(clock.estimates) - 1) / 2
+	median, maxMedian := clock.estimates[medianIndex], clock.upperBounds[medianIndex]
 	if !clock.hasJoined {
 		clock.joinMajority(median, len(h.cellPeers)+1)
+	} else if unchangedTime.Sub(median) <= hlc.MaxAutomaticStep {
+		// A delay lowers the estimates too, so the time decreases only as far as the upper bounds require.
+		median = max(median, min(unchangedTime, maxMedian))
 	}
 	// A corrected clock that held its step would keep voting for the wrong time, and could
 	// form a majority with the next wrong clock.
@@ -171,6 +190,12 @@ func (h *Host) GetCellTime() hlc.Timestamp {
 		return h.clock.local.Now()
 	}
 	return h.clock.local.Now().Add(-h.clock.offset)
+}
+
+// MayCellTimeLag reports whether GetCellTime differs from this node's clock and may be early by a
+// delay of the peers' frames, as when that delay has lasted since the node's start.
+func (h *Host) MayCellTimeLag() bool {
+	return h.clock.offset.Abs() > clockTolerance && h.clock.mayBeDelayed
 }
 
 // GetEarliestClock returns the lowest estimate of a steady clock of the cell, as of the last Advance.

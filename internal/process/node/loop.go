@@ -69,6 +69,8 @@ type eventLoop struct {
 	cellTimeBase atomic.Int64
 	// isCellTimeConfirmed is stored after cellTimeBase.
 	isCellTimeConfirmed atomic.Bool
+	// mayCellTimeLag is set while cellTimeBase may be early by a network delay.
+	mayCellTimeLag atomic.Bool
 
 	engine *shard.Engine
 	wake   chan struct{}
@@ -118,6 +120,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.engine.Advance(now.Sub(startedAt), hlc.FromTime(now))
 		cellTime, isConfirmed := l.engine.EstimateCellTime()
 		l.cellTimeBase.Store(int64(cellTime.Add(-now.Sub(l.createdAt))))
+		l.mayCellTimeLag.Store(l.engine.Host().MayCellTimeLag())
 		l.isCellTimeConfirmed.Store(isConfirmed)
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)

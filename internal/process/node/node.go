@@ -141,6 +141,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 	apiServer := server.New(server.Config{
 		Node: config.NodeID, Backend: n, Logger: logger, Verifier: credentials.verifier, TLS: credentials.apiTLS,
 		PlayerRequestsPerSecond: config.Auth.PlayerRequestsPerSecond, IsImpaired: n.loop.isImpaired.Load,
+		MayCellTimeLag: n.loop.mayCellTimeLag.Load,
 	})
 	n.apiServer = apiServer
 	n.registerHistory(apiServer)

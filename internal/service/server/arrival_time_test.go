@@ -12,14 +12,17 @@ import (
 )
 
 func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
-	for _, isTimeConfirmed := range []bool{false, true} {
+	for _, test := range []struct{ isTimeConfirmed, mayLag, isDated bool }{{false, false, false}, {true, false, true}, {true, true, false}} {
 		world := servertest.Start(t, servertest.Options{
 			NodeCount: 1,
-			Configure: func(config *server.Config) { config.Verifier.IsTimeConfirmed = func() bool { return isTimeConfirmed } },
+			Configure: func(config *server.Config) {
+				config.Verifier.IsTimeConfirmed = func() bool { return test.isTimeConfirmed }
+				config.MayCellTimeLag = func() bool { return test.mayLag }
+			},
 			Script: func(node topology.NodeID, call *shard.Call) bool {
 				var buy command.Command
-				if err := buy.Decode(call.Command); err != nil || (buy.ReceivedAt != 0) != isTimeConfirmed {
-					t.Errorf("received_at=%d with is_time_confirmed=%v, error = %v", buy.ReceivedAt, isTimeConfirmed, err)
+				if err := buy.Decode(call.Command); err != nil || (buy.ReceivedAt != 0) != test.isDated {
+					t.Errorf("received_at=%d with %+v, error = %v", buy.ReceivedAt, test, err)
 				}
 				return servertest.AnswerOK(node, call)
 			},

@@ -42,8 +42,9 @@ func (b *callBuilder) loadConfiguration() {
 // beginRequests does the checks that the requests of one message share.
 func (b *callBuilder) beginRequests() {
 	b.loadConfiguration()
+	mayLag := b.server.config.MayCellTimeLag
 	// A slow clock would date a buy before its drop's opening, or before earlier buys.
-	if b.translator.GetCellTime = nil; b.principal != nil && b.principal.IsTimeConfirmed() {
+	if b.translator.GetCellTime = nil; b.principal != nil && b.principal.IsTimeConfirmed() && (mayLag == nil || !mayLag()) {
 		b.translator.GetCellTime = b.server.getCellTime
 	}
 	b.translator.HasOperatorToken = b.principal != nil && b.principal.Role == auth.RoleOperator

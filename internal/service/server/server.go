@@ -95,6 +95,8 @@ type Config struct {
 	PlayerRequestsPerSecond int
 	// IsImpaired, if set, reports whether clients should prefer other nodes.
 	IsImpaired func() bool
+	// MayCellTimeLag, if set, reports whether the Backend's time may be early by a network delay.
+	MayCellTimeLag func() bool
 }
 
 // Server serves one node's API.
