@@ -130,6 +130,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	if transition.PreviousVersion < format.Version3 && s.context.Version >= format.Version3 {
 		s.trades.ReportOffers()
+		s.settings.ReportLastTradingChange()
 	}
 	if s.context.Version >= format.Version2 && previousTime.Sub(checked.time.CellTime) > hlc.MaxFollowedStep {
 		s.drops.EndDelays()

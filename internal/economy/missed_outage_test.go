@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -227,4 +228,134 @@ func TestMissedPausesAroundMissedOutageAreAddedExactly(t *testing.T) {
 		w.requireReload()
 		requireEqual(t, "extension", hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), 25*time.Second)
 	}
+}
+
+// The west has missed "trading on", and answers the south before the east does.
+func TestRegionThatMissedTradingOnExtendsNoAuction(t *testing.T) {
+	for _, isOffDuringDowntime := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_off_during_downtime=", isOffDuringDowntime), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			auction, _ := w.createSouthPlayerAuction()
+			_, dropAuction, _ := w.createSouthAuction(operator)
+			closesAt, restart := w.now.Add(time.Minute), func() {}
+			if isOffDuringDowntime {
+				restart = w.stopRegion(2)
+			}
+			w.requireWrite("ok", operator, switchFormat, false)
+			w.isolateRegion(1, true)
+			w.advanceWithEntries(2 * time.Second)
+			if w.requireWrite("ok", operator, switchFormat, true); !isOffDuringDowntime {
+				restart = w.stopRegion(2)
+			}
+			w.advanceWithEntries(30 * time.Second)
+			restart()
+			w.restoreLinks()
+			w.isolateRegion(0, true)
+			w.runUntilIdle()
+			w.advanceWithEntries(time.Second)
+			w.healNetwork()
+			for _, id := range []uint64{auction, dropAuction} {
+				expected := 2 * time.Second
+				if isOffDuringDowntime {
+					expected = 3 * time.Second // The west relays "off" a second before "on" arrives.
+				}
+				requireEqual(t, "extension", hlc.Timestamp(w.getListing(id).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), expected)
+			}
+		})
+	}
+}
+
+// The west was down too, and hears of the outage only after the auction's close.
+func TestRegionThatHeardOfOutageLateShortensNoAuction(t *testing.T) {
+	w := newCheckedWorld(t)
+	auction, _ := w.createSouthPlayerAuction()
+	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+	w.isolateRegion(1, true)
+	w.advanceWithEntries(50 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.advanceWithEntries(11 * time.Second)
+	w.restoreLinks()
+	w.isolateRegion(2, true)
+	w.advanceWithEntries(18 * time.Second)
+	restart()
+	w.restoreLinks()
+	w.isolateRegion(0, true)
+	w.runUntilIdle()
+	w.healNetwork()
+	w.requireWrite("ok", operator, switchFormat, true)
+	requireEqual(t, "extension", hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), 29*time.Second)
+}
+
+// Trading is off for 10 s, before the auction's creation or during the downtime.
+func TestFastClocksOfAnotherRegionMoveNoDeadline(t *testing.T) {
+	for _, expected := range []time.Duration{0, 10 * time.Second} {
+		w := newCheckedWorld(t)
+		w.eastClockOffset = 40 * time.Second
+		switchOff := func(duration time.Duration) {
+			w.requireWrite("ok", operator, switchFormat, false)
+			w.advanceWithEntries(duration)
+			w.requireWrite("ok", operator, switchFormat, true)
+			w.advanceWithEntries(time.Second)
+		}
+		switchOff(10*time.Second - expected)
+		auction, _ := w.createSouthPlayerAuction()
+		closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+		w.advanceWithEntries(25 * time.Second)
+		switchOff(expected)
+		w.advanceWithEntries(10 * time.Second)
+		restart()
+		w.healNetwork()
+		requireEqual(t, "extension", hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), expected)
+	}
+}
+
+// The south restarts behind a cut that outlasts its request. The west, which has missed any "trading on", then answers first.
+func TestResponsesAfterTimeoutAddOnlyTheOutage(t *testing.T) {
+	for _, isOver := range []bool{true, false} {
+		t.Run(fmt.Sprint("is_over=", isOver), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			auction, _ := w.createSouthPlayerAuction()
+			_, dropAuction, _ := w.createSouthAuction(operator)
+			closesAt, restart, expected := w.now.Add(time.Minute), w.stopRegion(2), 30*time.Second
+			w.requireWrite("ok", operator, switchFormat, false)
+			w.isolateRegion(1, true)
+			if w.advanceWithEntries(2 * time.Second); isOver {
+				w.requireWrite("ok", operator, switchFormat, true)
+				expected = 2 * time.Second
+			}
+			w.advanceWithEntries(28 * time.Second)
+			restart()
+			w.advanceWithEntries(11 * time.Second)
+			w.restoreLinks()
+			w.isolateRegion(0, true)
+			w.runUntilIdle()
+			w.requireReload()
+			w.healNetwork()
+			w.requireWrite("ok", operator, switchFormat, true)
+			for _, id := range []uint64{auction, dropAuction} {
+				requireEqual(t, "extension", hlc.Timestamp(w.getListing(id).GetClosesAt()).Sub(closesAt).Round(time.Millisecond), expected)
+			}
+		})
+	}
+}
+
+// The south applies the east's "on" before the upgrade, and the west's earlier "off" after it.
+func TestSwitchSupersededBeforeUpgradeExtendsNoAuction(t *testing.T) {
+	w := newWorld(t, testLayout, 1)
+	w.setVersion(format.Version2)
+	w.isolateRegion(1, true)
+	w.requireWrite("ok", "west:0", switchFormat, false)
+	w.advanceWithEntries(time.Second)
+	w.requireWrite("ok", operator, switchFormat, true)
+	w.setVersion(format.Latest)
+	auction, _ := w.createSouthPlayerAuction()
+	closesAt := w.getListing(auction).GetClosesAt()
+	w.advanceWithEntries(time.Second)
+	restart := w.stopRegion(2)
+	w.advanceWithEntries(20 * time.Second)
+	restart()
+	w.restoreLinks()
+	w.isolateRegion(0, true)
+	w.advanceWithEntries(11 * time.Second)
+	requireEqual(t, "closes_at", w.getListing(auction).GetClosesAt(), closesAt)
 }

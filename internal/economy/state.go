@@ -82,7 +82,7 @@ func newState(shard topology.ShardID) *State {
 	s.holdings, s.holds, s.messages = services.Holdings, services.Holds, services.Messages
 	s.inventory, s.listings = inventory.NewRules(services), market.NewListings(services)
 	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
-	s.settings.OnTradingSwitch = s.listings.SetTradingEnabled
+	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.listings.RecordSwitchChange
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened

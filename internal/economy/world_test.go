@@ -91,6 +91,8 @@ type world struct {
 	dropsAcknowledgements bool
 	// isNodeOutdated leaves out the mark that a node of format.Version3 gives to each opaque key.
 	isNodeOutdated bool
+	// eastClockOffset is how fast the clocks of region 0 are. The timestamps of all regions follow them.
+	eastClockOffset time.Duration
 	// hasFollowers is false in benchmarks.
 	hasFollowers bool
 	getDelay     func(source, destination topology.ShardID) time.Duration
@@ -212,7 +214,11 @@ func (w *world) commitEntry(shard *testShard) {
 			unreachable = unreachable.With(region)
 		}
 	}
-	entry, output := shard.builder.Finish(w.now, unreachable), &shard.leader.output
+	timestamp := w.now.Add(w.eastClockOffset)
+	if w.eastClockOffset != 0 && shard.id.Region() != 0 {
+		shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: w.now})
+	}
+	entry, output := shard.builder.Finish(timestamp, unreachable), &shard.leader.output
 	shard.builder.Reset()
 	if w.hasFollowers {
 		shard.log = append(shard.log, entry)

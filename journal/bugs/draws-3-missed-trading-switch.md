@@ -6,8 +6,8 @@
 
 **Cause.** A switch counts from its arrival.
 
-**Fix**, from version 3. After downtime a shard asks the regions about every running drop, and once for all auctions of players. The responses have the periods of that downtime for which trading was off, and the
-shard adds them to the deadlines. They include up to 10 s after the restart, because the switch arrives only once the shard has reconnected. No auction closes before the responses, or before 10 s have passed.
+**Fix**, from version 3. After downtime a shard asks the regions about every running drop, and once for all auctions of players. The responses have [the changes of the switch](handover-1-outages-of-other-regions.md), and the
+shard adds to the deadlines the time for which trading was off, from the start of the downtime to the last response. No auction closes before the responses, or before 10 s have passed.
 If the shard has closed a draw's entries with time left, it asks the creator for another round.
 
 A listing's shard cannot refuse a request retryably, and `listing_closed` would become a fact. So a request on a player's auction that is past `closes_at` meanwhile gets the new `listing_suspended`.

@@ -308,7 +308,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 }
 
 func (d *Drop) listOptionalTimes() []*hlc.Timestamp {
-	times := []*hlc.Timestamp{&d.sync.KnownUntil, &d.sync.Deadline, &d.sync.RequestedAt, &d.blocked.learnedAt, &d.blocked.pausedAt}
+	times := []*hlc.Timestamp{&d.sync.KnownUntil, &d.sync.Deadline, &d.sync.RequestedAt, &d.blocked.learnedAt, &d.blocked.pausedAt, &d.sync.DownSince}
 	if d.Draw != nil {
 		times = append(times, &d.Draw.closedBlockedDuration)
 	}

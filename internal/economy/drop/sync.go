@@ -15,7 +15,7 @@ import (
 // From format.Version3 a shard that has been down asks every region for the state of each running drop, and for the
 // time for which trading was off. An announcement, an auction's close and a draw's seed are final, so they wait for the responses.
 
-// syncTagPeriod precedes each period after the definition: a request's downtime, or a response's outages during it.
+// syncTagPeriod precedes each period after the definition: the request's downtime. The trading switch's history follows.
 const syncTagPeriod = 1
 
 // IsCloseDeferred implements market.Drops.
@@ -72,13 +72,14 @@ func (s *Set) startSyncs(downSince hlc.Timestamp) {
 
 // finishSync follows the last response, or the timeout.
 func (s *Set) finishSync(target *Drop) {
+	s.addMissedOutages(target, s.listings.ListDecidedOutages(market.Period{Start: target.sync.DownSince, End: s.Clock.Now}, true))
 	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
 		s.updateEntryWindow(target)
 	}
 	if sync := target.sync; sync.IsOutdated() && s.needsSync(target) {
 		s.startSync(target, max(sync.KnownUntil, sync.RequestedAt))
 	} else {
-		s.setSync(target, market.PendingSync{})
+		s.setSync(target, sync.GetFinished())
 	}
 	s.finishRound(target)
 }
@@ -96,7 +97,7 @@ func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
 func (s *Set) sendSync(target *Drop, peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp, periods market.Periods) {
 	s.Messages.SendNotice(peer, &message.Notice{
 		Kind: message.KindDropSync, Target: target.ID, Arguments: message.Arguments{Unsigned: direction, Signed: int64(requestedAt)},
-		Payload: periods.Append(target.append(nil), syncTagPeriod),
+		Payload: s.listings.AppendSwitchHistory(periods.Append(target.append(nil), syncTagPeriod)),
 	})
 }
 
@@ -104,24 +105,28 @@ func (s *Set) applySync(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
 	definition, requestedAt := readDefinition(&decoder, s.Layout), hlc.Timestamp(notice.Arguments.Signed)
 	periods := market.ReadPeriods(&decoder, syncTagPeriod)
-	if decoder.Err() != nil {
+	if s.listings.MergeSwitchHistory(&decoder); decoder.Err() != nil {
 		return decoder.Err()
 	}
 	target := s.learnDrop(definition)
 	if notice.Arguments.Unsigned == market.SyncRequest {
-		s.sendSync(target, notice.Source, market.SyncResponse, requestedAt, s.listings.ListOutagesDuring(periods))
+		s.sendSync(target, notice.Source, market.SyncResponse, requestedAt, periods)
 		return nil
 	}
-	for _, outage := range periods {
-		s.addMissedTime(target, outage)
-	}
-	if target.Draw != nil && len(periods) > 0 {
-		s.requestReopening(target)
-	}
+	s.addMissedOutages(target, s.listings.ListOutagesAfterResponse(&target.sync, notice.Source, requestedAt, periods))
 	if s.markDirty(target); target.sync.RecordResponse(notice.Source, requestedAt) {
 		s.finishSync(target)
 	}
 	return nil
+}
+
+func (s *Set) addMissedOutages(target *Drop, outages market.Periods) {
+	for _, outage := range outages {
+		s.addMissedTime(target, outage)
+	}
+	if target.Draw != nil && len(outages) > 0 {
+		s.requestReopening(target)
+	}
 }
 
 // setSync replaces the pending request, and suspends or continues the drop's announcement and auctions.

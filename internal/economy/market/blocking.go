@@ -35,8 +35,9 @@ type tradingOutages struct {
 	endedDuration, startedAt hlc.Timestamp
 	// periods has the latest of those that have ended under format.Version3, in order.
 	periods Periods
-	// missed has the latest periods that other shards have reported, and that the auctions of players include.
-	missed Periods
+	// missed has the latest periods of downtime for which trading was off, which the auctions of players include.
+	missed  Periods
+	history switchHistory
 	// sync keeps RequestedAt after its end, so that the record never becomes empty again.
 	sync PendingSync
 	// sweepAt is zero unless an auction may lack a part of endedDuration.
@@ -63,13 +64,13 @@ func (o *tradingOutages) scheduleSweep(sweepAt hlc.Timestamp) {
 func (o *tradingOutages) BeginCheckpoint(batch *kv.Batch) { o.VisitRecords(batch.Set) }
 
 func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
-	if o.endedDuration != 0 || o.startedAt != 0 || o.sync.RequestedAt != 0 {
+	if o.endedDuration != 0 || o.startedAt != 0 || o.sync.RequestedAt != 0 || len(o.history) > 0 {
 		value := records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt))
 		if value = o.periods.Append(value, outageTagPeriod); o.sync.RequestedAt != 0 {
 			value = records.AppendIntegers(append(value, outageTagSync),
 				uint64(o.sync.KnownUntil), uint64(o.sync.RequestedAt), uint64(o.sync.Deadline), uint64(o.sync.AwaitedRegions))
 		}
-		visit([]byte{kv.SpaceState, recordOutages}, o.missed.Append(value, outageTagMissed))
+		visit([]byte{kv.SpaceState, recordOutages}, o.history.append(o.missed.Append(value, outageTagMissed)))
 	}
 }
 
@@ -83,9 +84,11 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		records.ReadInteger(decoder, &sync.RequestedAt)
 		records.ReadInteger(decoder, &sync.Deadline)
 		records.ReadInteger(decoder, &sync.AwaitedRegions)
+		sync.DownSince = sync.KnownUntil
 		o.setSync(sync)
 	}
 	o.missed = ReadPeriods(decoder, outageTagMissed)
+	o.history = readSwitchHistory(decoder)
 }
 
 // blockState is what an auction knows of the time for which it was blocked.

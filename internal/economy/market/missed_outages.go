@@ -61,7 +61,8 @@ func (l *Listings) startOutageSync(knownUntil hlc.Timestamp) {
 // finishOutageSync follows the last response, or the timeout.
 func (l *Listings) finishOutageSync() {
 	finished := l.outages.sync
-	if l.outages.setSync(PendingSync{RequestedAt: finished.RequestedAt}); finished.IsOutdated() {
+	l.addMissedOutages(l.ListDecidedOutages(Period{finished.DownSince, l.Clock.Now}, true))
+	if l.outages.setSync(finished.GetFinished()); finished.IsOutdated() {
 		l.startOutageSync(finished.RequestedAt)
 	}
 	for _, id := range l.listIDs(func(value *record) bool { return value.isPlayerAuction() && value.block.isSuspended }) {
@@ -76,38 +77,39 @@ func (o *tradingOutages) setSync(sync PendingSync) {
 	}
 }
 
-// sendOutageSync sends a request, whose period is its downtime, or a response, whose periods are of ListOutagesDuring.
-func (l *Listings) sendOutageSync(peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp, periods Periods) {
+// sendOutageSync sends a request or its response. Both have the downtime, and the shard's switchHistory.
+func (l *Listings) sendOutageSync(peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp, downtimes Periods) {
 	l.Messages.SendNotice(peer, &message.Notice{
 		Kind: message.KindOutageSync, Arguments: message.Arguments{Unsigned: direction, Signed: int64(requestedAt)},
-		Payload: periods.Append(nil, outageTagPeriod),
+		Payload: l.AppendSwitchHistory(downtimes.Append(nil, outageTagPeriod)),
 	})
 }
 
-// ListOutagesDuring returns the shard's outages that overlap the downtimes of another, from the start of the downtime.
-// The switch reaches that shard only once it has reconnected, so they include up to SyncTimeout after the downtime.
-func (l *Listings) ListOutagesDuring(downtimes Periods) (outages Periods) {
+// ListOutagesAfterResponse returns the missed outages that are certain after the response of source to the request of requestedAt, for downtimes.
+// The switch reaches a shard only once it has reconnected, so the time for which sync is pending counts as downtime too.
+func (l *Listings) ListOutagesAfterResponse(sync *PendingSync, source topology.ShardID, requestedAt hlc.Timestamp, downtimes Periods) (outages Periods) {
+	if sync.isAwaiting(requestedAt) {
+		return l.ListDecidedOutages(Period{sync.DownSince, l.Clock.Now}, false)
+	}
+	isLastResponse := sync.AwaitedRegions&^topology.RegionSet(0).With(source.Region()) == 0
 	for _, downtime := range downtimes {
-		for _, outage := range l.ListOutages(downtime.Start) {
-			if outage.Start < downtime.End {
-				outages = append(outages, Period{outage.Start, min(outage.End, downtime.End.Add(SyncTimeout))})
-			}
-		}
+		outages = append(outages, l.ListDecidedOutages(downtime, isLastResponse)...)
 	}
 	return outages
 }
 
 func (l *Listings) applyOutageSync(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
-	periods, requestedAt := ReadPeriods(&decoder, outageTagPeriod), hlc.Timestamp(notice.Arguments.Signed)
-	if decoder.Err() != nil {
+	downtimes, requestedAt := ReadPeriods(&decoder, outageTagPeriod), hlc.Timestamp(notice.Arguments.Signed)
+	if l.MergeSwitchHistory(&decoder); decoder.Err() != nil {
 		return decoder.Err()
 	}
 	if notice.Arguments.Unsigned == SyncRequest {
-		l.sendOutageSync(notice.Source, SyncResponse, requestedAt, l.ListOutagesDuring(periods))
+		l.sendOutageSync(notice.Source, SyncResponse, requestedAt, downtimes)
 		return nil
 	}
-	if l.addMissedOutages(periods.Clip(Period{End: l.Clock.Now})); l.outages.sync.RecordResponse(notice.Source, requestedAt) {
+	sync := &l.outages.sync
+	if l.addMissedOutages(l.ListOutagesAfterResponse(sync, notice.Source, requestedAt, downtimes)); sync.RecordResponse(notice.Source, requestedAt) {
 		l.finishOutageSync()
 	}
 	return nil

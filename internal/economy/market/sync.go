@@ -24,6 +24,8 @@ const (
 
 // PendingSync is a shard's request to every region for what it has missed during downtime. Deadline is zero if there is none.
 type PendingSync struct {
+	// DownSince is the start of the downtime.
+	DownSince hlc.Timestamp
 	// KnownUntil is the time before which the shard has missed no action.
 	KnownUntil hlc.Timestamp
 	// Deadline is SyncTimeout after RequestedAt, or later if the shard has been down again.
@@ -34,7 +36,7 @@ type PendingSync struct {
 
 // StartSync calls sendRequest for one shard of each region. The result is zero if there is no shard to ask.
 func StartSync(context *apply.Context, knownUntil hlc.Timestamp, sendRequest func(peer topology.ShardID)) PendingSync {
-	sync := PendingSync{KnownUntil: knownUntil, RequestedAt: context.Clock.Now, Deadline: context.Clock.Now.Add(SyncTimeout)}
+	sync := PendingSync{DownSince: knownUntil, KnownUntil: knownUntil, RequestedAt: context.Clock.Now, Deadline: context.Clock.Now.Add(SyncTimeout)}
 	for region := range topology.RegionID(len(context.Layout)) {
 		// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
 		if peer := context.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != context.Shard {
@@ -62,11 +64,21 @@ func (s *PendingSync) ExtendDeadline(downtime time.Duration) {
 // IsOutdated reports whether the responses may precede a later downtime, which needs another request.
 func (s *PendingSync) IsOutdated() bool { return s.Deadline > s.RequestedAt.Add(SyncTimeout) }
 
-// RecordResponse reports whether the response of source to the request of requestedAt is the last one awaited.
+// GetFinished returns what remains of the request after its last response or its timeout.
+func (s *PendingSync) GetFinished() PendingSync {
+	return PendingSync{RequestedAt: s.RequestedAt, AwaitedRegions: s.AwaitedRegions}
+}
+
+// isAwaiting reports whether the request of requestedAt is still pending.
+func (s *PendingSync) isAwaiting(requestedAt hlc.Timestamp) bool {
+	return s.Deadline != 0 && requestedAt == s.RequestedAt
+}
+
+// RecordResponse reports whether the response of source to the request of requestedAt is the last one awaited, before the timeout.
 func (s *PendingSync) RecordResponse(source topology.ShardID, requestedAt hlc.Timestamp) bool {
-	if s.Deadline == 0 || requestedAt != s.RequestedAt {
+	if requestedAt != s.RequestedAt {
 		return false
 	}
 	s.AwaitedRegions &^= topology.RegionSet(0).With(source.Region())
-	return s.AwaitedRegions == 0
+	return s.Deadline != 0 && s.AwaitedRegions == 0
 }

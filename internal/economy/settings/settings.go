@@ -3,6 +3,7 @@
 package settings
 
 import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
@@ -13,6 +14,8 @@ type Registers struct {
 	module.Services
 	// OnTradingSwitch is told the state of the trading switch. It is set before the first entry.
 	OnTradingSwitch func(isEnabled bool)
+	// OnTradingChange is told every change of that switch that arrives, also a superseded one. It is set at the same time.
+	OnTradingChange func(timestamp hlc.Timestamp, isEnabled bool)
 	switches        switchSet
 }
 

@@ -63,6 +63,9 @@ func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.P
 func (r *Registers) applySwitch(setting []byte) error {
 	decoder := wire.NewDecoder(setting)
 	key, value := string(decoder.ReadBytes()), readSwitchValue(&decoder)
+	if key == string(appendSwitchKey(nil, command.FeatureTrading, nil)) {
+		r.OnTradingChange(value.timestamp, value.isEnabled)
+	}
 	if current := r.switches[key]; cmp.Or(cmp.Compare(value.timestamp, current.timestamp), cmp.Compare(value.writer, current.writer)) > 0 {
 		r.switches[key] = value
 		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))
@@ -77,6 +80,14 @@ func (r *Registers) applySwitch(setting []byte) error {
 func (r *Registers) ReportTradingSwitch() {
 	value, isSet := r.switches[string(appendSwitchKey(nil, command.FeatureTrading, nil))]
 	r.OnTradingSwitch(!isSet || value.isEnabled)
+}
+
+// ReportLastTradingChange calls OnTradingChange for the current value, if the switch has been set.
+// Without it an earlier "off" that arrives after the upgrade to format.Version3 would have no end.
+func (r *Registers) ReportLastTradingChange() {
+	if value, isSet := r.switches[string(appendSwitchKey(nil, command.FeatureTrading, nil))]; isSet {
+		r.OnTradingChange(value.timestamp, value.isEnabled)
+	}
 }
 
 // Switch is a switch that has been set.
