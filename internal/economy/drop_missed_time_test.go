@@ -210,3 +210,44 @@ func TestRandomOutagesLeaveNoDropUnfinished(t *testing.T) {
 		})
 	}
 }
+
+// Trading is off from before the drop's creation until the drop reaches the south.
+func TestOutageBeforeArrivalOfDropIsAdded(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		for _, isDown := range []bool{false, true} {
+			t.Run(fmt.Sprintf("delay=%s/is_down=%t", delay, isDown), func(t *testing.T) {
+				w := newCheckedWorld(t)
+				w.requireWrite("ok", operator, switchFormat, false)
+				w.advanceWithEntries(7 * time.Second)
+				restart := func() {}
+				if w.isolateRegion(2, true); isDown {
+					restart = w.stopRegion(2)
+				}
+				id, closesAt := w.createDrop(southAuctionTerms), w.now.Add(time.Minute)
+				drawID := w.createDrop("stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
+				w.advanceWithEntries(delay)
+				restart()
+				w.healNetwork()
+				w.requireWrite("ok", operator, switchFormat, true)
+				w.advanceWithEntries(time.Second)
+				for _, actual := range []int64{w.getListing(w.getDrop(id).GetAuctionListingIds()[0]).GetClosesAt(), w.getShardView(southShard, drawID).GetDraw().GetClosesAt()} {
+					requireEqual(t, "extension", hlc.Timestamp(actual).Sub(closesAt).Round(time.Millisecond), delay)
+				}
+			})
+		}
+	}
+}
+
+// The south hears late of the drop and of its earlier opening, so its auction gets the whole duration from then.
+func TestOutageBeforeLocalOpeningIsNotAdded(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.isolateRegion(2, true)
+	id := w.createDrop(fmt.Sprintf("opens_at: %d %s", w.now.Add(time.Hour), southAuctionTerms))
+	w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.advanceWithEntries(20 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, true)
+	w.healNetwork()
+	closesAt := hlc.Timestamp(w.getListing(w.getDrop(id).GetAuctionListingIds()[0]).GetClosesAt())
+	requireEqual(t, "remaining time", closesAt.Sub(w.now).Round(time.Millisecond), time.Minute)
+}

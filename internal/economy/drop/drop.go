@@ -260,6 +260,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		s.updateDraw(target, &previous, isNew)
 	}
 	if setsDeadlines {
+		s.markLateOpeningCounted(target, &previous)
 		s.addEndedPauses(target, merged.endedPauses, knownPauses)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })

@@ -81,6 +81,13 @@ func (s *Set) markOlderTimeCounted(target *Drop, end hlc.Timestamp) {
 	}
 }
 
+// markLateOpeningCounted follows a reschedule from previous. The durations count from the local opening, so no earlier blocked time is added.
+func (s *Set) markLateOpeningCounted(target *Drop, previous *Definition) {
+	if s.Version >= format.Version3 && target.hasDeadlines() {
+		target.blocked.counted = target.blocked.counted.Add(market.Period{Start: target.Terms.OpensAt, End: s.getLocalOpening(target, previous)})
+	}
+}
+
 func (d *Definition) hasDeadlines() bool { return d.Terms.AuctionCount > 0 || d.Options.IsDraw() }
 
 // addEndedPauses is addMissedTime for each of pauses that is not among known.

@@ -48,11 +48,15 @@ func (s *Set) needsSync(target *Drop) bool {
 
 // mayBeOutdated reports whether target, which has just arrived, is so late that a cancellation
 // or a postponement may follow it, of an announcement or an auction's close that is final.
+// Its deadlines may also lack a trading outage between its opening and its arrival.
 func (s *Set) mayBeOutdated(target *Drop) bool {
 	now, hasAuction := s.Clock.Now, false
 	target.visitAuctions(s.Shard, s.Layout, func(int, uint64) { hasAuction = true })
 	if now.Sub(target.createdAt) > maxBroadcastDelay {
 		return hasAuction || target.isAnnouncedBy(now)
+	}
+	if (hasAuction || target.Draw != nil) && now.Sub(target.Terms.OpensAt) >= market.MinDowntime {
+		return true
 	}
 	return hasAuction && now >= apply.AddMilliseconds(target.Terms.OpensAt, target.AuctionDurationMilliseconds)
 }
