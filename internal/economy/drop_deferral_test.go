@@ -118,7 +118,7 @@ func TestDeferredAnnouncementIsNotReportedAsAbsent(t *testing.T) {
 	w.queueWrite(w.addPlayer(westShard, 100), w.newKey(), buyDropFormat, id)
 	w.advanceWithEntries(time.Second)
 	restart()
-	for _, query := range []string{fmt.Sprintf("get_drop {drop_id: %d}", id), fmt.Sprintf("get_listing {listing_id: %d}", auction), fmt.Sprintf("list_draw_entries {drop_id: %d}", id)} {
+	for _, query := range []string{fmt.Sprintf("get_drop {drop_id: %d}", id), fmt.Sprintf("get_listing {listing_id: %d}", auction), fmt.Sprintf("list_draw_entries {drop_id: %d}", id), "list_drops {}"} {
 		requireEqual(t, "error of "+query, w.sendQuery("%s", query).GetError().GetCode(), "unavailable")
 	}
 	w.healNetwork()

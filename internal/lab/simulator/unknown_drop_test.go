@@ -135,3 +135,31 @@ func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
 		}
 	})
 }
+
+func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
+	listQuery := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}}
+	for name, delays := range map[string]struct{ announcement, opening time.Duration }{"announcement": {time.Second, time.Hour}, "opening": {0, time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			runCase(t, func(s *script) {
+				cell, start := s.getCell(), s.getWallTime()
+				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d announces_at:%d}`,
+					start.Add(delays.opening), start.Add(delays.announcement)).Id
+				requireCodes := func(expected string) {
+					for _, query := range []*sunreachv1.ReadRequest{newDropQuery(id), listQuery} {
+						if code, response := s.executeRead(s.shard, query); code != expected {
+							s.failRun("query={%v} has code=%s and response={%v}, expected %s", query, code, response, expected)
+						}
+					}
+				}
+				s.runFor(start.Add(900 * time.Millisecond).Sub(s.getWallTime()))
+				for _, member := range cell {
+					s.scheduleAfter(time.Second, s.stallDisk(member))
+				}
+				s.runFor(700 * time.Millisecond)
+				requireCodes("unavailable")
+				s.runFor(3 * time.Second)
+				requireCodes("ok")
+			})
+		})
+	}
+}

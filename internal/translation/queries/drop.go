@@ -52,6 +52,18 @@ func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
 	if !r.Drops.IsVisibilityUnknown(id) && !r.Drops.IsAnnouncementUnapplied(id, r.CellTime.Add(-maxAnnouncementLag)) {
 		return nil
 	}
+	return r.buildCatchUpError(id)
+}
+
+// checkSchedule is checkVisibility for a read that shows the state of source. It also refuses if the opening is overdue, because the state would be "scheduled".
+func (r *Reader) checkSchedule(source *drop.Drop) *sunreachv1.ReadResponse {
+	if opensAt := source.Terms.OpensAt; source.Phase == drop.PhaseActive && r.Clock.Now < opensAt && opensAt <= r.CellTime.Add(-maxAnnouncementLag) {
+		return r.buildCatchUpError(source.ID)
+	}
+	return r.checkVisibility(source.ID)
+}
+
+func (r *Reader) buildCatchUpError(id uint64) *sunreachv1.ReadResponse {
 	return protocol.BuildReadError(command.CodeUnavailable, "shard %s is catching up with the other regions, and cannot answer for id=%d yet", r.Shard, id)
 }
 
@@ -69,7 +81,7 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	if source == nil {
 		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(id).BuildDetail()}
 	}
-	if refusal := r.checkVisibility(id); refusal != nil {
+	if refusal := r.checkSchedule(source); refusal != nil {
 		return refusal
 	}
 	view := r.buildDrop(source)
@@ -176,7 +188,11 @@ func (r *Reader) queryDrops(query *sunreachv1.ListDropsRequest) *sunreachv1.Read
 			continue
 		}
 		if len(page.GetDrops()) < int(cmp.Or(query.GetPageSize(), protocol.DefaultDropPageSize)) {
-			page.Drops = append(page.Drops, r.buildDrop(r.Drops.Find(id)))
+			source := r.Drops.Find(id)
+			if refusal := r.checkSchedule(source); refusal != nil {
+				return refusal
+			}
+			page.Drops = append(page.Drops, r.buildDrop(source))
 		} else {
 			page.NextPageToken = formatPageToken(id)
 		}
