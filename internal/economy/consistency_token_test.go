@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/api/token"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -55,24 +54,38 @@ func TestReadsOfAPlayerCoverTheListingsThatTheyShow(t *testing.T) {
 }
 
 func TestTokenOfTradingSwitchCoversEveryExtendedAuction(t *testing.T) {
+	for _, shard := range []topology.ShardID{0, westShard} {
+		w := newCheckedWorld(t)
+		seller := w.addPlayer(shard, 10_000)
+		var lastID uint64
+		for range 3000 {
+			lastID = w.listOre(seller, 1, "auction {starting_bid: 10}")
+		}
+		closesAt := w.getListing(lastID).GetClosesAt()
+		w.requireWrite("ok", operator, tradingSwitchFormat, false)
+		w.advanceTime(time.Second)
+		key := w.queueWrite(operator, w.newKey(), tradingSwitchFormat, true)
+		for w.results[key].Code != command.CodeOK && w.runCycle() {
+			w.requireReload()
+		}
+		w.requireCode(key, "ok")
+		requireEqual(t, "closes_at when set_switch is confirmed", w.getListing(lastID).GetClosesAt(), closesAt+time.Second.Microseconds())
+		w.runUntilIdle()
+	}
+}
+
+func TestSwitchThatInterruptsSweepConfirmsThePreviousOne(t *testing.T) {
 	w := newCheckedWorld(t)
-	seller := w.addPlayer(0, 10_000)
-	var lastID uint64
-	for range 3000 {
-		lastID = w.listOre(seller, 1, "auction {starting_bid: 10}")
-	}
-	closesAt := w.getListing(lastID).GetClosesAt()
+	w.createDrop("regions: 'south' auction_count: 300 auction {starting_bid: 10} auction_duration_ms: 60000")
 	w.requireWrite("ok", operator, tradingSwitchFormat, false)
-	w.advanceTime(time.Second)
-	key := w.queueWrite(operator, w.newKey(), tradingSwitchFormat, true)
-	for w.results[key].Code != command.CodeOK && w.runCycle() {
+	w.advanceWithEntries(time.Second)
+	keys := []command.KeyID{w.queueWrite(operator, w.newKey(), tradingSwitchFormat, true)}
+	for range 3 {
+		w.runCycle()
 	}
-	w.requireCode(key, "ok")
-	var failure error
-	if w.getListing(lastID).GetClosesAt() == closesAt {
-		failure = fmt.Errorf("set_switch is confirmed, but closes_at=%d of listing_id=%d lacks the outage", closesAt, lastID)
-	}
-	expectedfailure.Require(t, "switch-confirmed-before-sweep", failure)
+	keys = append(keys, w.queueWrite(operator, w.newKey(), tradingSwitchFormat, false))
+	w.runUntilIdle()
+	requireEqual(t, "codes", w.countCodes(keys), "ok:2")
 }
 
 func TestWinnersOfADropCoverTheirAuctions(t *testing.T) {

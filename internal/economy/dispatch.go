@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/module"
+	"github.com/sulvane/sunreach/internal/economy/settings"
 )
 
 // dispatcher has the handlers of all modules.
@@ -131,7 +132,9 @@ func (s *State) applySettingNotice(notice *message.Notice) error {
 	if err := s.applySetting(notice.Payload); err != nil {
 		return err
 	}
-	s.holds.AcknowledgeSetting(notice)
+	if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
+		s.holds.AcknowledgeSetting(notice)
+	}
 	return nil
 }
 

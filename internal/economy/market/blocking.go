@@ -8,7 +8,9 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -24,6 +26,8 @@ const (
 	outageTagPeriod = 1
 	// outageTagSync precedes its PendingSync, and outageTagMissed each missed period.
 	outageTagSync, outageTagMissed = 2, 3
+	// outageTagAcknowledgement precedes each deferred acknowledgement.
+	outageTagAcknowledgement = 4
 	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
 	sweepStepAuctionCount = 8
 )
@@ -45,6 +49,8 @@ type tradingOutages struct {
 	timer   flat.Handle
 	// sweepIDs caches, in ascending order, a superset of those auctions. It is nil until it is needed.
 	sweepIDs []uint64
+	// unacknowledged has the Player and HoldID of each switch that is acknowledged when the sweep ends.
+	unacknowledged []message.Notice
 }
 
 func (o *tradingOutages) getDuration(now hlc.Timestamp) hlc.Timestamp {
@@ -70,7 +76,12 @@ func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
 			value = records.AppendIntegers(append(value, outageTagSync),
 				uint64(o.sync.KnownUntil), uint64(o.sync.RequestedAt), uint64(o.sync.Deadline), uint64(o.sync.AwaitedRegions))
 		}
-		visit([]byte{kv.SpaceState, recordOutages}, o.history.append(o.missed.Append(value, outageTagMissed)))
+		value = o.missed.Append(value, outageTagMissed)
+		for index := range o.unacknowledged {
+			notice := &o.unacknowledged[index]
+			value = records.AppendIntegers(command.AppendPlayer(append(value, outageTagAcknowledgement), notice.Player), notice.HoldID)
+		}
+		visit([]byte{kv.SpaceState, recordOutages}, o.history.append(value))
 	}
 }
 
@@ -88,6 +99,9 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		o.setSync(sync)
 	}
 	o.missed = ReadPeriods(decoder, outageTagMissed)
+	for decoder.SkipTag(outageTagAcknowledgement) {
+		o.unacknowledged = append(o.unacknowledged, message.Notice{Player: command.ReadPlayer(decoder), HoldID: decoder.ReadUvarint()})
+	}
 	o.history = readSwitchHistory(decoder)
 }
 
@@ -115,8 +129,26 @@ func (l *Listings) SetTradingEnabled(isEnabled bool) {
 		outages.scheduleSweep(l.Clock.Now)
 	default:
 		outages.startedAt = l.Clock.Now
-		outages.scheduleSweep(0)
+		l.stopSweep()
 	}
+}
+
+// DeferAcknowledgement reports whether the sweep will acknowledge notice, a trading switch
+// that the shard has applied. The switch's consistency token must cover the new deadlines.
+func (l *Listings) DeferAcknowledgement(notice *message.Notice) bool {
+	if l.Version < format.Version3 || l.outages.sweepAt == 0 || notice.HoldID == 0 {
+		return false
+	}
+	l.outages.unacknowledged = append(l.outages.unacknowledged, message.Notice{Player: notice.Player, HoldID: notice.HoldID})
+	return true
+}
+
+func (l *Listings) stopSweep() {
+	l.outages.scheduleSweep(0)
+	for index := range l.outages.unacknowledged {
+		l.Holds.AcknowledgeSetting(&l.outages.unacknowledged[index])
+	}
+	l.outages.sweepIDs, l.outages.unacknowledged = nil, nil
 }
 
 // isBehind reports whether the end of an outage has yet to reach a listing. It is false after addBlockedTime,
@@ -144,8 +176,7 @@ func (l *Listings) sweepAuctions(uint64) {
 	}
 	for updatedCount := 0; updatedCount < sweepStepAuctionCount; outages.sweepIDs = outages.sweepIDs[1:] {
 		if len(outages.sweepIDs) == 0 {
-			outages.sweepIDs = nil
-			outages.scheduleSweep(0)
+			l.stopSweep()
 			return
 		}
 		if target := l.rows.Find(outages.sweepIDs[0]); target != nil && l.isBehind(&target.Value) {

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -57,7 +58,7 @@ func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.P
 	if request.Feature == command.FeatureMintReason {
 		parameters += " reason=" + string(request.Reason)
 	}
-	return r.Holds.Broadcast(request, operator, 0, parameters, value.append(wire.AppendBytes([]byte{byte(message.SettingSwitch)}, key)))
+	return r.Holds.Broadcast(request, operator, 0, parameters, value.append(encodeSwitchPrefix(key)))
 }
 
 func (r *Registers) applySwitch(setting []byte) error {
@@ -74,6 +75,15 @@ func (r *Registers) applySwitch(setting []byte) error {
 		}
 	}
 	return decoder.Err()
+}
+
+// IsTradingSwitch reports whether setting, the payload of a message.KindSetting, sets the trading switch.
+func IsTradingSwitch(setting []byte) bool {
+	return bytes.HasPrefix(setting, encodeSwitchPrefix(appendSwitchKey(nil, command.FeatureTrading, nil)))
+}
+
+func encodeSwitchPrefix(key []byte) []byte {
+	return wire.AppendBytes([]byte{byte(message.SettingSwitch)}, key)
 }
 
 // ReportTradingSwitch calls OnTradingSwitch.
