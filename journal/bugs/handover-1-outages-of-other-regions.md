@@ -21,3 +21,6 @@ An age is exact only while the lead of timestamps is constant. If the fastest cl
 
 **Tests.** `TestRegionThatMissedTradingOnExtendsNoAuction`, `TestFastClocksOfAnotherRegionMoveNoDeadline`, `TestResponsesAfterTimeoutAddOnlyTheOutage` and `TestSwitchSupersededBeforeUpgradeExtendsNoAuction` fail without the fix.
 `TestRegionThatHeardOfOutageLateShortensNoAuction`, of the third symptom, already passed before it.
+
+The tester's scripts were lost, so the cases were rewritten on real processes. An outage of 3.4 s whose end one region had missed added 19.6 s, and a late bid was accepted. With one region 20 s fast
+(a build with an offset in `time.Now`), an outage of 8 s before the auction added 8 s, and one during the downtime 16 s. With the fix each is within 0.1 s. The third symptom showed on neither build.
