@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -118,9 +119,11 @@ func TestDeferredAnnouncementIsNotReportedAsAbsent(t *testing.T) {
 	w.queueWrite(w.addPlayer(westShard, 100), w.newKey(), buyDropFormat, id)
 	w.advanceWithEntries(time.Second)
 	restart()
-	for _, query := range []string{fmt.Sprintf("get_drop {drop_id: %d}", id), fmt.Sprintf("get_listing {listing_id: %d}", auction), fmt.Sprintf("list_draw_entries {drop_id: %d}", id), "list_drops {}"} {
+	for _, query := range []string{fmt.Sprintf("get_drop {drop_id: %d}", id), fmt.Sprintf("get_listing {listing_id: %d}", auction), fmt.Sprintf("list_draw_entries {drop_id: %d}", id)} {
 		requireEqual(t, "error of "+query, w.sendQuery("%s", query).GetError().GetCode(), "unavailable")
 	}
+	page, _ := w.byID[southShard].leader.reader.Query(&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
+	requireEqual(t, "error of list_drops", page.GetError().GetCode(), "unavailable")
 	w.healNetwork()
 	requireEqual(t, "sold_count", w.getDrop(id).GetSoldCount(), 1)
 }

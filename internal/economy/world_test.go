@@ -299,7 +299,7 @@ func (w *world) runCycle() (hasProgressed bool) {
 	}
 	for _, shard := range w.shards {
 		hasWork := shard.builder.SizeBytes() > 0 || w.isolated == 0 && shard.leader.state.Outbox().HasReleasableMessages(0)
-		if deadline := shard.leader.state.GetNextDeadline(); hasWork || deadline != 0 && deadline <= w.now {
+		if deadline := shard.leader.state.GetNextDeadline(); hasWork || deadline != 0 && deadline <= w.getCellTime(shard.id) {
 			w.commitEntry(shard)
 			hasProgressed = true
 		}
@@ -339,4 +339,11 @@ func (w *world) restoreLinks() {
 func (w *world) healNetwork() {
 	w.restoreLinks()
 	w.runUntilIdle()
+}
+
+func (w *world) getCellTime(shard topology.ShardID) hlc.Timestamp {
+	if shard.Region() == 0 {
+		return w.now.Add(w.eastClockOffset)
+	}
+	return w.now
 }

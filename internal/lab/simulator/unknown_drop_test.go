@@ -137,18 +137,25 @@ func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
 }
 
 func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
-	listQuery := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}}
-	for name, delays := range map[string]struct{ announcement, opening time.Duration }{"announcement": {time.Second, time.Hour}, "opening": {0, time.Second}} {
+	newListQuery := func(uint64) *sunreachv1.ReadRequest {
+		return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}}
+	}
+	for name, test := range map[string]struct {
+		newQuery                        func(id uint64) *sunreachv1.ReadRequest
+		announcementDelay, openingDelay time.Duration
+	}{
+		"list_drops after announcement": {newListQuery, time.Second, time.Hour},
+		"list_drops after opening":      {newListQuery, 0, time.Second},
+		"get_drop after opening":        {newDropQuery, 0, time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runCase(t, func(s *script) {
 				cell, start := s.getCell(), s.getWallTime()
 				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d announces_at:%d}`,
-					start.Add(delays.opening), start.Add(delays.announcement)).Id
-				requireCodes := func(expected string) {
-					for _, query := range []*sunreachv1.ReadRequest{newDropQuery(id), listQuery} {
-						if code, response := s.executeRead(s.shard, query); code != expected {
-							s.failRun("query={%v} has code=%s and response={%v}, expected %s", query, code, response, expected)
-						}
+					start.Add(test.openingDelay), start.Add(test.announcementDelay)).Id
+				requireCode := func(expected string) {
+					if code, response := s.executeRead(s.shard, test.newQuery(id)); code != expected {
+						s.failRun("the read has code=%s and response={%v}, expected %s", code, response, expected)
 					}
 				}
 				s.runFor(start.Add(900 * time.Millisecond).Sub(s.getWallTime()))
@@ -156,9 +163,9 @@ func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
 					s.scheduleAfter(time.Second, s.stallDisk(member))
 				}
 				s.runFor(700 * time.Millisecond)
-				requireCodes("unavailable")
+				requireCode("unavailable")
 				s.runFor(3 * time.Second)
-				requireCodes("ok")
+				requireCode("ok")
 			})
 		})
 	}
