@@ -28,6 +28,7 @@ const testCatalog = `assets = [
   { id = 1, name = "gold", kind = "currency" },
   { id = 2, name = "ore", kind = "stackable" },
   { id = 3, name = "sword", kind = "unique" },
+  { id = 77, name = "pass", kind = "stackable", soulbound = true },
 ]
 market = { listing_deposit_basis_points = 1000, sale_fee_basis_points = 500 }
 inventory = { capacity_slots = 4 }

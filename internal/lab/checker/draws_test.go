@@ -51,3 +51,22 @@ func TestPlantedDefectsOfADrawAreFound(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockedMintGrantsEligibilityOnlyAfterUnknownAttempt(t *testing.T) {
+	const (
+		mint    = `player:"east:7" idempotency_key:"receipt" mint{reason:"test" amounts{asset:"pass" quantity:1}} | `
+		blocked = `outcome:OUTCOME_ERROR error{code:"player_frozen"}`
+	)
+	restricted := strings.Replace(drawHistory, "price:7 stock_count:1", `price:7 stock_count:1 eligibility_asset:"pass"`, 1)
+	// A player of the initial population is not checked.
+	restricted = strings.Replace(restricted, `"east:1" idempotency_key:"copy"`, `"east:7" idempotency_key:"copy"`, 1)
+	for firstResponse, isViolationExpected := range map[string]bool{"outcome:OUTCOME_UNKNOWN": false, blocked: true} {
+		report, isFound := checkText("write 1 2 | "+mint+firstResponse+"\nrepeat 3 4 | "+mint+blocked+"\n"+restricted), false
+		for _, violation := range report.Violations {
+			isFound = isFound || strings.Contains(violation.Message, "not eligible")
+		}
+		if isFound != isViolationExpected {
+			t.Errorf("first_response={%s}: violations = %q, is_violation_expected=%t", firstResponse, report.Violations, isViolationExpected)
+		}
+	}
+}
