@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -141,7 +142,21 @@ func (e *Engine) receiveSegment(from *peer, checksum uint64, decoder *wire.Decod
 	if from.cell.Region != e.region && e.getLocalLeader(segment.Destination) == nil {
 		e.trackRelayedSegment(received)
 	}
+	e.recordReturnHop(from, segment)
 	e.routeSegment(received)
+}
+
+// recordReturnHop notes the path of a segment that enters its destination's cell, because its origin may have no route to this node.
+func (e *Engine) recordReturnHop(from *peer, segment relay.Segment) {
+	switch route := e.getRoute(segment.Destination); {
+	case from.id == segment.Origin:
+		delete(route.returnHops, segment.Origin)
+	case from.cell != e.cell:
+		if route.returnHops == nil {
+			route.returnHops = map[topology.NodeID]topology.NodeID{}
+		}
+		route.returnHops[segment.Origin] = from.id
+	}
 }
 
 // routeAcknowledgement sends acknowledgement back along its segment's path.
@@ -167,7 +182,7 @@ func (e *Engine) sendAcknowledgement(nextHop topology.NodeID, acknowledgement re
 	to.live = acknowledgement.Append(appendChecksumKind(to.live, recordAcknowledgement, recordChecksumAcknowledgement, acknowledgement.Checksum))
 }
 
-func (e *Engine) receiveAcknowledgement(checksum uint64, decoder *wire.Decoder) {
+func (e *Engine) receiveAcknowledgement(from *peer, checksum uint64, decoder *wire.Decoder) {
 	acknowledgement := relay.Acknowledgement{Checksum: checksum}
 	acknowledgement.Decode(decoder)
 	e.checkShard(acknowledgement.Source, decoder)
@@ -175,8 +190,12 @@ func (e *Engine) receiveAcknowledgement(checksum uint64, decoder *wire.Decoder) 
 	switch {
 	case decoder.Err() != nil:
 	case acknowledgement.Origin != e.self:
-		e.getRoute(acknowledgement.Destination).probedAt = 0
-		e.sendAcknowledgement(e.getReturnHop(acknowledgement.Origin), acknowledgement)
+		route, target := e.getRoute(acknowledgement.Destination), acknowledgement.Origin
+		// Only the hop out of the cell uses returnHops, so stale entries cannot form a loop.
+		if route.probedAt = 0; from.cell == e.cell {
+			target = cmp.Or(route.returnHops[target], target)
+		}
+		e.sendAcknowledgement(e.getReturnHop(target), acknowledgement)
 	default:
 		e.acceptAcknowledgement(acknowledgement)
 	}

@@ -182,9 +182,9 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 	case recordChecksumSegment:
 		e.receiveSegment(from, decoder.ReadUint64(), decoder)
 	case recordAcknowledgement:
-		e.receiveAcknowledgement(0, decoder)
+		e.receiveAcknowledgement(from, 0, decoder)
 	case recordChecksumAcknowledgement:
-		e.receiveAcknowledgement(decoder.ReadUint64(), decoder)
+		e.receiveAcknowledgement(from, decoder.ReadUint64(), decoder)
 	case recordReceiptRequest:
 		e.receiveReceiptRequest(from, decoder)
 	case recordReceipts:

@@ -34,6 +34,8 @@ type route struct {
 	// and a probe at probedAt that has no answer yet.
 	remoteOrigins []topology.NodeID
 	probedAt      time.Duration
+	// returnHops has, by origin, the node outside the cell that relayed the latest segment, if one did.
+	returnHops map[topology.NodeID]topology.NodeID
 }
 
 func (e *Engine) getRoute(shard topology.ShardID) *route {

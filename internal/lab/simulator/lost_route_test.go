@@ -101,3 +101,38 @@ func TestSenderLeavesAGatewayWhoseCellHasLostItsRegion(t *testing.T) {
 		heal()
 	})
 }
+
+func TestMessagesTakeADetourAndABypassTogether(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted ", isRestarted), func(t *testing.T) {
+			t.Parallel()
+			runLargeWorld(t, 3, 3, func(w *largeWorld) {
+				sources, destinations, others := w.machines[:3], w.machines[3:6], w.machines[6:]
+				// Every source node is disconnected, so none gives up its shards. The first one's
+				// detour is a peer that reaches only a destination node that leads no shard.
+				heals := []func(){w.network.cutLinks(destinations[2:], others, false), w.network.cutLinks(sources[1:], others, false)}
+				w.runFor(5 * time.Second)
+				heals = append(heals, w.network.cutLinks(sources[:1], destinations, false), w.network.cutLinks(sources[1:], destinations[:2], false))
+				if isRestarted { // The nodes then need the destination's receipts.
+					for _, member := range sources {
+						w.killNode(member)()
+					}
+				}
+				w.runFor(10 * time.Second)
+				startedCount, completedCount := 0, 0
+				for index := range sources {
+					if buyer := topology.NewShardID(0, index); w.findLeader(buyer) == sources[0] {
+						startedCount++
+						w.beginBuy(buyer, topology.NewShardID(1, index), func(*sunreachv1.WriteResponse) { completedCount++ })
+					}
+				}
+				if w.runFor(15 * time.Second); startedCount == 0 || completedCount != startedCount {
+					w.failRun("%d of %d purchases have completed; expected all, and at least one", completedCount, startedCount)
+				}
+				for _, heal := range heals {
+					heal()
+				}
+			})
+		})
+	}
+}
