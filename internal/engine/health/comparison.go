@@ -139,12 +139,16 @@ type Comparison struct {
 	// The results of the last window.
 	quorumRoundTrip, quorumStalls, excess time.Duration
 	slowCount, stallCount                 int
+	// windowWriteDelay is the part of quorumRoundTrip that is due to this node's disk.
+	windowWriteDelay time.Duration
 	// stalledAt is when quorumStalls last rose.
 	stalledAt time.Duration
 
 	// writeDelay is the part of the latest log write that the node's frames do not show. maxWriteDelay
 	// is the longest of this window, and writeStalls sums those as a path's inboundStalls does its delays.
 	writeDelay, maxWriteDelay, writeStalls time.Duration
+	// pendingWriteDelay is the same part of the write in progress.
+	pendingWriteDelay time.Duration
 
 	isDisconnected bool
 	condition      Condition
@@ -204,6 +208,10 @@ func (c *Comparison) SetWriteDelay(delay time.Duration) {
 	c.writeDelay, c.maxWriteDelay = delay, max(c.maxWriteDelay, delay)
 }
 
+// SetPendingWriteDelay is SetWriteDelay for the write in progress, or zero for none. Without it, a node
+// whose disk has stalled would keep reporting its last fast write, and its peers would seem worse.
+func (c *Comparison) SetPendingWriteDelay(delay time.Duration) { c.pendingWriteDelay = delay }
+
 // RecordSentEntries adds log entries of sizeBytes that were sent to a peer.
 func (c *Comparison) RecordSentEntries(to topology.NodeID, sizeBytes int) {
 	if found := c.findPath(to); found != nil {
@@ -231,15 +239,16 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 	for index := range c.paths {
 		c.paths[index].measureWindow(now)
 	}
-	c.quorumRoundTrip = c.findQuorumValue(func(p *path) time.Duration { return p.roundTrip + c.writeDelay })
+	c.windowWriteDelay = max(c.writeDelay, c.pendingWriteDelay)
+	c.quorumRoundTrip = c.findQuorumValue(func(p *path) time.Duration { return p.roundTrip + c.windowWriteDelay })
 	if c.writeStalls -= c.writeStalls / stallDecayDivisor; c.maxWriteDelay >= minStall {
 		c.writeStalls = min(c.writeStalls+min(c.maxWriteDelay, maxStall), maxStallSum)
 	}
 	c.maxWriteDelay = 0
 	// A window without frames is no sign of health: the fault itself may hold them back.
 	if c.excess = 0; c.quorumRoundTrip != 0 {
-		previousStalls := c.quorumStalls
-		if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), c.writeStalls) }); c.quorumStalls > previousStalls {
+		previousStalls, writeStalls := c.quorumStalls, max(c.writeStalls, min(c.pendingWriteDelay, maxStallSum))
+		if c.quorumStalls = c.findQuorumValue(func(p *path) time.Duration { return max(p.getStalls(), writeStalls) }); c.quorumStalls > previousStalls {
 			c.stalledAt = now
 		}
 		c.compareWithPeers()
@@ -338,9 +347,23 @@ func (c *Comparison) GetPeerCondition(node topology.NodeID) Condition {
 	return Healthy
 }
 
+// GetPeerRoundTrip returns the round trip to a quorum, with its log write, that node has last reported, or zero.
+func (c *Comparison) GetPeerRoundTrip(node topology.NodeID) time.Duration {
+	if found := c.findPath(node); found != nil {
+		return found.report.QuorumRoundTrip
+	}
+	return 0
+}
+
+// IsSlowerThan reports whether this node's last window was slow by comparison with node.
+func (c *Comparison) IsSlowerThan(node topology.NodeID) bool {
+	return c.quorumRoundTrip-c.GetPeerRoundTrip(node)*3/2 >= slowMargin
+}
+
 // IsCongested reports whether this node is so much slower than a peer that it cannot complete a handover.
+// Its disk does not count: that delays no message of a handover, but does delay an election.
 func (c *Comparison) IsCongested() bool {
-	return c.slowCount >= slowWindowCount && c.excess >= congestedMargin
+	return c.slowCount >= slowWindowCount && c.excess-c.windowWriteDelay >= congestedMargin
 }
 
 // HasSpareCapacity reports whether no path of the cell shows a queue, in the network or in front of an event loop.

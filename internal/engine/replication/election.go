@@ -132,6 +132,14 @@ func (g *group) postponeCampaign() {
 	g.campaignAt = g.host.now + delay + g.host.drawDuration(delay/2)
 }
 
+// postponeCampaignAfterVote follows a log write. A vote leaves only then, so if the
+// write has outlasted the delay, the next campaign would abort that election.
+func (g *group) postponeCampaignAfterVote() {
+	if g.voteCountSinceLeader > 0 && g.host.now >= g.campaignAt {
+		g.postponeCampaign()
+	}
+}
+
 // raiseTerm makes the replica a follower without a leader in a later term.
 func (g *group) raiseTerm(term uint64) {
 	if g.processReady(); term > g.term {

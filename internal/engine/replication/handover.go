@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// handoverTimeout bounds the time for which a handover stops a shard's writes. A required
-	// one also gets twice the commit latency, up to maxHandoverTimeout, so that a slow disk can catch up.
+	// handoverTimeout bounds the time for which a handover stops a shard's writes. It grows with the
+	// successor's latency, up to maxHandoverTimeout: one that campaigns after the timeout deposes the leader and loses.
 	handoverTimeout    = 400 * time.Millisecond
 	maxHandoverTimeout = 4 * time.Second
 	// rebalanceDelay is how long a node must have been fit before it is given
@@ -49,15 +49,17 @@ func (g *group) tickHandover() {
 		handover.leavingSince = now
 	}
 	var successor *follower
-	timeout := handoverTimeout
+	var latency time.Duration
 	if g.mustGiveUpLeadership() || handover.leavingSince != 0 {
 		successor = g.findRequiredSuccessor()
-		timeout = min(timeout+2*max(g.leadership.commitTimer.latency-tickInterval, 0), maxHandoverTimeout)
+		latency = g.leadership.commitTimer.latency - tickInterval
 	} else if successor = g.findPreferredSuccessor(); successor != nil {
 		g.host.nextRebalanceAt = now + rebalanceInterval
 	}
 	if successor != nil {
-		handover.target, handover.expiresAt = successor.replica, now+timeout
+		// The successor stores the last entries and then its vote. Each can wait for a write in progress.
+		latency = max(latency, 2*g.host.comparison.GetPeerRoundTrip(successor.replica.getNode()))
+		handover.target, handover.expiresAt = successor.replica, now+min(handoverTimeout+2*latency, maxHandoverTimeout)
 		g.node.TransferLeader(uint64(successor.replica))
 		g.hasInput = true
 	}
@@ -87,7 +89,7 @@ func (g *group) findRequiredSuccessor() *follower {
 	}
 	// Only the log write is slow. A follower with an equally slow disk is fit between its writes, but avoids leading.
 	return g.findSuccessor(func(candidate *follower) bool {
-		return g.canSucceed(candidate) && h.getPeerCondition(candidate.replica.getNode()) == health.Healthy
+		return g.canSucceed(candidate) && h.getPeerCondition(candidate.replica.getNode()) < max(h.comparison.GetCondition(), health.Recovering)
 	})
 }
 

@@ -284,6 +284,7 @@ func (h *Host) finishLogBatch(batch *logBatch, segment uint64) {
 		}
 		if group.pendingBatch == batch {
 			group.pendingBatch = nil
+			group.postponeCampaignAfterVote()
 		}
 	}
 	for _, response := range batch.responses {

@@ -52,6 +52,8 @@ type node struct {
 	isDiskNearlyFull          bool
 	// queueLatencies delay both the work of a queue's tasks and their completion.
 	queueLatencies [executor.QueueCount]time.Duration
+	// workLatencies delay only the work, as a real sync does: a log write's responses leave at its end.
+	workLatencies [executor.QueueCount]time.Duration
 	// If reopensInProcess is set, each start gets the previousRun.
 	reopensInProcess bool
 	previousRun      replication.RunSummary
@@ -212,7 +214,7 @@ func (p *process) Run(queue executor.Queue, work, done func()) {
 			p.runCycle(func() {
 				if done(); isOrdered {
 					if p.queues[queue] = p.queues[queue][1:]; len(p.queues[queue]) > 0 {
-						c.schedule(p.node.queueLatencies[queue], p.queues[queue][0])
+						c.schedule(p.node.queueLatencies[queue]+p.node.workLatencies[queue], p.queues[queue][0])
 					}
 				}
 			})
@@ -223,7 +225,7 @@ func (p *process) Run(queue executor.Queue, work, done func()) {
 			return
 		}
 	}
-	c.schedule(c.drawDuration(c.diskLatency)+p.node.queueLatencies[queue], attempt)
+	c.schedule(c.drawDuration(c.diskLatency)+p.node.queueLatencies[queue]+p.node.workLatencies[queue], attempt)
 }
 
 // RunParallel implements executor.Executor.

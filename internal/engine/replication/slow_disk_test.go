@@ -137,3 +137,19 @@ func TestUnfitLeaderHandsOverToEquallySlowDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledDiskCountsAgainstItsNodeOnly(t *testing.T) {
+	t.Parallel()
+	c := newBalancedCluster(t, 1)
+	stalled := c.getNode(1)
+	stalled.stalledUntil = c.now + time.Hour
+	for _, n := range c.nodes[1:] {
+		n.workLatencies[executor.QueueLog] = 250 * time.Millisecond
+	}
+	c.runFor(20 * time.Second)
+	for _, n := range c.nodes {
+		if condition := n.process.host.Comparison().GetCondition(); condition.IsImpaired() != (n == stalled) {
+			c.failf("node=%d has condition=%v; expected only node=%d to be impaired", n.id, condition, stalled.id)
+		}
+	}
+}

@@ -44,6 +44,7 @@ func (h *Host) Comparison() *health.Comparison { return &h.comparison }
 
 func (h *Host) tickComparison() {
 	previous := h.comparison.GetCondition()
+	h.comparison.SetPendingWriteDelay(max(h.getLogWriteAge()-maxChargedWriteDelay, 0))
 	h.comparison.Tick(h.now, func(node topology.NodeID, report health.Report) {
 		report.HasCondition = h.world.GetClusterVersion() >= format.Version2
 		h.getPeer(node).sendLater(delayReport(report))
@@ -54,9 +55,16 @@ func (h *Host) tickComparison() {
 }
 
 // getPeerCondition returns at least health.Recovering for a node that has lately avoided leading.
+// Such a node counts as no better than this one if it may be as slow.
 func (h *Host) getPeerCondition(node topology.NodeID) health.Condition {
 	if h.now-h.getPeer(node).avoidsLeadingAt >= rebalanceDelay {
 		return health.Healthy
 	}
-	return max(health.Recovering, h.comparison.GetPeerCondition(node))
+	condition := max(health.Recovering, h.comparison.GetPeerCondition(node))
+	// Equally slow disks alternate between health.Slow and health.Stalling, and format.Version1 reports no condition.
+	mayBeSlow := !h.hasVersion2() || h.comparison.GetPeerRoundTrip(node) >= slowDiskTimeout-maxChargedWriteDelay
+	if mayBeSlow && !h.comparison.IsSlowerThan(node) {
+		return max(condition, min(h.comparison.GetCondition(), health.Stalling))
+	}
+	return condition
 }
