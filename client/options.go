@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -27,7 +29,8 @@ type Options struct {
 	// Token is the bearer token.
 	Token string
 	// GetToken, if set, replaces Token. It is called for each new stream or RPC,
-	// and must return a fresh token once the previous one has expired.
+	// and must return a fresh token once the previous one has expired. After
+	// an error it is called again, and calls wait for it until their timeout.
 	GetToken func(context.Context) (string, error)
 	// TLS configures transport security. Without it, a token is sent only to
 	// loopback addresses.
@@ -113,7 +116,8 @@ func (b bearerCredentials) GetRequestMetadata(ctx context.Context, _ ...string) 
 	if b.getToken != nil {
 		var err error
 		if token, err = b.getToken(ctx); err != nil {
-			return nil, fmt.Errorf("get token: %w", err)
+			// gRPC would report an error without a status as Unauthenticated, which is final.
+			return nil, status.Errorf(codes.Unavailable, "get token: %v", err)
 		}
 	}
 	return map[string]string{"authorization": "Bearer " + token}, nil

@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/client"
+)
+
+func TestGetTokenErrorIsRetried(t *testing.T) {
+	const failureCount = 10
+	var remainingFailureCount atomic.Int64
+	connected := connectToMock(t, &mockNode{
+		isDraining: true, // Each write makes the client open a new stream.
+		history:    mockHistory{nextBatches: map[string]*sunreachv1.LedgerBatch{"": {Cursor: "1", IsLast: new(true)}}},
+		answerWrite: func(*sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}
+		},
+		configure: func(options *client.Options) {
+			options.Timeout = time.Minute
+			options.GetToken = func(context.Context) (string, error) {
+				if remainingFailureCount.Add(-1) >= 0 {
+					return "", errors.New("the token issuer is unreachable")
+				}
+				return "fresh", nil
+			}
+		},
+	})
+	remainingFailureCount.Store(failureCount)
+	if err := connected.ExportLedger(t.Context(), &sunreachv1.ExportLedgerRequest{}, func(*sunreachv1.LedgerBatch) error { return nil }); err != nil {
+		t.Errorf("export with failure_count=%d: %v", failureCount, err)
+	}
+	remainingFailureCount.Store(failureCount)
+	for index := range 2 {
+		if _, err := connected.Write(t.Context(), &sunreachv1.WriteRequest{Player: "europe:1"}); err != nil {
+			t.Errorf("write %d with failure_count=%d: %v", index, failureCount, err)
+		}
+	}
+}
