@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -32,9 +32,10 @@ type upgradeProgress struct {
 	reportedShardCount, biddingShardCount uint32
 }
 
-// updateAuctions applies the change from previous to the drop's auctions on this shard.
-func (s *Set) updateAuctions(target *Drop, previous *Definition, isNew bool) {
-	closesAt := apply.AddMilliseconds(s.getLocalOpening(target, previous), target.AuctionDurationMilliseconds)
+// updateAuctions applies the change from previous to the drop's auctions on this shard. Their deadlines
+// include the blocked time until countedUntil: an auction adds a pause only at its end.
+func (s *Set) updateAuctions(target *Drop, previous *Definition, countedUntil hlc.Timestamp, isNew bool) {
+	closesAt := s.computeDeadline(target, previous, target.AuctionDurationMilliseconds, countedUntil)
 	target.visitAuctions(s.Shard, s.Layout, func(copyIndex int, id uint64) {
 		if isNew {
 			s.listings.OpenDropAuction(&market.Listing{

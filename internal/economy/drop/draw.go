@@ -182,7 +182,7 @@ func (s *Set) updateDraw(target *Drop, previous *Definition, isNew bool) {
 		s.reopenEntries(target)
 	}
 	if state.IsOpen() && (isNew || target.Terms.OpensAt != previous.Terms.OpensAt) {
-		closesAt := apply.AddMilliseconds(s.getLocalOpening(target, previous), target.Options.EntryDurationMilliseconds)
+		closesAt := s.computeDeadline(target, previous, target.Options.EntryDurationMilliseconds, s.Clock.Now)
 		if s.Version >= format.Version3 && s.Clock.Now >= previous.Terms.OpensAt { // A late reschedule does not shorten a window that has opened here.
 			closesAt = max(closesAt, state.ClosesAt)
 		}

@@ -248,7 +248,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		target.sync.KnownUntil = max(target.sync.KnownUntil, merged.phaseChangedAt-missedDuration)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
-	previous := target.Definition
+	previous, previousPause := target.Definition, s.getLocalPause(target)
 	s.recordPhase(target, &merged, isNew)
 	if target.Definition = merged; merged.phaseChangedAt != previous.phaseChangedAt {
 		target.PhaseChangeCount++
@@ -256,7 +256,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	if (isNew || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
 		target.activeSince = s.Clock.Now
 	}
-	if s.updateAuctions(target, &previous, isNew); target.Draw != nil {
+	if s.updateAuctions(target, &previous, cmp.Or(previousPause.Start, s.Clock.Now), isNew); target.Draw != nil {
 		s.updateDraw(target, &previous, isNew)
 	}
 	if setsDeadlines {

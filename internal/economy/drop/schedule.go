@@ -36,6 +36,16 @@ func (s *Set) getLocalOpening(target *Drop, previous *Definition) hlc.Timestamp 
 	return max(target.Terms.OpensAt, min(s.Clock.Now, previous.Terms.OpensAt))
 }
 
+// computeDeadline returns the end of a duration from the local opening, with the time from then until countedUntil for which target was blocked.
+func (s *Set) computeDeadline(target *Drop, previous *Definition, durationMilliseconds uint64, countedUntil hlc.Timestamp) hlc.Timestamp {
+	opening := s.getLocalOpening(target, previous)
+	deadline := apply.AddMilliseconds(opening, durationMilliseconds)
+	if s.Version >= format.Version3 && countedUntil > opening {
+		deadline += s.getBlockedDuration(target, countedUntil) - s.getBlockedDuration(target, opening)
+	}
+	return deadline
+}
+
 // IsAnnounced reports whether players may know of target. A drop that ends first is never announced.
 func (s *Set) IsAnnounced(target *Drop) bool {
 	return !target.isHidden || target.wasAnnounced || target.isAnnouncedBy(s.Clock.Now) && !target.isAnnouncementDeferred()
