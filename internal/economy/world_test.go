@@ -102,6 +102,8 @@ type world struct {
 	remoteMessageCount int
 	// publishedListingCount counts the open listings that entries have given to the feeds.
 	publishedListingCount int
+	// publishedListingStates has, by ID, the last state that the feeds were given.
+	publishedListingStates map[uint64]market.State
 
 	keyCount int
 	// results has the latest result of each key, and decidedAt its time.
@@ -113,7 +115,8 @@ func newWorld(t testing.TB, layout topology.Layout, seed uint64) *world {
 	initialCatalog, err := catalog.Parse([]byte(testCatalog))
 	requireNoError(t, err)
 	w := &world{
-		t: t, layout: layout, random: rand.New(rand.NewPCG(seed, 0)), now: startTime, hasFollowers: true,
+		publishedListingStates: map[uint64]market.State{},
+		t:                      t, layout: layout, random: rand.New(rand.NewPCG(seed, 0)), now: startTime, hasFollowers: true,
 		byID: map[topology.ShardID]*testShard{}, sent: map[channelID]uint64{},
 		results: map[command.KeyID]command.Result{}, decidedAt: map[command.KeyID]hlc.Timestamp{},
 		getDelay: func(_, _ topology.ShardID) time.Duration { return 0 },
@@ -232,7 +235,7 @@ func (w *world) commitEntry(shard *testShard) {
 		w.results[key], w.decidedAt[key] = output.Results[index], w.now
 	}
 	for _, change := range output.ListingChanges {
-		if change.State == market.StateOpen {
+		if w.publishedListingStates[change.ID] = change.State; change.State == market.StateOpen {
 			w.publishedListingCount++
 		}
 	}

@@ -113,7 +113,24 @@ func (s *Set) reserveControl(request *command.Command, operator *holdings.Player
 	if result.Code != 0 {
 		return result
 	}
-	return s.Holds.Broadcast(request, operator, request.Target, parameters, definition.appendSetting(nil))
+	holdID := s.Holds.StartBroadcast(request, operator, request.Target, parameters, definition.appendSetting(nil))
+	if deadline := s.getConfirmationDeadline(target, &definition); deadline != 0 {
+		s.Holds.LimitBroadcast(holdID, deadline)
+	}
+	return command.NewResult(command.CodePending)
+}
+
+// getConfirmationDeadline returns the time at which a region that lacks controlled wrongly announces
+// target, or opens it despite a postponement. It is zero if there is no such time.
+func (s *Set) getConfirmationDeadline(target *Drop, controlled *Definition) hlc.Timestamp {
+	switch isPostponed := controlled.Terms.OpensAt > target.Terms.OpensAt; {
+	case s.Version < format.Version3:
+	case (isPostponed || controlled.Phase >= PhaseClosed) && target.Phase < PhaseClosed && !s.mayBeAnnounced(target):
+		return target.Options.AnnouncesAt
+	case isPostponed:
+		return target.Terms.OpensAt
+	}
+	return 0
 }
 
 // decideControl changes the definition and returns it to the operator's shard,
@@ -129,20 +146,18 @@ func (s *Set) decideControl(request *message.Request) command.Result {
 	}
 	definition.Version++
 	settlement := message.Settlement{Player: request.Player, HoldID: request.HoldID, Result: command.Succeeded, Setting: definition.appendSetting(nil)}
-	if s.Version >= format.Version3 && definition.Terms.OpensAt > target.Terms.OpensAt {
-		settlement.Result.Value = int64(target.Terms.OpensAt) // See settleControl.
-	}
+	settlement.Result.Value = int64(s.getConfirmationDeadline(target, &definition)) // See settleControl.
 	s.learnDrop(&definition)
 	s.Messages.SendSettlement(&settlement)
 	return command.Passed
 }
 
-// settleControl does not count a region as confirmed that hears of a postponement after the
-// previous opening, because it may have sold. The creator's settlement has that time as its Value.
+// settleControl does not count a region as confirmed that hears of the action after
+// getConfirmationDeadline. The creator's settlement has that time as its Value.
 func (s *Set) settleControl(hold *holds.Hold, settlement *message.Settlement) {
-	previousOpening, holdID := hlc.Timestamp(settlement.Result.Value), hold.Key
-	if s.Holds.SettleBroadcast(hold, settlement); len(settlement.Setting) > 0 && previousOpening != 0 {
-		s.Holds.LimitBroadcast(holdID, previousOpening)
+	deadline, holdID := hlc.Timestamp(settlement.Result.Value), hold.Key
+	if s.Holds.SettleBroadcast(hold, settlement); len(settlement.Setting) > 0 && deadline != 0 {
+		s.Holds.LimitBroadcast(holdID, deadline)
 	}
 }
 

@@ -33,6 +33,7 @@ const (
 	definitionTagAnnounced
 	definitionTagBlockedDuration
 	definitionTagPause
+	definitionTagAnnouncementVersion
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -80,6 +81,9 @@ type Definition struct {
 	blockedDuration hlc.Timestamp
 	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
 	wasAnnounced bool
+	// announcementVersion orders the values of wasAnnounced. The creator increments it when the drop ends unannounced
+	// there, which overrides a shard that announced it meanwhile, and again if it is a draw that gets winners.
+	announcementVersion uint64
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -96,10 +100,12 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 		prevailing = other
 	}
 	merged.Phase, merged.phaseChangedAt, merged.blockedDuration = prevailing.Phase, prevailing.phaseChangedAt, prevailing.blockedDuration
-	merged.pausedDuration, merged.wasAnnounced = max(d.pausedDuration, other.pausedDuration), d.wasAnnounced || other.wasAnnounced
+	merged.pausedDuration, merged.announcementVersion = max(d.pausedDuration, other.pausedDuration), max(d.announcementVersion, other.announcementVersion)
+	merged.wasAnnounced = d.wasAnnounced && d.announcementVersion == merged.announcementVersion ||
+		other.wasAnnounced && other.announcementVersion == merged.announcementVersion
 	merged.endedPauses = d.endedPauses.Merge(other.endedPauses)
 	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration ||
-		merged.wasAnnounced != d.wasAnnounced || !slices.Equal(merged.endedPauses, d.endedPauses)
+		merged.wasAnnounced != d.wasAnnounced || merged.announcementVersion != d.announcementVersion || !slices.Equal(merged.endedPauses, d.endedPauses)
 }
 
 // IsOfVersion1 reports whether the drop was created under the rules of format.Version1.
@@ -193,7 +199,8 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	if buffer = wire.AppendOptional(buffer, definitionTagPausedDuration, uint64(d.pausedDuration)); d.wasAnnounced {
 		buffer = append(buffer, definitionTagAnnounced)
 	}
-	return d.endedPauses.Append(wire.AppendOptional(buffer, definitionTagBlockedDuration, uint64(d.blockedDuration)), definitionTagPause)
+	buffer = d.endedPauses.Append(wire.AppendOptional(buffer, definitionTagBlockedDuration, uint64(d.blockedDuration)), definitionTagPause)
+	return wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -201,7 +208,8 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.round, d.pausedDuration = fields.ReadOptional(definitionTagRound), hlc.Timestamp(fields.ReadOptional(definitionTagPausedDuration))
 	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
 	d.blockedDuration = hlc.Timestamp(fields.ReadOptional(definitionTagBlockedDuration))
-	if d.endedPauses = market.ReadPeriods(&fields, definitionTagPause); fields.Err() != nil || fields.Len() != 0 {
+	d.endedPauses = market.ReadPeriods(&fields, definitionTagPause)
+	if d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion); fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}
 }

@@ -361,7 +361,9 @@ func (s *Set) sendOutcome(target *Drop, isDecided bool) {
 	definition, totals := target.Definition, message.Arguments{}
 	if s.Version >= format.Version3 && isDecided {
 		// A shard that closed the draw may not have known that another had announced it.
-		definition.wasAnnounced = definition.wasAnnounced || tally.EntryCount > 0
+		if definition.wasAnnounced = definition.wasAnnounced || tally.EntryCount > 0; definition.wasAnnounced && definition.announcementVersion > 0 {
+			definition.announcementVersion++
+		}
 		totals = message.Arguments{Unsigned: tally.EntryCount, Signed: int64(tally.WinnerCount)}
 	}
 	for _, shard := range target.ListDrawShards() {

@@ -73,7 +73,7 @@ type Drop struct {
 	sentHint    stockHint
 	rebalanceAt hlc.Timestamp
 	timer       flat.Handle
-	// isHidden is set until this shard announces the drop, which is final.
+	// isHidden is set until this shard announces the drop. That is final only on the creator; see retractAnnouncement.
 	isHidden          bool
 	announcementTimer flat.Handle
 	sync              market.PendingSync
@@ -256,6 +256,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	if (isNew || previous.Phase == PhasePaused) && !target.IsOfVersion1() {
 		target.activeSince = s.Clock.Now
 	}
+	s.retractAnnouncement(target, &previous)
 	if s.updateAuctions(target, &previous, cmp.Or(previousPause.Start, s.Clock.Now), isNew); target.Draw != nil {
 		s.updateDraw(target, &previous, isNew)
 	}
@@ -267,10 +268,11 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	if target.Draw != nil {
 		s.advanceDraw(target)
 	}
+	s.publishAnnouncement(target)
 	if s.scheduleAnnouncement(target); target.wasAnnounced {
 		s.announceIfDue(target)
 	}
-	if s.publishAnnouncement(target); isNew {
+	if isNew {
 		s.sendUpgradeReport(target)
 	}
 	s.markDirty(target)

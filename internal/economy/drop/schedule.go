@@ -56,12 +56,15 @@ func (s *Set) mayBeAnnounced(target *Drop) bool {
 	return s.IsAnnounced(target) || s.IsAnnouncementOverdue(target)
 }
 
-// publishAnnouncement tells every shard if the creator, whose view players read, has announced
-// a drop that another shard has ended as unannounced.
+// publishAnnouncement tells every shard whether the creator, whose view players read, has announced a drop that was ended
+// as unannounced, or by a shard that had missed its postponement.
 func (s *Set) publishAnnouncement(target *Drop) {
 	if s.Version >= format.Version3 && s.Shard == s.Shards.GetObjectShard(target.ID) &&
-		target.Phase >= PhaseClosed && target.Options.AnnouncesAt != 0 && !target.isHidden && !target.wasAnnounced {
-		target.wasAnnounced = true
+		target.Phase >= PhaseClosed && target.Options.AnnouncesAt != 0 && target.announcementVersion == 0 &&
+		(!target.wasAnnounced || target.isHidden && s.Clock.Now < target.Options.AnnouncesAt) {
+		if target.wasAnnounced = !target.isHidden; target.isHidden {
+			target.announcementVersion++
+		}
 		s.markDirty(target)
 		s.sendDefinition(&target.Definition)
 	}
@@ -88,6 +91,16 @@ func (s *Set) announceIfDue(target *Drop) {
 		s.scheduleAnnouncement(target)
 		s.markDirty(target)
 		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.AnnounceDropAuction(id) })
+	}
+}
+
+// retractAnnouncement hides target again if the shard announced it under previous, and now
+// learns that the creator has postponed the announcement or ended the drop without one.
+func (s *Set) retractAnnouncement(target *Drop, previous *Definition) {
+	isPostponed := target.Options.AnnouncesAt > max(previous.Options.AnnouncesAt, s.Clock.Now)
+	if s.Version >= format.Version3 && !target.isHidden && !target.wasAnnounced && (isPostponed || target.announcementVersion > 0) {
+		target.isHidden = true
+		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.HideDropAuction(id) })
 	}
 }
 

@@ -44,9 +44,16 @@ func (b *broadcast) getOutstandingRegions() (regions topology.RegionSet) {
 // setting to every shard. The command stays pending until those of the reachable
 // regions have applied it, or for broadcastTimeout. Its result names the other regions.
 func (t *Table) Broadcast(request *command.Command, operator *holdings.Player, reference uint64, parameters string, setting []byte) command.Result {
-	operator = t.holdings.LogOperatorAction(request, operator, reference, parameters)
-	t.sendSetting(t.createHold(request, operator, reference, t.context.Shard), setting)
+	t.StartBroadcast(request, operator, reference, parameters, setting)
 	return command.NewResult(command.CodePending)
+}
+
+// StartBroadcast is Broadcast for a caller that needs the ID of the hold.
+func (t *Table) StartBroadcast(request *command.Command, operator *holdings.Player, reference uint64, parameters string, setting []byte) (holdID uint64) {
+	operator = t.holdings.LogOperatorAction(request, operator, reference, parameters)
+	hold := t.createHold(request, operator, reference, t.context.Shard)
+	t.sendSetting(hold, setting)
+	return hold.Key
 }
 
 func (t *Table) sendSetting(hold *Hold, setting []byte) {

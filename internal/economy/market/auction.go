@@ -155,6 +155,15 @@ func (l *Listings) AnnounceDropAuction(id uint64) {
 	}
 }
 
+// HideDropAuction removes an open auction from the search indexes, which treat any image that is not open as a removal.
+func (l *Listings) HideDropAuction(id uint64) {
+	if target := l.rows.Find(id); target != nil {
+		removal := Image{Listing: target.Value.Listing}
+		removal.State = StateCancelled
+		l.Changes = append(l.Changes, removal)
+	}
+}
+
 // RescheduleDropAuction moves the close of an auction, if it is open. A bidder has
 // relied on the close, so an auction with a bid never closes earlier.
 func (l *Listings) RescheduleDropAuction(id uint64, closesAt hlc.Timestamp) {

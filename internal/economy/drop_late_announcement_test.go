@@ -1,0 +1,176 @@
+package economy_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/market"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// createUnannouncedDrop creates a drop with an auction in the south. It is announced in 2 s, and opens in an hour.
+func (w *world) createUnannouncedDrop() (id uint64, opensAt hlc.Timestamp) {
+	opensAt = w.now.Add(time.Hour)
+	return w.createDrop(fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %d %s", w.now.Add(2*time.Second), opensAt, southAuctionTerms)), opensAt
+}
+
+// requireSouthVisibility checks the code of a purchase in the south, and that the auction is hidden only with drop_not_found.
+func (w *world) requireSouthVisibility(id uint64, expectedCode string) {
+	w.t.Helper()
+	drop, isHidden := w.getDrop(id), expectedCode == "drop_not_found"
+	auction, isIndexed := drop.GetAuctionListingIds()[0], !isHidden && drop.GetState() != "cancelled"
+	w.requireReload()
+	w.requireWrite(expectedCode, w.addPlayer(southShard, 100), buyDropFormat, id)
+	requireEqual(w.t, "unannounced", drop.GetUnannounced(), isHidden)
+	requireEqual(w.t, "get_listing is listing_not_found", w.sendQuery("get_listing {listing_id: %d}", auction).GetError().GetCode() == "listing_not_found", isHidden)
+	requireEqual(w.t, "the feed has the auction", w.publishedListingStates[auction] == market.StateOpen, isIndexed)
+	requireEqual(w.t, "a snapshot has the auction", w.countIndexedListings() == 1, isIndexed)
+}
+
+func TestLatePostponementHidesDropUntilItsAnnouncement(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, opensAt := w.createUnannouncedDrop()
+	w.isolateRegion(2, true)
+	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Minute))
+	w.advanceWithEntries(3 * time.Second)
+	w.healNetwork()
+	w.advanceWithEntries(59*time.Second - time.Microsecond)
+	w.requireSouthVisibility(id, "drop_not_found")
+	w.advanceWithEntries(time.Microsecond)
+	w.requireSouthVisibility(id, "drop_not_open")
+}
+
+func TestLateCloseOrCancellationHidesDrop(t *testing.T) {
+	for _, action := range []string{"CLOSE", "CANCEL"} {
+		w := newCheckedWorld(t)
+		id, _ := w.createUnannouncedDrop()
+		w.isolateRegion(2, true)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, action)
+		w.advanceWithEntries(3 * time.Second)
+		w.healNetwork()
+		w.requireSouthVisibility(id, "drop_not_found")
+	}
+}
+
+func TestLatePostponementLeavesDueAnnouncement(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, opensAt := w.createUnannouncedDrop()
+	w.isolateRegion(2, true)
+	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Second))
+	w.advanceWithEntries(3 * time.Second)
+	w.healNetwork()
+	w.requireSouthVisibility(id, "drop_not_open")
+}
+
+// The south hears of the close after its announcement, and before the creator does.
+func TestLateCloseDoesNotHideDropThatItsCreatorAnnounced(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, _ := w.createUnannouncedDrop()
+	w.isolateRegion(1, true)
+	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
+	w.advanceWithEntries(3 * time.Second)
+	w.restoreLinks()
+	w.isolateRegion(0, true)
+	w.advanceWithEntries(time.Second)
+	requireEqual(t, "unannounced in the south", w.getShardView(southShard, id).GetUnannounced(), false)
+	w.healNetwork()
+	w.requireSouthVisibility(id, "drop_closed")
+}
+
+// The west has missed the earlier announcement, so it closes the drop as unannounced.
+func TestCloseUnderOutdatedScheduleDoesNotHideDrop(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, _ := w.createUnannouncedDrop()
+	w.isolateRegion(1, true)
+	w.requireWrite("ok", operator, rescheduleFormat, id, w.now)
+	w.advanceWithEntries(time.Second)
+	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
+	w.restoreLinks()
+	w.isolateRegion(0, true)
+	w.advanceWithEntries(time.Second)
+	w.requireSouthVisibility(id, "drop_closed")
+	w.healNetwork()
+}
+
+func TestBidSurvivesPostponementThatHidesItsAuction(t *testing.T) {
+	w := newCheckedWorld(t)
+	bidder, opensAt := w.addPlayer(southShard, 10), w.now.Add(2*time.Second)
+	id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d %s", opensAt, southAuctionTerms))
+	auction := w.getDrop(id).GetAuctionListingIds()[0]
+	w.isolateRegion(2, true)
+	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(10*time.Second))
+	w.advanceWithEntries(3 * time.Second)
+	w.requireWrite("ok", bidder, bidFormat, auction, 10)
+	w.healNetwork()
+	w.requireWrite("listing_not_found", w.addPlayer(southShard, 20), bidFormat, auction, 20)
+	w.requireAssets(bidder, "held:gold=10")
+	w.advanceWithEntries(69 * time.Second)
+	w.requireAssets(bidder, "sword=1")
+}
+
+func TestControlThatArrivesAfterAnnouncementIsUnconfirmed(t *testing.T) {
+	for action, lateRegions := range map[string]string{"RESCHEDULE": "[south]", "CLOSE": "[south]", "CANCEL": "[south]", "PAUSE": "[]"} {
+		for delay, expected := range map[time.Duration]string{500 * time.Millisecond: "[]", 3 * time.Second: lateRegions} {
+			t.Run(fmt.Sprintf("%s/delay=%v", action, delay), func(t *testing.T) {
+				w := newCheckedWorld(t)
+				id, opensAt := w.createUnannouncedDrop()
+				w.getDelay = func(_, destination topology.ShardID) time.Duration {
+					return time.Duration(destination.Region()/2) * delay
+				}
+				text := fmt.Sprintf(controlDropFormat, id, action)
+				if action == "RESCHEDULE" {
+					text = fmt.Sprintf(rescheduleFormat, id, opensAt.Add(time.Hour))
+				}
+				key := w.queueWrite("west:0", w.newKey(), "%s", text)
+				for range 120 {
+					w.advanceTime(100 * time.Millisecond)
+				}
+				w.requireCode(key, "ok")
+				result, response := w.results[key], &sunreachv1.WriteResponse{}
+				protocol.FillWriteResponse(response, &result, w.layout, nil)
+				requireEqual(t, "unconfirmed_regions", fmt.Sprint(response.GetUnconfirmedRegions()), expected)
+			})
+		}
+	}
+}
+
+// The command line repeats a cancellation in each unconfirmed region, which may have announced the drop by then.
+func TestRepeatedCancellationDoesNotAnnounceDrop(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, _ := w.createUnannouncedDrop()
+	w.isolateRegion(2, true)
+	w.requireWrite("ok", "west:0", controlDropFormat, id, "CANCEL")
+	w.advanceWithEntries(3 * time.Second)
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
+	w.requireReload()
+	w.healNetwork()
+	w.requireSouthVisibility(id, "drop_not_found")
+}
+
+func TestDrawThatWasClosedUnannouncedIsAnnouncedWithItsWinners(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop(fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %[1]d %s", w.now.Add(2*time.Second), drawTerms))
+	w.isolateRegion(2, true)
+	w.requireWrite("ok", operator, controlDropFormat, id, "CLOSE")
+	w.advanceWithEntries(3 * time.Second)
+	players := w.enterDraw(id, southShard, 2)
+	w.healNetwork()
+	w.advanceWithEntries(time.Second)
+	requireEqual(t, "unannounced", w.getDrop(id).GetUnannounced(), false)
+	w.checkDraw(id, players)
+}
+
+func TestCancellationAfterMissedPostponementDoesNotAnnounceDrop(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, opensAt := w.createUnannouncedDrop()
+	w.isolateRegion(2, true)
+	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Hour))
+	w.advanceWithEntries(3 * time.Second)
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
+	w.healNetwork()
+	w.requireSouthVisibility(id, "drop_not_found")
+}
