@@ -59,6 +59,8 @@ type account struct {
 	details map[amount]int64
 	// possibleChanges has the change of owned for each transfer that a binding may have returned, and each blocked receipt that may have executed.
 	possibleChanges [][]uint64
+	// needsUnconfirmedMint is set if a drop has admitted the player, whose eligibility asset can only be from a blocked receipt.
+	needsUnconfirmedMint bool
 
 	isUndetermined, isInDump, hasRefusal, hasDeliveryInTransit bool
 }
@@ -204,6 +206,8 @@ func (c *checker) comparePlayer(actual *history.PlayerState, seeded []history.St
 	}
 	if difference.owned != 0 {
 		difference.applyPossibleChanges()
+	} else if difference.needsUnconfirmedMint && !difference.isUndetermined {
+		c.addViolation(Rules, "a drop admitted player=%s, who is not eligible: no blocked mint of the eligibility asset has executed", c.formatPlayer(player))
 	}
 	c.checkLimits(actual)
 	if actual.Version < difference.acknowledgedVersion {

@@ -53,8 +53,8 @@ type checker struct {
 	drops        table[uint64, drop]
 	trades       table[uint64, trade]
 	freezes      table[topology.PlayerID, []toggle]
-	// grants has the players who have been minted each soulbound asset.
-	grants table[grant, struct{}]
+	// grants has the players who may have been minted each soulbound asset, and whether such a mint is confirmed.
+	grants table[grant, bool]
 	// groupCounts has the copies that each player keeps of each limit_group.
 	groupCounts table[groupMember, groupCount]
 	// bindings is the listBindings of a previous pass.

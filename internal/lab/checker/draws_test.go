@@ -60,13 +60,23 @@ func TestBlockedMintGrantsEligibilityOnlyAfterUnknownAttempt(t *testing.T) {
 	restricted := strings.Replace(drawHistory, "price:7 stock_count:1", `price:7 stock_count:1 eligibility_asset:"pass"`, 1)
 	// A player of the initial population is not checked.
 	restricted = strings.Replace(restricted, `"east:1" idempotency_key:"copy"`, `"east:7" idempotency_key:"copy"`, 1)
-	for firstResponse, isViolationExpected := range map[string]bool{"outcome:OUTCOME_UNKNOWN": false, blocked: true} {
-		report, isFound := checkText("write 1 2 | "+mint+firstResponse+"\nrepeat 3 4 | "+mint+blocked+"\n"+restricted), false
+	restricted = `write 5 6 | player:"east:7" idempotency_key:"funds" mint{reason:"test" amounts{asset:"gold" quantity:7}} | outcome:OUTCOME_OK version:2` + "\n" + restricted
+	for _, test := range []struct {
+		firstResponse, finalHoldings string
+		isViolationExpected          bool
+	}{
+		{"outcome:OUTCOME_UNKNOWN", "sword#90 pass=1", false},
+		{"outcome:OUTCOME_UNKNOWN", "sword#90", true},
+		{blocked, "sword#90 pass=1", true},
+		{blocked, "sword#90", true},
+	} {
+		text := strings.Replace(restricted, "player west:1", "player east:7 6 "+test.finalHoldings+"\nplayer west:1", 1)
+		report, isFound := checkText("write 1 2 | "+mint+test.firstResponse+"\nrepeat 3 4 | "+mint+blocked+"\n"+text), false
 		for _, violation := range report.Violations {
 			isFound = isFound || strings.Contains(violation.Message, "not eligible")
 		}
-		if isFound != isViolationExpected {
-			t.Errorf("first_response={%s}: violations = %q, is_violation_expected=%t", firstResponse, report.Violations, isViolationExpected)
+		if isFound != test.isViolationExpected {
+			t.Errorf("%+v: violations = %q", test, report.Violations)
 		}
 	}
 }

@@ -21,10 +21,10 @@ type groupMember struct {
 // groupCount has the highest limit of the drops that sold the copies.
 type groupCount struct{ copyCount, limit int }
 
-func (c *checker) addGrants(player topology.PlayerID, changes []amount) {
+func (c *checker) addGrants(player topology.PlayerID, changes []amount, isConfirmed bool) {
 	for _, change := range changes {
 		if asset := c.catalog.GetAsset(change.asset); asset != nil && asset.IsSoulbound && change.serial == 0 && change.quantity > 0 {
-			c.grants.update(grant{player, change.asset}, func(*struct{}) {})
+			c.grants.update(grant{player, change.asset}, func(hasConfirmedMint *bool) { *hasConfirmedMint = *hasConfirmedMint || isConfirmed })
 		}
 	}
 }
@@ -33,10 +33,12 @@ func (c *checker) addGrants(player topology.PlayerID, changes []amount) {
 func (c *checker) checkEligibility(id uint64, target *drop, player topology.PlayerID) {
 	terms := target.terms
 	isExcluded := len(terms.Regions) > 0 && !slices.Contains(terms.Regions, c.layout[player.Region].Name)
-	lacksAsset := terms.EligibilityAsset != "" && c.grants.find(grant{player, c.findAssetID(terms.EligibilityAsset)}) == nil &&
-		c.findDump(history.PhaseInitial) == nil && !c.history.Setup.Population.Contains(player)
-	if isExcluded || lacksAsset {
+	needsMint := terms.EligibilityAsset != "" && c.findDump(history.PhaseInitial) == nil && !c.history.Setup.Population.Contains(player)
+	hasConfirmedMint := c.grants.find(grant{player, c.findAssetID(terms.EligibilityAsset)})
+	if isExcluded || needsMint && hasConfirmedMint == nil {
 		c.addViolation(Rules, "drop=%d admitted player=%s, who is not eligible", id, c.formatPlayer(player))
+	} else if needsMint && !*hasConfirmedMint {
+		c.accounts.update(player, func(admitted *account) { admitted.needsUnconfirmedMint = true })
 	}
 }
 

@@ -102,7 +102,7 @@ func (c *checker) applyToAccount(decided operation, changes []amount) {
 		}
 		if decided.isOK {
 			c.addToAccount(decided.player, target, changes...)
-			c.addGrants(decided.player, changes)
+			c.addGrants(decided.player, changes, true)
 		}
 	})
 	if !decided.isOK {

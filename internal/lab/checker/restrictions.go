@@ -152,7 +152,7 @@ func (c *checker) addPossibleReceipt(calls []history.Write) {
 			continue
 		}
 		changes := c.listOwnChanges(operation{Write: &attempt, player: player})
-		c.addGrants(player, changes)
+		c.addGrants(player, changes, false)
 		if slices.ContainsFunc(changes, func(change amount) bool {
 			asset := c.catalog.GetAsset(change.asset)
 			return asset == nil || asset.Kind == catalog.KindUnique && change.quantity > 0

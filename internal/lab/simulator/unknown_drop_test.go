@@ -146,6 +146,7 @@ func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
 	}{
 		"list_drops after announcement": {newListQuery, time.Second, time.Hour},
 		"list_drops after opening":      {newListQuery, 0, time.Second},
+		"get_drop after announcement":   {newDropQuery, time.Second, time.Hour},
 		"get_drop after opening":        {newDropQuery, 0, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
