@@ -10,11 +10,12 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
 func TestRequestThatEndsInTheSendWindowIsNotSent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var keys []string
 		connected := connectToMock(t, &mockNode{
 			configure: func(options *client.Options) { options.SendWindow = time.Second },

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +14,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
@@ -49,7 +49,7 @@ func (h *isolatedHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, rpc gr
 func TestStreamLeavesANodeThatMissesRegions(t *testing.T) {
 	errDelivered := errors.New("an entry was delivered")
 	for isRegionCut, expected := range map[bool]error{false: errDelivered, true: context.DeadlineExceeded} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			history := &isolatedHistory{isRegionCut: isRegionCut}
 			connected := connectToMock(t, &mockNode{history: history, aliases: []*sunreachv1.NodeRoute{{NodeId: 2, GrpcAddress: "localhost:2"}}})
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -96,7 +96,7 @@ func TestConnectPrefersANodeThatIsInTheWorld(t *testing.T) {
 }
 
 func TestExpiredStreamTokenIsNoErrorWithGetToken(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		connected := connectToMock(t, &mockNode{
 			isDraining: true,
 			configure: func(options *client.Options) {

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 // scriptedHistory answers every export with the same batches and error.
@@ -38,7 +38,7 @@ func formatVersion1Cursor(positions ...byte) string {
 }
 
 func TestExportByVersion1NodeNeverLacksOpeningTotals(t *testing.T) {
-	synctest.Test(t, checkVersion1Exports)
+	virtualtime.RunTest(t, checkVersion1Exports)
 }
 
 func checkVersion1Exports(t *testing.T) {
@@ -68,7 +68,7 @@ func checkVersion1Exports(t *testing.T) {
 }
 
 func TestExportThatAlwaysFailsAfterItsFirstBatchEnds(t *testing.T) {
-	synctest.Test(t, checkFailingExport)
+	virtualtime.RunTest(t, checkFailingExport)
 }
 
 func checkFailingExport(t *testing.T) {

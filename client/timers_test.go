@@ -4,8 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func TestCloseRunsPendingTimersAndRefusesNewOnes(t *testing.T) {
@@ -21,7 +22,7 @@ func TestCloseRunsPendingTimersAndRefusesNewOnes(t *testing.T) {
 }
 
 func TestActionsShareTimersAndNeverRunEarly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const actionCount, delayStep = 10_000, time.Microsecond
 		timed := &Client{startTime: time.Now(), lifetime: t.Context()}
 		var punctualCount atomic.Int64

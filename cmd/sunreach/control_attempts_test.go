@@ -6,17 +6,17 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 func TestUncertainRepetitionCannotExecuteAfterTheCommandSucceeds(t *testing.T) {
 	for _, hasDeadlines := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			request := &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_SetSwitch{SetSwitch: &sunreachv1.SetSwitch{}}}
 			attempts := controlAttempts{request: request, hasDeadlines: hasDeadlines}
 			_, _ = attempts.executeNext(func() (*sunreachv1.WriteResponse, error) {

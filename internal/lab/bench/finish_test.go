@@ -2,9 +2,9 @@ package bench
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/lab/measure"
 )
 
@@ -18,7 +18,7 @@ func TestClockStepInvalidatesRun(t *testing.T) {
 }
 
 func TestLastSteadyTimePrecedesTheClockStep(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		clock := measure.NewClock(0)
 		getStep := func() time.Duration {
 			if clock.Now() >= 5050*time.Millisecond {

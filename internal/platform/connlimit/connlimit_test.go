@@ -5,8 +5,9 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 type mockSocket struct {
@@ -38,7 +39,7 @@ func admitSocket(t *testing.T, pool *Pool, isAuthenticated bool) (*mockSocket, *
 }
 
 func TestFullPoolReplacesOnlyAnonymousConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pool, startedAt := &Pool{MaxCount: 3, GracePeriod: 100 * time.Millisecond}, time.Now()
 		authenticated, first := admitSocket(t, pool, true)
 		older, _ := admitSocket(t, pool, false)
@@ -60,7 +61,7 @@ func TestFullPoolReplacesOnlyAnonymousConnections(t *testing.T) {
 }
 
 func TestAnonymousConnectionsAreBoundedInTimeAndCount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pool := &Pool{MaxCount: 2 * maxAnonymousCount, AnonymousTimeout: time.Minute}
 		authenticated, _ := admitSocket(t, pool, true)
 		oldest, _ := admitSocket(t, pool, false)

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func admitUntrusted(t *testing.T, pool *Pool, owner string) (*mockSocket, *connection) {
@@ -20,7 +20,7 @@ func admitUntrusted(t *testing.T, pool *Pool, owner string) (*mockSocket, *conne
 }
 
 func TestUntrustedOwnerDisplacesOnlyItself(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pool := &Pool{MaxCount: 4 * ownerShareCount, GracePeriod: time.Hour, AnonymousTimeout: time.Minute}
 		bystander, _ := admitUntrusted(t, pool, "europe:1")
 		trusted, shared := admitSocket(t, pool, true)
@@ -37,7 +37,7 @@ func TestUntrustedOwnerDisplacesOnlyItself(t *testing.T) {
 }
 
 func TestManyUntrustedOwnersCannotFillThePool(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pool := &Pool{MaxCount: 3}
 		var sockets [3]*mockSocket
 		var connections [3]*connection
@@ -57,7 +57,7 @@ func TestManyUntrustedOwnersCannotFillThePool(t *testing.T) {
 func (*mockSocket) Read([]byte) (int, error) { return 0, nil }
 
 func TestFailedAuthenticationsLimitAnAnonymousConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		for isAuthenticated, expected := range map[bool]time.Duration{false: 5 * time.Second, true: 0} {
 			_, admitted := admitSocket(t, &Pool{MaxCount: 1}, isAuthenticated)
 			startedAt := time.Now()
@@ -73,7 +73,7 @@ func TestFailedAuthenticationsLimitAnAnonymousConnection(t *testing.T) {
 }
 
 func TestFailedAuthenticationsLimitACallerThatReconnects(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pool, startedAt := &Pool{MaxCount: 1}, time.Now()
 		for range 100 {
 			_, admitted := admitSocket(t, pool, false)

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/platform/credentials"
 )
 
@@ -45,7 +45,7 @@ func runHandshake(clientFiles, serverFiles credentials.Files) error {
 func TestPeerCertificatesAreVerifiedWithoutTheWallClock(t *testing.T) {
 	files, otherWorldFiles := issueFiles(t), issueFiles(t)
 	// The clock of a bubble starts in the year 2000, before the certificates' validity.
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		for range 2 {
 			if err := runHandshake(files, files); err != nil {
 				t.Errorf("at %v: %v", time.Now(), err)

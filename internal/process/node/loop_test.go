@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
@@ -28,7 +29,7 @@ func TestAbandonedTaskNeverRuns(t *testing.T) {
 }
 
 func TestStartedTaskOutlastsItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		loop := newEventLoop()
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
@@ -42,7 +43,7 @@ func TestStartedTaskOutlastsItsContext(t *testing.T) {
 }
 
 func TestFullQueueBlocksAllButRaftFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		loop := newEventLoop()
 		loop.OnFrame(2, transport.ClassBulk, make([]byte, maxQueuedFrameBytes))
 		for _, class := range []transport.Class{transport.ClassRaft, transport.ClassLive, transport.ClassBulk} {

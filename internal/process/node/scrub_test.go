@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
@@ -35,7 +36,7 @@ func TestStoreIsNotTrustedWhileItsScrubFails(t *testing.T) {
 	if err := errors.Join(disk.Store.Write([]byte{0, 0, 0, 1}, &batch), disk.Store.Flush()); err != nil {
 		t.Fatal(err)
 	}
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		n := &Node{logger: slog.New(slog.DiscardHandler)}
 		lacksDescriptors.Store(true)
 		defer n.startScrubbing(disk)()

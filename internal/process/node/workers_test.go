@@ -6,10 +6,11 @@ import (
 	"testing/synctest"
 
 	"github.com/sulvane/sunreach/internal/base/executor"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func TestLogTasksRunInOrderWhileTheStoreIsBlocked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pool := startWorkerPool(func(done func()) { done() })
 		defer pool.close()
 		release := make(chan struct{})
@@ -27,7 +28,7 @@ func TestLogTasksRunInOrderWhileTheStoreIsBlocked(t *testing.T) {
 }
 
 func TestCloseFinishesRunningTasksAndDropsQueuedOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		pool := startWorkerPool(func(func()) {})
 		release, isFinished := make(chan struct{}), false
 		pool.Run(executor.QueueLog, func() { <-release; isFinished = true }, func() {})

@@ -7,10 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 var gameServer = Claims{Role: RoleGameServer, Subject: "zone-7"}
@@ -49,7 +50,7 @@ func TestTokensExpireByTheGivenClock(t *testing.T) {
 }
 
 func TestCachedTokenAndItsPlayerTokensExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		ring, verifier := newVerifier(t)
 		token := issueToken(t, ring)
 		principal, err := verifier.Verify(token)
@@ -73,7 +74,7 @@ func TestCachedTokenAndItsPlayerTokensExpire(t *testing.T) {
 }
 
 func TestKeyRotation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		ring, verifier := newVerifier(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -147,7 +148,7 @@ func TestLoadKeyRingDoesNotRepeatSecrets(t *testing.T) {
 }
 
 func TestPlayerLimiter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		limiter := NewPlayerLimiter(10)
 		countAdmitted := func(player string, shouldRelease bool) (count int) {
 			for ; limiter.Acquire(player) == nil; count++ {

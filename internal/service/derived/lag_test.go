@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
@@ -15,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/feed"
 )
 
@@ -100,7 +100,7 @@ func TestLaggingIndexRelaysOnlyToBetterPeer(t *testing.T) {
 		{"all_behind", []regionLags{{paused}, {paused / 2}, {paused / 3}}, true, false, true, maxTokenWait + peerCheckInterval},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				node, request := startLaggingNodes(t, test.lags...)[0], &sunreachv1.SearchListingsRequest{}
 				for range 20 {
 					startedAt := time.Now()
@@ -123,7 +123,7 @@ func TestLaggingIndexRelaysOnlyToBetterPeer(t *testing.T) {
 }
 
 func TestNodeWithoutIndexSkipsLaggingPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		// The first node has loaded nothing, and asks the second first.
 		node := startLaggingNodes(t, regionLags{unreachableLag}, regionLags{15 * time.Second}, regionLags{})[0]
 		startedAt := time.Now()
@@ -135,7 +135,7 @@ func TestNodeWithoutIndexSkipsLaggingPeer(t *testing.T) {
 }
 
 func TestSilentPeersDelayOnlyFirstSearch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		node := startLaggingNodes(t, regionLags{0, time.Minute}, regionLags{unreachableLag}, regionLags{unreachableLag})[0]
 		if response := node.SearchListings(t.Context(), &sunreachv1.SearchListingsRequest{}); response.GetListingPage() == nil {
 			t.Errorf("response = %v, expected a page", response)

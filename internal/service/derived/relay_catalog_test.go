@@ -3,14 +3,14 @@ package derived
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func TestPeerWithAnOlderCatalogGivesNoFinalError(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		previous := catalog.GetDefault()
 		added := catalog.Asset{ID: 9000, Name: "rubies", DisplayName: "Rubies", Category: "jewels", Kind: catalog.KindCurrency, BalanceLimit: 1}
 		updated, err := catalog.New(previous.GetRules(), append(slices.Clone(previous.ListAssets()), added))

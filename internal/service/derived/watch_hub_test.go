@@ -8,6 +8,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 // testHub watches one target, whose version the test sets separately for the index and the owner.
@@ -24,7 +25,7 @@ func newObservation(version uint64) *observation {
 
 // runWithHub calls test while rounds run, and then checks that the hub has released everything.
 func runWithHub(t *testing.T, test func(*testing.T, *testHub)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		hub := &testHub{}
 		hub.topics = map[watchTarget]*topic{}
 		hub.readIndex = func(watchTarget) *observation {

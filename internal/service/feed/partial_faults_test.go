@@ -6,10 +6,11 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func TestRegionResumesAfterALongCutWithoutSnapshot(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const shardSizeBytes = 4 << 20
 		n := startNetworkWithRetention(t, buildWorld(1, 1), shardSizeBytes, 512<<10)
 		n.runAndCheck(10 * time.Second)
@@ -33,7 +34,7 @@ func TestRegionResumesAfterALongCutWithoutSnapshot(t *testing.T) {
 
 func TestSubscribersOfAnImpairedSourceAddAnother(t *testing.T) {
 	for version, expected := range map[format.Version]bool{format.Version1: false, format.Version2: true} {
-		runInBubble(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			world := buildWorld(1, 1)
 			world.ClusterVersion = version
 			n := startNetwork(t, world, 0)
@@ -56,7 +57,7 @@ func TestSubscribersOfAnImpairedSourceAddAnother(t *testing.T) {
 }
 
 func TestSnapshotsAreFasterOnlyWhileThereIsSpareCapacity(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		n := startNetwork(t, buildWorld(1, 1), 24<<20)
 		measureSecond := func(hasSpareCapacity bool) int64 {
 			n.hasSpareCapacity.Store(hasSpareCapacity)

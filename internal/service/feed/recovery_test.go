@@ -9,13 +9,14 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 // maxRecoveryDuration is half of the lag that leaderboards may have.
 const maxRecoveryDuration = 30 * time.Second
 
 func TestFeedsBypassAllAggregatorsOfAGroup(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		n := startNetwork(t, buildWorld(9), 0)
 		n.runAndCheck(time.Second)
 		tree := listTreeNodes(n.world, 0, 0)
@@ -32,7 +33,7 @@ func TestFeedsBypassAllAggregatorsOfAGroup(t *testing.T) {
 }
 
 func TestFeedsBypassAllCollectorsOfARegion(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		// A cell that has been added has no shards, and its nodes have not started.
 		world := buildWorld(1, 1)
 		world.Cells = append(world.Cells, topology.Cell{Region: 1, Nodes: []topology.Node{{ID: 7}, {ID: 8}, {ID: 9}}})
@@ -48,7 +49,7 @@ func TestFeedsBypassAllCollectorsOfARegion(t *testing.T) {
 }
 
 func TestNodeWithoutUpstreamNodesFollowsTheCells(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		n := startNetwork(t, buildWorld(1, 3), 0)
 		n.runAndCheck(time.Second)
 		// Two cells each keep a node.
@@ -88,7 +89,7 @@ func TestMirrorsReloadARewoundShard(t *testing.T) {
 		"the log grows during a cut":     {addedCount: 95, isCut: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInBubble(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				world := buildWorld(2, 1)
 				world.ClusterVersion = format.Version3
 				n := startNetwork(t, world, test.initialSizeBytes)
@@ -135,7 +136,7 @@ func TestPublishingAnEarlierIndexLaterIsARewind(t *testing.T) {
 // After a heal, a region advances all the time, but is as far behind a fresh token as the cut was long.
 func TestReaderDoesNotWaitForARegionThatIsFarBehind(t *testing.T) {
 	for lag, expected := range map[time.Duration]time.Duration{time.Second: stallThreshold, 30 * time.Second: 0} {
-		runInBubble(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			mirror, startedAt := NewMirror(simulatedLayout, newConcatenatingView(), 0), time.Now()
 			snapshot := Update{Kind: KindSnapshot, Position: Position{Index: 1, Timestamp: hlc.FromTime(startedAt.Add(-lag))}}
 			if err := errors.Join(mirror.Receive(snapshot), mirror.ApplyRegion(0, startedAt)); err != nil {

@@ -6,16 +6,15 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 // buildWorld returns a world whose cells have three nodes and two shards.
@@ -299,15 +298,8 @@ func startNetworkWithRetention(t *testing.T, world *topology.World, initialSizeB
 	return n
 }
 
-// runInBubble is synctest.Test on one processor. In Go 1.26 a bubble's timers share
-// one context of the race detector, which crashes if two of them run at once.
-func runInBubble(t *testing.T, test func(*testing.T)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, test)
-}
-
 func TestServiceRoutesAroundFailedSources(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		n := startNetwork(t, buildWorld(4, 9), 0)
 		n.runAndCheck(time.Second)
 		// Every tree's root, an aggregator and a node without an index fail in turn, and return with an empty Mirror.
@@ -327,7 +319,7 @@ func TestServiceRoutesAroundFailedSources(t *testing.T) {
 }
 
 func TestNodesBecomeIndexNodesAfterCellRemoval(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		world := buildWorld(1, 10)
 		world.Cells[2].Shards, world.Cells[1].Shards = slices.Concat(world.Cells[1].Shards, world.Cells[2].Shards), nil
 		n := startNetwork(t, world, 100<<10)
@@ -345,7 +337,7 @@ func TestNodesBecomeIndexNodesAfterCellRemoval(t *testing.T) {
 
 // The transfers outlast the logs' retention and the stall detection.
 func TestSnapshotsArePacedAndSentOnce(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const shardSizeBytes = 8 << 20
 		n := startNetwork(t, buildWorld(1, 2), shardSizeBytes)
 		shardCount, startedAt := len(n.logs), time.Now()

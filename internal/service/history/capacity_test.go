@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 )
 
@@ -25,7 +25,7 @@ func (b remoteBackend) Submit(calls []*shard.Call) {
 func waitForReads() { time.Sleep(readTimeout) }
 
 func TestStreamFollowsABusyRemoteShard(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		t.Cleanup(waitForReads)
 		w := newTestWorld(t)
 		events := openStream(t, NewService(remoteBackend{w}, w.readQuery).StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
@@ -44,7 +44,7 @@ func TestStreamFollowsABusyRemoteShard(t *testing.T) {
 }
 
 func TestResumedStreamsShareTheirReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		t.Cleanup(waitForReads)
 		w := newTestWorld(t)
 		for account := range 50 {

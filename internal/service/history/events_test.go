@@ -12,6 +12,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
@@ -36,7 +37,7 @@ func (w *testWorld) mintRepeatedly(player string, count int) {
 
 func TestStreamThatOpensDuringACutDelaysOnlyTheRemotePlayer(t *testing.T) {
 	for _, counts := range [][2]int{{0, 0}, {0, 5000}, {5000, 0}, {3000, 9000}} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			w := newFinalizedWorld(t)
 			w.mintRepeatedly("oceania:1", counts[0])
 			w.setUnreachable(oceaniaOnly)
@@ -69,7 +70,7 @@ func TestStreamThatOpensDuringACutDelaysOnlyTheRemotePlayer(t *testing.T) {
 }
 
 func TestCutThatOutlastsTheRetentionExpiresTheCursor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
 		w.setUnreachable(oceaniaOnly)
 		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
@@ -84,7 +85,7 @@ func TestCutThatOutlastsTheRetentionExpiresTheCursor(t *testing.T) {
 
 // A stream looks at a chunk with the node's catalog, so the calls of GetCatalog count those looks.
 func TestStreamsWithoutEventsCostNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const pollCount = 15
 		w := newTestWorld(t)
 		for account := range 200 {
@@ -107,7 +108,7 @@ func TestStreamsWithoutEventsCostNothing(t *testing.T) {
 
 // The streams overlap in their players, and stall and reopen at random, so they join and leave the dispatchers.
 func TestEveryStreamGetsEachEventOnceAndInOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const roundCount, streamCount = 60, 12
 		w, random := newTestWorld(t), rand.New(rand.NewPCG(1, 1))
 		players := []string{"europe:1", "europe:2", "europe:3", "oceania:1", "oceania:2"}

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -35,7 +35,7 @@ func countRows(batch *sunreachv1.LedgerBatch) int {
 // A consumer that crashes after a shard's first output resumes from the cursor before that output.
 func TestExportFixesItsStartBeforeItsFirstOutput(t *testing.T) {
 	for _, initialAge := range []time.Duration{0, pruningAge} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			w := newFinalizedWorld(t)
 			w.mintAsset("oceania:1", "gold", 1)
 			w.restartShards(initialAge)
@@ -57,7 +57,7 @@ func TestExportFixesItsStartBeforeItsFirstOutput(t *testing.T) {
 }
 
 func TestOpeningTotalsOfALargeCatalogAreSplitAndResume(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const assetCount = 2*4096 + 10
 		w := newFinalizedWorld(t)
 		var file strings.Builder
@@ -94,7 +94,7 @@ func TestOpeningTotalsOfALargeCatalogAreSplitAndResume(t *testing.T) {
 }
 
 func TestCursorOfAnEarlierDeploymentOfOneRestoreExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
 		w.mintAsset("oceania:1", "gold", 1)
 		w.restartShards(0)
@@ -129,7 +129,7 @@ func TestCursorOfAnEarlierDeploymentOfOneRestoreExpires(t *testing.T) {
 }
 
 func TestItemHistoryStaysInOrderWhenARegionReturnsBetweenPages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
 		item := &sunreachv1.Amount{Asset: "sunblade", Quantity: 1, Serial: w.mintAsset("oceania:1", "sunblade", 1).Reference}
 		w.mintAsset("europe:1", "gold", 1)

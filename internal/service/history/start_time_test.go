@@ -4,16 +4,16 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func TestStreamThatOpensDuringACutAllowsForTheRemoteClock(t *testing.T) {
 	for _, lag := range []time.Duration{3 * time.Second, time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			w := newFinalizedWorld(t)
 			w.clockLags[1] = lag
 			w.setUnreachable(oceaniaOnly)
@@ -31,7 +31,7 @@ func TestStreamThatOpensDuringACutAllowsForTheRemoteClock(t *testing.T) {
 }
 
 func TestStreamThatOpensDuringACutAllowsForAClockThatIsCorrectedBeforeTheHeal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
 		w.clockLags[1] = time.Minute
 		w.setUnreachable(oceaniaOnly)
@@ -56,7 +56,7 @@ func TestStreamThatOpensDuringACutAllowsForAClockThatIsCorrectedBeforeTheHeal(t 
 }
 
 func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
 		w.mintAsset("oceania:1", "gold", 1)
 		w.advanceTime(2 * time.Second)
@@ -71,7 +71,7 @@ func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {
 }
 
 func TestEntriesPrunedFromBeforeTheOpeningDoNotExpireAStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
 		w.mintAsset("oceania:1", "gold", 1)
 		w.advanceTime(pruningAge)

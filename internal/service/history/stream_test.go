@@ -15,6 +15,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
@@ -74,7 +75,7 @@ func checkQuantities(t *testing.T, entries []*sunreachv1.LedgerEntry, expected .
 }
 
 func TestEventStreamResumesWithAnotherSetOfPlayers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newTestWorld(t)
 		w.mintAsset("europe:1", "gold", 1)
 		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
@@ -99,7 +100,7 @@ func TestEventStreamResumesWithAnotherSetOfPlayers(t *testing.T) {
 }
 
 func TestUnreachableRegionDelaysOnlyItsOwnEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newTestWorld(t)
 		request := &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}}
 		events := openStream(t, w.service.StreamEvents, request)
@@ -132,7 +133,7 @@ func (w *testWorld) countReads(duration time.Duration) int {
 }
 
 func TestStreamsSharePolls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newTestWorld(t)
 		for account := range 100 {
 			events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{fmt.Sprint("oceania:", account)}})
@@ -145,7 +146,7 @@ func TestStreamsSharePolls(t *testing.T) {
 }
 
 func TestStalledConsumerStopsReadingAndLosesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const entryCount = 20_000
 		w, request := newTestWorld(t), &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}}
 		stalled, live := openStream(t, w.service.StreamEvents, request), openStream(t, w.service.StreamEvents, request)
@@ -171,7 +172,7 @@ func TestStalledConsumerStopsReadingAndLosesNothing(t *testing.T) {
 }
 
 func TestExportResumesAfterEveryBatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newTestWorld(t)
 		w.mintAsset("oceania:1", "gold", 1_000_000)
 		w.restartShards(pruningAge)
@@ -213,7 +214,7 @@ func TestExportResumesAfterEveryBatch(t *testing.T) {
 }
 
 func TestStreamsRejectBadInput(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w, players := newTestWorld(t), []string{"oceania:1"}
 		restored := &topology.World{Epoch: w.world.Epoch + 1}
 		for _, test := range []struct {
@@ -242,7 +243,7 @@ func TestStreamsRejectBadInput(t *testing.T) {
 }
 
 func TestStreamsAreRefusedUntilTheCatalogIsLoaded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newTestWorld(t)
 		w.mintAsset("europe:1", "gold", 1)
 		// A node with an empty disk has no catalog, but can read its peers' ledgers.
@@ -258,7 +259,7 @@ func TestStreamsAreRefusedUntilTheCatalogIsLoaded(t *testing.T) {
 }
 
 func TestNodeWithOlderCatalogStreamsNoUnnamedAsset(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newTestWorld(t)
 		w.mintAsset("europe:1", "gems", 1)
 		current := w.catalog

@@ -7,9 +7,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/service/auth"
 )
 
@@ -19,7 +19,7 @@ func TestLargeBodyWaitsForADecodingSlot(t *testing.T) {
 	if err := ring.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		verifier, err := auth.NewVerifier(path)
 		if err != nil {
 			t.Fatal(err)

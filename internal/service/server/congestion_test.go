@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +14,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -144,7 +144,7 @@ func (s *limitedStream) finishReads(t *testing.T) []timedRead {
 }
 
 func TestStreamRecoversFromASurgeThatSaturatesItsLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const maxSurgeLatency, maxRecoveryTime, maxNormalLatency = 1500 * time.Millisecond, 3 * time.Second, 150 * time.Millisecond
 		stream := openLimitedStream(t)
 		stream.sendReads(3*normalReadCount, 10*time.Second)
@@ -164,7 +164,7 @@ func TestStreamRecoversFromASurgeThatSaturatesItsLink(t *testing.T) {
 }
 
 func TestBurstOfLargeReadsOnAnIdleStreamIsServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		stream := openLimitedStream(t)
 		for range 2 {
 			stream.sendReads(300, 10*requestInterval) // 30 MB, which take the link 3 s.

@@ -8,12 +8,12 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
@@ -44,7 +44,7 @@ func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
 		isCut            bool
 		expected         string
 	}{{0, false, "2 false"}, {3, false, "2 false"}, {1000, false, "1 true"}, {1000, true, "1 true"}} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
 				view := &sunreachv1.Drop{
 					DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{AuctionCount: 3}, ShardEndedAuctionCount: 1, OpenAuctionCount: 1, SoldAuctionCount: 2,
@@ -78,7 +78,7 @@ func TestEndedDropWaitsForTheLastSaleOfEachBucket(t *testing.T) {
 	for _, state := range []string{"closed", "cancelled"} {
 		for _, laggingView := range []*sunreachv1.Drop{newView("open", 1, 0), newView("paused", 1, 0), newView("closed", 1, 1)} {
 			for laggingReadCount, expected := range map[int]string{3: "2 false false", 1000: "1 true true"} {
-				synctest.Test(t, func(t *testing.T) {
+				virtualtime.RunTest(t, func(t *testing.T) {
 					var bucketReadCount atomic.Int64
 					reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
 						switch {
@@ -119,7 +119,7 @@ func TestScheduledDropIsStaleIfShardOfAuctionDoesNotAnswer(t *testing.T) {
 // The west's first shard has no bucket, and so no counts. Its bucket has heard of one of the two sales.
 func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
 	for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			isCut := isCutFromStart
 			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
 				view := &sunreachv1.Drop{DropId: 1, State: "open", Terms: &sunreachv1.CreateDrop{StockCount: 2}, Buckets: []*sunreachv1.DropBucket{{Shard: 0}, {Shard: uint32(westShards[1])}}}

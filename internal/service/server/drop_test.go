@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
@@ -24,7 +24,7 @@ func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
 // one on shard 2 is unreachable.
 func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
 	for laggingReadCount, expected := range map[int]string{0: "2 false true", 3: "2 false true", 1000: "0 true true"} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			reader := dropReader{readShard: func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 				if id == 2 {
 					return nil, errors.New("shard 2 is unreachable")

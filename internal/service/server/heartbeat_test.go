@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -37,7 +38,7 @@ func (s *recordingStream) SendMsg(frame any) error {
 
 // The second request arrives during the transmission of the first one's response. The half-close wakes the writer without a response.
 func TestStreamSendsHeartbeatsWhileItOwesAResponse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		backend := &deferringBackend{calls: make(chan *shard.Call)}
 		s, limited := newLimitedStream(t, backend, &backend.inventoryBackend)
 		stream := &recordingStream{limitedStream: limited}

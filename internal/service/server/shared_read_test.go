@@ -16,6 +16,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/service/auth"
 )
@@ -54,7 +55,7 @@ func (b *remoteBackend) Submit(calls []*shard.Call) {
 // runWithRemoteBackend gives test a function that reads as an operator.
 func runWithRemoteBackend(t *testing.T, test func(*testing.T, *Server, *remoteBackend, func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse)) {
 	principal := newTestPrincipal(t, auth.Claims{Role: auth.RoleOperator, Subject: "tester"})
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		backend := new(remoteBackend)
 		server := New(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)})
 		test(t, server, backend, func(request *sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
