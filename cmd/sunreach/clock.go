@@ -34,15 +34,16 @@ func (c *clockAcceptCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
+	var status *admin.WorldStatus
 	err = admin.PollUntil(ctx, func() error {
-		status := adminClient.GetBriefStatus(ctx, world)
+		status = adminClient.GetBriefStatus(ctx, world)
 		if status.Health == admin.HealthUnavailable || status.GetClockReport().NeedsAcceptance() {
 			return errors.New("a shard has not logged the acceptance; repeat the command when `sunreach status` shows a leader for each")
 		}
 		return nil
 	})
 	if err == nil {
-		fmt.Printf("All %d nodes follow their wall clocks.\n", len(world.ListNodes()))
+		fmt.Printf("All %d nodes follow their wall clocks.\n", len(status.Nodes))
 	}
 	return err
 }

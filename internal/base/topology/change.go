@@ -79,9 +79,17 @@ func (w *World) ReplaceNode(name string, machine Machine) (*World, error) {
 		if machine.FailureDomain == "" {
 			machine.FailureDomain = node.FailureDomain
 		}
-		*node = next.allocateNode(fmt.Sprintf("%s-n%d", cell.Name, next.LastNodeID+1), machine)
+		*node = next.allocateNode(cell.formatReplacementName(next.LastNodeID+1), machine)
 		return nil
 	})
+}
+
+func (c *Cell) formatReplacementName(id NodeID) string { return fmt.Sprintf("%s-n%d", c.Name, id) }
+
+// MayBeSuccessor reports whether ReplaceNode added the cell's node, and replacedName is a name of this cell.
+func (c *Cell) MayBeSuccessor(node *Node, replacedName string) bool {
+	suffix, hasPrefix := strings.CutPrefix(replacedName, c.Name+"-")
+	return hasPrefix && !strings.Contains(suffix, "-") && node.Name == c.formatReplacementName(node.ID)
 }
 
 // Move assigns one shard to another cell of its region.

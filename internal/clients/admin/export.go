@@ -144,7 +144,7 @@ func (c *Client) collectExportReports(ctx context.Context, world *topology.World
 	var nodes []topology.Node
 	for index, shard := range shards {
 		if index == 0 || shard.Region() != shards[index-1].Region() {
-			nodes = append(nodes, world.ListRegionNodes(shard.Region())...)
+			nodes = append(nodes, listRegionPeers(world, shard.Region())...)
 		}
 	}
 	requestedAt := time.Now()

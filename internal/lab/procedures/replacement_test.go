@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -255,5 +256,37 @@ func TestDirectoryAdoptsAnotherCopysTopologyOfTheSameVersion(t *testing.T) {
 	w.requireNoError(w.editTopology(func(*provision.Editor) error { return nil }))
 	if !slices.Equal(w.world.ListNodes(), published.ListNodes()) {
 		t.Errorf("the next version would derive from nodes %v; expected the published %v", w.world.ListNodes(), published.ListNodes())
+	}
+}
+
+func TestExportIncludesADepartingNode(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	w.requireReplacement(w.nodes[0].Name, provision.RemovalDeferred)
+	w.waitUntil(func() error {
+		var exportCount atomic.Int64
+		_, err := w.GetAdmin().ExportWorld(w.ctx, w.world, admin.ExportOptions{AllReplicas: true}, func(export *admin.ShardExport) error {
+			if export.Node.ID == w.nodes[0].ID {
+				exportCount.Add(1)
+			}
+			return export.ReadRecords(func(_, _ []byte) error { return nil })
+		})
+		if expected := int64(w.world.Regions[0].ShardCount); err == nil && exportCount.Load() != expected {
+			return fmt.Errorf("the departing node exported %d shards, expected %d", exportCount.Load(), expected)
+		}
+		return err
+	})
+}
+
+func TestRepeatedReplacementRejectsTheAddressOfAnotherNode(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	name, machine := w.nodes[0].Name, w.allocateMachines(1)[0]
+	other := topology.Machine{Host: machine.Host, Port: w.nodes[1].GetFirstPort()}
+	// The first mode leaves the node departing, and the second removes it.
+	for _, mode := range []provision.RemovalMode{provision.RemovalDeferred, provision.RemovalImmediate} {
+		w.waitUntil(func() error { return w.replaceNode(name, machine, mode) })
+		w.waitForError("is not the successor", func() error { return w.replaceNode(name, other, provision.RemovalImmediate) })
+		if isDeparting := w.world.IsDeparting(w.nodes[0].ID); isDeparting != (mode == provision.RemovalDeferred) {
+			t.Fatalf("mode=%d: is_departing=%v after the rejected command", mode, isDeparting)
+		}
 	}
 }

@@ -33,6 +33,11 @@ func (e *Editor) ReplaceNode(ctx context.Context, name string, machine topology.
 func (e *Editor) ReplaceNodeInMode(ctx context.Context, name string, machine topology.Machine, mode RemovalMode) (*topology.Node, error) {
 	previous, _ := e.world.FindNodeByName(name)
 	isDeparting := previous != nil && e.world.IsDeparting(previous.ID)
+	successor, cell := e.findMachine(machine)
+	isRepeated := isDeparting || previous == nil && successor != nil && e.wasRemoved(name)
+	if isRepeated && (successor == nil || !cell.MayBeSuccessor(successor, name)) {
+		return nil, fmt.Errorf("node %q is already replaced, and %s is not the successor's address", name, machine.GetPeerAddress())
+	}
 	if isDeparting && mode != RemovalDeferred {
 		if _, err := e.checkRemoval(ctx, previous, mode); err != nil {
 			return nil, err
@@ -41,8 +46,8 @@ func (e *Editor) ReplaceNodeInMode(ctx context.Context, name string, machine top
 			return nil, err
 		}
 	}
-	if replacement, _ := e.findMachine(machine); replacement != nil && (isDeparting || previous == nil && e.wasRemoved(name)) {
-		return replacement, nil
+	if isRepeated {
+		return successor, nil
 	}
 	next, err := e.world.ReplaceNode(name, machine)
 	if err != nil {
