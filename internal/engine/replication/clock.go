@@ -70,8 +70,17 @@ type cellClock struct {
 	estimates []hlc.Timestamp
 	// upperBounds has the latest possible time of each clock, as estimates has the earliest.
 	upperBounds []hlc.Timestamp
-	// mayBeDelayed means that a peer is heard over a path whose round trip is unknown or over clockTolerance.
-	mayBeDelayed bool
+	// intervals has the same bounds in pairs, this node's clock first.
+	intervals []clockInterval
+	// isMeasured means that the bounds have been within clockTolerance of the cell's time since its last step.
+	// A later delay does not move that time.
+	isMeasured bool
+	// maxLag is how early the median may be. It is zero if isMeasured.
+	maxLag time.Duration
+	// mayLag is the result of MayCellTimeLag.
+	mayLag bool
+	// followsMedian means that local was adopted from a median that is not measured yet.
+	followsMedian bool
 	// hasJoined means that a majority of the cell has agreed on the time since
 	// this process started.
 	hasJoined bool
@@ -84,7 +93,9 @@ type cellClock struct {
 	adoptedUntil time.Duration
 }
 
-func (c *cellClock) isSkewed() bool { return c.isTied || c.offset.Abs() > maxClockSkew }
+func (c *cellClock) isSkewed() bool {
+	return c.isTied || c.offset.Abs() > maxClockSkew || c.followsMedian && c.maxLag > maxClockSkew
+}
 
 // updateClock dates the previous cycle's samples one step back from the
 // current time. Dating them by that cycle's own time would run the estimates
@@ -92,10 +103,10 @@ func (c *cellClock) isSkewed() bool { return c.isTied || c.offset.Abs() > maxClo
 func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	clock := &h.clock
 	clock.local.Advance(h.monotonic, wall)
-	clock.estimates = append(clock.estimates[:0], clock.local.Now())
-	clock.upperBounds = append(clock.upperBounds[:0], clock.local.Now())
+	clock.estimates, clock.upperBounds, clock.intervals = clock.estimates[:0], clock.upperBounds[:0], clock.intervals[:0]
+	clock.addVote(clock.local.Now(), clock.local.Now())
 	unchangedTime := clock.medianBase.Add(h.monotonic)
-	clock.mayBeDelayed = false
+	latestTime, hasAllReports := unchangedTime.Add(clock.maxLag), true
 	for _, peer := range h.cellPeers {
 		peer.clock.consumeSample(h.monotonic-step, h.now, clock.medianBase)
 		switch {
@@ -106,12 +117,15 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 			if isReported {
 				upperBound = max(estimate, clock.local.Now().Add(maxLead))
 			}
-			clock.mayBeDelayed = clock.mayBeDelayed || !isReported || upperBound.Sub(estimate) > clockTolerance
-			clock.estimates, clock.upperBounds = append(clock.estimates, estimate), append(clock.upperBounds, upperBound)
+			// A report that contradicts the estimate is from before a step of either clock.
+			hasAllReports = hasAllReports && isReported && estimate.Sub(clock.local.Now().Add(maxLead)) <= clockTolerance
+			clock.addVote(estimate, upperBound)
 		case clock.hasJoined:
 			// A silent peer votes for no change, so its last sample cannot form a
 			// majority with a clock that goes wrong later. So does one that has never started.
-			clock.estimates, clock.upperBounds = append(clock.estimates, unchangedTime), append(clock.upperBounds, unchangedTime)
+			clock.addVote(unchangedTime, latestTime)
+		default:
+			hasAllReports = false
 		}
 	}
 	slices.Sort(clock.estimates)
@@ -120,11 +134,23 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	// be taken back.
 	medianIndex := (len(clock.estimates) - 1) / 2
 	median, maxMedian := clock.estimates[medianIndex], clock.upperBounds[medianIndex]
-	if !clock.hasJoined {
+	hadJoined := clock.hasJoined
+	if !hadJoined {
 		clock.joinMajority(median, len(h.cellPeers)+1)
 	} else if unchangedTime.Sub(median) <= hlc.MaxAutomaticStep {
 		// A delay lowers the estimates too, so the time decreases only as far as the upper bounds require.
 		median = max(median, min(unchangedTime, maxMedian))
+	}
+	if !hadJoined || median.Sub(latestTime) > clockTolerance || unchangedTime.Sub(median) > clockTolerance {
+		clock.isMeasured, latestTime = false, median.Add(maxFrameDelay)
+	}
+	if clock.mayLag = !h.HasMajorityTime(); !clock.mayLag && !clock.isMeasured {
+		bounds := clockInterval{clock.estimates[medianIndex], latestTime}
+		if hasAllReports {
+			bounds = clock.narrowBounds(clockInterval{bounds.earliest, maxMedian}, len(h.cellPeers)+1)
+		}
+		median = max(median, bounds.earliest)
+		clock.updateUncertainty(median, bounds, hasAllReports)
 	}
 	// A corrected clock that held its step would keep voting for the wrong time, and could
 	// form a majority with the next wrong clock.
@@ -152,6 +178,7 @@ func (c *cellClock) joinMajority(median hlc.Timestamp, nodeCount int) {
 	}
 	if c.hasJoined && c.local.Now().Sub(median).Abs() > hlc.MaxAutomaticStep {
 		c.local.Adopt(median)
+		c.followsMedian = true
 	}
 }
 
@@ -171,6 +198,10 @@ func (h *Host) BreakClockTie(reference hlc.Timestamp) {
 	if chosen, isFound := h.clock.findTiedTime(reference); isFound {
 		clock := &h.clock
 		clock.hasJoined, clock.isTied = true, false
+		if clock.maxLag = maxFrameDelay; chosen < clock.tiedTimes[1] {
+			// The silent nodes' votes must exclude the other group.
+			clock.maxLag = min(maxFrameDelay, clock.tiedTimes[1].Sub(chosen)/2)
+		}
 		clock.medianBase, clock.offset = chosen.Add(-h.monotonic), clock.local.Now().Sub(chosen)
 	}
 }
@@ -192,11 +223,9 @@ func (h *Host) GetCellTime() hlc.Timestamp {
 	return h.clock.local.Now().Add(-h.clock.offset)
 }
 
-// MayCellTimeLag reports whether GetCellTime differs from this node's clock and may be early by a
-// delay of the peers' frames, as when that delay has lasted since the node's start.
-func (h *Host) MayCellTimeLag() bool {
-	return h.clock.offset.Abs() > clockTolerance && h.clock.mayBeDelayed
-}
+// MayCellTimeLag reports whether GetCellTime may be off by over 100 ms, as when the peers'
+// frames have been delayed since the node's start or since a step of the cell's time.
+func (h *Host) MayCellTimeLag() bool { return h.clock.mayLag }
 
 // GetEarliestClock returns the lowest estimate of a steady clock of the cell, as of the last Advance.
 func (h *Host) GetEarliestClock() hlc.Timestamp { return h.clock.estimates[0] }
@@ -214,7 +243,7 @@ func (h *Host) HasMajorityTime() bool {
 func (h *Host) AdoptTime(now hlc.Timestamp) {
 	h.clock.offset += now.Sub(h.clock.local.Now())
 	h.clock.local.Adopt(now)
-	h.clock.adoptedUntil = h.now + adoptionPeriod
+	h.clock.adoptedUntil, h.clock.followsMedian = h.now+adoptionPeriod, false
 }
 
 // GetSteadyClock returns this node's own clock, so that a step can be accepted.

@@ -93,3 +93,123 @@ func TestNodeThatStartsDuringDelayReportsPossibleLag(t *testing.T) {
 		}
 	}
 }
+
+func (c *cluster) requireMayLag(n *node, expected bool) {
+	c.t.Helper()
+	if mayLag := n.process.host.MayCellTimeLag(); mayLag != expected {
+		c.failf("may_lag=%v on node=%d with clock_offset=%v; expected %v", mayLag, n.id, n.clockOffset, expected)
+	}
+}
+
+func TestMeasuredTimeStaysReliableDuringDelay(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{0, time.Second, -3 * time.Minute, time.Hour} {
+		c := newClusterWithClockOffset(t, offset)
+		c.getNode(2).extraLatency = 600 * time.Millisecond
+		c.requireNodesHaveTrueTime(4 * time.Second)
+		c.requireMayLag(c.getNode(2), false)
+	}
+}
+
+func TestNodeThatStartsDuringDelayRecoversWithOnePeer(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{0, -2 * time.Second, 2 * time.Second, -3 * time.Minute, 3 * time.Minute, -time.Hour, time.Hour} {
+		c := newClusterWithClockOffset(t, offset)
+		delayed := c.getNode(2)
+		delayed.kill()
+		delayed.extraLatency = 800 * time.Millisecond
+		delayed.start()
+		c.runFor(8 * time.Second)
+		c.getNode(3).kill()
+		c.requireLeaderHasTrueTime(5 * time.Second)
+		c.requireMayLag(delayed, true)
+		delayed.extraLatency = 0
+		c.runFor(2 * time.Second)
+		c.requireNodesHaveTrueTime(time.Second)
+		c.requireMayLag(delayed, false)
+	}
+}
+
+func TestSlowClockAndDelayedPeerDoNotOutvoteStartingNode(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, -3*time.Minute)
+	c.getNode(1).kill()
+	c.getNode(3).extraLatency = 450 * time.Millisecond
+	c.getNode(1).start()
+	c.runFor(4 * time.Second)
+	c.requireNodesHaveTrueTime(time.Second)
+	c.getNode(3).kill()
+	c.requireNodesHaveTrueTime(4 * time.Second)
+	c.requireMayLag(c.getNode(1), false)
+}
+
+// The node cannot tell an offset of its clock that is below the round trip from an asymmetric delay.
+func TestClockWithinRoundTripIsNotReliable(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-600 * time.Millisecond, -300 * time.Millisecond, 400 * time.Millisecond} {
+		c := newClusterWithClockOffset(t, offset)
+		delayed := c.getNode(2)
+		delayed.kill()
+		delayed.extraLatency = 600 * time.Millisecond
+		delayed.start()
+		c.runFor(5 * time.Second)
+		c.requireMayLag(delayed, true)
+	}
+}
+
+func TestStepOfAllClocksDuringDelayIsMeasuredAgain(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{-time.Hour, -time.Minute, time.Minute, time.Hour} {
+		c := newClusterWithClockOffset(t, 0)
+		delayed := c.getNode(2)
+		delayed.extraLatency = 600 * time.Millisecond
+		c.runFor(3 * time.Second)
+		for _, n := range c.nodes {
+			n.clockOffset = step
+			n.process.runCycle(n.process.host.GetSteadyClock().AcceptStep)
+		}
+		c.runFor(5 * time.Second)
+		c.requireMayLag(delayed, true)
+		c.requireMayLag(c.getNode(1), false)
+		delayed.extraLatency = 0
+		c.runFor(2 * time.Second)
+		c.requireMayLag(delayed, false)
+	}
+}
+
+func TestTimeIsReliableAfterTieIsBroken(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-3 * time.Minute, -time.Second, time.Second, 3 * time.Minute} {
+		for restartedIndex := range 2 {
+			c := newClusterWithClockOffset(t, offset)
+			c.getNode(3).kill()
+			restarted := c.nodes[restartedIndex]
+			restarted.kill()
+			restarted.start()
+			c.runFor(2 * time.Second)
+			c.requireMayLag(restarted, true)
+			restarted.process.runCycle(func() { restarted.process.host.BreakClockTie(startWall.Add(c.now)) })
+			c.requireNodesHaveTrueTime(time.Second)
+			c.requireMayLag(restarted, false)
+		}
+	}
+}
+
+func TestOnePeerDoesNotConfirmWrongClockWhenDelayEnds(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-300 * time.Millisecond, 300 * time.Millisecond} {
+		c := newClusterWithClockOffset(t, offset)
+		c.getNode(3).kill()
+		delayed := c.getNode(2)
+		delayed.kill()
+		delayed.start()
+		for _, delayed.extraLatency = range []time.Duration{time.Second, 0} {
+			c.runFor(6 * time.Second)
+			c.requireMayLag(delayed, true)
+		}
+		c.getNode(3).start()
+		c.runFor(2 * time.Second)
+		c.requireNodesHaveTrueTime(time.Second)
+		c.requireMayLag(delayed, false)
+	}
+}

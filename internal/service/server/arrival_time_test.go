@@ -21,7 +21,7 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 			},
 			Script: func(node topology.NodeID, call *shard.Call) bool {
 				var buy command.Command
-				if err := buy.Decode(call.Command); err != nil || (buy.ReceivedAt != 0) != test.isDated {
+				if err := buy.Decode(call.Command); err != nil || buy.ReceivedAt == 0 || !test.isDated {
 					t.Errorf("received_at=%d with %+v, error = %v", buy.ReceivedAt, test, err)
 				}
 				return servertest.AnswerOK(node, call)
@@ -29,8 +29,12 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 		})
 		request := &sunreachv1.WriteRequest{Player: "europe:1", IdempotencyKey: "buy", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: 1}}}
 		response, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Write(withToken(t, world.Token), request)
-		if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
-			t.Errorf("response = %v, error = %v; expected ok", response, err)
+		expectedOutcome, expectedCode := sunreachv1.Outcome_OUTCOME_REFUSED, "unavailable"
+		if test.isDated {
+			expectedOutcome, expectedCode = sunreachv1.Outcome_OUTCOME_OK, ""
+		}
+		if response.GetOutcome() != expectedOutcome || response.GetError().GetCode() != expectedCode {
+			t.Errorf("response = %v, error = %v with %+v; expected %v", response, err, test, expectedOutcome)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/service/auth"
@@ -18,6 +19,8 @@ import (
 )
 
 var errNoCatalog = protocol.NewErrorf(command.CodeUnavailable, "the node has not loaded the catalog yet")
+
+var errUncertainTime = protocol.NewErrorf(command.CodeUnavailable, "the node cannot date buy_drop, because it does not know its cell's time within 100 ms; retry on another node")
 
 // callBuilder turns one caller's requests into calls. Every interface uses it.
 type callBuilder struct {
@@ -64,6 +67,10 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 	translated, failure := b.translator.TranslateWrite(request)
 	if failure = cmp.Or(b.envelopeFailure, failure); translated == nil {
 		return failure
+	}
+	// An undated buy from before a scheduled opening would win, if its path is slow.
+	if failure == nil && translated.Operation == command.OperationBuyDrop && b.translator.Version >= format.Version2 && b.translator.GetCellTime == nil {
+		return errUncertainTime
 	}
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
