@@ -142,9 +142,10 @@ func (s *Set) addAcceptedView(party *holdings.Player, tradeID uint64, offer []co
 	}
 }
 
-// ForgetOffer removes the view of the offer, if any, whose trade credit ends.
+// ForgetOffer removes the view of the offer, if any, whose trade credit ends. The recipient of an unpaid
+// credit can only have the view of a withdrawn offer, which stays until settleOffer gets its refund.
 func (s *Set) ForgetOffer(credit *message.Credit) {
-	if credit.TradeID != 0 {
+	if credit.TradeID != 0 && !credit.IsUnpaid {
 		s.removeView(s.findAcceptedView(offerKey{credit.Recipient.Account, credit.TradeID}))
 	}
 }
