@@ -26,7 +26,11 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 	}
 	s.keyCheck.digest = s.fingerprinter.ComputeDigest(request)
 	var cost quota.Cost
-	if cost, *result = s.quotas.CheckWrite(request, s.holdings.FindPlayer(request.Player.Account)); result.Code == 0 && s.executeCommand(request, evidence, result) {
+	switch cost, *result = s.quotas.CheckWrite(request, s.holdings.FindPlayer(request.Player.Account)); {
+	case result.Code != 0 && request.HasCanonicalKey():
+		// The canonical key may have a result. Without an alias, checkVariantKey refuses a node that takes keys as spelled.
+		*result = command.NewRedirectResult(request.CanonicalKey)
+	case result.Code == 0 && s.executeCommand(request, evidence, result):
 		s.quotas.ChargeWrite(request.Player.Account, cost)
 	}
 }

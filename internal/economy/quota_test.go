@@ -107,3 +107,27 @@ func TestQuotasStartWithVersion3AndSpareARetryInAnotherSpelling(t *testing.T) {
 	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: strings.ToUpper(lowerCaseUUID), text: text, isByPlayer: true})
 	w.requireRedirectedWrite("quota_exceeded", keyedWrite{player: ana, key: "A" + lowerCaseUUID[1:], text: text, isByPlayer: true})
 }
+
+func TestQuotaRefusalRecordsNoKeyAlias(t *testing.T) {
+	const text = "open_trade {counterparty: 'west:1' duration_ms: 600000}"
+	w := newCheckedWorld(t)
+	ana := w.addPlayer(0, 0)
+	requireCode := func(expectedCode, key, text string) {
+		t.Helper()
+		w.requireRedirectedWrite(expectedCode, keyedWrite{player: ana, key: key, text: text, isByPlayer: true})
+	}
+	formatUpperCaseKey := func(index int) string { return fmt.Sprintf("AAAAAAAA-0000-4000-8000-%012d", index) }
+	w.runPlayerWrites(ana, text, append(w.newKeys(99, ""), lowerCaseUUID)...)
+	w.requireWrite("ok", ana, "freeze_player {frozen: true}")
+	for index := range 50 {
+		requireCode("quota_exceeded", formatUpperCaseKey(index), text)
+	}
+	// All 20 permanent keys of a frozen player remain. An alias must not use the last one.
+	for _, key := range append(w.newKeys(19, "-opaque"), formatUpperCaseKey(50)) {
+		requireCode("key_abandoned", key, "abandon_key {}")
+	}
+	requireCode("quota_exceeded", formatUpperCaseKey(51), "abandon_key {}")
+	requireCode("key_abandoned", formatUpperCaseKey(50), text)
+	requireCode("key_abandoned", strings.ToLower(formatUpperCaseKey(50)), text)
+	requireCode("ok", strings.ToUpper(lowerCaseUUID), text)
+}

@@ -76,16 +76,17 @@ type Cost [bucketCount]int64
 // CheckWrite returns the cost of a player token's write whose key is new, or the refusal. owner may be nil.
 // A write that starts below a daily limit may exceed it.
 func (m *Meter) CheckWrite(request *command.Command, owner *holdings.Player) (Cost, command.Result) {
-	cost, maxBacklog := m.computeCost(request, owner), day
+	cost := m.computeCost(request, owner)
+	recordCount := hlc.Timestamp(1)
 	if request.HasCanonicalKey() {
-		// It records only an alias, which may lead to the very write that has used up the quota.
-		maxBacklog = 2 * day
-	} else if quota, count, limit := m.countOpenObjects(request, owner); quota != 0 && count >= limit {
+		recordCount++ // The write under the canonical key must still pass after the alias.
+	}
+	if quota, count, limit := m.countOpenObjects(request, owner); quota != 0 && count >= limit {
 		return Cost{}, command.NewQuotaResult(quota, int64(limit))
 	}
 	if used := m.rows.Find(request.Player.Account); used != nil {
 		for index, limit := range dailyLimits {
-			if cost[index] > 0 && m.getBacklog(&used.Value, index)+day/hlc.Timestamp(limit.count) > maxBacklog {
+			if cost[index] > 0 && m.getBacklog(&used.Value, index)+recordCount*(day/hlc.Timestamp(limit.count)) > day {
 				return Cost{}, command.NewQuotaResult(limit.quota, limit.count)
 			}
 		}
