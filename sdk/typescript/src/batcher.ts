@@ -26,6 +26,8 @@ interface Attempt {
   deadline: number;
   /** Only the first call has an effect. */
   finish: (result: AttemptResult | Promise<AttemptResult>) => void;
+  /** Is called after each attempt timeout of its batch, while the batch has no response headers. */
+  onSilence: () => void;
 }
 
 function hasEnded({ call, deadline }: Attempt, now: number): boolean {
@@ -45,11 +47,11 @@ export class Batcher {
   ) {}
 
   /** Sends call once. A call with none other outstanding leaves without waiting for the send window. */
-  async attempt(call: HttpCall, deadline: number): Promise<AttemptResult> {
+  async attempt(call: HttpCall, deadline: number, onSilence: () => void): Promise<AttemptResult> {
     if (call.element === undefined || !this.#isPermitted) {
       return this.#sendAlone(call, deadline);
     }
-    const result = new Promise<AttemptResult>((finish) => this.#queue.push({ call, deadline, finish }));
+    const result = new Promise<AttemptResult>((finish) => this.#queue.push({ call, deadline, finish, onSilence }));
     if (++this.#outstandingCount === 1) {
       queueMicrotask(() => this.#flush());
     } else if (this.#queue.length === 1) {
@@ -83,7 +85,18 @@ export class Batcher {
     const { transport, kind } = this;
     const { endpointIndex } = transport;
     const finishers = attempts.map((attempt) => this.#watchAttempt(attempt, endpointIndex));
+    const path = "/v1/batch";
+    const reportSilence = () => {
+      for (const attempt of attempts) {
+        attempt.onSilence();
+      }
+    };
+    let silenceTimer: ReturnType<typeof setInterval> | undefined;
     const buildBody = () => {
+      // The wait for a token is no silence of the node.
+      if (transport.endpointCount > 1) {
+        silenceTimer = setInterval(reportSilence, clampDelay(transport.getAttemptTimeoutMs({ path })));
+      }
       const live = [...attempts.entries()].filter(([, attempt]) => !hasEnded(attempt, performance.now()));
       return {
         [`${kind}_ids`]: live.map(([id]) => id),
@@ -91,7 +104,8 @@ export class Batcher {
       };
     };
     const timeoutMs = Math.max(...attempts.map((attempt) => attempt.deadline)) - performance.now();
-    let result: OpenResult = await transport.attempt({ path: "/v1/batch", buildBody }, timeoutMs, openStream);
+    let result: OpenResult = await transport.attempt({ path, buildBody }, timeoutMs, openStream);
+    clearInterval(silenceTimer);
     if (result.outcome === Outcome.ERROR && result.detail?.code !== "unauthenticated") {
       // Nothing was executed. Alone, only the request at fault fails.
       this.#isPermitted &&= result.detail?.code !== "permission_denied";

@@ -135,18 +135,24 @@ export class Caller {
   }
 
   /**
-   * Returns the result of a new attempt, or the final result of a superseded one. After its timeout the attempt stays
-   * outstanding, and counts as unknown only if the retry budget allows a retry.
+   * Returns the result of a new attempt, or the final result of a superseded one. After its timeout, or that of its
+   * batch, the attempt stays outstanding, and counts as unknown only if the retry budget allows a retry.
    */
   async #runAttempt(execution: Execution): Promise<AttemptResult> {
     const { call, deadline, lateResults } = execution;
     const { endpointIndex } = this.transport;
-    const attempt = (call.key ? this.#writes : this.#reads).attempt(call, deadline);
-    let timer: ReturnType<typeof setInterval> | undefined;
+    let expire = () => {};
     const timeout = new Promise<undefined>((resolve) => {
-      timer = setInterval(() => this.#budget.takeToken() && resolve(undefined), clampDelay(execution.attemptTimeoutMs));
+      expire = () => this.#budget.takeToken() && resolve(undefined);
     });
-    const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => clearInterval(timer));
+    let remainingSilenceCount = ATTEMPT_TIMEOUT_FACTOR ** lateResults.length;
+    const onSilence = () => --remainingSilenceCount <= 0 && expire();
+    const attempt = (call.key ? this.#writes : this.#reads).attempt(call, deadline, onSilence);
+    const timer = setInterval(expire, clampDelay(execution.attemptTimeoutMs));
+    const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => {
+      clearInterval(timer);
+      remainingSilenceCount = Infinity;
+    });
     if (result) {
       return result;
     }

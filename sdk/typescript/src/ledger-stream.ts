@@ -84,6 +84,9 @@ export async function* followLedger(
         }
         throw new Error("the stream ended before its last batch");
       } catch (error) {
+        if (options?.signal?.aborted) {
+          break;
+        }
         // The time to detect a silence does not count against timeoutMs.
         if (hasProgressed) {
           deadline = performance.now() + timeoutMs;

@@ -518,3 +518,44 @@ test("a stream's timeout starts when a connection that has progressed ends", asy
   context.after(() => clearInterval(clock));
   assert.deepEqual(await listCursors(client.exportLedger({ follow: true })), ["1", "last"]);
 });
+
+test("aborting a stream does not change the client's node", async (context) => {
+  context.mock.method(performance, "now", () => 0);
+  const { client, requests } = createClient([createStreamReply({ result: { cursor: "1" } }), OK]);
+  const controller = new AbortController();
+  await listCursors(client.exportLedger({ follow: true }, { signal: controller.signal }), () => controller.abort());
+  await client.write(purchase);
+  assert.equal(requests[1]?.url.host, requests[0]?.url.host);
+});
+
+test("a batch without response headers is retried after 1 s, then 4 s, and its late response counts", async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => time);
+  context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const requests: { host: string; second: number; respond: (response: Response) => void }[] = [];
+  const send: typeof fetch = (url) =>
+    new Promise((respond) => {
+      requests.push({ host: new URL(String(url)).host, second: Math.floor(time / 1000), respond });
+    });
+  const { client } = createClient([], { fetch: send });
+  const writes = Promise.all([0, 1].map(() => client.write({ ...purchase, waitMs: 30_000 })));
+  while (time < 8000) {
+    await new Promise(setImmediate);
+    time += 50;
+    context.mock.timers.tick(50);
+  }
+  assert.deepEqual(
+    requests.map(({ host, second }) => [host === requests[0]?.host, second]),
+    [
+      [true, 0],
+      [false, 1],
+      [true, 5],
+    ],
+  );
+  const result = { write_ids: ["0", "1"], writes: [OK[1], OK[1]] };
+  requests[0]?.respond(new Response(`${JSON.stringify({ result })}\n`));
+  assert.deepEqual(
+    (await writes).map(({ version }) => version),
+    [3n, 3n],
+  );
+});
