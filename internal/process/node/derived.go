@@ -10,6 +10,9 @@ func (n *Node) GetUnreachableRegions() topology.RegionSet {
 	return topology.RegionSet(n.loop.unreachable.Load())
 }
 
+// IsIsolated reports whether no peer of the cell answered in the node's last cycle.
+func (n *Node) IsIsolated() bool { return n.loop.isIsolated.Load() }
+
 // startFeeds runs the derived data's feeds, and returns a function that stops them.
 func (n *Node) startFeeds() (stop func()) {
 	return n.derived.Start(feed.Config{

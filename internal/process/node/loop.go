@@ -80,6 +80,8 @@ type eventLoop struct {
 	unreachable atomic.Uint32
 	// isImpaired is set while clients and feeds should prefer other nodes.
 	isImpaired atomic.Bool
+	// isIsolated is copied from the Engine in each cycle.
+	isIsolated atomic.Bool
 	// hasSpareCapacity is set while the cell's round trips show no queue.
 	hasSpareCapacity atomic.Bool
 	// queueDelay is a time.Duration: the average over time of how long each cycle's first input waited.
@@ -131,6 +133,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		l.engine.Submit(current.calls)
 		l.engine.Flush()
 		l.unreachable.Store(uint32(l.engine.GetUnreachableRegions()))
+		l.isIsolated.Store(l.engine.IsIsolated())
 		l.isImpaired.Store(l.engine.Host().Comparison().ShouldBeAvoided() || l.engine.IsIsolated())
 		l.hasSpareCapacity.Store(l.engine.Host().Comparison().HasSpareCapacity())
 		if duration := time.Since(now); duration > slowCycleDuration {

@@ -37,6 +37,8 @@ const (
 type Backend interface {
 	GetCatalog() *catalog.Catalog
 	GetUnreachableRegions() topology.RegionSet
+	// IsIsolated reports whether the node is cut off from its cell, and so refuses every call.
+	IsIsolated() bool
 	// GetCellTime is the clock to compare with timestamps, since the machine's may be wrong.
 	GetCellTime() time.Time
 	// IsCellTimeConfirmed is false while a later GetCellTime may be wrong.
@@ -73,7 +75,7 @@ func New(layout topology.Layout, backend Backend, logger *slog.Logger) *Service 
 	s.floors.Store(&leaderboard.Rankings{})
 	s.index = search.NewIndex(layout)
 	s.mirror = feed.NewMirror(layout, s.index, feedLogSizeBytes)
-	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, topics: map[watchTarget]*topic{}}
+	s.watches = watchHub{readIndex: s.observeIndex, readOwner: s.observeOwner, isIsolated: func() bool { return backend.IsIsolated() }, topics: map[watchTarget]*topic{}}
 	for _, shard := range layout.ListShards() {
 		s.publishers[shard] = &publisher{}
 	}

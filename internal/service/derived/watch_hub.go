@@ -73,6 +73,8 @@ type watchHub struct {
 	readIndex func(watchTarget) *observation
 	// readOwner is linearizable, and blocks.
 	readOwner func(watchTarget) *observation
+	// isIsolated is Backend.IsIsolated.
+	isIsolated func() bool
 
 	mutex       sync.Mutex
 	topics      map[watchTarget]*topic
@@ -150,6 +152,10 @@ func (h *watchHub) serveTopic(target watchTarget, now time.Time) {
 
 	if current == nil {
 		current = h.readIndex(target)
+	}
+	if current != nil && current.response.GetListing().GetUnreachable() && h.isIsolated() {
+		// Other nodes may have a newer version. The read of the owner is refused, so the viewers retry there.
+		current = nil
 	}
 	var unserved []*viewer
 	takenCount := len(viewers)

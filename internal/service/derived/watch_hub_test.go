@@ -115,3 +115,28 @@ func TestClosedListingIsReadOnceWhileItHasViewers(t *testing.T) {
 		}
 	})
 }
+
+func TestIsolatedNodeRefusesViewersOfAStaleListing(t *testing.T) {
+	for _, testCase := range []struct {
+		isIsolated, isStale bool
+		expectedCode        string
+	}{{true, true, "unavailable"}, {true, false, ""}, {false, true, ""}} {
+		listing := &sunreachv1.ReadResponse_Listing{Listing: &sunreachv1.Listing{Unreachable: testCase.isStale}}
+		indexed := &observation{response: &sunreachv1.ReadResponse{Result: listing}, version: 1}
+		refusal := &observation{response: &sunreachv1.ReadResponse{Error: &sunreachv1.Error{Code: "unavailable"}}}
+		hub := watchHub{
+			readIndex: func(watchTarget) *observation { return indexed }, readOwner: func(watchTarget) *observation { return refusal },
+			isIsolated: func() bool { return testCase.isIsolated }, topics: map[watchTarget]*topic{},
+		}
+		now, codes := time.Now(), make(chan string, 1)
+		hub.addViewer(watchTarget{id: 1}, &viewer{
+			afterVersion: 1, deadline: now.Add(time.Minute), isCancelled: func() bool { return false },
+			answer: func(response *sunreachv1.ReadResponse) { codes <- response.GetError().GetCode() },
+		}, now)
+		hub.runRound(now)
+		hub.runRound(now.Add(time.Minute))
+		if code := <-codes; code != testCase.expectedCode {
+			t.Errorf("%+v: code=%q", testCase, code)
+		}
+	}
+}
