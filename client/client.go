@@ -56,7 +56,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	options.applyDefaults()
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	routes, err := fetchRoutes(ctx, options.Addresses, options)
+	routes, err := fetchInitialRoutes(ctx, options)
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
@@ -74,6 +74,26 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	}
 	client.goroutines.Go(client.refreshRoutes)
 	return client, nil
+}
+
+// fetchInitialRoutes repeats fetchRoutes after an error of Options.GetToken, until ctx ends.
+func fetchInitialRoutes(ctx context.Context, options Options) (*sunreachv1.Routes, error) {
+	var hasTokenError atomic.Bool
+	if getToken := options.GetToken; getToken != nil {
+		options.GetToken = func(ctx context.Context) (string, error) {
+			token, err := getToken(ctx)
+			if err != nil {
+				hasTokenError.Store(true)
+			}
+			return token, err
+		}
+	}
+	for {
+		routes, err := fetchRoutes(ctx, options.Addresses, options)
+		if err == nil || !hasTokenError.Swap(false) || !sleep(ctx, addJitter(maxBackoff)) {
+			return routes, err
+		}
+	}
 }
 
 func (c *Client) waitForStream(ctx context.Context, class lane) error {

@@ -9,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
 
 func TestGetTokenErrorIsRetried(t *testing.T) {
@@ -40,4 +41,42 @@ func TestGetTokenErrorIsRetried(t *testing.T) {
 			t.Errorf("write %d with failure_count=%d: %v", index, failureCount, err)
 		}
 	}
+}
+
+func TestConnectRetriesGetTokenError(t *testing.T) {
+	var callCount atomic.Int64
+	connectToMock(t, &mockNode{configure: func(options *client.Options) {
+		options.Timeout = time.Minute
+		options.GetToken = func(context.Context) (string, error) {
+			if callCount.Add(1) <= 3 {
+				return "", errors.New("the token issuer is unreachable")
+			}
+			return "fresh", nil
+		}
+	}})
+}
+
+func TestWriteIsRefusedIfExpiredTokenIsNotRenewed(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var isExpired atomic.Bool
+		connected := connectToMock(t, &mockNode{
+			isDraining: true,
+			answerWrite: func(*sunreachv1.WriteRequest) *sunreachv1.WriteResponse {
+				isExpired.Store(true)
+				return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_ERROR, Error: &sunreachv1.Error{Code: "unauthenticated"}}
+			},
+			configure: func(options *client.Options) {
+				options.GetToken = func(context.Context) (string, error) {
+					if isExpired.Load() {
+						return "", errors.New("the token issuer is unreachable")
+					}
+					return "expiring", nil
+				}
+			},
+		})
+		response, _ := connected.Write(t.Context(), &sunreachv1.WriteRequest{Player: "europe:1"})
+		if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_REFUSED || response.GetError().GetCode() != "unavailable" {
+			t.Errorf("response = %v, expected a refusal with code=unavailable", response)
+		}
+	})
 }

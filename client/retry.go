@@ -122,8 +122,9 @@ func (c *Client) finishAttempt(call *Call, source *stream, now time.Duration) {
 	case sunreachv1.Outcome_OUTCOME_ERROR:
 		// A node drains a stream whose token has expired; the next one has a fresh token.
 		isRetryable, delay = detail.GetCode() == codeUnauthenticated && source.isRetired(), minRetryDelay
-		if isRetryable && c.options.GetToken != nil && now+delay >= call.deadline {
-			call.setFailure(sunreachv1.Outcome_OUTCOME_REFUSED, codeUnavailable, "the timeout ended before a retry with a fresh token: "+detail.GetMessage())
+		if isRetryable && c.options.GetToken != nil {
+			// This is the call's result if no retry is sent.
+			call.setFailure(sunreachv1.Outcome_OUTCOME_REFUSED, codeUnavailable, "the call ended before a retry with a fresh token: "+detail.GetMessage())
 		}
 	case sunreachv1.Outcome_OUTCOME_PENDING:
 		isRetryable, delay = call.waitsForPending, max(0, getBackoff(call.AttemptCount)-duration)
