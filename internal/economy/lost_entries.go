@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
@@ -31,6 +32,12 @@ func MarkRestored(shard topology.ShardID, restoredAt hlc.Timestamp, key, value [
 	}
 	s.isRestored, s.context.EpochClock.RestoredAt = true, restoredAt
 	return s.appendHeader(nil), nil
+}
+
+// BuildFreezeRecord returns the record that every other shard needs if the given record of
+// shard is that of a frozen player, and otherwise nils. format.Version1 has not written it.
+func BuildFreezeRecord(shard topology.ShardID, key, value []byte) (freezeKey, freezeValue []byte) {
+	return holdings.BuildFreezeRecord(shard.Region(), key, value)
 }
 
 // IsInitial reports whether the shard has applied no entry since its genesis or restore.

@@ -25,10 +25,16 @@ func (h *Holdings) appendPlayer(buffer []byte, source *Player) []byte {
 	return buffer
 }
 
-func (h *Holdings) loadPlayer(decoder *wire.Decoder, target *Player) {
+// readPlayerHeader reads the fields that precede a player's assets.
+func readPlayerHeader(decoder *wire.Decoder, target *Player) {
 	value := &target.Value
 	value.Version, value.LeaseEpoch, value.LedgerHead = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	value.IsFrozen = decoder.ReadBool()
+}
+
+func (h *Holdings) loadPlayer(decoder *wire.Decoder, target *Player) {
+	readPlayerHeader(decoder, target)
+	value := &target.Value
 	value.stacks = h.loadStacks(decoder)
 	for asset, balance := range h.stacks.All(value.stacks) {
 		h.changeHeld(asset, h.quantities.unpack(balance))

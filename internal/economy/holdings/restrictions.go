@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -87,6 +88,21 @@ var freezeValue = wire.AppendBool(nil, true)
 
 func formatFreezeKey(player topology.PlayerID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kv.SpaceState, recordFreeze, byte(player.Region)}, player.Account)
+}
+
+// BuildFreezeRecord returns the record that other shards have for a frozen player of
+// region. It returns nils unless key and value are the record of a frozen player.
+func BuildFreezeRecord(region topology.RegionID, key, value []byte) (recordKey, recordValue []byte) {
+	account, isPlayer := bytes.CutPrefix(key, []byte{kv.SpaceState, RecordPlayer})
+	if !isPlayer || len(account) != 8 {
+		return nil, nil
+	}
+	var owner Player
+	decoder := wire.NewDecoder(value)
+	if readPlayerHeader(&decoder, &owner); !owner.Value.IsFrozen {
+		return nil, nil
+	}
+	return formatFreezeKey(topology.PlayerID{Region: region, Account: binary.BigEndian.Uint64(account)}), freezeValue
 }
 
 func (f freezeSet) LoadRecord(key []byte, decoder *wire.Decoder) {

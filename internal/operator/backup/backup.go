@@ -67,6 +67,10 @@ type Backup struct {
 	directory string
 	// openedAt is the time of a restore, which must be the same for every replica.
 	openedAt hlc.Timestamp
+	// The first readShard sets these to the result of readFreezeRecords.
+	freezesOnce sync.Once
+	freezes     []freezeRecord
+	freezesErr  error
 }
 
 // GetSizeBytes returns the total size of the files, those shared with other backups included.

@@ -71,11 +71,41 @@ func (b *Backup) BootstrapNode(config node.Config) error {
 	return node.BootstrapFrom(config, world, b.readShard)
 }
 
+// freezeRecord tells a shard other than source that a player of source is frozen.
+type freezeRecord struct {
+	source     topology.ShardID
+	key, value []byte
+}
+
+// readFreezeRecords returns the freezes that only the player's shard has, because it is of format.Version1.
+// That shard sends them when it starts, but another may have closed its overdue auctions by then.
+func (b *Backup) readFreezeRecords() (freezes []freezeRecord, err error) {
+	for _, file := range b.Shards {
+		if file.DataFormatVersion != uint32(format.Version1) {
+			continue
+		}
+		_, err := b.readRecords(file, func(key, value []byte) error {
+			if freezeKey, freezeValue := economy.BuildFreezeRecord(file.Shard, key, value); freezeKey != nil {
+				freezes = append(freezes, freezeRecord{file.Shard, freezeKey, freezeValue})
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return freezes, nil
+}
+
 // readShard is a replication.ShardSource.
 func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) (uint64, error) {
 	file := b.Shards[slices.IndexFunc(b.Shards, func(file ShardFile) bool { return file.Shard == shard })]
+	b.freezesOnce.Do(func() { b.freezes, b.freezesErr = b.readFreezeRecords() })
+	if b.freezesErr != nil {
+		return 0, b.freezesErr
+	}
 	batch := &kv.Batch{}
-	_, err := b.readRecords(file, func(key, value []byte) error {
+	addRecord := func(key, value []byte) error {
 		value, err := economy.MarkRestored(shard, b.openedAt, key, value)
 		if err != nil {
 			return err
@@ -86,9 +116,17 @@ func (b *Backup) readShard(shard topology.ShardID, write func(*kv.Batch) error) 
 		full := batch
 		batch = &kv.Batch{}
 		return write(full)
-	})
-	if err != nil {
+	}
+	if _, err := b.readRecords(file, addRecord); err != nil {
 		return 0, err
+	}
+	for _, freeze := range b.freezes {
+		if freeze.source == shard {
+			continue
+		}
+		if err := addRecord(freeze.key, freeze.value); err != nil {
+			return 0, err
+		}
 	}
 	return file.AppliedIndex, write(batch)
 }
