@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -358,4 +359,47 @@ func TestSwitchSupersededBeforeUpgradeExtendsNoAuction(t *testing.T) {
 	w.isolateRegion(0, true)
 	w.advanceWithEntries(11 * time.Second)
 	requireEqual(t, "closes_at", w.getListing(auction).GetClosesAt(), closesAt)
+}
+
+// checkExtension returns an error unless auction closes expected after closesAt.
+func (w *world) checkExtension(auction uint64, closesAt hlc.Timestamp, expected time.Duration) error {
+	if actual := hlc.Timestamp(w.getListing(auction).GetClosesAt()).Sub(closesAt).Round(time.Millisecond); actual != expected {
+		return fmt.Errorf("extension=%v, expected %v", actual, expected)
+	}
+	return nil
+}
+
+// Trading is off for 2 s of the south's 30 s of downtime. The west then relays "off", and the east's "on" arrives 11 s later.
+func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
+	w := newCheckedWorld(t)
+	auction, _ := w.createSouthPlayerAuction()
+	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.isolateRegion(1, true)
+	w.advanceWithEntries(2 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, true)
+	w.advanceWithEntries(28 * time.Second)
+	restart()
+	w.restoreLinks()
+	w.isolateRegion(0, true)
+	w.runUntilIdle()
+	w.advanceWithEntries(11 * time.Second)
+	w.healNetwork()
+	expectedfailure.Require(t, "outage-end-after-timeout", w.checkExtension(auction, closesAt, 13*time.Second))
+}
+
+// Trading is off from 10 s to 20 s of the south's downtime. The east's clocks then step forward by 15 s.
+func TestClockStepOfAnotherRegionShortensNoMissedOutage(t *testing.T) {
+	w := newCheckedWorld(t)
+	auction, _ := w.createSouthPlayerAuction()
+	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+	for _, isEnabled := range []bool{false, true} {
+		w.advanceWithEntries(10 * time.Second)
+		w.requireWrite("ok", operator, switchFormat, isEnabled)
+	}
+	w.eastClockOffset = 15 * time.Second
+	w.advanceWithEntries(10 * time.Second)
+	restart()
+	w.healNetwork()
+	expectedfailure.Require(t, "outage-misdated-by-clock-step", w.checkExtension(auction, closesAt, 10*time.Second))
 }

@@ -65,3 +65,20 @@ func TestReplicaThatMissedTheArchiveKeepsItsHistory(t *testing.T) {
 	}
 	expectedfailure.Require(t, "K36", failure)
 }
+
+func TestNodeThatStartsDuringDelayHasTrueTime(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, 0)
+	delayed := c.getNode(2)
+	delayed.kill()
+	delayed.extraLatency = 600 * time.Millisecond
+	delayed.start()
+	host := delayed.process.host
+	c.stepUntil("the node has its majority's time", host.HasMajorityTime)
+	c.runFor(3 * time.Second)
+	var failure error
+	if deviation := host.GetCellTime().Sub(startWall.Add(c.now)); deviation.Abs() > 100*time.Millisecond {
+		failure = fmt.Errorf("every clock is right, and the time of node=%d is off by %v", delayed.id, deviation)
+	}
+	expectedfailure.Require(t, "start-during-delay", failure)
+}
