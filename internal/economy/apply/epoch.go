@@ -75,7 +75,7 @@ func (c *Context) selectEpoch(cellTime hlc.Timestamp) {
 	}
 	c.Epoch = max(c.Epoch+1, min(max(lastUsed+1, start), maxEpoch))
 	lead := c.Epoch - min(c.Epoch, toEpochMilliseconds(min(cellTime, cmp.Or(previous.RestoredAt, cellTime))))
-	c.EpochClock = EpochClock{startedAt: c.Clock.Now, lead: lead, cellTime: cellTime}
+	c.EpochClock = EpochClock{RestoredAt: previous.RestoredAt, startedAt: c.Clock.Now, lead: lead, cellTime: cellTime}
 }
 
 // GetLedgerDelay returns how long a restored shard needs until it owns every ledger sequence below nextSequence.

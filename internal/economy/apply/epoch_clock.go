@@ -11,7 +11,7 @@ import (
 // EpochClock measures how long a shard has run since a restore under format.Version3, and is zero otherwise.
 // It ignores steps of the cell's clock, so they neither stop the shard's ranges nor move them far ahead.
 type EpochClock struct {
-	// RestoredAt is the time of the machine that ran the restore, until the shard's first entry.
+	// RestoredAt is the time of the machine that ran the restore. It is the same on every shard, so it identifies the restore.
 	RestoredAt hlc.Timestamp
 	// startedAt is Clock.Now in that entry.
 	startedAt hlc.Timestamp

@@ -66,6 +66,9 @@ func (s *Set) reserveCreate(request *command.Command, operator *holdings.Player)
 			definition.seed = request.DrawSeed
 		}
 	}
+	if s.Version >= format.Version3 {
+		definition.restoredAt = s.EpochClock.RestoredAt
+	}
 	return s.Holds.Broadcast(request, operator, definition.ID, "", definition.appendSetting(nil))
 }
 

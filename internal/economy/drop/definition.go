@@ -34,6 +34,7 @@ const (
 	definitionTagBlockedDuration
 	definitionTagPause
 	definitionTagAnnouncementVersion
+	definitionTagRestoredAt
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -84,6 +85,8 @@ type Definition struct {
 	// announcementVersion orders the values of wasAnnounced. The creator increments it when the drop ends unannounced
 	// there, which overrides a shard that announced it meanwhile, and again if it is a draw that gets winners.
 	announcementVersion uint64
+	// restoredAt is the creator's apply.EpochClock.RestoredAt at the drop's creation.
+	restoredAt hlc.Timestamp
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -200,7 +203,8 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 		buffer = append(buffer, definitionTagAnnounced)
 	}
 	buffer = d.endedPauses.Append(wire.AppendOptional(buffer, definitionTagBlockedDuration, uint64(d.blockedDuration)), definitionTagPause)
-	return wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
+	buffer = wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
+	return wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -209,7 +213,8 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
 	d.blockedDuration = hlc.Timestamp(fields.ReadOptional(definitionTagBlockedDuration))
 	d.endedPauses = market.ReadPeriods(&fields, definitionTagPause)
-	if d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion); fields.Err() != nil || fields.Len() != 0 {
+	d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion)
+	if d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt)); fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}
 }

@@ -264,6 +264,24 @@ func (d *Draw) addBlockedTime(blocked hlc.Timestamp) {
 	}
 }
 
+// countDrawChange increases the version that reads of target show, so that watches return. Only
+// the creator counts, because another shard's view must not have a higher version than the creator's.
+func (s *Set) countDrawChange(target *Drop) {
+	if s.Version >= format.Version3 && s.Shard == topology.GetObjectCreator(target.ID) {
+		target.PhaseChangeCount++
+		s.markDirty(target)
+	}
+}
+
+// ReportOutageEnd implements market.Drops.
+func (s *Set) ReportOutageEnd() {
+	for _, target := range s.ListCreated() {
+		if target.Draw != nil && target.Draw.IsOpen() && s.Clock.Now > target.Terms.OpensAt {
+			s.countDrawChange(target)
+		}
+	}
+}
+
 // GetClosingTime returns when a draw's entries close on this shard, with all the time for which they have been blocked.
 func (s *Set) GetClosingTime(target *Drop) hlc.Timestamp {
 	if !target.Draw.IsOpen() {
@@ -335,6 +353,7 @@ func (s *Set) applyDrawReport(notice *message.Notice) error {
 		tally.EntryCount += notice.Arguments.Unsigned
 	}
 	tally.reportCounts[notice.Source.Region()]++
+	s.countDrawChange(target)
 	if s.markDirty(target); len(target.ListAwaitedRegions()) == 0 {
 		s.sendOutcome(target, true)
 	}

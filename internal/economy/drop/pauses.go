@@ -125,6 +125,8 @@ func (s *Set) addMissedTime(target *Drop, period market.Period) {
 	// An earlier period may still arrive, so a deadline before this one moves too. Without such a period it stays in the past.
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendAuction(id, period.Start, added) })
 	if state := target.Draw; state != nil {
-		state.addBlockedTime(added)
+		if state.addBlockedTime(added); state.IsOpen() {
+			s.countDrawChange(target)
+		}
 	}
 }

@@ -153,6 +153,7 @@ func (s *Set) applyDrawClosed(notice *message.Notice) error {
 		tally.roundEntryCount += notice.Arguments.Unsigned
 		tally.EntryCount = max(tally.EntryCount, tally.roundEntryCount)
 		tally.reportCounts[notice.Source.Region()]++
+		s.countDrawChange(target)
 		s.markDirty(target)
 		s.finishRound(target)
 	}
@@ -169,7 +170,7 @@ func (s *Set) finishRound(target *Drop) {
 // sendSeed ends the last round. The world may have issued the draw's serials after
 // its backup, so a restored creator first waits until it may allocate new ones.
 func (s *Set) sendSeed(target *Drop) {
-	if s.setDrawTimer(target, 0); s.IsBeforeEpoch(target.createdAt) {
+	if s.setDrawTimer(target, 0); s.isFromBackup(target) {
 		count := uint64(target.Terms.StockCount)
 		if s.CheckIDs(objectid.Serial, count).Code != 0 {
 			s.setDrawTimer(target, s.Clock.Now.Add(minBlockedInterval))

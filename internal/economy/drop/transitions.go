@@ -41,10 +41,19 @@ func (s *Set) BeginEntry(transition Transition) {
 	}
 }
 
+// isFromBackup reports whether target was created before the last restore. The shards start at different
+// times and by different clocks, so createdAt decides only after a restore by an earlier release, which has no RestoredAt.
+func (s *Set) isFromBackup(target *Drop) bool {
+	if s.EpochClock.RestoredAt == 0 {
+		return s.IsBeforeEpoch(target.createdAt)
+	}
+	return target.restoredAt != s.EpochClock.RestoredAt
+}
+
 // getUnusedSerial returns the serial for a copy of target that has not been sold. The world may
 // have sold it after its backup, so after a restore it gets one from this shard's new range.
 func (s *Set) getUnusedSerial(target *Drop, serial uint64) uint64 {
-	if s.Version >= format.Version3 && s.IsBeforeEpoch(target.createdAt) {
+	if s.Version >= format.Version3 && s.isFromBackup(target) {
 		return s.IDs.AllocateIDs(objectid.Serial, 1)
 	}
 	return serial

@@ -122,6 +122,7 @@ func (l *Listings) SetTradingEnabled(isEnabled bool) {
 	case isEnabled:
 		if l.Version >= format.Version3 {
 			outages.periods = outages.periods.Add(Period{outages.startedAt, l.Clock.Now})
+			l.Drops.ReportOutageEnd()
 		}
 		// A period within one entry counts as a microsecond, so that the record never becomes empty again.
 		outages.endedDuration, outages.startedAt = max(outages.getDuration(l.Clock.Now), outages.endedDuration+1), 0

@@ -53,6 +53,8 @@ type Drops interface {
 	IsHidden(listingID uint64) bool
 	// ReportAuctionEnd runs on the listing's shard when the auction ends.
 	ReportAuctionEnd(listingID uint64, isSold bool)
+	// ReportOutageEnd runs when trading is switched on again on the shard.
+	ReportOutageEnd()
 	GetOpensAt(listingID uint64) hlc.Timestamp
 	// CountBid counts a bid that CheckBid has passed, and that is not refused, as demand.
 	CountBid(listingID uint64)

@@ -11,7 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// addDraw completes the view of a draw. Its version changes with its stage only, because every watch wakes for that.
+// addDraw completes the view of a draw. An entry does not change its version, because every watch wakes for that.
 func (r *Reader) addDraw(source *drop.Drop, response *sunreachv1.Drop) {
 	state := source.Draw
 	response.Terms.Mode, response.Terms.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, source.Options.EntryDurationMilliseconds
