@@ -27,6 +27,7 @@ const VIEWS = new Map([
 const context = { history: new History(), assets: undefined };
 let currentView;
 let isPointerDown = false;
+let isReloading = false;
 
 const getElement = (id) => document.getElementById(id);
 
@@ -97,6 +98,9 @@ async function poll() {
   try {
     await refresh().finally(() => clearTimeout(staleTimer));
   } catch (error) {
+    if (isReloading) {
+      return; // showSignIn would remove the token that is stored for the next page.
+    }
     if (error instanceof AuthorizationError) {
       showSignIn(`The token was not accepted: ${error.message}`);
       return;
@@ -119,7 +123,14 @@ function storeLinkedToken() {
   return token !== null;
 }
 
-addEventListener("hashchange", () => (storeLinkedToken() ? location.reload() : showView()));
+addEventListener("hashchange", () => {
+  if (storeLinkedToken()) {
+    isReloading = true;
+    location.reload();
+  } else {
+    showView();
+  }
+});
 watchOpenWrites(showOpenWrites);
 addEventListener("pointerdown", () => (isPointerDown = true));
 for (const type of ["pointerup", "pointercancel", "pointerover"]) {

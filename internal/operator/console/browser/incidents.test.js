@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { clickButton, findPanel, startWorld } from "./world.js";
 
 const OCEANIA_NODES = ["oceania-1-a", "oceania-1-b", "oceania-1-c"];
@@ -151,6 +152,26 @@ test("names and serials are accepted as they are displayed, and a zero balance i
   await findPanel(page, "Look up").getByRole("textbox").fill(`#${serial}`);
   await clickButton(page, "Open");
   await waitForText("Item provenance", player);
+});
+
+/** Returns the route of the next request for url. Later requests continue. */
+function interceptRequest(url) {
+  let requestCount = 0;
+  return new Promise((resolve) => page.route(url, (route) => (requestCount++ === 0 ? resolve(route) : route.continue())));
+}
+
+test("a poll that is rejected during the reload does not remove a linked token", async () => {
+  const reloadRoute = interceptRequest((url) => url.pathname === "/");
+  const pollRoute = await interceptRequest("**/api/overview?*");
+  const loaded = page.waitForEvent("load");
+  await page.evaluate((hash) => setTimeout(() => Object.assign(location, { hash })), new URL(world.consoleUrl).hash);
+  await reloadRoute;
+  await pollRoute.fulfill({ status: 401, body: "expired" });
+  await sleep(500); // The old page handles the rejection.
+  await (await reloadRoute).continue();
+  await loaded;
+  assert.notEqual(await callModule("getToken"), null);
+  await waitForHealth("Healthy");
 });
 
 test("a token that cannot be sent leads back to the sign-in form", async () => {
