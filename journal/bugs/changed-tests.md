@@ -31,3 +31,13 @@
 | Checker: hidden drops | Excuses an initial drop that ends unannounced | Stricter at version 3: 1 s instead of 30 s |
 | The simulator's operator and network | Another rule for republishing, and frames of later nodes, [like the transport](K33-topology-does-not-converge.md) | It republishes in no case in which it did not before |
 | The simulator's workload | Follows a duplicate's draw, repeats a switch whose key its own conflict took, and reschedules drops | Justified: the first two ended runs with a draw still open. No check changed |
+| Checker: eligibility | [A blocked mint with an unknown attempt](checker-missed-grant-of-blocked-mint.md) counted as a grant | **Weaker than needed; tightened.** It excused a buyer even if the final inventory showed that no such mint had executed. Seeds 1293 and 1 to 500 pass |
+| `TestShardWithoutRecentEntryShowsNoOutdatedSchedule` | One query per run | **Weaker; restored:** it had lost `get_drop` after the announcement |
+| `TestDeferredAnnouncementIsNotReportedAsAbsent` | Sends `list_drops` to the deferring shard | Justified; same assertion |
+| `TestTokenOfTradingSwitchCoversEveryExtendedAuction` | No longer an expected failure | Stricter: the exact `closes_at`, on two shards |
+| `TestBuyIsDatedOnlyByAConfirmedTime` | One more case, and [a refusal instead of an undated buy](buy-before-opening-wins-through-delayed-node.md) | Documented, and stricter: no undated buy may reach a shard |
+| `TestCancellationOfADrawIsAllOrNothing`, `TestRestoredDrawWithClosedEntriesKeepsItsWinners` | Log entries until the close, since [a downtime holds the seed](pauses-6-seed-before-sync.md) | Documented; same assertions. The first still fails with `draw-early-refund` |
+| `waitForAdmission`, `startWorldWithLargePlayers` | No forced garbage collection, and one response per call | Stricter, and as strict |
+| `TestLatestDisksServeAgainAfterStartOnOldDisks` | Its steps moved into functions | As strict: same steps, same order |
+| The economy's test world and replication's test node | A clock offset for one region, and a latency of a queue's work | Both are zero in the earlier tests |
+| The tests that use `testing/synctest` | [Run on one processor](synctest-crashes-the-race-detector.md) | No assertion changed. The reader made this change itself |
