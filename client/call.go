@@ -108,6 +108,7 @@ type callState struct {
 	hedge *hedge
 	// holdsRetryToken is true if the attempt retries a refusal from the retry budget.
 	holdsRetryToken bool
+	watch           watchState
 }
 
 // Attempt describes one finished attempt of a call.
@@ -135,6 +136,7 @@ func (c *Client) Submit(call *Call) {
 		key = routing.GetReadKey(call.Read)
 		call.encodeRead()
 		call.appendSessionToken()
+		call.recordWatch()
 		if serverWait = getWatchWait(call.Read); !call.timeoutIncludesWatch {
 			call.deadline += serverWait
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -26,6 +27,37 @@ func getWatchWait(request *sunreachv1.ReadRequest) time.Duration {
 		}
 	}
 	return 0
+}
+
+// watchState is what a retry needs of a watch's request, which the caller may modify after Submit.
+type watchState struct {
+	// wait is zero unless the call is a watch.
+	wait   time.Duration
+	isDrop bool
+	// encodedLength is that of the request without a remaining wait.
+	encodedLength int
+}
+
+func (call *Call) recordWatch() {
+	if watch := cmp.Or(call.Read.GetWatchListing(), call.Read.GetWatchDrop()); watch != nil {
+		wait := cmp.Or(time.Duration(watch.GetWaitMs())*time.Millisecond, defaultWatchWait)
+		call.watch = watchState{wait: wait, isDrop: call.Read.GetWatchDrop() != nil, encodedLength: len(call.encoded)}
+	}
+}
+
+// encodeRemainingWait subtracts the time since Submit from a watch's wait_ms,
+// because the call's deadline allows for only one whole wait.
+func (call *Call) encodeRemainingWait(now time.Duration) {
+	if call.watch.wait == 0 || now <= call.submittedAt {
+		return
+	}
+	// A wait_ms of zero would not be encoded.
+	watch := &sunreachv1.WatchRequest{WaitMs: uint32(max(1, (call.submittedAt + call.watch.wait - now).Milliseconds()))}
+	addition := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchListing{WatchListing: watch}}
+	if call.watch.isDrop {
+		addition.Query = &sunreachv1.ReadRequest_WatchDrop{WatchDrop: watch}
+	}
+	call.encoded = grpccodec.AppendMessage(call.encoded[:call.watch.encodedLength], addition)
 }
 
 // appendSessionToken adds the session's consistency token to an encoded query

@@ -32,6 +32,7 @@ func (c *Client) startAttempt(call *Call, now time.Duration) {
 	if !c.checkClusterVersion(call, now) {
 		return
 	}
+	call.encodeRemainingWait(now)
 	table := c.routes.Load()
 	if target := table.selectStream(call); target != nil && now < call.deadline && call.enqueueOn(target, now) {
 		return

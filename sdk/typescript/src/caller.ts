@@ -83,6 +83,7 @@ export class Caller {
 
   async #runAttempts(execution: Execution, observeToken: (token: string) => void): Promise<JsonValue> {
     const { call } = execution;
+    const waitDeadline = performance.now() + (call.waitMs ?? 0);
     // Once an attempt may have taken effect, only a final result replaces this.
     let uncertainOutcome: Outcome | undefined;
     let holdsToken = false;
@@ -124,6 +125,11 @@ export class Caller {
         throw uncertainOutcome && uncertainOutcome !== outcome
           ? new SunreachError(uncertainOutcome, describeUncertainty(uncertainOutcome, detail), call.key, detail)
           : new SunreachError(outcome, detail, call.key);
+      }
+      if (call.buildWatchRetry) {
+        // The call's timeout allows for only one whole wait. A wait_ms of zero would select the default.
+        const waitMs = Math.max(1, Math.floor(waitDeadline - performance.now()));
+        execution.call = { ...call, ...call.buildWatchRetry(waitMs), waitMs };
       }
     }
   }

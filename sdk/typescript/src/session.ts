@@ -3,7 +3,7 @@ import type { Caller } from "./caller.js";
 import { EconomyService } from "./generated/sunreach/v1/economy_service_pb.js";
 import { HistoryService } from "./generated/sunreach/v1/history_pb.js";
 import { ReadRequestSchema } from "./generated/sunreach/v1/read_pb.js";
-import { MarketService } from "./generated/sunreach/v1/search_pb.js";
+import { MarketService, WatchRequestSchema } from "./generated/sunreach/v1/search_pb.js";
 import type { WriteRequestSchema, WriteResponse } from "./generated/sunreach/v1/write_pb.js";
 import { newKey } from "./key.js";
 import { buildCall, type Method, parseResponse } from "./routes.js";
@@ -111,9 +111,15 @@ export class Session {
     options: Omit<HttpCall, "path">,
     untrustedToken = "",
   ): Promise<MessageShape<Output>> {
-    const { message, ...target } = buildCall(route, method.input, request);
     const query = ReadRequestSchema.field[method.localName as keyof typeof ReadRequestSchema.field];
-    const call = { ...options, ...target, element: options.key ? message : query && { [query.name]: message } };
+    const buildTarget = (fields: MessageInitShape<Input>) => {
+      const { message, ...target } = buildCall(route, method.input, fields);
+      return { ...target, element: options.key ? message : query && { [query.name]: message } };
+    };
+    const call: HttpCall = { ...options, ...buildTarget(request) };
+    if (method.input.typeName === WatchRequestSchema.typeName) {
+      call.buildWatchRetry = (waitMs) => buildTarget({ ...request, waitMs });
+    }
     const observeToken = (token: string) => this.mergeToken(removeEchoedElements(token, untrustedToken));
     return parseResponse(method.output, await this.caller.execute(call, observeToken));
   }

@@ -43,6 +43,8 @@ export interface HttpCall extends CallOptions {
   key?: string;
   /** How long the server may wait before it answers. */
   waitMs?: number;
+  /** Builds a watch's request with a shorter wait. */
+  buildWatchRetry?: (waitMs: number) => Pick<HttpCall, "path" | "element">;
 }
 
 export type ResponseBody = JsonObject & { outcome?: string; consistency_token?: string };

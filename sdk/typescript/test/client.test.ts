@@ -559,3 +559,41 @@ test("a batch without response headers is retried after 1 s, then 4 s, and its l
     [3n, 3n],
   );
 });
+
+for (const [watchCount, resetAtMs, minWaitMs, maxWaitMs] of [
+  [1, 20_000, 9800, 10_000],
+  [2, 20_000, 9800, 10_000],
+  [1, 30_500, 1, 1],
+] as const) {
+  test(`${watchCount} watches that are retried after ${resetAtMs} ms send their remaining wait`, async (context) => {
+    let time = 0;
+    context.mock.method(performance, "now", () => time);
+    context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    const sentWaitsMs: number[] = [];
+    const send: typeof fetch = async (url, init) => {
+      const batch = init?.body ? JSON.parse(String(init.body)) : undefined;
+      const waitMs = Number(batch?.reads[0].watch_listing.wait_ms ?? new URL(String(url)).searchParams.get("wait_ms"));
+      const isFirst = sentWaitsMs.push(waitMs) === 1;
+      await new Promise<void>((resolve, reject) => {
+        setTimeout(() => (isFirst ? reject(RESET) : resolve()), isFirst ? resetAtMs : waitMs);
+        init?.signal?.addEventListener("abort", () => reject(init.signal?.reason));
+      });
+      const listing = { version: "3" };
+      const result = { read_ids: ["0", "1"], reads: [{ listing }, { listing }] };
+      return new Response(`${JSON.stringify(batch ? { result } : listing)}\n`);
+    };
+    const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send });
+    const getVersion = () =>
+      client.watchListing({ id: 7n, afterVersion: 3n, waitMs: 30_000 }).then(({ version }) => version, String);
+    const versions = Promise.all(Array.from({ length: watchCount }, getVersion));
+    while (time < 41_000) {
+      await new Promise(setImmediate);
+      time += 50;
+      context.mock.timers.tick(50);
+    }
+    assert.deepEqual(await versions, Array(watchCount).fill(3n));
+    const [firstWaitMs, retryWaitMs = 0] = sentWaitsMs;
+    assert.equal(firstWaitMs, 30_000);
+    assert.ok(retryWaitMs >= minWaitMs && retryWaitMs <= maxWaitMs, `the retry has wait_ms=${retryWaitMs}`);
+  });
+}
