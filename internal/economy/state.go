@@ -82,12 +82,19 @@ func newState(shard topology.ShardID) *State {
 	s.holdings, s.holds, s.messages = services.Holdings, services.Holds, services.Messages
 	s.inventory, s.listings = inventory.NewRules(services), market.NewListings(services)
 	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
-	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.listings.RecordSwitchChange
+	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.recordTradingChange
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened
 	s.registerModules(s.quotas, s.inventory, s.listings, s.drops, s.trades, s.settings)
 	return s
+}
+
+// recordTradingChange precedes the switch's acknowledgement, whose consistency token must cover the new deadlines.
+func (s *State) recordTradingChange(timestamp hlc.Timestamp, isEnabled bool) {
+	s.listings.RecordSwitchChange(timestamp, isEnabled)
+	s.listings.AddAnsweredOutages()
+	s.drops.AddAnsweredOutages()
 }
 
 // View is a state's modules, for answering reads. Its user must change nothing.

@@ -43,6 +43,7 @@ const (
 	// tagFirstTime and the following tags are those of listOptionalTimes.
 	tagFirstTime = 32
 
+	tagAnsweredPeriod  = 46
 	tagCountedPeriod   = 47
 	tagSyncRegions     = 48
 	tagRoundEntryCount = 49
@@ -244,7 +245,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	// What was due before the action happens now, unless a reschedule or a trading outage that the shard has missed has moved it.
 	if target.sync.Deadline != 0 && merged.Phase != PhaseActive && !setsDeadlines {
-		missedDuration := max(0, merged.blockedDuration-s.getBlockedDuration(target, merged.phaseChangedAt))
+		missedDuration := max(s.getPendingOutageDuration(target, merged.phaseChangedAt), merged.blockedDuration-s.getBlockedDuration(target, merged.phaseChangedAt))
 		target.sync.KnownUntil = max(target.sync.KnownUntil, merged.phaseChangedAt-missedDuration)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
@@ -300,6 +301,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	for index, timestamp := range d.listOptionalTimes() {
 		buffer = wire.AppendOptional(buffer, tagFirstTime+uint8(index), uint64(*timestamp))
 	}
+	buffer = d.sync.Answered.Append(buffer, tagAnsweredPeriod)
 	buffer = d.blocked.counted.Append(buffer, tagCountedPeriod)
 	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.AwaitedRegions)); d.Draw == nil {
 		return buffer
@@ -350,6 +352,7 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	for index, timestamp := range loaded.listOptionalTimes() {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstTime + uint8(index)))
 	}
+	loaded.sync.Answered = market.ReadPeriods(decoder, tagAnsweredPeriod)
 	loaded.blocked.counted = market.ReadPeriods(decoder, tagCountedPeriod)
 	if loaded.sync.AwaitedRegions = topology.RegionSet(decoder.ReadOptional(tagSyncRegions)); loaded.Draw != nil {
 		s.finishLoadingDraw(loaded, decoder)

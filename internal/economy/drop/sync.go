@@ -52,11 +52,11 @@ func (s *Set) needsSync(target *Drop) bool {
 func (s *Set) mayBeOutdated(target *Drop) bool {
 	now, hasAuction := s.Clock.Now, false
 	target.visitAuctions(s.Shard, s.Layout, func(int, uint64) { hasAuction = true })
-	if now.Sub(target.createdAt) > maxBroadcastDelay {
-		return hasAuction || target.isAnnouncedBy(now)
-	}
 	if (hasAuction || target.Draw != nil) && now.Sub(target.Terms.OpensAt) >= market.MinDowntime {
 		return true
+	}
+	if now.Sub(target.createdAt) > maxBroadcastDelay {
+		return hasAuction || target.isAnnouncedBy(now)
 	}
 	return hasAuction && now >= apply.AddMilliseconds(target.Terms.OpensAt, target.AuctionDurationMilliseconds)
 }
@@ -93,7 +93,7 @@ func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
 	sync := market.StartSync(s.Context, knownUntil, func(peer topology.ShardID) {
 		s.sendSync(target, peer, market.SyncRequest, s.Clock.Now, market.Periods{{Start: knownUntil, End: s.Clock.Now}})
 	})
-	if sync.Deadline != 0 {
+	if sync.Answered = target.sync.Answered; sync.Deadline != 0 {
 		s.setSync(target, sync)
 	}
 }
@@ -117,11 +117,28 @@ func (s *Set) applySync(notice *message.Notice) error {
 		s.sendSync(target, notice.Source, market.SyncResponse, requestedAt, periods)
 		return nil
 	}
-	s.addMissedOutages(target, s.listings.ListOutagesAfterResponse(&target.sync, notice.Source, requestedAt, periods))
-	if s.markDirty(target); target.sync.RecordResponse(notice.Source, requestedAt) {
+	isFinished := target.sync.RecordResponse(notice.Source, requestedAt)
+	s.addMissedOutages(target, s.listings.ListOutagesAfterResponse(&target.sync, notice.Source, periods))
+	if s.markDirty(target); isFinished {
 		s.finishSync(target)
 	}
 	return nil
+}
+
+// AddAnsweredOutages is market.Listings.AddAnsweredOutages for the drops.
+func (s *Set) AddAnsweredOutages() {
+	for _, id := range s.ListIDs() {
+		s.addMissedOutages(s.byID[id], s.listings.ListAnsweredOutages(&s.byID[id].sync))
+	}
+}
+
+// getPendingOutageDuration returns the time before end that the timeout of the request for target would add to its deadlines.
+func (s *Set) getPendingOutageDuration(target *Drop, end hlc.Timestamp) (duration hlc.Timestamp) {
+	counted := s.listCountedPeriods(target)
+	for _, outage := range s.listings.ListDecidedOutages(market.Period{Start: max(target.sync.DownSince, target.Terms.OpensAt), End: end}, true) {
+		duration += counted.GetUncoveredDuration(outage)
+	}
+	return duration
 }
 
 func (s *Set) addMissedOutages(target *Drop, outages market.Periods) {

@@ -53,7 +53,7 @@ func (l *Listings) startOutageSync(knownUntil hlc.Timestamp) {
 	sync := StartSync(l.Context, knownUntil, func(peer topology.ShardID) {
 		l.sendOutageSync(peer, SyncRequest, l.Clock.Now, Periods{{knownUntil, l.Clock.Now}})
 	})
-	if sync.Deadline != 0 {
+	if sync.Answered = l.outages.sync.Answered; sync.Deadline != 0 {
 		l.outages.setSync(sync)
 	}
 }
@@ -85,18 +85,38 @@ func (l *Listings) sendOutageSync(peer topology.ShardID, direction uint64, reque
 	})
 }
 
-// ListOutagesAfterResponse returns the missed outages that are certain after the response of source to the request of requestedAt, for downtimes.
-// The switch reaches a shard only once it has reconnected, so the time for which sync is pending counts as downtime too.
-func (l *Listings) ListOutagesAfterResponse(sync *PendingSync, source topology.ShardID, requestedAt hlc.Timestamp, downtimes Periods) (outages Periods) {
-	if sync.isAwaiting(requestedAt) {
-		return l.ListDecidedOutages(Period{sync.DownSince, l.Clock.Now}, false)
+// ListOutagesAfterResponse adds downtimes to sync.Answered after RecordResponse, and returns the outages that the deadlines must include.
+func (l *Listings) ListOutagesAfterResponse(sync *PendingSync, source topology.ShardID, downtimes Periods) Periods {
+	answered := sync.Answered.Merge(downtimes)
+	switch {
+	case sync.AwaitedRegions == 0:
+		sync.Answered = nil
+	// A peer in this region may have been down too, and then its response does not make the ages of later changes exact.
+	case source.Region() != l.Shard.Region() || l.outages.startedAt != 0:
+		sync.Answered = answered[max(0, len(answered)-maxAnsweredCount):]
 	}
-	isLastResponse := sync.AwaitedRegions&^topology.RegionSet(0).With(source.Region()) == 0
+	return l.listMissedOutages(sync, answered)
+}
+
+// ListAnsweredOutages returns the outages that the deadlines must include after a change of the switch.
+func (l *Listings) ListAnsweredOutages(sync *PendingSync) Periods {
+	return l.listMissedOutages(sync, sync.Answered)
+}
+
+// listMissedOutages returns the parts of downtimes for which trading was off. The switch reaches
+// a shard only once it has reconnected, so the time for which sync is pending counts as downtime too.
+func (l *Listings) listMissedOutages(sync *PendingSync, downtimes Periods) (outages Periods) {
 	for _, downtime := range downtimes {
-		outages = append(outages, l.ListDecidedOutages(downtime, isLastResponse)...)
+		if sync.isAwaiting(downtime.End) {
+			downtime.End = l.Clock.Now
+		}
+		outages = append(outages, l.ListDecidedOutages(downtime, sync.AwaitedRegions == 0)...)
 	}
 	return outages
 }
+
+// AddAnsweredOutages follows RecordSwitchChange, which may have ended an outage that a response reported.
+func (l *Listings) AddAnsweredOutages() { l.addMissedOutages(l.ListAnsweredOutages(&l.outages.sync)) }
 
 func (l *Listings) applyOutageSync(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
@@ -109,7 +129,8 @@ func (l *Listings) applyOutageSync(notice *message.Notice) error {
 		return nil
 	}
 	sync := &l.outages.sync
-	if l.addMissedOutages(l.ListOutagesAfterResponse(sync, notice.Source, requestedAt, downtimes)); sync.RecordResponse(notice.Source, requestedAt) {
+	isFinished := sync.RecordResponse(notice.Source, requestedAt)
+	if l.addMissedOutages(l.ListOutagesAfterResponse(sync, notice.Source, downtimes)); isFinished {
 		l.finishOutageSync()
 	}
 	return nil

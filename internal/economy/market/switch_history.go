@@ -58,8 +58,25 @@ func (l *Listings) RecordSwitchChange(timestamp hlc.Timestamp, isEnabled bool) {
 		history[index] = switchChange{timestamp, isEnabled || history[index].isEnabled, min(decidedAt, history[index].decidedAt)}
 		return
 	}
-	history = slices.Insert(history, index, switchChange{timestamp, isEnabled, decidedAt})
-	l.outages.history = history[max(0, len(history)-maxSwitchChangeCount):]
+	l.outages.history = slices.Insert(history, index, switchChange{timestamp, isEnabled, decidedAt}).evictChange()
+}
+
+// evictChange enforces maxSwitchChangeCount. A change that repeats the previous value matters
+// only if one between them is still unknown, so such changes get at most half of a full history.
+func (h switchHistory) evictChange() switchHistory {
+	if len(h) <= maxSwitchChangeCount {
+		return h
+	}
+	var repeatedIndexes []int
+	for index := 1; index < len(h); index++ {
+		if h[index].isEnabled == h[index-1].isEnabled {
+			repeatedIndexes = append(repeatedIndexes, index)
+		}
+	}
+	if len(repeatedIndexes) > maxSwitchChangeCount/2 {
+		return slices.Delete(h, repeatedIndexes[0], repeatedIndexes[0]+1)
+	}
+	return h[1:]
 }
 
 // AppendSwitchHistory appends what a response to a PendingSync says about the trading switch.

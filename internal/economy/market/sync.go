@@ -14,6 +14,8 @@ const (
 	MinDowntime = time.Second
 	// SyncTimeout is how long a shard defers a final action for a region that does not answer.
 	SyncTimeout = 10 * time.Second
+	// maxAnsweredCount is below maxPeriodCount, so that a shard remembers which outages of those downtimes it has added.
+	maxAnsweredCount = maxPeriodCount / 4
 )
 
 // The values of Arguments.Unsigned in a message.KindDropSync or KindOutageSync. Arguments.Signed is the time of the request.
@@ -32,6 +34,8 @@ type PendingSync struct {
 	RequestedAt, Deadline hlc.Timestamp
 	AwaitedRegions        topology.RegionSet
 	Timer                 flat.Handle
+	// Answered has the latest downtimes for which only some regions have answered. It outlasts the timeout and later requests.
+	Answered Periods
 }
 
 // StartSync calls sendRequest for one shard of each region. The result is zero if there is no shard to ask.
@@ -66,7 +70,7 @@ func (s *PendingSync) IsOutdated() bool { return s.Deadline > s.RequestedAt.Add(
 
 // GetFinished returns what remains of the request after its last response or its timeout.
 func (s *PendingSync) GetFinished() PendingSync {
-	return PendingSync{RequestedAt: s.RequestedAt, AwaitedRegions: s.AwaitedRegions}
+	return PendingSync{RequestedAt: s.RequestedAt, AwaitedRegions: s.AwaitedRegions, Answered: s.Answered}
 }
 
 // isAwaiting reports whether the request of requestedAt is still pending.
