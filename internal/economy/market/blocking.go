@@ -28,6 +28,8 @@ const (
 	outageTagSync, outageTagMissed = 2, 3
 	// outageTagAcknowledgement precedes each deferred acknowledgement.
 	outageTagAcknowledgement = 4
+	// outageTagAnswered precedes each period of PendingSync.Answered. 5 is switchChangeTag.
+	outageTagAnswered = 6
 	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
 	sweepStepAuctionCount = 8
 )
@@ -81,7 +83,7 @@ func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
 			notice := &o.unacknowledged[index]
 			value = records.AppendIntegers(command.AppendPlayer(append(value, outageTagAcknowledgement), notice.Player), notice.HoldID)
 		}
-		visit([]byte{kv.SpaceState, recordOutages}, o.history.append(value))
+		visit([]byte{kv.SpaceState, recordOutages}, o.sync.Answered.Append(o.history.append(value), outageTagAnswered))
 	}
 }
 
@@ -103,6 +105,7 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		o.unacknowledged = append(o.unacknowledged, message.Notice{Player: command.ReadPlayer(decoder), HoldID: decoder.ReadUvarint()})
 	}
 	o.history = readSwitchHistory(decoder)
+	o.sync.Answered = ReadPeriods(decoder, outageTagAnswered)
 }
 
 // blockState is what an auction knows of the time for which it was blocked.
