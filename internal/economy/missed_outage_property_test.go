@@ -127,11 +127,12 @@ func (m *outageModel) isInformed(region topology.RegionID) bool {
 // The maximum also has the true outage during a sync, and the time after an "on" that the shard could not know of.
 func (m *outageModel) getExtensionBounds(shard *testShard) (minimum, maximum time.Duration) {
 	region, localOutages := shard.id.Region(), shard.leader.state.GetView().Listings.ListOutages(0)
-	for _, step := range m.steps {
+	for index, step := range m.steps {
+		isUncertain := step.change.uncertainIn.Contains(region) || index < step.change.stepIndex+maxDelayStepCount
 		switch {
 		case localOutages.GetUncoveredDuration(step.period) == 0, !step.change.isEnabled && step.stopped.Contains(region):
 			minimum, maximum = minimum+outageStepDuration, maximum+outageStepDuration
-		case step.syncing.Contains(region) && (!step.change.isEnabled || step.change.uncertainIn.Contains(region)):
+		case step.syncing.Contains(region) && (!step.change.isEnabled || isUncertain):
 			maximum += outageStepDuration
 		}
 	}
@@ -156,7 +157,11 @@ func (m *outageModel) checkExtensions() {
 }
 
 func TestRandomSwitchesAndFaultsExtendAuctionsByTheOutage(t *testing.T) {
+	seeds := []uint64{659, 1254, 2565} // In these a shard has one region's changes when a peer in its own region answers.
 	for seed := range getSeedCount() * 5 {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random, m := rand.New(rand.NewPCG(seed, 8)), newOutageModel(newWorld(t, testLayout, seed))

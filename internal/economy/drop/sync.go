@@ -114,11 +114,11 @@ func (s *Set) applySync(notice *message.Notice) error {
 	}
 	target := s.learnDrop(definition)
 	if notice.Arguments.Unsigned == market.SyncRequest {
-		s.sendSync(target, notice.Source, market.SyncResponse, requestedAt, periods)
+		s.sendSync(target, notice.Source, market.SyncResponse, requestedAt, s.listings.ListAnswerableDowntimes(notice.Source, periods))
 		return nil
 	}
 	isFinished := target.sync.RecordResponse(notice.Source, requestedAt)
-	s.addMissedOutages(target, s.listings.ListOutagesAfterResponse(&target.sync, notice.Source, periods))
+	s.addMissedOutages(target, s.listings.ListOutagesAfterResponse(&target.sync, periods))
 	if s.markDirty(target); isFinished {
 		s.finishSync(target)
 	}

@@ -29,7 +29,8 @@ const (
 	// outageTagAcknowledgement precedes each deferred acknowledgement.
 	outageTagAcknowledgement = 4
 	// outageTagAnswered precedes each period of PendingSync.Answered. 5 is switchChangeTag.
-	outageTagAnswered = 6
+	outageTagAnswered  = 6
+	outageTagResumedAt = 7
 	// sweepStepAuctionCount is the number of auctions that one firing of the sweep's timer updates.
 	sweepStepAuctionCount = 8
 )
@@ -44,6 +45,8 @@ type tradingOutages struct {
 	// missed has the latest periods of downtime for which trading was off, which the auctions of players include.
 	missed  Periods
 	history switchHistory
+	// resumedAt is the end of the shard's last downtime under format.Version3.
+	resumedAt hlc.Timestamp
 	// sync keeps RequestedAt after its end, so that the record never becomes empty again.
 	sync PendingSync
 	// sweepAt is zero unless an auction may lack a part of endedDuration.
@@ -72,7 +75,7 @@ func (o *tradingOutages) scheduleSweep(sweepAt hlc.Timestamp) {
 func (o *tradingOutages) BeginCheckpoint(batch *kv.Batch) { o.VisitRecords(batch.Set) }
 
 func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
-	if o.endedDuration != 0 || o.startedAt != 0 || o.sync.RequestedAt != 0 || len(o.history) > 0 {
+	if o.endedDuration != 0 || o.startedAt != 0 || o.sync.RequestedAt != 0 || len(o.history) > 0 || o.resumedAt != 0 {
 		value := records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt))
 		if value = o.periods.Append(value, outageTagPeriod); o.sync.RequestedAt != 0 {
 			value = records.AppendIntegers(append(value, outageTagSync),
@@ -83,7 +86,8 @@ func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
 			notice := &o.unacknowledged[index]
 			value = records.AppendIntegers(command.AppendPlayer(append(value, outageTagAcknowledgement), notice.Player), notice.HoldID)
 		}
-		visit([]byte{kv.SpaceState, recordOutages}, o.sync.Answered.Append(o.history.append(value), outageTagAnswered))
+		value = o.sync.Answered.Append(o.history.append(value), outageTagAnswered)
+		visit([]byte{kv.SpaceState, recordOutages}, wire.AppendOptional(value, outageTagResumedAt, uint64(o.resumedAt)))
 	}
 }
 
@@ -106,6 +110,7 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	}
 	o.history = readSwitchHistory(decoder)
 	o.sync.Answered = ReadPeriods(decoder, outageTagAnswered)
+	o.resumedAt = hlc.Timestamp(decoder.ReadOptional(outageTagResumedAt))
 }
 
 // blockState is what an auction knows of the time for which it was blocked.

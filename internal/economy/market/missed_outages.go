@@ -36,12 +36,17 @@ func (l *Listings) isCloseDeferred(value *record, closesAt hlc.Timestamp) bool {
 
 // BeginEntry runs before the timers of the entry that follows the one of previousTime.
 func (l *Listings) BeginEntry(previousTime hlc.Timestamp) {
-	switch downtime, sync := l.Clock.Now.Sub(previousTime), l.outages.sync; {
-	case l.Version < format.Version3 || downtime < MinDowntime:
-	case sync.Deadline != 0:
+	downtime := l.Clock.Now.Sub(previousTime)
+	if l.Version < format.Version3 || downtime < MinDowntime {
+		return
+	}
+	if previousTime != 0 {
+		l.outages.resumedAt = l.Clock.Now
+	}
+	if sync := l.outages.sync; sync.Deadline != 0 {
 		sync.ExtendDeadline(downtime)
 		l.outages.setSync(sync)
-	default:
+	} else {
 		l.startOutageSync(previousTime)
 	}
 }
@@ -85,14 +90,19 @@ func (l *Listings) sendOutageSync(peer topology.ShardID, direction uint64, reque
 	})
 }
 
+// ListAnswerableDowntimes returns the downtimes for a response to requester. A shard that may have been down together
+// with it returns none: it may have only one region's queued changes so far, and those can merge separate outages.
+func (l *Listings) ListAnswerableDowntimes(requester topology.ShardID, downtimes Periods) Periods {
+	if requester.Region() == l.Shard.Region() && len(l.Layout) > 1 && l.Clock.Now < l.outages.resumedAt.Add(SyncTimeout) {
+		return nil
+	}
+	return downtimes
+}
+
 // ListOutagesAfterResponse adds downtimes to sync.Answered after RecordResponse, and returns the outages that the deadlines must include.
-func (l *Listings) ListOutagesAfterResponse(sync *PendingSync, source topology.ShardID, downtimes Periods) Periods {
+func (l *Listings) ListOutagesAfterResponse(sync *PendingSync, downtimes Periods) Periods {
 	answered := sync.Answered.Merge(downtimes)
-	switch {
-	case sync.AwaitedRegions == 0:
-		sync.Answered = nil
-	// A peer in this region may have been down too, and then its response does not make the ages of later changes exact.
-	case source.Region() != l.Shard.Region() || l.outages.startedAt != 0:
+	if sync.Answered = nil; sync.AwaitedRegions != 0 {
 		sync.Answered = answered[max(0, len(answered)-maxAnsweredCount):]
 	}
 	return l.listMissedOutages(sync, answered)
@@ -125,12 +135,12 @@ func (l *Listings) applyOutageSync(notice *message.Notice) error {
 		return decoder.Err()
 	}
 	if notice.Arguments.Unsigned == SyncRequest {
-		l.sendOutageSync(notice.Source, SyncResponse, requestedAt, downtimes)
+		l.sendOutageSync(notice.Source, SyncResponse, requestedAt, l.ListAnswerableDowntimes(notice.Source, downtimes))
 		return nil
 	}
 	sync := &l.outages.sync
 	isFinished := sync.RecordResponse(notice.Source, requestedAt)
-	if l.addMissedOutages(l.ListOutagesAfterResponse(sync, notice.Source, downtimes)); isFinished {
+	if l.addMissedOutages(l.ListOutagesAfterResponse(sync, downtimes)); isFinished {
 		l.finishOutageSync()
 	}
 	return nil
