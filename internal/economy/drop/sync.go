@@ -76,7 +76,7 @@ func (s *Set) startSyncs(downSince hlc.Timestamp) {
 
 // finishSync follows the last response, or the timeout.
 func (s *Set) finishSync(target *Drop) {
-	s.addMissedOutages(target, s.listings.ListDecidedOutages(market.Period{Start: target.sync.DownSince, End: s.Clock.Now}, true))
+	s.addMissedOutages(target, s.listings.ListOutagesAfterSync(&target.sync, target.sync.IsOutdated() && s.needsSync(target)))
 	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
 		s.updateEntryWindow(target)
 	}

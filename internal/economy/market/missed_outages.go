@@ -66,7 +66,7 @@ func (l *Listings) startOutageSync(knownUntil hlc.Timestamp) {
 // finishOutageSync follows the last response, or the timeout.
 func (l *Listings) finishOutageSync() {
 	finished := l.outages.sync
-	l.addMissedOutages(l.ListDecidedOutages(Period{finished.DownSince, l.Clock.Now}, true))
+	l.addMissedOutages(l.ListOutagesAfterSync(&finished, finished.IsOutdated()))
 	if l.outages.setSync(finished.GetFinished()); finished.IsOutdated() {
 		l.startOutageSync(finished.RequestedAt)
 	}
@@ -117,12 +117,23 @@ func (l *Listings) ListAnsweredOutages(sync *PendingSync) Periods {
 // a shard only once it has reconnected, so the time for which sync is pending counts as downtime too.
 func (l *Listings) listMissedOutages(sync *PendingSync, downtimes Periods) (outages Periods) {
 	for _, downtime := range downtimes {
-		if sync.isAwaiting(downtime.End) {
+		isPending := sync.isAwaiting(downtime.End)
+		if isPending {
 			downtime.End = l.Clock.Now
 		}
-		outages = append(outages, l.ListDecidedOutages(downtime, sync.AwaitedRegions == 0)...)
+		outages = append(outages, l.ListDecidedOutages(downtime, sync.AwaitedRegions == 0 && !isPending)...)
 	}
 	return outages
+}
+
+// ListOutagesAfterSync returns the outages that the deadlines must include when sync ends. If isRepeated,
+// an outage without an end counts only until the time from which the next request asks.
+func (l *Listings) ListOutagesAfterSync(sync *PendingSync, isRepeated bool) Periods {
+	end := l.Clock.Now
+	if isRepeated {
+		end = min(end, max(sync.KnownUntil, sync.RequestedAt))
+	}
+	return append(l.ListDecidedOutages(Period{sync.DownSince, end}, true), l.ListDecidedOutages(Period{end, l.Clock.Now}, false)...)
 }
 
 // AddAnsweredOutages follows RecordSwitchChange, which may have ended an outage that a response reported.
