@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/market"
@@ -48,6 +49,7 @@ type outageModel struct {
 	// connectedStepCounts says for how long each link has been up. A region's link to itself is up while it runs.
 	connectedStepCounts [outageRegionCount][outageRegionCount]int
 	initialDeadlines    map[uint64]hlc.Timestamp
+	failure             error
 }
 
 func newOutageModel(w *world) *outageModel {
@@ -116,10 +118,11 @@ func (m *outageModel) runStep() {
 }
 
 // isInformed reports whether trading is on, and region has every change and the response of another region.
+// That takes up to three messages, because the request may follow the response to an earlier one.
 func (m *outageModel) isInformed(region topology.RegionID) bool {
 	counts := m.connectedStepCounts[region]
 	counts[region] = 0
-	return m.changes[len(m.changes)-1].isEnabled && slices.Max(counts[:]) >= 2*deliveryStepCount &&
+	return m.changes[len(m.changes)-1].isEnabled && slices.Max(counts[:]) >= 3*deliveryStepCount &&
 		!slices.ContainsFunc(m.changes, func(change *modelSwitchChange) bool { return !change.deliveredTo.Contains(region) })
 }
 
@@ -149,59 +152,71 @@ func (m *outageModel) checkExtensions() {
 			if m.layout.GetShardMap().GetObjectShard(id) != shard.id {
 				continue
 			}
-			if extension := m.getExtension(id, initial); extension < minimum || extension > maximum {
-				m.t.Fatalf("step_count=%d shard=%s drop_id=%d: extension = %s, expected %s to %s", len(m.steps), shard.id, m.getListing(id).GetDropId(), extension, minimum, maximum)
+			if extension := m.getExtension(id, initial); m.failure == nil && (extension < minimum || extension > maximum) {
+				m.failure = fmt.Errorf("step_count=%d shard=%s drop_id=%d: extension = %s, expected %s to %s", len(m.steps), shard.id, m.getListing(id).GetDropId(), extension, minimum, maximum)
 			}
 		}
 	}
 }
 
+// runOutageModel returns the first extension that is out of bounds.
+func runOutageModel(t *testing.T, seed uint64) error {
+	random, m := rand.New(rand.NewPCG(seed, 8)), newOutageModel(newWorld(t, testLayout, seed))
+	var delays [outageRegionCount][outageRegionCount]time.Duration
+	for source := range delays {
+		for destination := range delays {
+			if source != destination {
+				delays[source][destination] = time.Duration(random.IntN(maxDelayStepCount+1)) * outageStepDuration
+			}
+		}
+	}
+	m.getDelay = func(source, destination topology.ShardID) time.Duration {
+		return delays[source.Region()][destination.Region()]
+	}
+	var stopped, partitioned topology.RegionSet
+	for range 30 {
+		region := topology.RegionID(random.IntN(outageRegionCount))
+		switch roll, member := random.IntN(10), topology.RegionSet(0).With(region); {
+		case stopped.Contains(region):
+			stopped &^= member
+		case roll < 2:
+			stopped |= member
+		case roll < 3, roll < 7 && partitioned.Contains(region):
+			partitioned ^= member
+		default:
+			m.setSwitch(region, m.changes[len(m.changes)-1].isEnabled == (random.IntN(4) == 0))
+		}
+		m.setFaults(stopped, partitioned)
+		t.Logf("step_count=%d stopped=%03b partitioned=%03b change=%+v", len(m.steps), stopped, partitioned, *m.changes[len(m.changes)-1])
+		for range 2 + random.IntN(choose(random, 4, 12, 30)) {
+			m.runStep()
+		}
+	}
+	m.setFaults(0, 0)
+	m.requireReload()
+	m.setSwitch(0, true)
+	for range maxSyncStepCount {
+		m.runStep()
+	}
+	m.checkInvariants()
+	return m.failure
+}
+
 func TestRandomSwitchesAndFaultsExtendAuctionsByTheOutage(t *testing.T) {
-	seeds := []uint64{659, 1254, 2565} // In these a shard has one region's changes when a peer in its own region answers.
+	// In the first three a peer that was down too answers first. In the fourth the last response precedes a second downtime.
+	seeds := []uint64{659, 1254, 2565, 1619}
 	for seed := range getSeedCount() * 5 {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			random, m := rand.New(rand.NewPCG(seed, 8)), newOutageModel(newWorld(t, testLayout, seed))
-			var delays [outageRegionCount][outageRegionCount]time.Duration
-			for source := range delays {
-				for destination := range delays {
-					if source != destination {
-						delays[source][destination] = time.Duration(random.IntN(maxDelayStepCount+1)) * outageStepDuration
-					}
-				}
-			}
-			m.getDelay = func(source, destination topology.ShardID) time.Duration {
-				return delays[source.Region()][destination.Region()]
-			}
-			var stopped, partitioned topology.RegionSet
-			for range 30 {
-				region := topology.RegionID(random.IntN(outageRegionCount))
-				switch roll, member := random.IntN(10), topology.RegionSet(0).With(region); {
-				case stopped.Contains(region):
-					stopped &^= member
-				case roll < 2:
-					stopped |= member
-				case roll < 3, roll < 7 && partitioned.Contains(region):
-					partitioned ^= member
-				default:
-					m.setSwitch(region, m.changes[len(m.changes)-1].isEnabled == (random.IntN(4) == 0))
-				}
-				m.setFaults(stopped, partitioned)
-				t.Logf("step_count=%d stopped=%03b partitioned=%03b change=%+v", len(m.steps), stopped, partitioned, *m.changes[len(m.changes)-1])
-				for range 2 + random.IntN(choose(random, 4, 12, 30)) {
-					m.runStep()
-				}
-			}
-			m.setFaults(0, 0)
-			m.requireReload()
-			m.setSwitch(0, true)
-			for range maxSyncStepCount {
-				m.runStep()
-			}
-			m.checkInvariants()
+			requireNoError(t, runOutageModel(t, seed))
 		})
 	}
+}
+
+// The west goes down again while it awaits the south. It then gets the east's "off", "off" and "on" before the south's "on" between them.
+func TestSecondDowntimeDuringSyncMergesNoOutages(t *testing.T) {
+	expectedfailure.Require(t, "outages-6", runOutageModel(t, 321))
 }
