@@ -1,6 +1,6 @@
 # outages-6 (open): a second downtime during a sync can merge two outages
 
-**Found by** the property test of [outages-1](outages-1-outage-without-end.md), in 1 of 3,000 seeds. It was not run on real processes.
+**Found by** the property test of [outages-1](outages-1-outage-without-end.md), in 1 of 3,000 seeds. It was not run on real processes. It is a regression of that fix, which stays because the old bug was worse.
 
 **Symptom.** Auctions are extended by the time between two outages too. It takes a region that goes down again within 10 s of its restart, with only some responses,
 and meanwhile "off" from one region, "on" from another, and a later "on" from the first.
