@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
@@ -50,9 +51,18 @@ func (f *writeFlags) executeControl(ctx context.Context, request *sunreachv1.Wri
 	for _, region := range world.Regions {
 		regions = append(regions, region.Name)
 	}
+	var confirmations controlConfirmations
 	response, err := executeInRegions(request, regions, deciders, func() (*sunreachv1.WriteResponse, error) {
-		return attempts.executeNext(func() (*sunreachv1.WriteResponse, error) { return flags.executeWrite(ctx, request) })
+		startedAt := time.Now()
+		response, err := attempts.executeNext(func() (*sunreachv1.WriteResponse, error) { return flags.executeWrite(ctx, request) })
+		region, _, _ := strings.Cut(request.GetPlayer(), ":")
+		confirmations.recordResponse(region, response, time.Since(startedAt))
+		return response, err
 	})
+	if err == nil && !isReversible(request) && len(confirmations.missedRegions) > len(response.GetUnconfirmedRegions()) {
+		drop := f.readControlledDrop(ctx, confirmations.firstRegion, request.GetControlDrop().GetDropId())
+		response.UnconfirmedRegions = confirmations.listUnconfirmedRegions(drop, response.GetUnconfirmedRegions())
+	}
 	return response, errors.Join(err, attempts.waitForExpiry(ctx))
 }
 

@@ -2,10 +2,12 @@ package economy_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/market"
@@ -173,4 +175,81 @@ func TestCancellationAfterMissedPostponementDoesNotAnnounceDrop(t *testing.T) {
 	w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
 	w.healNetwork()
 	w.requireSouthVisibility(id, "drop_not_found")
+}
+
+func TestHiddenAuctionWithBidStaysReadable(t *testing.T) {
+	for action, expectedAssets := range map[string]string{"CLOSE": "sword=1", "CANCEL": "gold=10"} {
+		w := newCheckedWorld(t)
+		bidder := w.addPlayer(southShard, 10)
+		id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d %s", w.now.Add(2*time.Second), southAuctionTerms))
+		auction := w.getDrop(id).GetAuctionListingIds()[0]
+		w.isolateRegion(2, true)
+		w.requireWrite("ok", operator, controlDropFormat, id, action)
+		w.advanceWithEntries(3 * time.Second)
+		w.requireWrite("ok", bidder, bidFormat, auction, 10)
+		w.healNetwork()
+		requireEqual(t, "listing_id after "+action, w.getListing(auction).GetListingId(), auction)
+		requireEqual(t, "indexed listing count", w.countIndexedListings(), 0)
+		w.advanceWithEntries(time.Minute)
+		w.requireReload()
+		w.requireAssets(bidder, expectedAssets)
+		requireEqual(t, "listing_id after closes_at", w.getListing(auction).GetListingId(), auction)
+	}
+}
+
+// The south sends a bid to the creator's auction, which other shards read to check that its ID exists.
+func TestLateBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d auction_count: 12 auction {starting_bid: 10} auction_duration_ms: 60000", w.now.Add(2*time.Second)))
+	auctions, shards := w.getDrop(id).GetAuctionListingIds(), w.layout.GetShardMap()
+	auction := auctions[slices.IndexFunc(auctions, func(auction uint64) bool { return shards.GetObjectShard(auction) == shards.GetObjectShard(id) })]
+	bidder := w.addPlayer(southShard, 10)
+	w.isolateRegion(2, false)
+	w.queueWrite(operator, w.newKey(), controlDropFormat, id, "CLOSE")
+	w.advanceWithEntries(3 * time.Second)
+	key := w.queueWrite(bidder, w.newKey(), bidFormat, auction, 10)
+	w.runUntilIdle()
+	w.healNetwork()
+	t.Log(w.results[key].Code)
+	w.requireWrite("listing_not_found", w.addPlayer(southShard, 20), bidFormat, auction, 20)
+}
+
+func TestCloseAfterMissedPostponementIsHiddenUntilNewAnnouncement(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, opensAt := w.createUnannouncedDrop()
+	auction := w.getDrop(id).GetAuctionListingIds()[0]
+	w.isolateRegion(1, true)
+	w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(10*time.Second))
+	w.advanceWithEntries(3 * time.Second)
+	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
+	w.restoreLinks()
+	w.isolateRegion(0, true)
+	w.advanceWithEntries(time.Second)
+	requireEqual(t, "error of get_listing", w.sendQuery("get_listing {listing_id: %d}", auction).GetError().GetCode(), "listing_not_found")
+	w.requireReload()
+	w.advanceWithEntries(8 * time.Second) // The creator has not received the close, so it announces the drop.
+	requireEqual(t, "state in the feed", w.publishedListingStates[auction], market.StateOpen)
+	w.healNetwork()
+	w.requireSouthVisibility(id, "drop_closed")
+}
+
+func TestWinnersAnnounceDrawInExcludedRegions(t *testing.T) {
+	for _, version := range []format.Version{format.Version2, format.Latest} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			w.setVersion(version)
+			id := w.createDrop(fmt.Sprintf("stock_count: 1 regions: 'south' announces_at: %d opens_at: %[1]d %s", w.now.Add(2*time.Second), drawTerms))
+			w.isolateRegion(2, true)
+			w.requireWrite("ok", operator, controlDropFormat, id, "CLOSE")
+			w.advanceWithEntries(3 * time.Second)
+			players := w.enterDraw(id, southShard, 2)
+			w.healNetwork()
+			w.advanceWithEntries(time.Second)
+			w.setVersion(format.Latest)
+			w.advanceWithEntries(time.Second)
+			w.requireReload()
+			w.requireWrite("drop_closed", w.addPlayer(topology.NewShardID(1, 0), 100), enterDrawFormat, id)
+			w.checkDraw(id, players)
+		})
+	}
 }

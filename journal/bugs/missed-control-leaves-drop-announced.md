@@ -18,7 +18,7 @@ cancellation said that the drop was announced, which made it public everywhere (
 Announcing the drop everywhere once one region has was rejected on paper: a stall of a second would publish it a week early.
 
 **Cost.** An optional field in the definition, and one more message to each shard for a drop that ends unannounced. An action within a round trip of `announces_at` names healthy regions as unconfirmed.
-A player who bid or entered in such a region cannot read the drop or its auction while it is hidden, and the funds stay held. What players saw during the cut cannot be undone.
+A player who bid or entered in such a region cannot read the drop while it is hidden ([an auction with a bid stays readable](sold-auction-is-not-found.md)), and the funds stay held. What players saw during the cut cannot be undone.
 
 **Tests.** `TestLatePostponementHidesDropUntilItsAnnouncement`, `TestLateCloseOrCancellationHidesDrop`, `TestControlThatArrivesAfterAnnouncementIsUnconfirmed`
 and the others in `internal/economy/drop_late_announcement_test.go`.

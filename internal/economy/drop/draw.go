@@ -382,6 +382,7 @@ func (s *Set) sendOutcome(target *Drop, isDecided bool) {
 		// A shard that closed the draw may not have known that another had announced it.
 		if definition.wasAnnounced = definition.wasAnnounced || tally.EntryCount > 0; definition.wasAnnounced && definition.announcementVersion > 0 {
 			definition.announcementVersion++
+			s.sendDefinition(&definition) // The regions that take no part get no outcome.
 		}
 		totals = message.Arguments{Unsigned: tally.EntryCount, Signed: int64(tally.WinnerCount)}
 	}

@@ -48,7 +48,13 @@ func (s *Set) computeDeadline(target *Drop, previous *Definition, durationMillis
 
 // IsAnnounced reports whether players may know of target. A drop that ends first is never announced.
 func (s *Set) IsAnnounced(target *Drop) bool {
-	return !target.isHidden || target.wasAnnounced || target.isAnnouncedBy(s.Clock.Now) && !target.isAnnouncementDeferred()
+	return !target.isHidden || target.hasRecordedAnnouncement(s.Clock.Now) || target.isAnnouncedBy(s.Clock.Now) && !target.isAnnouncementDeferred()
+}
+
+// hasRecordedAnnouncement reports whether wasAnnounced is in effect at now. Before AnnouncesAt only
+// the creator's value is, because another shard may have set it without knowing of a postponement.
+func (d *Definition) hasRecordedAnnouncement(now hlc.Timestamp) bool {
+	return d.wasAnnounced && (d.announcementVersion > 0 || d.Options.AnnouncesAt <= now)
 }
 
 // mayBeAnnounced reports whether this shard has announced target, or others may have while it was down.
@@ -62,9 +68,11 @@ func (s *Set) publishAnnouncement(target *Drop) {
 	if s.Version >= format.Version3 && s.Shard == s.Shards.GetObjectShard(target.ID) &&
 		target.Phase >= PhaseClosed && target.Options.AnnouncesAt != 0 && target.announcementVersion == 0 &&
 		(!target.wasAnnounced || target.isHidden && s.Clock.Now < target.Options.AnnouncesAt) {
-		if target.wasAnnounced = !target.isHidden; target.isHidden {
+		hasWinners := target.Draw != nil && target.Draw.Tally.WinnerCount > 0 // It was decided under format.Version2.
+		if target.wasAnnounced = !target.isHidden || hasWinners; target.isHidden {
 			target.announcementVersion++
 		}
+		s.announceIfDue(target)
 		s.markDirty(target)
 		s.sendDefinition(&target.Definition)
 	}
@@ -79,7 +87,7 @@ func (s *Set) IsHidden(listingID uint64) bool {
 // scheduleAnnouncement replaces the announcement's timer.
 func (s *Set) scheduleAnnouncement(target *Drop) {
 	s.Timers.Remove(target.announcementTimer)
-	if target.announcementTimer = 0; target.isHidden && target.Phase < PhaseClosed && !target.isAnnouncementDeferred() {
+	if target.announcementTimer = 0; target.isHidden && (target.wasAnnounced || target.Phase < PhaseClosed && !target.isAnnouncementDeferred()) {
 		target.announcementTimer = s.Timers.Add(flat.Timer{Deadline: target.Options.AnnouncesAt, ID: target.ID, Kind: apply.TimerDropAnnouncement})
 	}
 }
@@ -98,7 +106,7 @@ func (s *Set) announceIfDue(target *Drop) {
 // learns that the creator has postponed the announcement or ended the drop without one.
 func (s *Set) retractAnnouncement(target *Drop, previous *Definition) {
 	isPostponed := target.Options.AnnouncesAt > max(previous.Options.AnnouncesAt, s.Clock.Now)
-	if s.Version >= format.Version3 && !target.isHidden && !target.wasAnnounced && (isPostponed || target.announcementVersion > 0) {
+	if s.Version >= format.Version3 && !target.isHidden && !target.hasRecordedAnnouncement(s.Clock.Now) && (isPostponed || target.announcementVersion > 0) {
 		target.isHidden = true
 		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.HideDropAuction(id) })
 	}

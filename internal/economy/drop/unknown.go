@@ -33,7 +33,7 @@ func (s *Set) IsVisibilityUnknown(id uint64) bool { return s.IsAnnouncementOverd
 // IsAnnouncementUnapplied reports whether id is a drop, or its auction, whose announcement is after the last entry and due by deadline.
 func (s *Set) IsAnnouncementUnapplied(id uint64, deadline hlc.Timestamp) bool {
 	target := s.findByTarget(id)
-	return target != nil && !s.IsAnnounced(target) && target.isAnnouncedBy(deadline)
+	return target != nil && !s.IsAnnounced(target) && (target.isAnnouncedBy(deadline) || target.hasRecordedAnnouncement(deadline))
 }
 
 // RejectUnknown ends a command on a drop or a drop's auction that this shard

@@ -72,7 +72,12 @@ func (s *Service) observeOwner(target watchTarget) *observation {
 	}
 	// A watch has one format, and the index has no history.
 	listing.History, listing.ConsistencyToken = nil, response.GetConsistencyToken()
-	return &observation{response: response, version: listing.GetVersion(), isFinal: listing.GetState() != sunreachv1.ListingState_LISTING_STATE_OPEN}
+	return &observation{response: response, version: listing.GetVersion(), isFinal: isListingFinal(listing)}
+}
+
+// isListingFinal reports whether a read of listing can be cached. A drop's auction that ended without a bid can be hidden again.
+func isListingFinal(listing *sunreachv1.Listing) bool {
+	return listing.GetState() != sunreachv1.ListingState_LISTING_STATE_OPEN && (listing.GetDropId() == 0 || listing.GetHighestBid() > 0)
 }
 
 func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {

@@ -2,6 +2,7 @@ package queries
 
 import (
 	"cmp"
+	"slices"
 
 	"encoding/binary"
 	"errors"
@@ -63,10 +64,10 @@ func buildAuctionTerms(terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
 }
 
 func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
-	formatter, consistencyToken := r.getFormatter(), r.formatToken()
 	if objectid.IsDropAuction(id) && r.Drops.IsHidden(id) {
-		return cmp.Or(r.checkVisibility(id), formatter.buildListingResponse(id, nil, consistencyToken)), nil
+		return r.queryHiddenAuction(id)
 	}
+	formatter, consistencyToken := r.getFormatter(), r.formatToken()
 	if report := r.Listings.EncodeReport(id); report != nil {
 		return formatter.buildListingResponse(id, report, consistencyToken), nil
 	}
@@ -78,6 +79,32 @@ func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	}
 	return r.queryArchive(id, func(report []byte) *sunreachv1.ReadResponse {
 		return formatter.buildListingResponse(id, report, consistencyToken)
+	})
+}
+
+// queryHiddenAuction answers as for an unused ID, unless the auction accepted a bid
+// before its shard learned of a postponement, close or cancellation.
+func (r *Reader) queryHiddenAuction(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
+	formatter, consistencyToken := r.getFormatter(), r.formatToken()
+	buildResponse := func(report []byte) *sunreachv1.ReadResponse {
+		if response := formatter.buildListingResponse(id, report, consistencyToken); response.GetError() != nil || hasBidHistory(response.GetListing()) {
+			return response
+		}
+		return formatter.buildListingResponse(id, nil, consistencyToken)
+	}
+	if refusal := r.checkVisibility(id); refusal != nil || r.Shards.GetObjectShard(id) != r.Shard {
+		return cmp.Or(refusal, buildResponse(nil)), nil
+	}
+	if report := r.Listings.EncodeReport(id); report != nil {
+		return buildResponse(report), nil
+	}
+	return r.queryArchive(id, buildResponse)
+}
+
+// hasBidHistory also counts a refunded bid and a buyout.
+func hasBidHistory(listing *sunreachv1.Listing) bool {
+	return slices.ContainsFunc(listing.GetHistory(), func(event *sunreachv1.ListingEvent) bool {
+		return event.GetKind() == "bid" || event.GetKind() == "sold"
 	})
 }
 
