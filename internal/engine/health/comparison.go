@@ -110,6 +110,8 @@ type path struct {
 	roundTrip time.Duration
 	// unmeasuredCount is the number of windows since the last one with a roundTrip.
 	unmeasuredCount int
+	// stepBack is how far this node's clock has stepped back. A report that arrives before stepReportedAt may not include it.
+	stepBack, stepReportedAt time.Duration
 }
 
 // getStalls takes the worse direction, because one pause can show in both.
@@ -134,8 +136,10 @@ func (p *path) measureWindow(now time.Duration) {
 
 // Comparison finds this node's Condition by comparing it with the others of its cell.
 type Comparison struct {
-	paths        []path
-	windowEndsAt time.Duration
+	paths []path
+	// reportedPaths has paths as its prefix, and then those of the peers that only receive reports.
+	reportedPaths []path
+	windowEndsAt  time.Duration
 	// The results of the last window.
 	quorumRoundTrip, quorumStalls, excess time.Duration
 	slowCount, stallCount                 int
@@ -158,21 +162,24 @@ type Comparison struct {
 	isRepeated bool
 }
 
-// SetPeers replaces the other nodes of the cell.
-func (c *Comparison) SetPeers(nodes []topology.NodeID) {
-	paths := make([]path, len(nodes))
-	for index, node := range nodes {
+// SetPeers replaces the other nodes of the cell. The unselectedNodes are not compared with this one,
+// but receive reports, because they may have selected it.
+func (c *Comparison) SetPeers(nodes []topology.NodeID, unselectedNodes ...topology.NodeID) {
+	paths := make([]path, len(nodes)+len(unselectedNodes))
+	for index, node := range slices.Concat(nodes, unselectedNodes) {
 		if paths[index].node = node; c.findPath(node) != nil {
 			paths[index] = *c.findPath(node)
 		}
 	}
-	c.paths = paths
+	c.paths, c.reportedPaths = paths[:len(nodes)], paths
 }
 
-func (c *Comparison) findPath(node topology.NodeID) *path {
-	for index := range c.paths {
-		if c.paths[index].node == node {
-			return &c.paths[index]
+func (c *Comparison) findPath(node topology.NodeID) *path { return findNodePath(c.paths, node) }
+
+func findNodePath(paths []path, node topology.NodeID) *path {
+	for index := range paths {
+		if paths[index].node == node {
+			return &paths[index]
 		}
 	}
 	return nil
@@ -180,7 +187,7 @@ func (c *Comparison) findPath(node topology.NodeID) *path {
 
 // RecordReceivedFrame adds a frame whose delay runs from the sender's cycle to this node's, by their two clocks.
 func (c *Comparison) RecordReceivedFrame(from topology.NodeID, delay time.Duration, sizeBytes int) {
-	found := c.findPath(from)
+	found := findNodePath(c.reportedPaths, from)
 	if found == nil {
 		return
 	}
@@ -254,8 +261,8 @@ func (c *Comparison) Tick(now time.Duration, send func(topology.NodeID, Report))
 		c.compareWithPeers()
 	}
 	c.updateCondition(now)
-	for index := range c.paths {
-		p := &c.paths[index]
+	for index := range c.reportedPaths {
+		p := &c.reportedPaths[index]
 		if p.current.frameCount > 0 {
 			send(p.node, Report{p.current.getMeanDelay(), c.quorumRoundTrip, true, c.condition, p.inboundStalls, c.quorumStalls})
 		}

@@ -77,6 +77,14 @@ type cellClock struct {
 	isMeasured bool
 	// maxLag is how early the median may be. It is zero if isMeasured.
 	maxLag time.Duration
+	// measuredLag is how early the median could be when it was measured.
+	measuredLag time.Duration
+	// localBase is local minus the monotonic time, as of the last updateClock.
+	localBase hlc.Timestamp
+	// liveEstimates is estimates without the silent peers' votes.
+	liveEstimates []hlc.Timestamp
+	// isLocalSlow means that a live majority, or other cells, have shown local to be the cell's wrong clock.
+	isLocalSlow bool
 	// mayLag is the result of MayCellTimeLag.
 	mayLag bool
 	// followsMedian means that local was adopted from a median that is not measured yet.
@@ -103,6 +111,11 @@ func (c *cellClock) isSkewed() bool {
 func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	clock := &h.clock
 	clock.local.Advance(h.monotonic, wall)
+	localBase := clock.local.Now().Add(-h.monotonic)
+	if stepBack := clock.localBase.Sub(localBase); stepBack > clockTolerance/2 {
+		h.comparison.RecordStepBack(stepBack, h.now)
+	}
+	clock.localBase, clock.liveEstimates = localBase, append(clock.liveEstimates[:0], clock.local.Now())
 	clock.estimates, clock.upperBounds, clock.intervals = clock.estimates[:0], clock.upperBounds[:0], clock.intervals[:0]
 	clock.addVote(clock.local.Now(), clock.local.Now())
 	unchangedTime := clock.medianBase.Add(h.monotonic)
@@ -120,6 +133,7 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 			// A report that contradicts the estimate is from before a step of either clock.
 			hasAllReports = hasAllReports && isReported && estimate.Sub(clock.local.Now().Add(maxLead)) <= clockTolerance
 			clock.addVote(estimate, upperBound)
+			clock.liveEstimates = append(clock.liveEstimates, estimate)
 		case clock.hasJoined:
 			// A silent peer votes for no change, so its last sample cannot form a
 			// majority with a clock that goes wrong later. So does one that has never started.
@@ -130,6 +144,7 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	}
 	slices.Sort(clock.estimates)
 	slices.Sort(clock.upperBounds)
+	slices.Sort(clock.liveEstimates)
 	// Of two middle values take the lower: time that is dragged forward cannot
 	// be taken back.
 	medianIndex := (len(clock.estimates) - 1) / 2
@@ -144,12 +159,13 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	if !hadJoined || median.Sub(latestTime) > clockTolerance || unchangedTime.Sub(median) > clockTolerance {
 		clock.isMeasured, latestTime = false, median.Add(maxFrameDelay)
 	}
+	clock.updateLocalSlowness(median, len(h.cellPeers)+1)
 	if clock.mayLag = !h.HasMajorityTime(); !clock.mayLag && !clock.isMeasured {
 		bounds := clockInterval{clock.estimates[medianIndex], latestTime}
 		if hasAllReports {
 			bounds = clock.narrowBounds(clockInterval{bounds.earliest, maxMedian}, len(h.cellPeers)+1)
 		}
-		median = max(median, bounds.earliest)
+		median = max(median, clock.limitIncrease(bounds.earliest))
 		clock.updateUncertainty(median, bounds, hasAllReports)
 	}
 	// A corrected clock that held its step would keep voting for the wrong time, and could
@@ -197,7 +213,7 @@ func (h *Host) IsClockTied() bool { return h.clock.isTied }
 func (h *Host) BreakClockTie(reference hlc.Timestamp) {
 	if chosen, isFound := h.clock.findTiedTime(reference); isFound {
 		clock := &h.clock
-		clock.hasJoined, clock.isTied = true, false
+		clock.hasJoined, clock.isTied, clock.isLocalSlow = true, false, chosen.Sub(clock.local.Now()) > maxSteppedOffset
 		if clock.maxLag = maxFrameDelay; chosen < clock.tiedTimes[1] {
 			// The silent nodes' votes must exclude the other group.
 			clock.maxLag = min(maxFrameDelay, clock.tiedTimes[1].Sub(chosen)/2)
@@ -217,7 +233,7 @@ func (c *cellClock) getWallOffset() time.Duration {
 // GetCellTime returns the time of the cell's majority as of the last Advance.
 // One wrong clock, this node's included, shifts it by at most 100 ms.
 func (h *Host) GetCellTime() hlc.Timestamp {
-	if h.clock.offset.Abs() <= clockTolerance {
+	if h.clock.prefersLocal(h.clock.offset) {
 		return h.clock.local.Now()
 	}
 	return h.clock.local.Now().Add(-h.clock.offset)

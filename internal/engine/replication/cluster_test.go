@@ -70,6 +70,7 @@ type cluster struct {
 	eventCount int
 
 	cutLinks                    map[link]bool
+	linkLatencies               map[link]time.Duration
 	networkLatency, diskLatency time.Duration
 	// disorderRate is the probability of each of loss, duplication and long delay.
 	disorderRate    float64
@@ -244,7 +245,7 @@ func (c *cluster) transmit(from, to *node, deliver func(*replication.Host)) {
 	if from == to || c.cutLinks[link{from.id, to.id}] || c.random.Float64() < c.disorderRate {
 		return
 	}
-	delay := c.drawDuration(c.networkLatency) + from.extraLatency + to.extraLatency
+	delay := c.drawDuration(c.networkLatency) + from.extraLatency + to.extraLatency + c.linkLatencies[link{from.id, to.id}]
 	if c.random.Float64() < c.disorderRate {
 		delay = c.drawDuration(3 * time.Second)
 	}

@@ -71,11 +71,14 @@ func (h *Host) selectCellPeers() {
 			h.cellPeers = slices.Delete(h.cellPeers, index, index+1)
 		}
 	}
-	var nodes []topology.NodeID
+	var nodes, unselectedNodes []topology.NodeID
 	for _, selected := range h.cellPeers {
 		nodes = append(nodes, selected.node)
 	}
-	h.comparison.SetPeers(nodes)
+	for _, unselected := range h.unselectedPeers {
+		unselectedNodes = append(unselectedNodes, unselected.node)
+	}
+	h.comparison.SetPeers(nodes, unselectedNodes...)
 }
 
 // send queues a message for the current cycle's frame.

@@ -20,6 +20,10 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 				config.MayCellTimeLag = func() bool { return test.mayLag }
 			},
 			Script: func(node topology.NodeID, call *shard.Call) bool {
+				if call.Query.GetGetRequestStatus() != nil {
+					call.Response = &sunreachv1.ReadResponse{}
+					return true
+				}
 				var buy command.Command
 				if err := buy.Decode(call.Command); err != nil || buy.ReceivedAt == 0 || !test.isDated {
 					t.Errorf("received_at=%d with %+v, error = %v", buy.ReceivedAt, test, err)
@@ -36,5 +40,24 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 		if response.GetOutcome() != expectedOutcome || response.GetError().GetCode() != expectedCode {
 			t.Errorf("response = %v, error = %v with %+v; expected %v", response, err, test, expectedOutcome)
 		}
+	}
+}
+
+func TestRetryOfRecordedBuyNeedsNoDate(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{
+		NodeCount: 1,
+		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
+		Script: func(node topology.NodeID, call *shard.Call) bool {
+			if call.Query.GetGetRequestStatus() != nil {
+				call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_RequestStatus{RequestStatus: &sunreachv1.WriteResponse{}}}
+				return true
+			}
+			return servertest.AnswerOK(node, call)
+		},
+	})
+	request := &sunreachv1.WriteRequest{Player: "europe:1", IdempotencyKey: "buy", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: 1}}}
+	response, err := sunreachv1.NewEconomyServiceClient(dial(t, world)).Write(withToken(t, world.Token), request)
+	if response.GetOutcome() != sunreachv1.Outcome_OUTCOME_OK {
+		t.Errorf("response = %v, error = %v; expected the recorded result", response, err)
 	}
 }

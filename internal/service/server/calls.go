@@ -31,7 +31,7 @@ type callBuilder struct {
 	failure *protocol.Error
 	// envelopeFailure, if set, is what is wrong with the headers or the URL of a write. It has SparesRetry.
 	envelopeFailure *protocol.Error
-	// retryChecks has the writes that buildWrite has failed with SparesRetry.
+	// retryChecks has the writes that buildWrite has failed with SparesRetry or errUncertainTime.
 	retryChecks map[*shard.Call]*sunreachv1.GetRequestStatusRequest
 }
 
@@ -70,7 +70,7 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 	}
 	// An undated buy from before a scheduled opening would win, if its path is slow.
 	if failure == nil && translated.Operation == command.OperationBuyDrop && b.translator.Version >= format.Version2 && b.translator.GetCellTime == nil {
-		return errUncertainTime
+		failure = errUncertainTime
 	}
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)

@@ -1,0 +1,221 @@
+package replication_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// stepClock sets the node's clock offset, and makes its steady clock follow at once.
+func (n *node) stepClock(offset time.Duration) {
+	if n.clockOffset = offset; n.process != nil {
+		n.process.runCycle(n.process.host.GetSteadyClock().AcceptStep)
+	}
+}
+
+// requireMaxTimeLead checks, during duration, that no node with its majority's time is over maxLead ahead of the true time.
+func (c *cluster) requireMaxTimeLead(maxLead, duration time.Duration) {
+	c.t.Helper()
+	for end := c.now + duration; c.now < end; {
+		c.runFor(loadInterval)
+		for _, n := range c.nodes {
+			if n.process == nil || !n.process.host.HasMajorityTime() {
+				continue
+			}
+			if lead := n.process.host.GetCellTime().Sub(startWall.Add(c.now)); lead > maxLead {
+				c.failf("node=%d with clock_offset=%v has lead=%v; expected at most %v", n.id, n.clockOffset, lead, maxLead)
+			}
+		}
+	}
+}
+
+func TestSilentPeerDoesNotConfirmFastClock(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
+		c := newClusterWithClockOffset(t, 9*time.Second)
+		c.getNode(3).kill()
+		for _, offset := range []time.Duration{0, step, 0} {
+			c.getNode(1).stepClock(offset)
+			c.requireMaxTimeLead(step+100*time.Millisecond, 3*time.Second)
+		}
+	}
+}
+
+func TestDelayedPeerDoesNotConfirmFastClockAfterSmallStep(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, 2*time.Second)
+	c.getNode(1).stepClock(-300 * time.Millisecond)
+	c.getNode(2).kill()
+	c.linkLatencies = map[link]time.Duration{{2, 3}: 2 * time.Second}
+	c.getNode(2).start()
+	c.requireMaxTimeLead(100*time.Millisecond, 10*time.Second)
+}
+
+func TestNodesMeasureTimeDuringReplacement(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		c := newCluster(t, 1, 1, nodeCount)
+		departing, successor := c.nodes[nodeCount-1], c.addNode()
+		if nodeCount == 5 {
+			c.getNode(2).kill()
+		}
+		c.changeWorld(func(world *topology.World) {
+			world.Cells[0].Nodes[nodeCount-1].ID, world.Cells[0].DepartingNodes = successor.id, []topology.Node{{ID: departing.id}}
+		})
+		c.runFor(2 * time.Second)
+		successor.start()
+		c.runFor(time.Second)
+		c.requireMayLag(successor, false)
+		departing.kill()
+		departing.start()
+		c.runFor(time.Second)
+		c.requireMayLag(departing, false)
+	}
+}
+
+func TestClockNearToleranceDoesNotPreventMeasurement(t *testing.T) {
+	t.Parallel()
+	for offset := -130 * time.Millisecond; offset <= 130*time.Millisecond; offset += 15 * time.Millisecond {
+		c := newClusterWithClockOffset(t, offset)
+		restarted := c.getNode(2)
+		restarted.kill()
+		restarted.extraLatency = 20 * time.Millisecond
+		restarted.start()
+		c.runFor(time.Second)
+		c.requireMayLag(restarted, false)
+		c.requireNodesHaveTrueTime(time.Second)
+	}
+}
+
+func TestStepBackOfOwnClockDuringDelayDoesNotMoveTime(t *testing.T) {
+	t.Parallel()
+	const step = 450 * time.Millisecond
+	c := newClusterWithClockOffset(t, 0)
+	c.linkLatencies = map[link]time.Duration{{1, 2}: step, {3, 2}: step}
+	c.runFor(3 * time.Second)
+	c.getNode(2).stepClock(-step)
+	c.requireNodesHaveTrueTime(2 * time.Second)
+	c.getNode(3).kill()
+	c.requireNodesHaveTrueTime(3 * time.Second)
+	clear(c.linkLatencies)
+	c.requireNodesHaveTrueTime(3 * time.Second)
+	c.requireMayLag(c.getNode(2), false)
+}
+
+func (c *cluster) listRunningNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.process == nil })
+}
+
+type clockSample struct {
+	node   topology.NodeID
+	offset time.Duration
+}
+
+// clockSampleExpiries has the time until which a sample of a fast clock can count in a median.
+type clockSampleExpiries map[clockSample]time.Duration
+
+// recordClocks adds the samples of the next duration. It returns the two highest offsets of different nodes' samples, each at least zero.
+func (e clockSampleExpiries) recordClocks(c *cluster, duration time.Duration) (secondHighest, highest time.Duration) {
+	const sampleLifetime = 1500 * time.Millisecond
+	for _, n := range c.listRunningNodes() {
+		// A sample that is delayed by more than its offset is not fast.
+		e[clockSample{n.id, n.clockOffset}] = c.now + duration + min(n.clockOffset, maxInjectedDelay) + sampleLifetime
+	}
+	offsets := make([]time.Duration, len(c.nodes))
+	for sample, expiresAt := range e {
+		if c.now <= expiresAt {
+			offsets[sample.node-1] = max(offsets[sample.node-1], sample.offset)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)-2], offsets[len(offsets)-1]
+}
+
+// maxInjectedDelay is the sum of the longest latencies of a link and of its two nodes.
+const maxInjectedDelay = 5 * time.Second
+
+// injectClockFault changes a delay, a process or a clock other than node 1's. It leaves a majority running.
+func (c *cluster) injectClockFault(step time.Duration) {
+	target, peer := c.nodes[c.random.IntN(len(c.nodes))], c.nodes[c.random.IntN(len(c.nodes))]
+	switch c.random.IntN(8) {
+	case 0:
+		target.extraLatency = c.drawDuration(time.Second)
+	case 1:
+		c.linkLatencies[link{target.id, peer.id}] = c.drawDuration(3 * time.Second)
+	case 2:
+		c.clearLatencies()
+	case 3:
+		if target.process != nil && len(c.listRunningNodes())-1 > len(c.nodes)/2 {
+			target.kill()
+		}
+	case 4:
+		if target.process != nil {
+			target.kill()
+		}
+		target.start()
+	default:
+		if target.id != 1 {
+			target.stepClock(step - target.clockOffset)
+		}
+	}
+}
+
+func (c *cluster) clearLatencies() {
+	clear(c.linkLatencies)
+	for _, n := range c.nodes {
+		n.extraLatency = 0
+	}
+}
+
+// A median of a live majority's clocks never exceeds the second latest of them, so neither may the cell's time.
+// The exception is a cell of three with a clock that is over 600 ms slow, where either other clock may be right.
+// Once the clocks are right and the delays have ended, each running node must date buys, also 1 s after a restart.
+func TestCellTimeInvariantsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	const seedCount = 60
+	wrongOffsets := []time.Duration{0, 85 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second, 9 * time.Second, 3 * time.Minute, time.Hour}
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 1, 3+2*int(seed%2))
+			c.linkLatencies = map[link]time.Duration{}
+			wrong, step := c.getNode(1), c.drawDuration(time.Second)-500*time.Millisecond
+			wrong.kill()
+			if wrong.clockOffset = wrongOffsets[c.random.IntN(len(wrongOffsets))]; c.random.IntN(3) == 0 {
+				wrong.clockOffset = -wrong.clockOffset
+			}
+			wrong.start()
+			maxMedian, samples := time.Duration(0), clockSampleExpiries{}
+			for range 25 {
+				c.injectClockFault(step)
+				duration := c.drawDuration(3 * time.Second)
+				secondHighest, highest := samples.recordClocks(c, duration)
+				if maxMedian = max(maxMedian, secondHighest); len(c.nodes) == 3 && highest-wrong.clockOffset > 600*time.Millisecond {
+					maxMedian = max(maxMedian, highest)
+				}
+				// A sample is dated up to one cycle before its arrival.
+				c.requireMaxTimeLead(maxMedian+100*time.Millisecond+loadInterval, duration)
+			}
+			c.clearLatencies()
+			c.runFor(maxInjectedDelay)
+			for _, n := range c.nodes {
+				n.stepClock(0)
+			}
+			// Samples from before the correction count for up to 1 s.
+			c.runFor(2 * time.Second)
+			running := c.listRunningNodes()
+			for _, n := range running {
+				c.requireMayLag(n, false)
+			}
+			for _, n := range running {
+				n.kill()
+				n.start()
+				c.runFor(time.Second)
+				c.requireMayLag(n, false)
+			}
+		})
+	}
+}
