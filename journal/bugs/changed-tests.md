@@ -41,3 +41,4 @@
 | `TestLatestDisksServeAgainAfterStartOnOldDisks` | Its steps moved into functions | As strict: same steps, same order |
 | The economy's test world and replication's test node | A clock offset for one region, and a latency of a queue's work | Both are zero in the earlier tests |
 | The tests that use `testing/synctest` | [Run on one processor](synctest-crashes-the-race-detector.md) | No assertion changed. The reader made this change and the tightening above, and another model read both |
+| `TestBuyIsDatedOnlyByAConfirmedTime` | Its backend answers the status read that precedes a refusal | As strict: same assertions |
