@@ -184,6 +184,20 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 	}
 }
 
+// FindCanonicalRedirect returns the redirect of a command whose key is unused as spelled but may have a
+// result in its canonical spelling. Before format.Version3, a redirect needs an alias; see checkVariantKey.
+func (s *State) FindCanonicalRedirect(encoded, evidence []byte) (command.Result, bool) {
+	request := &s.lookupCommand
+	if s.context.Version < format.Version3 || request.Decode(encoded) != nil || !request.HasCanonicalKey() {
+		return command.Passed, false
+	}
+	// checkAbandonment clears CanonicalKey if the key has a record as spelled.
+	if s.checkKey(request, evidence).Code != 0 || !request.HasCanonicalKey() {
+		return command.Passed, false
+	}
+	return command.NewRedirectResult(request.CanonicalKey), true
+}
+
 // PrepareLookup returns nil if memory decides the command. Otherwise it
 // returns a function, safe to call on any goroutine, that reads the evidence
 // for EntryBuilder.AddCommand from disk.

@@ -111,10 +111,22 @@ func (l *leader) answerDuplicate(call *Call) (isRecorded bool) {
 
 // shedCall refuses a write, unless its key already has a result.
 func (l *leader) shedCall(call *Call) {
-	if !l.answerDuplicate(call) {
+	if !l.answerDuplicate(call) && !l.redirectToCanonicalKey(call) {
 		l.shedCount++
 		l.completeWrite(call, l.buildShedResult(call))
 	}
+}
+
+// redirectToCanonicalKey repeats a write whose key has no alias under the spelling that may have a result.
+func (l *leader) redirectToCanonicalKey(call *Call) (isRedirected bool) {
+	if call.key.IsTimed() {
+		return false // Every spelling of a UUIDv7 has the same ID.
+	}
+	redirect, isRedirected := l.replica.FindCanonicalRedirect(call.Command, call.evidence)
+	if isRedirected {
+		l.completeWrite(call, redirect)
+	}
+	return isRedirected
 }
 
 func (l *leader) completeWrite(call *Call, result command.Result) {
