@@ -131,3 +131,13 @@ func TestQuotaRefusalRecordsNoKeyAlias(t *testing.T) {
 	requireCode("key_abandoned", strings.ToLower(formatUpperCaseKey(50)), text)
 	requireCode("ok", strings.ToUpper(lowerCaseUUID), text)
 }
+
+func TestRefusedItemTransferOfFrozenPlayerRecordsNoKeyAlias(t *testing.T) {
+	text := "transfer {recipient: 'east:1' " + strings.Repeat("amounts {asset: 'sword' serial: 7}", 250) + "}"
+	w := newCheckedWorld(t)
+	ana := w.addPlayer(0, 0)
+	w.runPlayerWrites(ana, text, w.newKeys(80, "")...)
+	w.requireWrite("ok", ana, "freeze_player {frozen: true}")
+	w.requireRedirectedWrite("quota_exceeded", keyedWrite{player: ana, key: strings.ToUpper(lowerCaseUUID), text: text, isByPlayer: true})
+	requireEqual(t, "code of the 20th key", w.runPlayerWrites(ana, "abandon_key {}", w.newKeys(20, "-opaque")...)[19].Code, command.CodeKeyAbandoned)
+}

@@ -76,17 +76,19 @@ type Cost [bucketCount]int64
 // CheckWrite returns the cost of a player token's write whose key is new, or the refusal. owner may be nil.
 // A write that starts below a daily limit may exceed it.
 func (m *Meter) CheckWrite(request *command.Command, owner *holdings.Player) (Cost, command.Result) {
-	cost := m.computeCost(request, owner)
-	recordCount := hlc.Timestamp(1)
+	writeCost := m.computeCost(request.Key, request.Debits, owner)
+	cost, aliasCost := writeCost, Cost{}
 	if request.HasCanonicalKey() {
-		recordCount++ // The write under the canonical key must still pass after the alias.
+		// The debits are charged under the canonical key, whose write must still pass after the alias.
+		aliasCost = m.computeCost(request.Key, nil, owner)
+		cost = aliasCost
 	}
 	if quota, count, limit := m.countOpenObjects(request, owner); quota != 0 && count >= limit {
 		return Cost{}, command.NewQuotaResult(quota, int64(limit))
 	}
 	if used := m.rows.Find(request.Player.Account); used != nil {
 		for index, limit := range dailyLimits {
-			if cost[index] > 0 && m.getBacklog(&used.Value, index)+recordCount*(day/hlc.Timestamp(limit.count)) > day {
+			if writeCost[index] > 0 && m.getBacklog(&used.Value, index)+hlc.Timestamp(aliasCost[index]+1)*(day/hlc.Timestamp(limit.count)) > day {
 				return Cost{}, command.NewQuotaResult(limit.quota, limit.count)
 			}
 		}
@@ -94,14 +96,10 @@ func (m *Meter) CheckWrite(request *command.Command, owner *holdings.Player) (Co
 	return cost, command.Passed
 }
 
-func (m *Meter) computeCost(request *command.Command, owner *holdings.Player) Cost {
-	debits := request.Debits
-	if request.HasCanonicalKey() {
-		debits = nil // They are charged under the canonical key.
-	}
+func (m *Meter) computeCost(key command.KeyID, debits []command.Amount, owner *holdings.Player) Cost {
 	cost := Cost{bucketRecords: int64(1 + len(debits))}
 	switch {
-	case !m.Keys.IsPermanent(request.Key):
+	case !m.Keys.IsPermanent(key):
 	case owner != nil && owner.Value.IsFrozen:
 		cost[bucketFrozenKeys]++
 	default:
