@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 )
 
@@ -53,4 +54,29 @@ func TestDropRestoredUnderSlowClocksIssuesNoSerialTwice(t *testing.T) {
 		w.advanceWithEntries(2 * time.Second)
 		requireEqual(t, "the serial was issued before", w.buyDropCopy(buyer, id) == lostSerial, false)
 	}
+}
+
+func TestUpgradeRenewsSerialsOfAuctionsThatVersion2Restored(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version2)
+	buyer := w.addPlayer(southShard, 1000)
+	createAuction := func() uint64 {
+		return w.getDrop(w.createDrop("stock_count: 3 " + buyoutAuctionTerms)).GetAuctionListingIds()[0]
+	}
+	buyAuction := func(id uint64) (serial uint64) {
+		result := w.requireWrite("ok", buyer, bidFormat, id, 50)
+		return result.GetSerial()
+	}
+	restoredID := createAuction()
+	restoreAt := w.backUpForRestoreAt()
+	lostSerial := buyAuction(restoredID)
+	w.advanceTime(time.Second)
+	restoreAt(0) // Version 2 has no RestoredAt.
+	w.advanceWithEntries(3 * time.Second)
+	laterID := createAuction()
+	expectedSerial := w.getListing(laterID).GetItem().GetSerial()
+	w.setVersion(format.Version3)
+	w.advanceWithEntries(time.Second)
+	requireEqual(t, "the serial was issued before", buyAuction(restoredID) == lostSerial, false)
+	requireEqual(t, "serial of an auction created after the restore", buyAuction(laterID), expectedSerial)
 }

@@ -23,8 +23,12 @@ func (s *Set) BeginEntry(transition Transition) {
 	}
 	if transition.IsRestore {
 		s.renewDraws(transition.Entropy)
+	}
+	if transition.IsRestore || transition.PreviousVersion < format.Version3 {
 		for _, id := range s.ListIDs() {
-			s.byID[id].visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.RenewDropAuctionSerial(id) })
+			if target := s.byID[id]; transition.IsRestore || s.isFromBackup(target) {
+				target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.RenewDropAuctionSerial(id) })
+			}
 		}
 	}
 	if transition.PreviousVersion < format.Version3 {
