@@ -7,6 +7,7 @@
   A clock is passed over only if it is more than 600 ms slow, so a small step does not let a delayed peer confirm a fast clock either.
 - **Failed attempt.** The wider tolerance alone made two clocks agree that were 400 ms apart, and the time rose to the later one. Random schedules showed it. A majority must still agree within 100 ms.
 - **Cost.** No format changes. A node that starts during a delay keeps an early time, and refuses buys, if a slow clock is within 600 ms of that time. In the case above the fast node refuses buys until its clock is corrected or the third node starts.
+  It reintroduced [drop-not-open-after-opening](drop-not-open-after-opening.md) and [drop-not-open-outlasts-delay](drop-not-open-outlasts-delay.md), which are open.
 - **Limit.** If one clock of three is over 600 ms slow and a second has stepped forward, a node that has not measured its time can follow that step, which a plain median would not.
   Its measurements are the same as with two right clocks and a delay.
 - **Tests.** `TestSilentPeerDoesNotConfirmFastClock`, `TestDelayedPeerDoesNotConfirmFastClockAfterSmallStep`, `TestCellTimeInvariantsUnderRandomFaults`, which allows that limit.

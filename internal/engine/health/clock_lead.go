@@ -27,6 +27,14 @@ func (c *Comparison) RecordStepBack(step, now time.Duration) {
 	}
 }
 
+// RecordStepForward subtracts step, an increase of this node's clock, from the recorded steps back.
+// The remainder is the distance to the clock's highest offset that a report may describe.
+func (c *Comparison) RecordStepForward(step time.Duration) {
+	for index := range c.paths {
+		c.paths[index].stepBack = max(0, c.paths[index].stepBack-step)
+	}
+}
+
 func (p *path) getUnreportedStep() time.Duration {
 	if p.reportedAt < p.stepReportedAt {
 		return p.stepBack

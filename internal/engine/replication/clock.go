@@ -114,6 +114,8 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	localBase := clock.local.Now().Add(-h.monotonic)
 	if stepBack := clock.localBase.Sub(localBase); stepBack > clockTolerance/2 {
 		h.comparison.RecordStepBack(stepBack, h.now)
+	} else if stepBack < -clockTolerance/2 {
+		h.comparison.RecordStepForward(-stepBack)
 	}
 	clock.localBase, clock.liveEstimates = localBase, append(clock.liveEstimates[:0], clock.local.Now())
 	clock.estimates, clock.upperBounds, clock.intervals = clock.estimates[:0], clock.upperBounds[:0], clock.intervals[:0]

@@ -219,3 +219,48 @@ func TestCellTimeInvariantsUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestAlternatingClockStepsDoNotPreventMeasurement(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, 0)
+	restarted := c.getNode(2)
+	restarted.kill()
+	c.linkLatencies = map[link]time.Duration{{2, 1}: 250 * time.Millisecond, {2, 3}: 250 * time.Millisecond}
+	c.runFor(2 * time.Second)
+	restarted.start()
+	for stepIndex := range 24 {
+		restarted.stepClock(time.Duration(stepIndex%2) * 60 * time.Millisecond)
+		c.requireMaxTimeLead(100*time.Millisecond, 250*time.Millisecond)
+		if stepIndex == 12 {
+			c.requireMayLag(restarted, true)
+			clear(c.linkLatencies)
+		}
+	}
+	c.requireMayLag(restarted, false)
+}
+
+func TestPartlyReversedStepBackDuringDelayDoesNotMoveTime(t *testing.T) {
+	t.Parallel()
+	const step = 450 * time.Millisecond
+	c := newClusterWithClockOffset(t, 0)
+	c.linkLatencies = map[link]time.Duration{{1, 2}: step, {3, 2}: step}
+	c.runFor(3 * time.Second)
+	for _, offset := range []time.Duration{-step, -step / 2, -step, 0, -step} {
+		c.getNode(2).stepClock(offset)
+		c.requireNodesHaveTrueTime(100 * time.Millisecond)
+	}
+	c.requireNodesHaveTrueTime(3 * time.Second)
+}
+
+func TestRestartDuringHeldStepDoesNotFollowFastClock(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, 450*time.Millisecond)
+	for _, n := range c.nodes {
+		n.clockOffset -= time.Hour
+	}
+	c.getNode(3).kill()
+	c.runFor(2 * time.Second)
+	c.linkLatencies = map[link]time.Duration{{3, 1}: 450 * time.Millisecond}
+	c.getNode(3).start()
+	c.requireMaxTimeLead(100*time.Millisecond, 10*time.Second)
+}

@@ -82,3 +82,40 @@ func TestNodeThatStartsDuringDelayHasTrueTime(t *testing.T) {
 	}
 	expectedfailure.Require(t, "start-during-delay", failure)
 }
+
+// restartBehindDelayedLink restarts node 3 with clockOffset, while the link from node 2 to it is delayed by 450 ms.
+func (c *cluster) restartBehindDelayedLink(clockOffset time.Duration) *node {
+	restarted := c.getNode(3)
+	restarted.kill()
+	c.linkLatencies = map[link]time.Duration{{2, 3}: 450 * time.Millisecond}
+	c.runFor(2 * time.Second)
+	restarted.clockOffset = clockOffset
+	restarted.start()
+	c.runFor(10 * time.Second)
+	return restarted
+}
+
+// checkCellTime returns an error if the cell time of n is over 100 ms from the true time.
+func (c *cluster) checkCellTime(n *node) error {
+	if deviation := n.process.host.GetCellTime().Sub(startWall.Add(c.now)); deviation.Abs() > 100*time.Millisecond {
+		return fmt.Errorf("node=%d with clock_offset=%v has deviation=%v; expected at most 100ms", n.id, n.clockOffset, deviation)
+	}
+	return nil
+}
+
+func TestNodeThatStartsWithSlowClockAndDelayedLinkHasTrueTime(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, 0)
+	restarted := c.restartBehindDelayedLink(-time.Hour)
+	expectedfailure.Require(t, "drop-not-open-after-opening", c.checkCellTime(restarted))
+}
+
+func TestNodeWithSlowClockHasTrueTimeAfterDelayedPeerStops(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, 0)
+	restarted := c.restartBehindDelayedLink(-900 * time.Millisecond)
+	c.getNode(2).kill()
+	clear(c.linkLatencies)
+	c.runFor(10 * time.Second)
+	expectedfailure.Require(t, "drop-not-open-outlasts-delay", c.checkCellTime(restarted))
+}
