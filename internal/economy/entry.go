@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -15,8 +16,8 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime and
-// the receipts apply first. Without a partCellTime, the cell time is the timestamp.
+// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep
+// and the receipts apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -29,6 +30,7 @@ const (
 	partReceipt
 	partEntropy
 	partMark
+	partClockStep
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -71,11 +73,14 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 	b.parts = binary.AppendUvarint(b.parts, sequence)
 }
 
-// AddCellTime adds the cell time and continuity of the entry whose timestamp
-// Finish gets next. An entry of format.Version1 has neither.
+// AddCellTime adds the cell time, continuity and step of the entry whose timestamp
+// Finish gets next. An entry of format.Version1 has none, and one of format.Version2 no step.
 func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	if b.Version != format.Version1 && (entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous) {
 		b.parts = binary.AppendUvarint(append(b.parts, partCellTime, byte(entryTime.Continuity)), uint64(entryTime.CellTime))
+	}
+	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.Step > 0 {
+		b.parts = binary.AppendUvarint(append(b.parts, partClockStep), uint64(entryTime.Step))
 	}
 }
 
@@ -137,6 +142,11 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	s.context.Keys.Advance(s.context.Clock.Now, s.context.Clock.GetRetentionTime())
 	s.holdings.Ledger.Advance(s.context.Clock.Timestamp, s.context.Clock.GetRetentionTime())
+	if checked.time.Step > 0 {
+		s.holdings.Ledger.RecordClockStep(checked.time.CellTime, checked.time.Step)
+	} else if s.context.Clock.Now < previousTime {
+		s.holdings.Ledger.DiscardClockSteps(s.context.Clock.Now)
+	}
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
 	s.listings.BeginEntry(previousTime)
@@ -169,6 +179,7 @@ type entryPart struct {
 	continuity hlc.Continuity
 	receipt    outbox.Receipt
 	entropy    []byte
+	clockStep  time.Duration
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -192,6 +203,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.entropy = decoder.ReadBytes()
 	case partMark:
 		p.destination = topology.ShardID(decoder.ReadUvarint())
+	case partClockStep:
+		p.clockStep = time.Duration(decoder.ReadUvarint())
 	default:
 		decoder.Fail()
 	}

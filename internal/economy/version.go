@@ -51,6 +51,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		if part.tag == partCellTime {
 			checked.time.CellTime, checked.time.Continuity = part.cellTime, part.continuity
 		}
+		if part.tag == partClockStep {
+			checked.time.Step = part.clockStep
+		}
 		if part.tag == partReceipt {
 			checked.receipts = append(checked.receipts, part.receipt)
 		}

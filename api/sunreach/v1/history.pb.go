@@ -953,6 +953,8 @@ type ShardLedger struct {
 	PrunedTimestamp int64 `protobuf:"varint,12,opt,name=pruned_timestamp,json=prunedTimestamp,proto3" json:"pruned_timestamp,omitempty"`
 	// From cluster version 3: the first and the end of each range of sequence numbers that a restore has skipped.
 	GapBounds []uint64 `protobuf:"varint,13,rep,packed,name=gap_bounds,json=gapBounds,proto3" json:"gap_bounds,omitempty"`
+	// From cluster version 3: the time of the shard's cell before and after each of its steps forward, oldest first.
+	ClockStepBounds []int64 `protobuf:"varint,14,rep,packed,name=clock_step_bounds,json=clockStepBounds,proto3" json:"clock_step_bounds,omitempty"`
 	// From cluster version 3: the revision of the shard's catalog.
 	CatalogRevision uint64 `protobuf:"varint,350,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1080,6 +1082,13 @@ func (x *ShardLedger) GetGapBounds() []uint64 {
 	return nil
 }
 
+func (x *ShardLedger) GetClockStepBounds() []int64 {
+	if x != nil {
+		return x.ClockStepBounds
+	}
+	return nil
+}
+
 func (x *ShardLedger) GetCatalogRevision() uint64 {
 	if x != nil {
 		return x.CatalogRevision
@@ -1163,7 +1172,7 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xd2\x04\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xfe\x04\n" +
 	"\vShardLedger\x12%\n" +
 	"\x0efirst_retained\x18\x01 \x01(\x04R\rfirstRetained\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x1c\n" +
@@ -1181,6 +1190,7 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x10pruned_timestamp\x18\f \x01(\x03R\x0fprunedTimestamp\x12\x1d\n" +
 	"\n" +
 	"gap_bounds\x18\r \x03(\x04R\tgapBounds\x12*\n" +
+	"\x11clock_step_bounds\x18\x0e \x03(\x03R\x0fclockStepBounds\x12*\n" +
 	"\x10catalog_revision\x18\xde\x02 \x01(\x04R\x0fcatalogRevision2\xd6\x02\n" +
 	"\x0eHistoryService\x12X\n" +
 	"\x11ListLedgerEntries\x12%.sunreach.v1.ListLedgerEntriesRequest\x1a\x1c.sunreach.v1.LedgerEntryPage\x12N\n" +

@@ -26,6 +26,8 @@ type EntryTime struct {
 	// CellTime is the clock of the shard's own cell, which no other cell can move.
 	CellTime   Timestamp
 	Continuity Continuity
+	// Step is the part of the advance since the previous entry that is a step of the cell's clocks.
+	Step time.Duration
 }
 
 // LogClock is a shard's replicated time: a function of the entries that it has applied.

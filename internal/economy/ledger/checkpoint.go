@@ -31,6 +31,8 @@ const (
 	gapsTag = iota + 1
 	prunedTimestampTag
 	itemRecordCountTag
+	// clockStepsTag is that of the number of clock steps, which the steps follow.
+	clockStepsTag
 )
 
 const (
@@ -135,7 +137,7 @@ func (l *Ledger) encodeHeader() []byte {
 	}
 	value = appendGaps(wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data), l.gaps)
 	value = wire.AppendOptional(value, prunedTimestampTag, uint64(l.prunedTimestamp))
-	return wire.AppendOptional(value, itemRecordCountTag, l.itemRecordCount)
+	return appendClockSteps(wire.AppendOptional(value, itemRecordCountTag, l.itemRecordCount), l.clockSteps)
 }
 
 func (l *Ledger) loadHeader(_, value []byte) error {
@@ -151,6 +153,7 @@ func (l *Ledger) loadHeader(_, value []byte) error {
 	openPage := decoder.ReadBytes()
 	l.gaps = readGaps(&decoder)
 	l.prunedTimestamp, l.itemRecordCount = hlc.Timestamp(decoder.ReadOptional(prunedTimestampTag)), decoder.ReadOptional(itemRecordCountTag)
+	l.clockSteps = readClockSteps(&decoder)
 	if len(openPage) == 0 || decoder.Err() != nil {
 		return decoder.Err()
 	}

@@ -80,6 +80,8 @@ type Ledger struct {
 	openPageSequence uint64
 	// gaps is in ascending order. Its elements are never overwritten.
 	gaps []gap
+	// clockSteps has the cell's steps forward since format.Version3, oldest first.
+	clockSteps []clockStep
 	// segments are the closed, retained segments, in order.
 	segments []segment
 	// openTotals sums the open segment, and prunedTotals the pruned ones.

@@ -15,6 +15,10 @@ const (
 	// maxSharedLead is the lead up to which an entry's timestamp is also its cell
 	// time. With synchronized clocks, results and deadlines thus have one time scale.
 	maxSharedLead = 100 * time.Millisecond
+	// minRecordedStep exceeds the interval between the entries of an idle shard.
+	minRecordedStep = 2 * tickInterval
+	// recentStepPeriod covers an election between a step and the entry that records it.
+	recentStepPeriod = 10 * time.Second
 	// acceptancePeriod is how long an operator's acceptance of the clock applies.
 	// It covers the acceptance by the cell's other nodes, and an election.
 	acceptancePeriod = 10 * time.Second
@@ -22,6 +26,27 @@ const (
 
 // GetCellTime returns the time of the node's cell, as of the current cycle.
 func (e *Engine) GetCellTime() hlc.Timestamp { return e.host.GetCellTime() }
+
+// stepMeasurement follows the cell's time against the monotonic clock.
+type stepMeasurement struct {
+	// origin is the cell's time minus the monotonic time, at the last measurement.
+	origin hlc.Timestamp
+	// size is the sum of the recent steps forward, which ends at expiresAt.
+	size, expiresAt time.Duration
+}
+
+// measureRecentStep returns the sum of the steps forward of the cell's time since it last had none for recentStepPeriod.
+func (e *Engine) measureRecentStep() time.Duration {
+	recent, origin := &e.recentStep, e.GetCellTime().Add(-e.now)
+	if e.now >= recent.expiresAt {
+		recent.size = 0
+	}
+	if step := origin.Sub(recent.origin); recent.origin != 0 && step > minRecordedStep {
+		recent.size, recent.expiresAt = recent.size+step, e.now+recentStepPeriod
+	}
+	recent.origin = origin
+	return recent.size
+}
 
 // AcceptClock records that an operator has found this node's wall clock right.
 // The node follows a step that it was holding, and the shards that it leads take
@@ -73,7 +98,7 @@ func (e *Engine) receiveTimestamp(decoder *wire.Decoder) {
 
 // advanceTime returns the time of the leader's next entry.
 func (l *leader) advanceTime() hlc.EntryTime {
-	engine := l.engine
+	engine, previousCellTime := l.engine, l.cellTime
 	l.timestamp = max(l.timestamp+1, engine.hybridClock.Now())
 	next := hlc.EntryTime{Timestamp: l.timestamp, CellTime: engine.GetCellTime()}
 	if next.Timestamp.Sub(next.CellTime) <= maxSharedLead {
@@ -89,6 +114,10 @@ func (l *leader) advanceTime() hlc.EntryTime {
 	case l.lastProposedAt != 0 && !l.replica.IsInitial():
 		// A shard that is ahead of its cell runs at half speed, so that its timers fire while the clocks catch up.
 		next.CellTime = min(max(next.CellTime, l.cellTime.Add((engine.now-l.lastProposedAt)/2)), next.Timestamp)
+	}
+	// The node measures the step, because a leader that follows it before its peers hands its shards over.
+	if step := min(engine.measureRecentStep(), next.CellTime.Sub(previousCellTime)); step > minRecordedStep {
+		next.Step = step
 	}
 	l.cellTime = max(l.cellTime, next.CellTime)
 	return next

@@ -118,6 +118,7 @@ type Engine struct {
 	hybridClock hlc.HybridClock
 	// clockAcceptedUntil ends the effect of AcceptClock.
 	clockAcceptedUntil time.Duration
+	recentStep         stepMeasurement
 	date               dateCheck
 	timeConfirmation   timeConfirmation
 
@@ -167,6 +168,7 @@ func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 	e.now = now
 	e.host.Advance(now, wall)
 	e.hybridClock.Advance(now, e.GetCellTime())
+	e.measureRecentStep()
 	e.updateDateCheck()
 }
 

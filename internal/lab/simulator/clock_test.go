@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -243,5 +244,47 @@ func TestTimersRunAfterCellClockStepsBack(t *testing.T) {
 		}
 		s.runFor(2 * time.Minute)
 		s.requireTrueTime(s.receiver)
+	}))
+}
+
+// requireClockSteps fails unless the ledger of the sender's shard has steps of the expected sizes.
+func (s *script) requireClockSteps(expected ...time.Duration) {
+	shard := s.getShard(s.sender)
+	var actual []time.Duration
+	for bounds := range slices.Chunk(s.findLeader(shard).process.engine.GetState(shard).Ledger().ListClockStepBounds(), 2) {
+		actual = append(actual, hlc.Timestamp(bounds[1]).Sub(hlc.Timestamp(bounds[0])).Round(time.Second))
+	}
+	if !slices.Equal(actual, expected) {
+		s.failRun("shard=%s has clock steps of %v, expected %v", shard, actual, expected)
+	}
+}
+
+func TestLedgerRecordsClockStepsButNoDowntime(t *testing.T) {
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		const step = 20 * time.Second
+		cell := s.getCell()
+		for _, member := range cell {
+			member.killProcess()
+		}
+		s.runFor(5 * time.Second)
+		for _, member := range cell {
+			member.startProcess()
+		}
+		s.awaitRecovery()
+		s.requireClockSteps()
+		setClocks := func(offset time.Duration) {
+			s.cellClockLead = max(s.cellClockLead, offset)
+			for _, member := range cell {
+				member.clockOffset = offset
+			}
+			s.runFor(time.Second)
+			s.acceptClocks()
+		}
+		setClocks(step)
+		s.requireClockSteps(step)
+		setClocks(step + 2*hlc.MaxGap)
+		s.requireClockSteps(step, 2*hlc.MaxGap)
+		setClocks(step)
+		s.requireClockSteps(step)
 	}))
 }

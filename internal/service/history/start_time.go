@@ -54,12 +54,22 @@ func (r *shardReader) measureClockLag(ctx context.Context, shard topology.ShardI
 	}
 }
 
+// subtractClockSteps converts a past time from the shard's present clock to the clock that it had then.
+func (c *chunk) subtractClockSteps(timestamp hlc.Timestamp) hlc.Timestamp {
+	for bounds := c.GetClockStepBounds(); len(bounds) >= 2; bounds = bounds[:len(bounds)-2] {
+		if first, end := hlc.Timestamp(bounds[len(bounds)-2]), hlc.Timestamp(bounds[len(bounds)-1]); timestamp < end {
+			timestamp -= end - first
+		}
+	}
+	return timestamp
+}
+
 // findSequence returns the sequence number of the shard's first entry from start on,
 // which is a pruned one if it may have been pruned. A shard that is cut off dates its
 // entries by its own clock alone, so start is converted to that clock.
 func (r *shardReader) findSequence(ctx context.Context, shard topology.ShardID, start hlc.Timestamp) (uint64, error) {
 	lag, last := r.measureClockLag(ctx, shard)
-	start = start.Add(-lag)
+	start = last.subtractClockSteps(start.Add(-lag))
 	// The entries before low are older than start or pruned, and those from high on are not older.
 	low, high := last.GetFirstRetained(), last.GetNextSequence()
 	for distance := uint64(initialSearchDistance); last.err == nil && low < high; distance = min(4*distance, high) {

@@ -8,7 +8,9 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
+	"github.com/sulvane/sunreach/internal/economy"
 )
 
 func TestStreamThatOpensDuringACutAllowsForTheRemoteClock(t *testing.T) {
@@ -30,6 +32,43 @@ func TestStreamThatOpensDuringACutAllowsForTheRemoteClock(t *testing.T) {
 	}
 }
 
+// stepRemoteClock advances the clocks of oceania while its shard has a leader.
+func (w *testWorld) stepRemoteClock(size time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.clockLags[1] -= size
+	cellTime, shards := w.now.Add(-w.clockLags[1]), w.world.Regions.ListShards()
+	var builder economy.EntryBuilder
+	builder.AddCellTime(hlc.EntryTime{Timestamp: cellTime, CellTime: cellTime, Step: size})
+	w.applyEntry(shards[len(shards)-1], &builder)
+}
+
+func TestStreamThatOpensDuringACutAllowsForClockStepsBeforeTheHeal(t *testing.T) {
+	// Twenty steps exceed what a ledger stores, so the one from before the opening is merged into a later one.
+	for stepCount, expected := range map[int][]int64{1: {2, 3}, 4: {2, 3}, 20: {1, 2, 3}} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			w := newFinalizedWorld(t)
+			w.clockLags[1] = 90 * time.Second
+			w.setUnreachable(oceaniaOnly)
+			w.advanceTime(2 * time.Minute)
+			w.stepRemoteClock(30 * time.Second)
+			w.mintAsset("oceania:1", "gold", 1)
+			w.advanceTime(2 * time.Second)
+			events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
+			w.mintAsset("oceania:1", "gold", 2)
+			for range stepCount {
+				w.advanceTime(time.Second)
+				w.stepRemoteClock(time.Minute / time.Duration(stepCount))
+			}
+			w.mintAsset("oceania:1", "gold", 3)
+			w.restartShards(0)
+			w.setUnreachable(0)
+			checkQuantities(t, events.receiveEntries(2*time.Second), expected...)
+		})
+	}
+}
+
+// No leader sees this step, as when the cell is restarted to correct its clocks.
 func TestStreamThatOpensDuringACutAllowsForAClockThatIsCorrectedBeforeTheHeal(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)
