@@ -59,7 +59,11 @@ func (s *Set) reserveOffer(request *command.Command, party *holdings.Player) com
 	var arguments message.Arguments
 	if previous := s.findAcceptedView(key); previous != nil && s.Holdings.CheckDebits(party, offer, true).Code != 0 {
 		sending.Debits, _ = subtractAmounts(offer, s.readAmounts(previous.Value.offer))
-		arguments.Details = command.AppendAmounts(nil, offer)
+		details := offer
+		if s.Version >= format.Version3 {
+			details = request.Debits // These lack attributes, which decideOffer takes from the items themselves.
+		}
+		arguments.Details = command.AppendAmounts(nil, details)
 	}
 	if s.Version >= format.Version3 && slices.ContainsFunc(sending.Debits, isUniqueItem) && s.hasLargePendingOffers(party) {
 		return command.NewResult(command.CodeOverloaded)
