@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -153,18 +155,35 @@ func hasDropEnded(drop *sunreachv1.Drop) bool {
 	return drop.GetDraw() != nil || drop.GetOpenAuctionCount() == 0 && !slices.ContainsFunc(drop.GetBuckets(), maySell)
 }
 
-func watchVersions[State interface{ GetVersion() uint64 }](id uint64,
+type watchedState interface {
+	proto.Message
+	GetVersion() uint64
+}
+
+// watchVersions compares whole states, because marks such as stale change under one version.
+func watchVersions[State watchedState](id uint64,
 	poll func(*sunreachv1.WatchRequest) (state State, isFinal bool, err error),
 ) iter.Seq2[State, error] {
 	return func(yield func(State, error) bool) {
-		for version := uint64(0); ; {
-			state, isFinal, err := poll(&sunreachv1.WatchRequest{Id: id, AfterVersion: version, WaitMs: watchWaitMilliseconds})
-			if err == nil && state.GetVersion() == version && !isFinal {
-				continue
-			}
-			if version = state.GetVersion(); !yield(state, err) || err != nil || isFinal {
+		for previous := *new(State); ; {
+			state, isFinal, err := poll(&sunreachv1.WatchRequest{Id: id, AfterVersion: previous.GetVersion(), WaitMs: watchWaitMilliseconds})
+			if err != nil || isFinal {
+				yield(state, err)
 				return
 			}
+			current := cloneWithoutToken(state)
+			if !proto.Equal(current, previous) && !yield(state, nil) {
+				return
+			}
+			previous = current
 		}
 	}
+}
+
+func cloneWithoutToken[State watchedState](state State) State {
+	clone := proto.CloneOf(state)
+	if fields := clone.ProtoReflect(); fields.IsValid() {
+		fields.Clear(fields.Descriptor().Fields().ByName("consistency_token"))
+	}
+	return clone
 }

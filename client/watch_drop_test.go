@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
@@ -27,5 +28,31 @@ func TestWatchOfAClosedDropEndsWithItsLastSale(t *testing.T) {
 	}
 	if yieldCount != len(states)-1 {
 		t.Errorf("the watch yielded %d states, expected %d", yieldCount, len(states)-1)
+	}
+}
+
+func TestWatchYieldsChangesUnderOneVersion(t *testing.T) {
+	states := []*sunreachv1.Drop{
+		{Version: 2, State: "open", ConsistencyToken: "0:1"},
+		{Version: 2, State: "open", ConsistencyToken: "0:2"},
+		{Version: 2, State: "open", Stale: true},
+		{Version: 2, State: "open", Stale: true},
+		{Version: 2, State: "open"},
+		{Version: 3, State: "sold_out"},
+	}
+	readCount := 0
+	connected := connectToMock(t, &mockNode{answerRead: func(*sunreachv1.ReadRequest) *sunreachv1.ReadResponse {
+		readCount++
+		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: states[min(readCount, len(states))-1]}}
+	}})
+	var actual []bool
+	for drop, err := range connected.NewSession().WatchDrop(t.Context(), 1) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		actual = append(actual, drop.GetStale())
+	}
+	if expected := []bool{false, true, false, false}; !slices.Equal(actual, expected) {
+		t.Errorf("the watch yielded stale=%v, expected %v", actual, expected)
 	}
 }
