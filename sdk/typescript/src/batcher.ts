@@ -1,7 +1,7 @@
 import type { JsonObject } from "@bufbuild/protobuf";
 import { Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { type OpenResult, openStream, readMessages } from "./message-stream.js";
-import { clampDelay, watchAbort } from "./timing.js";
+import { clampDelay, setSilenceInterval, watchAbort } from "./timing.js";
 import {
   type AttemptResult,
   classifyBody,
@@ -95,7 +95,7 @@ export class Batcher {
     const buildBody = () => {
       // The wait for a token is no silence of the node.
       if (transport.endpointCount > 1) {
-        silenceTimer = setInterval(reportSilence, clampDelay(transport.getAttemptTimeoutMs({ path })));
+        silenceTimer = setSilenceInterval(reportSilence, transport.getAttemptTimeoutMs({ path }));
       }
       const live = [...attempts.entries()].filter(([, attempt]) => !hasEnded(attempt, performance.now()));
       return {

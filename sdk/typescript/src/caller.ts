@@ -4,7 +4,7 @@ import { SunreachError } from "./error.js";
 import { type Error as ErrorDetail, ErrorSchema, Outcome } from "./generated/sunreach/v1/common_pb.js";
 import { RetryBudget } from "./retry-budget.js";
 import { Semaphore } from "./semaphore.js";
-import { clampDelay, sleep, watchAbort } from "./timing.js";
+import { setSilenceInterval, sleep, watchAbort } from "./timing.js";
 import { type AttemptResult, describeFailure, type HttpCall, type Transport } from "./transport.js";
 
 const MIN_BACKOFF_MS = 10;
@@ -27,7 +27,6 @@ const TRANSIENT_ERROR_CODES = ["unauthenticated", "internal"];
 interface Execution {
   call: HttpCall;
   deadline: number;
-  attemptTimeoutMs: number;
   /** Each resolves if an attempt that a retry has superseded gets a final result. */
   lateResults: Promise<AttemptResult>[];
 }
@@ -56,7 +55,6 @@ export class Caller {
     const execution: Execution = {
       call: { ...call, signal: completion.signal },
       deadline: performance.now() + timeoutMs,
-      attemptTimeoutMs: this.transport.getAttemptTimeoutMs(call),
       lateResults: [],
     };
     const stopWatching = watchAbort(call.signal, () => completion.abort(call.signal?.reason));
@@ -151,10 +149,11 @@ export class Caller {
     const timeout = new Promise<undefined>((resolve) => {
       expire = () => this.#budget.takeToken() && resolve(undefined);
     });
-    let remainingSilenceCount = ATTEMPT_TIMEOUT_FACTOR ** lateResults.length;
+    const timeoutFactor = ATTEMPT_TIMEOUT_FACTOR ** lateResults.length;
+    let remainingSilenceCount = timeoutFactor;
     const onSilence = () => --remainingSilenceCount <= 0 && expire();
     const attempt = (call.key ? this.#writes : this.#reads).attempt(call, deadline, onSilence);
-    const timer = setInterval(expire, clampDelay(execution.attemptTimeoutMs));
+    const timer = setSilenceInterval(expire, this.transport.getAttemptTimeoutMs(call, timeoutFactor));
     const result = await Promise.race([...lateResults, attempt, timeout]).finally(() => {
       clearInterval(timer);
       remainingSilenceCount = Infinity;
@@ -163,7 +162,6 @@ export class Caller {
       return result;
     }
     lateResults.push(new Promise((resolve) => attempt.then((late) => isFinal(late) && resolve(late))));
-    execution.attemptTimeoutMs *= ATTEMPT_TIMEOUT_FACTOR;
     const failure = describeFailure("no response before the timeout", true);
     this.transport.recordResult(endpointIndex, failure);
     return failure;

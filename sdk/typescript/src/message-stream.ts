@@ -1,6 +1,6 @@
 import type { JsonObject } from "@bufbuild/protobuf";
 import { type Error as ErrorDetail, Outcome } from "./generated/sunreach/v1/common_pb.js";
-import { watchAbort } from "./timing.js";
+import { setSilenceInterval, watchAbort } from "./timing.js";
 import { type AttemptResult, parseDetail, readResult } from "./transport.js";
 
 /** The start of a streaming response. It has a stream if the outcome is OK. */
@@ -53,11 +53,11 @@ async function* readLines(
   let isSilent = false;
   try {
     for (;;) {
-      const timer = setTimeout(() => {
+      const timer = setSilenceInterval(() => {
         isSilent = true;
         cancel();
       }, silenceTimeoutMs);
-      const { done, value } = await reader.read().finally(() => clearTimeout(timer));
+      const { done, value } = await reader.read().finally(() => clearInterval(timer));
       if (done) {
         break;
       }

@@ -5,6 +5,18 @@ export function clampDelay(delayMs: number): number {
   return Math.min(delayMs, MAX_TIMER_DELAY_MS);
 }
 
+const TICKS_PER_TIMEOUT = 4;
+
+/**
+ * Is setInterval for the timeout of a response. It counts ticks, of which a blocked event loop has only one, because
+ * due timers run before the responses that have arrived meanwhile.
+ */
+export function setSilenceInterval(callback: () => void, timeoutMs: number): ReturnType<typeof setInterval> {
+  let tickCount = 0;
+  const countTick = () => ++tickCount % TICKS_PER_TIMEOUT === 0 && callback();
+  return setInterval(countTick, clampDelay(Math.ceil(timeoutMs / TICKS_PER_TIMEOUT)));
+}
+
 /** Each signal has one listener, however many calls share it, so that Node.js reports no listener leak. */
 const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
 

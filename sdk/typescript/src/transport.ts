@@ -105,9 +105,11 @@ export class Transport {
     return typeof this.#options.token !== "string";
   }
 
-  /** Returns the timeout of one attempt at call. */
-  getAttemptTimeoutMs(call: HttpCall): number {
-    return this.#options.attemptTimeoutMs ?? (call.waitMs ?? 0) + ATTEMPT_TIMEOUT_MARGIN_MS;
+  /** Returns the timeout of one attempt at call, times factor. A watch's wait stays, so as to fit the call's timeout. */
+  getAttemptTimeoutMs(call: HttpCall, factor = 1): number {
+    const { attemptTimeoutMs } = this.#options;
+    const waitMs = (call.waitMs ?? 0) * (call.buildWatchRetry ? 1 : factor);
+    return attemptTimeoutMs === undefined ? waitMs + ATTEMPT_TIMEOUT_MARGIN_MS * factor : attemptTimeoutMs * factor;
   }
 
   /**

@@ -597,3 +597,71 @@ for (const [watchCount, resetAtMs, minWaitMs, maxWaitMs] of [
     assert.ok(retryWaitMs >= minWaitMs && retryWaitMs <= maxWaitMs, `the retry has wait_ms=${retryWaitMs}`);
   });
 }
+
+test("a retried watch leaves a silent node 1 s after its remaining wait", async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => time);
+  context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const sentAtMs: number[] = [];
+  const send: typeof fetch = async (_, init) => {
+    if (sentAtMs.push(time) < 3) {
+      await new Promise((_, reject) => {
+        if (sentAtMs.length === 1) {
+          setTimeout(() => reject(RESET), 10_000);
+        }
+        init?.signal?.addEventListener("abort", () => reject(init.signal?.reason));
+      });
+    }
+    return Response.json({ version: "4" });
+  };
+  const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send });
+  const result = client
+    .watchListing({ id: 7n, afterVersion: 3n, waitMs: 30_000 })
+    .then(({ version }) => version, String);
+  while (time < 41_000) {
+    await new Promise(setImmediate);
+    time += 50;
+    context.mock.timers.tick(50);
+  }
+  assert.equal(await result, 4n);
+  assert.equal(Math.floor((sentAtMs[2] ?? 0) / 1000), 31);
+});
+
+for (const [writeCount, isBlockedAfterHeaders] of [
+  [1, false],
+  [2, false],
+  [2, true],
+] as const) {
+  const position = isBlockedAfterHeaders ? "after" : "before";
+  test(`an event loop that is blocked ${position} the headers of ${writeCount} writes causes no retry`, async () => {
+    const blockEventLoop = async () => {
+      await new Promise(setImmediate);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1200);
+      // As with a socket, the response follows the timers that are due.
+      await new Promise((resolve) => setTimeout(resolve));
+    };
+    const denial = { outcome: "OUTCOME_ERROR", error: { code: "stale_lease" } };
+    const line = JSON.stringify({ result: { write_ids: ["0", "1"], writes: [denial, denial] } });
+    let requestCount = 0;
+    const send: typeof fetch = async () => {
+      const isFirst = ++requestCount === 1;
+      const unblocked = isFirst && blockEventLoop();
+      if (!isBlockedAfterHeaders) {
+        await unblocked;
+      }
+      const start = async (controller: ReadableStreamDefaultController) => {
+        await unblocked;
+        controller.enqueue(new TextEncoder().encode(`${line}\n`));
+        controller.close();
+      };
+      return writeCount === 1 ? Response.json(denial, { status: 409 }) : new Response(new ReadableStream({ start }));
+    };
+    const client = new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send, attemptTimeoutMs: 1000 });
+    const getCode = () => client.write({ player: "a:1" }).catch((error: SunreachError) => error.code);
+    assert.deepEqual(
+      await Promise.all(Array.from({ length: writeCount }, getCode)),
+      Array(writeCount).fill("stale_lease"),
+    );
+    assert.equal(requestCount, 1);
+  });
+}
