@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// maxWatchWait is the longest wait that a node accepts.
+	maxWatchWait = 30 * time.Second
 	// defaultWatchWait is what a node applies to a watch without wait_ms.
 	defaultWatchWait = time.Second
 	// watchWaitMilliseconds is the length of each long poll of an iterator.
@@ -48,9 +50,9 @@ func (call *Call) recordWatch() {
 }
 
 // encodeRemainingWait subtracts the time since Submit from a watch's wait_ms,
-// because the call's deadline allows for only one whole wait.
+// because the call's deadline allows for only one whole wait. An invalid wait stays invalid.
 func (call *Call) encodeRemainingWait(now time.Duration) {
-	if call.watch.wait == 0 || now <= call.submittedAt {
+	if call.watch.wait == 0 || call.watch.wait > maxWatchWait || now <= call.submittedAt {
 		return
 	}
 	// A wait_ms of zero would not be encoded.

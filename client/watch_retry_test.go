@@ -20,6 +20,7 @@ func TestRetriedWatchSendsItsRemainingWait(t *testing.T) {
 		{"drop", true, 12 * time.Second, 30_000, 5900, 6000},
 		{"default wait", false, 200 * time.Millisecond, 0, 500, 600},
 		{"elapsed wait", false, 200 * time.Millisecond, 300, 1, 1},
+		{"invalid wait", false, 200 * time.Millisecond, 30_005, 30_005, 30_005},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {

@@ -12,6 +12,8 @@ import type { CallOptions, HttpCall } from "./transport.js";
 
 const DEFAULT_WRITE_WAIT_MS = 2000;
 const DEFAULT_WATCH_WAIT_MS = 1000;
+/** A node refuses a longer wait, so a retry must not shorten it. */
+const MAX_WATCH_WAIT_MS = 30_000;
 
 const economy = EconomyService.method;
 const market = MarketService.method;
@@ -117,7 +119,7 @@ export class Session {
       return { ...target, element: options.key ? message : query && { [query.name]: message } };
     };
     const call: HttpCall = { ...options, ...buildTarget(request) };
-    if (method.input.typeName === WatchRequestSchema.typeName) {
+    if (method.input.typeName === WatchRequestSchema.typeName && (options.waitMs ?? 0) <= MAX_WATCH_WAIT_MS) {
       call.buildWatchRetry = (waitMs) => buildTarget({ ...request, waitMs });
     }
     const observeToken = (token: string) => this.mergeToken(removeEchoedElements(token, untrustedToken));

@@ -665,3 +665,15 @@ for (const [writeCount, isBlockedAfterHeaders] of [
     assert.equal(requestCount, 1);
   });
 }
+
+test("a retry does not shorten a wait that a node would refuse", async () => {
+  const sentWaits: (string | null)[] = [];
+  const send: typeof fetch = async (url) => {
+    if (sentWaits.push(new URL(String(url)).searchParams.get("wait_ms")) === 1) {
+      throw CONNECTION_REFUSED;
+    }
+    return Response.json({});
+  };
+  await new Client({ endpoints: ["https://a.invalid"], token: "t", fetch: send }).watchDrop({ id: 7n, waitMs: 30_005 });
+  assert.deepEqual(sentWaits, ["30005", "30005"]);
+});
