@@ -52,8 +52,8 @@ type Options struct {
 	// the round trip to the region exceeds 150 ms.
 	SilenceTimeout time.Duration
 	// MaxRetryQueueLength bounds the calls that wait to retry after overloaded.
-	// Further ones end with that refusal, so that an overload leaves no backlog
-	// behind. The default is 16,384.
+	// Further ones end with that refusal, which limits the backlog that an overload
+	// leaves. The default is 16,384.
 	MaxRetryQueueLength int
 	// OnAttempt, if set, observes the end of every attempt, under the same rules
 	// as Call.Done.

@@ -17,9 +17,47 @@ A constant 1 MiB would refuse one batch of large inventories on a fast link.
 
 **Tests.** `TestStreamRecoversFromASurgeThatSaturatesItsLink`, which fails without the fix, and `TestBurstOfLargeReadsOnAnIdleStreamIsServed`, in `internal/service/server`.
 
-**Still open.** Recovery within 5 s is not shown. In one cell on a shared machine, the write p99 was 131 ms in the third second after a surge, with no violation. It then rose to 1.3 s while
-the nodes got less CPU, and the run was invalid. That has no deterministic test: the shedder's model recovers (`TestSlowNodeKeepsTheTargetLatencyAndRecoversUnderLoad`), and no model has
-real CPU costs. The scenario is `launch-day-surge`.
-
 **Not taken over.** The unreleased work also limits the searches that a lagging index relays, which had 18% of the CPU in a surge at full scale. They did not show in this cell's profile,
 and a limit makes the other searches incomplete.
+
+## Still open
+
+A model ran one cell on three cores of a shared machine. Every run that exceeded the capacity was invalid, because the generator lagged, so counts mean more than latencies.
+Four further runs were already overloaded before their surge, and are left out. In one valid run the surge caused no refusal, and `recovery_seconds` was still 9:
+single seconds had 52 and 68 ms against a baseline of 30. No run had a violation.
+
+| One run each | Clients | Normal writes/s; surge | Back at the normal rate after |
+| --- | --- | --- | --- |
+| `overload-recovery`, which has no retries | The default | 25,000; 16 times | 1 s (`recovery_seconds` was 2) |
+| `launch-day-surge` | The default | 13,200; 3 times | 2 s |
+| The same, with `max_attempt_count = 1` | 24 | 15,200; 3 times | 1 s |
+| The same, with retries | 24 | 10,400; 4 times | 8 s. For 7 s the cell served twice that rate, with a write p99 of 440 to 750 ms |
+
+The second run's profiles and metrics showed no leak and no lasting queue in the nodes. Three things outlast a surge:
+
+1. **The clients' refused calls.** Each client keeps up to 16,384, and an answered retry returns its token, so retries take all spare capacity until none is left. New calls wait behind
+   them, or are refused and join them. That takes the backlog divided by the spare capacity, which can exceed the calls' timeout.
+2. **Leaderships.** A saturated node is classified as `slow`, and then leads nothing for 15 s, or longer after a repeat. That happened in all three runs of `launch-day-surge`, and in the last
+   one it lasted for over 20 s after the surge. Other processes competed for the cores, so the verdicts may have been right.
+3. **Larger inventories ([K30](K30-aged-world-refuses-requests.md)).** At the same request rate, the cell sent 98 MB/s before the surge and 152 MB/s after it. A run without a surge went from
+   93 to 153 MB/s in about as many writes. So the baseline is that of a cheaper workload.
+
+Which of them caused the miss at full scale is not known.
+
+**Failed attempts** at the first, in virtual time. The node serves 1,000 writes/s, and the normal load is 600.
+
+| Client | The node's queue is short again after | Calls that end as `overloaded`, of 36,000 |
+| --- | --- | --- |
+| Unchanged | 13 s | 4,251 |
+| An answered retry does not return its token | 0.2 s | 7,778 |
+| `MaxRetryQueueLength = 1` | 0.1 s | 9,509 |
+
+Both fail calls for which the node has capacity. Without the returned token, 8,944 of 10,000 writes failed after a refusal of only 500 ms by an otherwise idle node; none does now.
+That is worse than the bug. Its one usable run with real nodes, which got only 2 to 2.5 cores, did not recover either.
+Pacing retries by latency might keep both properties, but is a new congestion control in two clients, and was not built.
+
+**Test.** The expected failure `TestNodeRecoversFromASurgeWhileClientsRetry` in `client` shows the first cause: the real client against a modelled queue, in virtual time.
+It first requires a recovery within 1 s without the backlog. The retries' jitter is random, but the backlog and the spare capacity decide the result: 12.8 to 13.3 s in 100 runs, against a limit of 5 s.
+
+The second cause has no test, because the simulator has no CPU cost. Saturated links were tried in its place. From 60 kB/s nothing was saturated. At 25 and 30 kB/s the cell lost its leaders,
+and had not finished its writes 30 s later. That was not examined: the simulator has neither the node's load shedder nor the clients' retry budget, so it does not show this bug.
