@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/market"
@@ -28,7 +27,7 @@ type modelSwitchChange struct {
 	isEnabled   bool
 	stepIndex   int
 	deliveredTo topology.RegionSet
-	// uncertainIn has the regions that may have to evaluate an outage without this change.
+	// uncertainIn has the regions that may first get a later change, whose origin lacked this one.
 	uncertainIn topology.RegionSet
 }
 
@@ -104,11 +103,7 @@ func (m *outageModel) runStep() {
 			step.syncing = step.syncing.With(region)
 		}
 		for _, change := range m.changes {
-			switch {
-			case change.deliveredTo.Contains(region), m.stopped.Contains(region):
-			case counts[change.origin] == 0:
-				change.uncertainIn = change.uncertainIn.With(region)
-			case min(counts[change.origin], len(m.steps)+1-change.stepIndex) >= deliveryStepCount:
+			if min(counts[change.origin], len(m.steps)+1-change.stepIndex) >= deliveryStepCount {
 				change.deliveredTo = change.deliveredTo.With(region)
 			}
 		}
@@ -218,5 +213,5 @@ func TestRandomSwitchesAndFaultsExtendAuctionsByTheOutage(t *testing.T) {
 
 // The west goes down again while it awaits the south. It then gets the east's "off", "off" and "on" before the south's "on" between them.
 func TestSecondDowntimeDuringSyncMergesNoOutages(t *testing.T) {
-	expectedfailure.Require(t, "outages-6", runOutageModel(t, 321))
+	requireNoError(t, runOutageModel(t, 321))
 }

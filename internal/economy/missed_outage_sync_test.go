@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 func (w *world) getExtension(listingID uint64, initialDeadline hlc.Timestamp) time.Duration {
@@ -75,7 +76,97 @@ func TestCancellationDuringSyncCountsUnendedOutage(t *testing.T) {
 		id, _, bidder := w.createSouthAuction(operator)
 		w.missTradingOff(offDelay, 0)
 		w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
+		w.requireAssets(bidder, "held:gold=10")
+		w.requireReload()
+		w.advanceWithEntries(8 * time.Second)
 		w.requireAssets(bidder, expectedAssets)
+	}
+}
+
+// Trading is off from 55 s to 56 s, so the auction closes at 61 s. The east has missed the west's "on", and answers first.
+func TestCancellationBeforeEndOfOutageArrivesRefundsNoWonAuction(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, bidder := w.createSouthAuction(operator)
+	rival, restart := w.addPlayer(southShard, 1000), w.stopRegion(2)
+	w.advanceWithEntries(55 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.isolateRegion(1, true)
+	w.advanceWithEntries(time.Second)
+	w.requireWrite("ok", "west:0", switchFormat, true)
+	w.advanceWithEntries(14 * time.Second)
+	restart()
+	w.restoreLinks()
+	w.isolateRegion(1, true)
+	w.runUntilIdle()
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "CANCEL")
+	w.requireReload()
+	w.healNetwork()
+	w.requireAssets(bidder, "sword=1")
+	w.requireWrite("drop_closed", rival, bidFormat, auction, 900)
+}
+
+// The auction closes at 60 s. Trading is off from outageStart to 65 s, and the south decides the action at 70 s, before it reconnects.
+func TestActionBeforeOutageArrivesAffectsAuctionThatHadTimeLeft(t *testing.T) {
+	for action, openAssets := range map[string]string{"CANCEL": "gold=10", "PAUSE": "held:gold=10", "CLOSE": "held:gold=10"} {
+		for outageStart, expectedAssets := range map[time.Duration]string{50 * time.Second: openAssets, 56 * time.Second: "sword=1"} {
+			t.Run(fmt.Sprintf("action=%s/outage_start=%s", action, outageStart), func(t *testing.T) {
+				w := newCheckedWorld(t)
+				id, _, bidder := w.createSouthAuction(operator)
+				restart := w.stopRegion(2)
+				w.advanceWithEntries(outageStart)
+				w.requireWrite("ok", operator, switchFormat, false)
+				w.advanceWithEntries(65*time.Second - outageStart)
+				w.requireWrite("ok", operator, switchFormat, true)
+				w.advanceWithEntries(5 * time.Second)
+				restart()
+				w.requireWrite("ok", "south:0", controlDropFormat, id, action)
+				w.requireReload()
+				w.advanceWithEntries(2 * time.Second)
+				w.healNetwork()
+				w.requireAssets(bidder, expectedAssets)
+			})
+		}
+	}
+}
+
+// Trading is off from 55 s until long after the south's timeout. The west, which is cut off, may pause the drops within the outage.
+func TestOutageThatOutlastsTimeoutLeavesRemainingTime(t *testing.T) {
+	for _, actions := range [][]string{nil, {"PAUSE", "RESUME"}} {
+		t.Run(fmt.Sprint("actions=", actions), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			auction, _ := w.createSouthPlayerAuction()
+			dropID, dropAuction, _ := w.createSouthAuction(operator)
+			drawID := w.createDrop("regions: 'east' regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
+			restart := w.stopRegion(2)
+			w.advanceWithEntries(55 * time.Second)
+			w.requireWrite("ok", operator, switchFormat, false)
+			w.isolateRegion(1, true)
+			w.advanceWithEntries(40 * time.Second)
+			for _, action := range actions {
+				w.requireWrite("ok", "west:0", controlDropFormat, dropID, action)
+				w.requireWrite("ok", "west:0", controlDropFormat, drawID, action)
+				w.advanceWithEntries(10 * time.Second)
+			}
+			restart()
+			w.restoreLinks()
+			w.isolateRegion(1, true)
+			w.advanceWithEntries(20 * time.Second)
+			if w.requireReload(); len(actions) > 0 {
+				w.healNetwork()
+			}
+			w.isolateRegion(2, true)
+			w.requireWrite("ok", "south:0", switchFormat, true)
+			for _, closesAt := range []int64{
+				w.getListing(auction).GetClosesAt(), w.getListing(dropAuction).GetClosesAt(), w.getShardView(southShard, drawID).GetDraw().GetClosesAt(),
+			} {
+				requireEqual(t, "remaining time", hlc.Timestamp(closesAt).Sub(w.now).Round(time.Millisecond), 5*time.Second)
+			}
+			w.enterDraw(drawID, southShard, 1)
+			w.advanceWithEntries(5*time.Second + time.Millisecond)
+			for _, id := range []uint64{auction, dropAuction} {
+				requireEqual(t, "state", w.getListing(id).GetState().String(), "LISTING_STATE_SOLD")
+			}
+		})
 	}
 }
 
@@ -92,4 +183,42 @@ func TestScheduledDrawThatArrivesDuringOutageKeepsItsWindow(t *testing.T) {
 		closesAt := hlc.Timestamp(w.getShardView(southShard, id).GetDraw().GetClosesAt())
 		requireEqual(t, fmt.Sprint("remaining time for delay=", delay), closesAt.Sub(w.now).Round(time.Millisecond), time.Minute)
 	}
+}
+
+// Trading is off from 50 s to 65 s. Until the south's timeout, only the shard that cancels at 70 s reaches it.
+func TestCancellationCarriesTheMissedOutage(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, _, bidder := w.createSouthAuction(operator)
+	decider := topology.NewShardID(0, 1)
+	actor, restart := w.addPlayer(decider, 1), w.stopRegion(2)
+	w.advanceWithEntries(50 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.advanceWithEntries(15 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, true)
+	w.advanceWithEntries(5 * time.Second)
+	w.requireWrite("ok", actor, controlDropFormat, id, "CANCEL")
+	w.getDelay = func(source, destination topology.ShardID) time.Duration {
+		if destination == southShard && source != decider {
+			return time.Minute
+		}
+		return 0
+	}
+	restart()
+	w.healNetwork()
+	w.advanceWithEntries(10 * time.Second)
+	w.requireAssets(bidder, "gold=10")
+	w.advanceWithEntries(3 * time.Minute)
+}
+
+// The south keeps its downtime for the west's response. The east's clocks then step forward by 15 s.
+func TestClockStepRepeatsNoAddedOutage(t *testing.T) {
+	w := newCheckedWorld(t)
+	auction, _ := w.createSouthPlayerAuction()
+	closesAt := w.now.Add(time.Minute)
+	w.missTradingOff(30*time.Second, 0)
+	w.requireWrite("ok", operator, switchFormat, true)
+	w.eastClockOffset = 15 * time.Second
+	w.advanceWithEntries(time.Second)
+	w.healNetwork()
+	requireEqual(t, "extension", w.getExtension(auction, closesAt), 12*time.Second)
 }

@@ -369,10 +369,9 @@ func (w *world) checkExtension(auction uint64, closesAt hlc.Timestamp, expected 
 	return nil
 }
 
-// Trading is off for 2 s of the south's 30 s of downtime. The west then relays "off", and the east's "on" arrives 11 s later.
-func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
-	w := newCheckedWorld(t)
-	auction, _ := w.createSouthPlayerAuction()
+// missEndOfOutage has trading off for 2 s of the south's 30 s of downtime. The west then relays "off", and the east's "on" is cut off for 11 s.
+func (w *world) missEndOfOutage() (auction uint64, closesAt hlc.Timestamp) {
+	auction, _ = w.createSouthPlayerAuction()
 	closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
 	w.requireWrite("ok", operator, switchFormat, false)
 	w.isolateRegion(1, true)
@@ -384,8 +383,23 @@ func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
 	w.isolateRegion(0, true)
 	w.runUntilIdle()
 	w.advanceWithEntries(11 * time.Second)
+	return auction, closesAt
+}
+
+func TestOutageWhoseEndArrivesAfterTimeoutAddsOnlyBlockedTime(t *testing.T) {
+	w := newCheckedWorld(t)
+	auction, closesAt := w.missEndOfOutage()
 	w.healNetwork()
-	expectedfailure.Require(t, "outage-end-after-timeout", w.checkExtension(auction, closesAt, 13*time.Second))
+	requireNoError(t, w.checkExtension(auction, closesAt, 13*time.Second))
+}
+
+// The south switches trading on itself before the east's "on" arrives.
+func TestOutageThatTwoRegionsEndAddsOnlyBlockedTime(t *testing.T) {
+	w := newCheckedWorld(t)
+	auction, closesAt := w.missEndOfOutage()
+	w.requireWrite("ok", "south:0", switchFormat, true)
+	w.healNetwork()
+	expectedfailure.Require(t, "outage-ended-twice", w.checkExtension(auction, closesAt, 13*time.Second))
 }
 
 // Trading is off from 10 s to 20 s of the south's downtime. The east's clocks then step forward by 15 s.

@@ -83,6 +83,7 @@ func newState(shard topology.ShardID) *State {
 	s.inventory, s.listings = inventory.NewRules(services), market.NewListings(services)
 	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
 	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.recordTradingChange
+	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened
@@ -91,10 +92,13 @@ func newState(shard topology.ShardID) *State {
 }
 
 // recordTradingChange precedes the switch's acknowledgement, whose consistency token must cover the new deadlines.
-func (s *State) recordTradingChange(timestamp hlc.Timestamp, isEnabled bool) {
-	s.listings.RecordSwitchChange(timestamp, isEnabled)
-	s.listings.AddAnsweredOutages()
-	s.drops.AddAnsweredOutages()
+func (s *State) recordTradingChange(change settings.TradingChange) {
+	if s.listings.MergeSwitchHistory(change.History, change.Timestamp, change.IsEnabled) {
+		// Bidding resumes with a local "on" even if no region answers.
+		isForced := change.IsLocal && change.IsEnabled
+		s.listings.AddAnsweredOutages(isForced)
+		s.drops.AddAnsweredOutages(isForced)
+	}
 }
 
 // View is a state's modules, for answering reads. Its user must change nothing.

@@ -16,7 +16,7 @@ The shard now remembers which regions have yet to answer. An "off" that arrived 
 
 **Cost.** Up to 128 changes in a record and in each such message.
 
-**Limits**, [both open](outage-end-after-timeout.md). If every region that knows of "on" is unreachable for the 10 s, the shard takes trading as still off, as the regions that answer do.
+**Limits.** One was [outage-end-after-timeout](outage-end-after-timeout.md), and the other is [open](outage-misdated-by-clock-step.md).
 An age is exact only while the lead of timestamps is constant. If the fastest clocks step, or are themselves down, between a missed change and the response, the change is misdated by up to their error.
 
 **Tests.** `TestRegionThatMissedTradingOnExtendsNoAuction`, `TestFastClocksOfAnotherRegionMoveNoDeadline`, `TestResponsesAfterTimeoutAddOnlyTheOutage` and `TestSwitchSupersededBeforeUpgradeExtendsNoAuction` fail without the fix.

@@ -1,4 +1,4 @@
-# outage-added-late: an auction loses up to 10 s after two downtimes and a cut (open)
+# outage-added-late: an auction loses up to 10 s after two downtimes and a cut
 
 **Found by.** A model testing 81027f4 to 27cca3e on real processes. Promise DR-4. 45a3a3e passes this case, and 7db0073 adds no missed outage at all.
 
@@ -9,7 +9,9 @@
 
 **Failed attempt.** Adding every ended outage of a pending request cures this case. But seeds 1254 and 2565 of the property test then extend by too much, since an incomplete history merges separate outages.
 
-**Left to try.** Do that only for a repeated request, or send the second request at the restart instead of after the first one's timeout.
-The change that caused this stays, because the bugs that it fixed need fewer faults.
+**Fix**, from version 3. An "on" of the shard's own region adds the ended outages of a pending request, and a repeated request continues the downtime of the first.
+The failed attempt's merged outages had the cause of [outages-6](outages-6-second-downtime-merges-outages.md), whose fix made this one possible.
 
-**Test.** `TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage`, an expected failure.
+**Cost.** A timestamp in the shard's record.
+
+**Test.** `TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage`. The script passes.

@@ -16,7 +16,7 @@ It has no wrong clocks, pauses or closes. In 3,000 seeds it found three ways to 
 - The shards of a restarted region answered each other while they had only one region's queued changes, which merged two outages. The first form of this fix made that more likely (seed 659).
   A shard that was down in the last 10 s now answers its own region without the downtime.
 - A last response from before a second downtime made the history count as complete for that one too. An outage without an end is now left to the repeated request.
-- [outages-6](outages-6-second-downtime-merges-outages.md), which is open.
+- [outages-6](outages-6-second-downtime-merges-outages.md), which was fixed later.
 
 **Rejected on paper.** Adding outages at each arrival of the switch, before any response: queued changes are misdated under a fast clock, and would be added twice.
 Recording no repeated value: it starts an outage if another region's change before it is still unknown.
@@ -24,6 +24,6 @@ Recording no repeated value: it starts an outage if another region's change befo
 **Cost.** Up to 16 periods in the shard's record and in each drop's, and a timestamp. Each change of the switch visits the shard's drops. A draw that arrives over a second after its opening always asks every region.
 After two downtimes within one request, an "on" may be confirmed a round trip before the extension.
 
-**Limit**, by reading. An action that a restarted region decides before it has heard of the outage still closes an auction that was due.
+**Limit**, by reading. An action that a restarted region decides before it has heard of the outage still closed an auction that was due, until [a later fix](action-decided-without-outage.md).
 
 **Tests.** The four of `missed_outage_sync_test.go` and the property test fail without the fix. The five scripts pass.

@@ -43,10 +43,31 @@ func (s *Set) updateAuctions(target *Drop, previous *Definition, countedUntil hl
 				Serial: s.getUnusedSerial(target, target.FirstSerial+uint64(target.Terms.StockCount)+uint64(copyIndex)),
 			}, closesAt)
 		}
-		if target.Phase == PhaseCancelled {
+		isRescheduled := target.Terms.OpensAt != previous.Terms.OpensAt
+		if target.Phase == PhaseCancelled && (isNew || isRescheduled || target.sync.Deadline == 0) {
 			s.listings.CancelDropAuction(id)
-		} else if target.Terms.OpensAt != previous.Terms.OpensAt {
+		} else if isRescheduled {
 			s.listings.RescheduleDropAuction(id, closesAt)
+		}
+	})
+}
+
+// applyPhaseToAuctions closes the auctions that were due before the pause or cancellation of target, and cancels the others
+// of a cancelled drop. A deferred auction that seems to have been due waits, because a response may still add a missed outage.
+func (s *Set) applyPhaseToAuctions(target *Drop) {
+	if s.Version < format.Version3 || target.Phase != PhasePaused && target.Phase != PhaseCancelled {
+		return
+	}
+	elapsed := s.listCountedPeriods(target).GetUncoveredDuration(market.Period{Start: target.phaseChangedAt, End: s.Clock.Now})
+	pending := s.getPendingOutageDuration(target, target.phaseChangedAt)
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) {
+		s.listings.UpdateBlock(id)
+		switch remaining, isDeferred := s.listings.GetRemainingDuration(id); {
+		case isDeferred && remaining+elapsed <= 0:
+		case remaining+elapsed+pending <= 0:
+			s.listings.CloseDropAuction(id)
+		case target.Phase == PhaseCancelled:
+			s.listings.CancelDropAuction(id)
 		}
 	})
 }

@@ -116,6 +116,9 @@ func (s *Set) reserveControl(request *command.Command, operator *holdings.Player
 	if result.Code != 0 {
 		return result
 	}
+	if setting := s.listings.Switch.EncodeTradingSwitch(); s.Version >= format.Version3 && target.Terms.AuctionCount > 0 && setting != nil {
+		s.sendSetting(setting) // The outages so far decide which auctions were due before the action.
+	}
 	holdID := s.Holds.StartBroadcast(request, operator, request.Target, parameters, definition.appendSetting(nil))
 	if deadline := s.getConfirmationDeadline(target, &definition); deadline != 0 {
 		s.Holds.LimitBroadcast(holdID, deadline)
@@ -180,7 +183,7 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 			definition.phaseChangedAt = max(s.Clock.Timestamp, definition.phaseChangedAt+1)
 		}
 		if s.Version >= format.Version3 {
-			definition.pausedDuration, definition.blockedDuration = target.getPausedDuration(s.Clock.Now), s.getBlockedDuration(target, definition.phaseChangedAt)
+			definition.pausedDuration = target.getPausedDuration(s.Clock.Now)
 			if start := target.getPauseStart(); start != 0 && start < s.Clock.Now {
 				definition.endedPauses = target.endedPauses.Merge(market.Periods{{Start: start, End: s.Clock.Now}})
 			}

@@ -31,7 +31,6 @@ const (
 	definitionTagRound = iota + 1
 	definitionTagPausedDuration
 	definitionTagAnnounced
-	definitionTagBlockedDuration
 	definitionTagPause
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
@@ -78,8 +77,6 @@ type Definition struct {
 	pausedDuration hlc.Timestamp
 	// endedPauses has the latest of those pauses, in order.
 	endedPauses market.Periods
-	// blockedDuration is the getBlockedDuration of the shard that changed the phase, until phaseChangedAt.
-	blockedDuration hlc.Timestamp
 	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
 	wasAnnounced bool
 	// announcementVersion orders the values of wasAnnounced. The creator increments it when the drop ends unannounced
@@ -102,7 +99,7 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 	if cmp.Or(cmp.Compare(max(other.Phase, PhasePaused), max(d.Phase, PhasePaused)), cmp.Compare(other.phaseChangedAt, d.phaseChangedAt), tieBreak) > 0 {
 		prevailing = other
 	}
-	merged.Phase, merged.phaseChangedAt, merged.blockedDuration = prevailing.Phase, prevailing.phaseChangedAt, prevailing.blockedDuration
+	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
 	merged.pausedDuration, merged.announcementVersion = max(d.pausedDuration, other.pausedDuration), max(d.announcementVersion, other.announcementVersion)
 	merged.wasAnnounced = d.wasAnnounced && d.announcementVersion == merged.announcementVersion ||
 		other.wasAnnounced && other.announcementVersion == merged.announcementVersion
@@ -202,7 +199,7 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	if buffer = wire.AppendOptional(buffer, definitionTagPausedDuration, uint64(d.pausedDuration)); d.wasAnnounced {
 		buffer = append(buffer, definitionTagAnnounced)
 	}
-	buffer = d.endedPauses.Append(wire.AppendOptional(buffer, definitionTagBlockedDuration, uint64(d.blockedDuration)), definitionTagPause)
+	buffer = d.endedPauses.Append(buffer, definitionTagPause)
 	buffer = wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
 	return wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
 }
@@ -211,7 +208,6 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	fields := wire.NewDecoder(decoder.ReadBytes())
 	d.round, d.pausedDuration = fields.ReadOptional(definitionTagRound), hlc.Timestamp(fields.ReadOptional(definitionTagPausedDuration))
 	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
-	d.blockedDuration = hlc.Timestamp(fields.ReadOptional(definitionTagBlockedDuration))
 	d.endedPauses = market.ReadPeriods(&fields, definitionTagPause)
 	d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion)
 	if d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt)); fields.Err() != nil || fields.Len() != 0 {

@@ -243,11 +243,6 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
 	}
-	// What was due before the action happens now, unless a reschedule or a trading outage that the shard has missed has moved it.
-	if target.sync.Deadline != 0 && merged.Phase != PhaseActive && !setsDeadlines {
-		missedDuration := max(s.getPendingOutageDuration(target, merged.phaseChangedAt), merged.blockedDuration-s.getBlockedDuration(target, merged.phaseChangedAt))
-		target.sync.KnownUntil = max(target.sync.KnownUntil, merged.phaseChangedAt-missedDuration)
-	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExpireIfDue(id) })
 	previous, previousPause := target.Definition, s.getLocalPause(target)
 	s.recordPhase(target, &merged, isNew)
@@ -266,7 +261,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		s.addEndedPauses(target, merged.endedPauses, knownPauses)
 	}
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
-	if target.Draw != nil {
+	if s.applyPhaseToAuctions(target); target.Draw != nil {
 		s.advanceDraw(target)
 	}
 	s.publishAnnouncement(target)

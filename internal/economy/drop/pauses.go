@@ -54,6 +54,11 @@ func (s *Set) getPauseDelay(target *Drop) hlc.Timestamp {
 	return 0
 }
 
+// getPendingBlockedDuration returns the most missed time that the ends of the current pause and outage can add to the deadlines of target.
+func (s *Set) getPendingBlockedDuration(target *Drop) hlc.Timestamp {
+	return s.getPauseDelay(target) + s.getPendingOutageDuration(target, s.Clock.Now)
+}
+
 // recordPhase precedes the change of the definition of target to merged.
 func (s *Set) recordPhase(target *Drop, merged *Definition, isNew bool) {
 	if s.Version < format.Version3 || !target.hasDeadlines() {
@@ -123,7 +128,7 @@ func (s *Set) addMissedTime(target *Drop, period market.Period) {
 	target.blocked.counted = target.blocked.counted.Add(period)
 	s.markDirty(target)
 	// An earlier period may still arrive, so a deadline before this one moves too. Without such a period it stays in the past.
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendAuction(id, period.Start, added) })
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendAuction(id, added) })
 	if state := target.Draw; state != nil {
 		if state.addBlockedTime(added); state.IsOpen() {
 			s.countDrawChange(target)

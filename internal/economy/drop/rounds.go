@@ -55,8 +55,9 @@ func (s *Set) startRound(definition *Definition) {
 }
 
 // sendDefinition sends definition to every other shard.
-func (s *Set) sendDefinition(definition *Definition) {
-	setting := definition.appendSetting(nil)
+func (s *Set) sendDefinition(definition *Definition) { s.sendSetting(definition.appendSetting(nil)) }
+
+func (s *Set) sendSetting(setting []byte) {
 	for _, shard := range s.Layout.ListShards() {
 		if shard != s.Shard {
 			s.Messages.SendNotice(shard, &message.Notice{Kind: message.KindSetting, Payload: setting})
@@ -130,7 +131,7 @@ func (s *Set) requestReopening(target *Drop) {
 // hasClosedEarly reports whether another round would reopen the shard's entries. It follows updateEntryWindow.
 func (s *Set) hasClosedEarly(target *Drop) bool {
 	state := target.Draw
-	return target.isSealed() && s.mayReopen(target) && target.Phase < PhaseClosed && s.Clock.Now < state.ClosesAt+state.closedBlockedDuration+s.getPauseDelay(target)
+	return target.isSealed() && s.mayReopen(target) && target.Phase < PhaseClosed && s.Clock.Now < state.ClosesAt+state.closedBlockedDuration+s.getPendingBlockedDuration(target)
 }
 
 // mayHaveClosedEarly reports whether the shard has closed its entries after downtime, and has yet to learn of blocked time meanwhile.

@@ -1,6 +1,7 @@
 package drop
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -15,7 +16,7 @@ import (
 // From format.Version3 a shard that has been down asks every region for the state of each running drop, and for the
 // time for which trading was off. An announcement, an auction's close and a draw's seed are final, so they wait for the responses.
 
-// syncTagPeriod precedes each period after the definition: the request's downtime. The trading switch's history follows.
+// syncTagPeriod precedes each period after the trading switch and the definition: the request's downtime.
 const syncTagPeriod = 1
 
 // IsCloseDeferred implements market.Drops.
@@ -76,7 +77,7 @@ func (s *Set) startSyncs(downSince hlc.Timestamp) {
 
 // finishSync follows the last response, or the timeout.
 func (s *Set) finishSync(target *Drop) {
-	s.addMissedOutages(target, s.listings.ListOutagesAfterSync(&target.sync, target.sync.IsOutdated() && s.needsSync(target)))
+	s.addMissedOutages(target, s.listings.TakeOutagesAfterSync(&target.sync))
 	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
 		s.updateEntryWindow(target)
 	}
@@ -85,15 +86,16 @@ func (s *Set) finishSync(target *Drop) {
 	} else {
 		s.setSync(target, sync.GetFinished())
 	}
+	s.applyPhaseToAuctions(target)
 	s.finishRound(target)
 }
 
 // startSync asks every region for the state of target.
 func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
-	sync := market.StartSync(s.Context, knownUntil, func(peer topology.ShardID) {
+	sync := market.StartSync(s.Context, &target.sync, knownUntil, func(peer topology.ShardID) {
 		s.sendSync(target, peer, market.SyncRequest, s.Clock.Now, market.Periods{{Start: knownUntil, End: s.Clock.Now}})
 	})
-	if sync.Answered = target.sync.Answered; sync.Deadline != 0 {
+	if sync.Deadline != 0 {
 		s.setSync(target, sync)
 	}
 }
@@ -101,24 +103,25 @@ func (s *Set) startSync(target *Drop, knownUntil hlc.Timestamp) {
 func (s *Set) sendSync(target *Drop, peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp, periods market.Periods) {
 	s.Messages.SendNotice(peer, &message.Notice{
 		Kind: message.KindDropSync, Target: target.ID, Arguments: message.Arguments{Unsigned: direction, Signed: int64(requestedAt)},
-		Payload: s.listings.AppendSwitchHistory(periods.Append(target.append(nil), syncTagPeriod)),
+		Payload: periods.Append(target.append(wire.AppendBytes(nil, s.listings.Switch.EncodeTradingSwitch())), syncTagPeriod),
 	})
 }
 
 func (s *Set) applySync(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
+	setting := decoder.ReadBytes()
 	definition, requestedAt := readDefinition(&decoder, s.Layout), hlc.Timestamp(notice.Arguments.Signed)
 	periods := market.ReadPeriods(&decoder, syncTagPeriod)
-	if s.listings.MergeSwitchHistory(&decoder); decoder.Err() != nil {
-		return decoder.Err()
+	if err := cmp.Or(decoder.Err(), s.listings.Switch.MergeTradingSwitch(setting)); err != nil {
+		return err
 	}
 	target := s.learnDrop(definition)
 	if notice.Arguments.Unsigned == market.SyncRequest {
 		s.sendSync(target, notice.Source, market.SyncResponse, requestedAt, s.listings.ListAnswerableDowntimes(notice.Source, periods))
 		return nil
 	}
-	isFinished := target.sync.RecordResponse(notice.Source, requestedAt)
-	s.addMissedOutages(target, s.listings.ListOutagesAfterResponse(&target.sync, periods))
+	isFinished := target.sync.RecordResponse(notice.Source, requestedAt, periods)
+	s.addMissedOutages(target, s.listings.TakeMissedOutages(&target.sync, false))
 	if s.markDirty(target); isFinished {
 		s.finishSync(target)
 	}
@@ -126,26 +129,36 @@ func (s *Set) applySync(notice *message.Notice) error {
 }
 
 // AddAnsweredOutages is market.Listings.AddAnsweredOutages for the drops.
-func (s *Set) AddAnsweredOutages() {
+func (s *Set) AddAnsweredOutages(isForced bool) {
 	for _, id := range s.ListIDs() {
-		s.addMissedOutages(s.byID[id], s.listings.ListAnsweredOutages(&s.byID[id].sync))
+		if target := s.byID[id]; target.sync.Deadline != 0 || len(target.sync.Answered) > 0 {
+			s.addMissedOutages(target, s.listings.TakeMissedOutages(&target.sync, isForced))
+			s.markDirty(target)
+		}
 	}
 }
 
-// getPendingOutageDuration returns the time before end that the timeout of the request for target would add to its deadlines.
-func (s *Set) getPendingOutageDuration(target *Drop, end hlc.Timestamp) (duration hlc.Timestamp) {
-	counted := s.listCountedPeriods(target)
-	for _, outage := range s.listings.ListDecidedOutages(market.Period{Start: max(target.sync.DownSince, target.Terms.OpensAt), End: end}, true) {
-		duration += counted.GetUncoveredDuration(outage)
+// GetPendingOutageDuration implements market.Drops.
+func (s *Set) GetPendingOutageDuration(listingID uint64) hlc.Timestamp {
+	return s.getPendingOutageDuration(s.byListingID[listingID], s.Clock.Now)
+}
+
+// getPendingOutageDuration is market.Listings.GetPendingOutageDuration for the time of target before end.
+func (s *Set) getPendingOutageDuration(target *Drop, end hlc.Timestamp) hlc.Timestamp {
+	if len(target.sync.Answered) == 0 {
+		return 0
 	}
-	return duration
+	return s.listings.GetPendingOutageDuration(&target.sync, s.listCountedPeriods(target), market.Period{Start: target.Terms.OpensAt, End: end})
 }
 
 func (s *Set) addMissedOutages(target *Drop, outages market.Periods) {
 	for _, outage := range outages {
 		s.addMissedTime(target, outage)
 	}
-	if target.Draw != nil && len(outages) > 0 {
+	if len(outages) > 0 {
+		s.applyPhaseToAuctions(target)
+	}
+	if target.Draw != nil && (len(outages) > 0 || s.getPendingOutageDuration(target, s.Clock.Now) > 0) {
 		s.requestReopening(target)
 	}
 }

@@ -1,6 +1,7 @@
 package market
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -127,11 +128,16 @@ func (l *Listings) refundHighestBid(value *record, kind ledger.Kind, floor uint6
 
 // expireListing handles a listing whose closing time has come.
 func (l *Listings) expireListing(target *Row) {
-	value := l.rows.Edit(target)
-	switch {
-	case value.DropID != 0 && l.Drops.IsPaused(value.ID):
-		l.scheduleListing(value, l.Clock.Now.Add(pausedAuctionExtension))
-		l.publishListing(value, nil)
+	if target.Value.DropID != 0 && l.Drops.IsPaused(target.Key) {
+		l.scheduleListing(l.rows.Edit(target), l.Clock.Now.Add(pausedAuctionExtension))
+		l.publishListing(&target.Value, nil)
+	} else {
+		l.endDueListing(target)
+	}
+}
+
+func (l *Listings) endDueListing(target *Row) {
+	switch value := l.rows.Edit(target); {
 	case l.isCloseRestricted(value):
 		l.endUnsoldListing(target, StateCancelled, true)
 	case value.hasWinningBid():
@@ -179,15 +185,35 @@ func (l *Listings) IsOpenAndDueBy(id uint64, deadline hlc.Timestamp) bool {
 	return target != nil && target.Value.ClosesAt <= deadline
 }
 
-// ExtendAuction adds blocked time that began at pausedAt to an open auction, unless it was due by then and its close is not deferred.
-func (l *Listings) ExtendAuction(id uint64, pausedAt, duration hlc.Timestamp) {
+// ExtendAuction adds missed blocked time to an open auction. One that was due before that time stays due.
+func (l *Listings) ExtendAuction(id uint64, duration hlc.Timestamp) {
 	if target := l.rows.Find(id); target != nil {
-		if l.addBlockedTime(target); target.Value.ClosesAt > pausedAt || target.Value.block.pausedAt != 0 || l.isCloseDeferred(&target.Value, target.Value.ClosesAt) {
-			value := l.rows.Edit(target)
-			value.latestClosesAt += duration
-			l.setDeadline(value, value.ClosesAt+duration)
-			l.publishListing(value, nil)
-		}
+		l.addBlockedTime(target)
+		value := l.rows.Edit(target)
+		value.latestClosesAt += duration
+		l.setDeadline(value, value.ClosesAt+duration)
+		l.publishListing(value, nil)
+	}
+}
+
+// GetRemainingDuration returns the time that auction id has left, which is negative if it is overdue, and whether its close is deferred.
+// It is zero for an auction that has ended.
+func (l *Listings) GetRemainingDuration(id uint64) (remaining hlc.Timestamp, isDeferred bool) {
+	target := l.rows.Find(id)
+	if target == nil {
+		return 0, false
+	}
+	value := &target.Value
+	return value.ClosesAt - cmp.Or(value.block.pausedAt, l.Clock.Now), l.isCloseDeferred(value, value.ClosesAt)
+}
+
+// CloseDropAuction ends an auction as its closing time does, if it is open, even if its drop is paused.
+func (l *Listings) CloseDropAuction(id uint64) {
+	if target := l.rows.Find(id); target != nil {
+		caller := l.Caller
+		l.Caller = nil // The ledger has no caller for the effect of a timer.
+		l.endDueListing(target)
+		l.Caller = caller
 	}
 }
 

@@ -79,7 +79,7 @@ func (o *tradingOutages) VisitRecords(visit func(key, value []byte)) {
 		value := records.AppendIntegers(nil, uint64(o.endedDuration), uint64(o.startedAt), uint64(o.sweepAt))
 		if value = o.periods.Append(value, outageTagPeriod); o.sync.RequestedAt != 0 {
 			value = records.AppendIntegers(append(value, outageTagSync),
-				uint64(o.sync.KnownUntil), uint64(o.sync.RequestedAt), uint64(o.sync.Deadline), uint64(o.sync.AwaitedRegions))
+				uint64(o.sync.KnownUntil), uint64(o.sync.RequestedAt), uint64(o.sync.Deadline), uint64(o.sync.AwaitedRegions), uint64(o.sync.DownSince))
 		}
 		value = o.missed.Append(value, outageTagMissed)
 		for index := range o.unacknowledged {
@@ -101,7 +101,7 @@ func (o *tradingOutages) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		records.ReadInteger(decoder, &sync.RequestedAt)
 		records.ReadInteger(decoder, &sync.Deadline)
 		records.ReadInteger(decoder, &sync.AwaitedRegions)
-		sync.DownSince = sync.KnownUntil
+		records.ReadInteger(decoder, &sync.DownSince)
 		o.setSync(sync)
 	}
 	o.missed = ReadPeriods(decoder, outageTagMissed)
@@ -225,7 +225,7 @@ func (l *Listings) addBlockedTime(target *Row) {
 		added = min(added, max(0, now-l.Drops.GetOpensAt(target.Key)))
 	}
 	// An auction whose time had run out before an outage began still closes.
-	next.isSuspended = next.pausedAt != 0 || l.outages.startedAt != 0 && now < target.Value.ClosesAt+added
+	next.isSuspended = next.pausedAt != 0 || l.outages.startedAt != 0 && l.hasTimeLeft(&target.Value, target.Value.ClosesAt+added)
 	next.isSuspended = next.isSuspended || l.isCloseDeferred(&target.Value, target.Value.ClosesAt+added)
 	if next == previous {
 		return

@@ -55,6 +55,8 @@ type Drops interface {
 	ReportAuctionEnd(listingID uint64, isSold bool)
 	// ReportOutageEnd runs when trading is switched on again on the shard.
 	ReportOutageEnd()
+	// GetPendingOutageDuration is Listings.GetPendingOutageDuration for the auction's drop.
+	GetPendingOutageDuration(listingID uint64) hlc.Timestamp
 	GetOpensAt(listingID uint64) hlc.Timestamp
 	// CountBid counts a bid that CheckBid has passed, and that is not refused, as demand.
 	CountBid(listingID uint64)
@@ -69,6 +71,8 @@ type Listings struct {
 	module.Services
 	// Drops is set before the first entry.
 	Drops Drops
+	// Switch is set before the first entry.
+	Switch TradingSwitch
 
 	rows    records.Table[record]
 	events  flat.Pool[uint64, Event]

@@ -1,6 +1,7 @@
 package market
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -34,6 +35,18 @@ func (l *Listings) isCloseDeferred(value *record, closesAt hlc.Timestamp) bool {
 	return value.IsAuction() && l.outages.sync.IsDeferred(closesAt)
 }
 
+// hasTimeLeft reports whether closesAt, the deadline of auction value, is in the future once it includes the pending outage.
+func (l *Listings) hasTimeLeft(value *record, closesAt hlc.Timestamp) bool {
+	switch now := l.Clock.Now; {
+	case now < closesAt:
+		return true
+	case value.DropID != 0:
+		return now < closesAt+l.Drops.GetPendingOutageDuration(value.ID)
+	default:
+		return now < closesAt+l.GetPendingOutageDuration(&l.outages.sync, l.listCountedPeriods(), Period{value.CreatedAt, now})
+	}
+}
+
 // BeginEntry runs before the timers of the entry that follows the one of previousTime.
 func (l *Listings) BeginEntry(previousTime hlc.Timestamp) {
 	downtime := l.Clock.Now.Sub(previousTime)
@@ -51,24 +64,26 @@ func (l *Listings) BeginEntry(previousTime hlc.Timestamp) {
 	}
 }
 
-func (l *Listings) startOutageSync(knownUntil hlc.Timestamp) {
+// startOutageSync reports whether it has sent a request.
+func (l *Listings) startOutageSync(knownUntil hlc.Timestamp) bool {
 	if !l.hasPlayerAuction() {
-		return
+		return false
 	}
-	sync := StartSync(l.Context, knownUntil, func(peer topology.ShardID) {
+	sync := StartSync(l.Context, &l.outages.sync, knownUntil, func(peer topology.ShardID) {
 		l.sendOutageSync(peer, SyncRequest, l.Clock.Now, Periods{{knownUntil, l.Clock.Now}})
 	})
-	if sync.Answered = l.outages.sync.Answered; sync.Deadline != 0 {
+	if sync.Deadline != 0 {
 		l.outages.setSync(sync)
 	}
+	return sync.Deadline != 0
 }
 
 // finishOutageSync follows the last response, or the timeout.
 func (l *Listings) finishOutageSync() {
-	finished := l.outages.sync
-	l.addMissedOutages(l.ListOutagesAfterSync(&finished, finished.IsOutdated()))
-	if l.outages.setSync(finished.GetFinished()); finished.IsOutdated() {
-		l.startOutageSync(finished.RequestedAt)
+	sync := &l.outages.sync
+	l.addMissedOutages(l.TakeOutagesAfterSync(sync))
+	if !sync.IsOutdated() || !l.startOutageSync(sync.RequestedAt) {
+		l.outages.setSync(sync.GetFinished())
 	}
 	for _, id := range l.listIDs(func(value *record) bool { return value.isPlayerAuction() && value.block.isSuspended }) {
 		l.UpdateBlock(id)
@@ -82,16 +97,16 @@ func (o *tradingOutages) setSync(sync PendingSync) {
 	}
 }
 
-// sendOutageSync sends a request or its response. Both have the downtime, and the shard's switchHistory.
+// sendOutageSync sends a request or its response. Both have the downtime, and the shard's TradingSwitch.
 func (l *Listings) sendOutageSync(peer topology.ShardID, direction uint64, requestedAt hlc.Timestamp, downtimes Periods) {
 	l.Messages.SendNotice(peer, &message.Notice{
 		Kind: message.KindOutageSync, Arguments: message.Arguments{Unsigned: direction, Signed: int64(requestedAt)},
-		Payload: l.AppendSwitchHistory(downtimes.Append(nil, outageTagPeriod)),
+		Payload: downtimes.Append(wire.AppendBytes(nil, l.Switch.EncodeTradingSwitch()), outageTagPeriod),
 	})
 }
 
 // ListAnswerableDowntimes returns the downtimes for a response to requester. A shard that may have been down together
-// with it returns none: it may have only one region's queued changes so far, and those can merge separate outages.
+// with it returns none: it may have only one region's queued changes so far, and those lack the concurrent ones of other regions.
 func (l *Listings) ListAnswerableDowntimes(requester topology.ShardID, downtimes Periods) Periods {
 	if requester.Region() == l.Shard.Region() && len(l.Layout) > 1 && l.Clock.Now < l.outages.resumedAt.Add(SyncTimeout) {
 		return nil
@@ -99,75 +114,90 @@ func (l *Listings) ListAnswerableDowntimes(requester topology.ShardID, downtimes
 	return downtimes
 }
 
-// ListOutagesAfterResponse adds downtimes to sync.Answered after RecordResponse, and returns the outages that the deadlines must include.
-func (l *Listings) ListOutagesAfterResponse(sync *PendingSync, downtimes Periods) Periods {
-	answered := sync.Answered.Merge(downtimes)
-	if sync.Answered = nil; sync.AwaitedRegions != 0 {
-		sync.Answered = answered[max(0, len(answered)-maxAnsweredCount):]
+// TakeMissedOutages removes from the downtimes of sync the outages that the deadlines must include now, and returns them in order.
+// Those of a pending request wait for its first response, unless isForced. An extension is final, so an outage without
+// an end waits for every region's response, of which any may have the end; see GetPendingOutageDuration.
+func (l *Listings) TakeMissedOutages(sync *PendingSync, isForced bool) (missed Periods) {
+	if sync.Deadline == 0 && len(sync.Answered) == 0 {
+		return nil
 	}
-	return l.listMissedOutages(sync, answered)
-}
-
-// ListAnsweredOutages returns the outages that the deadlines must include after a change of the switch.
-func (l *Listings) ListAnsweredOutages(sync *PendingSync) Periods {
-	return l.listMissedOutages(sync, sync.Answered)
-}
-
-// listMissedOutages returns the parts of downtimes for which trading was off. The switch reaches
-// a shard only once it has reconnected, so the time for which sync is pending counts as downtime too.
-func (l *Listings) listMissedOutages(sync *PendingSync, downtimes Periods) (outages Periods) {
-	for _, downtime := range downtimes {
-		isPending := sync.isAwaiting(downtime.End)
-		if isPending {
-			downtime.End = l.Clock.Now
+	outages, unended := l.outages.history.listOutages(l.Clock.Now)
+	if isForced || sync.DownSince >= sync.RequestedAt {
+		for _, outage := range outages {
+			sync.markAnswered(min(outage.End, l.Clock.Now))
 		}
-		outages = append(outages, l.ListDecidedOutages(downtime, sync.AwaitedRegions == 0 && !isPending)...)
+		sync.markAnswered(unended.End)
 	}
-	return outages
+	isComplete := sync.AwaitedRegions == 0 && !sync.IsOutdated()
+	if isComplete {
+		outages = append(outages, unended)
+	}
+	for _, outage := range outages {
+		if parts := sync.Answered.Clip(outage); len(parts) > 0 {
+			missed, sync.Answered = append(missed, parts...), sync.Answered.Subtract(outage)
+		}
+	}
+	if isComplete {
+		sync.Answered = nil
+	}
+	return missed
 }
 
-// ListOutagesAfterSync returns the outages that the deadlines must include when sync ends. If isRepeated,
-// an outage without an end counts only until the time from which the next request asks.
-func (l *Listings) ListOutagesAfterSync(sync *PendingSync, isRepeated bool) Periods {
-	end := l.Clock.Now
-	if isRepeated {
-		end = min(end, max(sync.KnownUntil, sync.RequestedAt))
-	}
-	return append(l.ListDecidedOutages(Period{sync.DownSince, end}, true), l.ListDecidedOutages(Period{end, l.Clock.Now}, false)...)
+// TakeOutagesAfterSync is TakeMissedOutages after the last response, or the timeout.
+func (l *Listings) TakeOutagesAfterSync(sync *PendingSync) Periods {
+	sync.markAnswered(sync.RequestedAt)
+	return l.TakeMissedOutages(sync, true)
 }
 
-// AddAnsweredOutages follows RecordSwitchChange, which may have ended an outage that a response reported.
-func (l *Listings) AddAnsweredOutages() { l.addMissedOutages(l.ListAnsweredOutages(&l.outages.sync)) }
+// GetPendingOutageDuration returns the time within bounds and outside counted that the current outage will add to
+// the deadlines of sync, unless it has already ended elsewhere. Nothing closes that has time left with it.
+func (l *Listings) GetPendingOutageDuration(sync *PendingSync, counted Periods, bounds Period) (duration hlc.Timestamp) {
+	_, unended := l.outages.history.listOutages(l.Clock.Now)
+	for _, part := range sync.Answered.Clip(unended).Clip(bounds) {
+		duration += counted.GetUncoveredDuration(part)
+	}
+	return duration
+}
+
+// AddAnsweredOutages extends the auctions of players by the result of TakeMissedOutages.
+func (l *Listings) AddAnsweredOutages(isForced bool) {
+	l.addMissedOutages(l.TakeMissedOutages(&l.outages.sync, isForced))
+}
 
 func (l *Listings) applyOutageSync(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
-	downtimes, requestedAt := ReadPeriods(&decoder, outageTagPeriod), hlc.Timestamp(notice.Arguments.Signed)
-	if l.MergeSwitchHistory(&decoder); decoder.Err() != nil {
-		return decoder.Err()
+	setting, requestedAt := decoder.ReadBytes(), hlc.Timestamp(notice.Arguments.Signed)
+	downtimes := ReadPeriods(&decoder, outageTagPeriod)
+	if err := cmp.Or(decoder.Err(), l.Switch.MergeTradingSwitch(setting)); err != nil {
+		return err
 	}
 	if notice.Arguments.Unsigned == SyncRequest {
 		l.sendOutageSync(notice.Source, SyncResponse, requestedAt, l.ListAnswerableDowntimes(notice.Source, downtimes))
 		return nil
 	}
-	sync := &l.outages.sync
-	isFinished := sync.RecordResponse(notice.Source, requestedAt)
-	if l.addMissedOutages(l.ListOutagesAfterResponse(sync, downtimes)); isFinished {
+	isFinished := l.outages.sync.RecordResponse(notice.Source, requestedAt, downtimes)
+	if l.AddAnsweredOutages(false); isFinished {
 		l.finishOutageSync()
 	}
 	return nil
 }
 
+// listCountedPeriods returns the outages that the deadlines of the auctions of players include.
+func (l *Listings) listCountedPeriods() Periods {
+	return slices.Concat(l.outages.missed, l.ListOutages(0))
+}
+
 // addMissedOutages extends the auctions of players by the parts of periods that their deadlines do not include yet.
 func (l *Listings) addMissedOutages(periods Periods) {
 	for _, period := range periods {
-		counted := slices.Concat(l.outages.missed, l.ListOutages(0)).Clip(period)
+		counted := l.listCountedPeriods().Clip(period)
 		if counted.GetUncoveredDuration(period) == 0 {
 			continue
 		}
 		l.outages.missed = l.outages.missed.Add(period)
 		for _, id := range l.listIDs((*record).isPlayerAuction) {
 			if added := counted.GetUncoveredDuration(Period{max(period.Start, l.rows.Find(id).Value.CreatedAt), period.End}); added > 0 {
-				l.ExtendAuction(id, period.Start, added)
+				l.ExtendAuction(id, added)
 			}
 		}
 	}

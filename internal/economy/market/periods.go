@@ -2,6 +2,7 @@ package market
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
@@ -42,6 +43,11 @@ func (p Periods) Clip(bounds Period) (clipped Periods) {
 		}
 	}
 	return clipped
+}
+
+// Subtract returns the parts of the periods that are outside removed, in a new slice.
+func (p Periods) Subtract(removed Period) Periods {
+	return p.Clip(Period{0, removed.Start}).Merge(p.Clip(Period{removed.End, math.MaxInt64}))
 }
 
 // GetUncoveredDuration returns the time within bounds that none of the periods covers.

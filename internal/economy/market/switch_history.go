@@ -12,6 +12,14 @@ import (
 
 // A shard's own outages run from one arrival of the switch to the next, so they tell another shard nothing. From
 // format.Version3 shards exchange the changes themselves, and each derives from them when trading was off.
+// Every message with the switch's value has its sender's history, so no change arrives before one that its sender knew of.
+
+// TradingSwitch is the shard's copy of the trading switch.
+type TradingSwitch interface {
+	// EncodeTradingSwitch returns its value and its history, for another shard's MergeTradingSwitch.
+	EncodeTradingSwitch() []byte
+	MergeTradingSwitch(setting []byte) error
+}
 
 const (
 	maxSwitchChangeCount = 2 * maxPeriodCount
@@ -45,17 +53,18 @@ func readSwitchHistory(decoder *wire.Decoder) (history switchHistory) {
 	return history
 }
 
-// RecordSwitchChange adds a change of the trading switch to the history.
-func (l *Listings) RecordSwitchChange(timestamp hlc.Timestamp, isEnabled bool) {
-	if l.Version < format.Version3 {
-		return
-	}
+// recordSwitchChange adds a change of the trading switch to the history.
+func (l *Listings) recordSwitchChange(timestamp hlc.Timestamp, isEnabled bool) {
 	// Timestamps follow the fastest region's clock and cell time does not, so only the change's age carries over.
-	// That is too small until the shard has had a recent message, so the earliest result prevails.
+	// That is too small until the shard has had a recent message, so the earliest result prevails until the outage ends.
+	// Deadlines may then include the outage, and would get it again at another date.
 	decidedAt, history := l.Clock.Now-max(0, l.Clock.Timestamp-timestamp), l.outages.history
 	index, isKnown := slices.BinarySearchFunc(history, timestamp, func(change switchChange, target hlc.Timestamp) int { return cmp.Compare(change.timestamp, target) })
 	if isKnown {
-		history[index] = switchChange{timestamp, isEnabled || history[index].isEnabled, min(decidedAt, history[index].decidedAt)}
+		if !slices.ContainsFunc(history[index:], func(change switchChange) bool { return change.isEnabled }) {
+			history[index].decidedAt = min(decidedAt, history[index].decidedAt)
+		}
+		history[index].isEnabled = isEnabled || history[index].isEnabled
 		return
 	}
 	l.outages.history = slices.Insert(history, index, switchChange{timestamp, isEnabled, decidedAt}).evictChange()
@@ -79,31 +88,32 @@ func (h switchHistory) evictChange() switchHistory {
 	return h[1:]
 }
 
-// AppendSwitchHistory appends what a response to a PendingSync says about the trading switch.
+// AppendSwitchHistory appends the changes that the shard has heard of.
 func (l *Listings) AppendSwitchHistory(buffer []byte) []byte { return l.outages.history.append(buffer) }
 
-// MergeSwitchHistory records the changes that another shard's AppendSwitchHistory wrote.
-func (l *Listings) MergeSwitchHistory(decoder *wire.Decoder) {
-	for _, change := range readSwitchHistory(decoder) {
-		l.RecordSwitchChange(change.timestamp, change.isEnabled)
+// MergeSwitchHistory records the changes that another shard's AppendSwitchHistory wrote,
+// and then the one of timestamp. It reports whether the history has changed.
+func (l *Listings) MergeSwitchHistory(decoder *wire.Decoder, timestamp hlc.Timestamp, isEnabled bool) bool {
+	if l.Version < format.Version3 {
+		return false
 	}
+	previous := slices.Clone(l.outages.history)
+	for _, change := range readSwitchHistory(decoder) {
+		l.recordSwitchChange(change.timestamp, change.isEnabled)
+	}
+	l.recordSwitchChange(timestamp, isEnabled)
+	return !slices.Equal(previous, l.outages.history)
 }
 
-// ListDecidedOutages returns the parts of downtime for which trading was off by the history, in order. It omits
-// an outage without an end unless isHistoryComplete, because a region that has yet to answer may know its end.
-func (l *Listings) ListDecidedOutages(downtime Period, isHistoryComplete bool) Periods {
-	var outages Periods
-	var start hlc.Timestamp
-	for _, change := range l.outages.history {
+// listOutages returns the outages that have ended, in order. unended lasts until now, and is empty if trading is on.
+func (h switchHistory) listOutages(now hlc.Timestamp) (ended Periods, unended Period) {
+	for _, change := range h {
 		switch {
-		case change.isEnabled && start != 0:
-			outages, start = append(outages, Period{start, change.decidedAt}), 0
-		case !change.isEnabled && start == 0:
-			start = change.decidedAt
+		case change.isEnabled && unended.End != 0:
+			ended, unended = ended.Add(Period{unended.Start, change.decidedAt}), Period{}
+		case !change.isEnabled && unended.End == 0:
+			unended = Period{change.decidedAt, now}
 		}
 	}
-	if start != 0 && isHistoryComplete {
-		outages = append(outages, Period{start, l.Clock.Now})
-	}
-	return outages.Clip(downtime)
+	return ended, unended
 }

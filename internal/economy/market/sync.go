@@ -14,8 +14,6 @@ const (
 	MinDowntime = time.Second
 	// SyncTimeout is how long a shard defers a final action for a region that does not answer.
 	SyncTimeout = 10 * time.Second
-	// maxAnsweredCount is below maxPeriodCount, so that a shard remembers which outages of those downtimes it has added.
-	maxAnsweredCount = maxPeriodCount / 4
 )
 
 // The values of Arguments.Unsigned in a message.KindDropSync or KindOutageSync. Arguments.Signed is the time of the request.
@@ -26,7 +24,8 @@ const (
 
 // PendingSync is a shard's request to every region for what it has missed during downtime. Deadline is zero if there is none.
 type PendingSync struct {
-	// DownSince is the start of the downtime.
+	// DownSince is the start of the downtime that has yet to move to Answered. The switch reaches a shard
+	// only once it has reconnected, so the time for which the request is pending counts as downtime too.
 	DownSince hlc.Timestamp
 	// KnownUntil is the time before which the shard has missed no action.
 	KnownUntil hlc.Timestamp
@@ -34,13 +33,18 @@ type PendingSync struct {
 	RequestedAt, Deadline hlc.Timestamp
 	AwaitedRegions        topology.RegionSet
 	Timer                 flat.Handle
-	// Answered has the latest downtimes for which only some regions have answered. It outlasts the timeout and later requests.
+	// Answered has the latest downtimes for which only some regions have answered, or none before the timeout, in order. It outlasts
+	// later requests. TakeMissedOutages removes each outage that it returns, so none is added twice.
 	Answered Periods
 }
 
 // StartSync calls sendRequest for one shard of each region. The result is zero if there is no shard to ask.
-func StartSync(context *apply.Context, knownUntil hlc.Timestamp, sendRequest func(peer topology.ShardID)) PendingSync {
+// It continues the downtimes of previous.
+func StartSync(context *apply.Context, previous *PendingSync, knownUntil hlc.Timestamp, sendRequest func(peer topology.ShardID)) PendingSync {
 	sync := PendingSync{DownSince: knownUntil, KnownUntil: knownUntil, RequestedAt: context.Clock.Now, Deadline: context.Clock.Now.Add(SyncTimeout)}
+	if sync.Answered = previous.Answered; previous.Deadline != 0 {
+		sync.DownSince = previous.DownSince
+	}
 	for region := range topology.RegionID(len(context.Layout)) {
 		// The shard of account 0 decides a region's actions by default, and gets those of its other shards.
 		if peer := context.Shards.GetPlayerShard(topology.PlayerID{Region: region}); peer != context.Shard {
@@ -73,13 +77,23 @@ func (s *PendingSync) GetFinished() PendingSync {
 	return PendingSync{RequestedAt: s.RequestedAt, AwaitedRegions: s.AwaitedRegions, Answered: s.Answered}
 }
 
-// isAwaiting reports whether the request of requestedAt is still pending.
-func (s *PendingSync) isAwaiting(requestedAt hlc.Timestamp) bool {
-	return s.Deadline != 0 && requestedAt == s.RequestedAt
+// markAnswered moves the pending request's downtime before end to Answered.
+func (s *PendingSync) markAnswered(end hlc.Timestamp) {
+	if s.Deadline == 0 || end <= s.DownSince {
+		return
+	}
+	answered := Period{s.DownSince, end}
+	if last := len(s.Answered) - 1; last >= 0 && s.Answered[last].End == answered.Start {
+		answered.Start, s.Answered = s.Answered[last].Start, s.Answered[:last]
+	}
+	s.Answered, s.DownSince = s.Answered.Merge(Periods{answered}), end
 }
 
 // RecordResponse reports whether the response of source to the request of requestedAt is the last one awaited, before the timeout.
-func (s *PendingSync) RecordResponse(source topology.ShardID, requestedAt hlc.Timestamp) bool {
+func (s *PendingSync) RecordResponse(source topology.ShardID, requestedAt hlc.Timestamp, downtimes Periods) bool {
+	for _, downtime := range downtimes {
+		s.markAnswered(downtime.End)
+	}
 	if requestedAt != s.RequestedAt {
 		return false
 	}

@@ -58,16 +58,43 @@ func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.P
 	if request.Feature == command.FeatureMintReason {
 		parameters += " reason=" + string(request.Reason)
 	}
-	return r.Holds.Broadcast(request, operator, 0, parameters, value.append(encodeSwitchPrefix(key)))
+	return r.Holds.Broadcast(request, operator, 0, parameters, r.encodeSwitch(key, value))
+}
+
+func (r *Registers) encodeSwitch(key []byte, value switchValue) []byte {
+	setting := value.append(encodeSwitchPrefix(key))
+	if IsTradingSwitch(setting) {
+		return r.AppendTradingHistory(setting)
+	}
+	return setting
+}
+
+// EncodeTradingSwitch returns the value and the history of the trading switch, or nil if it has never been set.
+func (r *Registers) EncodeTradingSwitch() []byte {
+	key := appendSwitchKey(nil, command.FeatureTrading, nil)
+	if value, isSet := r.switches[string(key)]; isSet {
+		return r.encodeSwitch(key, value)
+	}
+	return nil
+}
+
+// MergeTradingSwitch applies the result of another shard's EncodeTradingSwitch.
+func (r *Registers) MergeTradingSwitch(setting []byte) error {
+	if len(setting) == 0 {
+		return nil
+	}
+	return r.applySwitch(setting[1:])
 }
 
 func (r *Registers) applySwitch(setting []byte) error {
 	decoder := wire.NewDecoder(setting)
 	key, value := string(decoder.ReadBytes()), readSwitchValue(&decoder)
+	current := r.switches[key]
+	isNewer := cmp.Or(cmp.Compare(value.timestamp, current.timestamp), cmp.Compare(value.writer, current.writer)) > 0
 	if key == string(appendSwitchKey(nil, command.FeatureTrading, nil)) {
-		r.OnTradingChange(value.timestamp, value.isEnabled)
+		r.OnTradingChange(TradingChange{value.timestamp, value.isEnabled, isNewer && value.writer.Region() == r.Shard.Region(), &decoder})
 	}
-	if current := r.switches[key]; cmp.Or(cmp.Compare(value.timestamp, current.timestamp), cmp.Compare(value.writer, current.writer)) > 0 {
+	if isNewer {
 		r.switches[key] = value
 		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))
 		if r.ReportTradingSwitch(); r.Version >= format.Version3 {
@@ -96,7 +123,7 @@ func (r *Registers) ReportTradingSwitch() {
 // Without it an earlier "off" that arrives after the upgrade to format.Version3 would have no end.
 func (r *Registers) ReportLastTradingChange() {
 	if value, isSet := r.switches[string(appendSwitchKey(nil, command.FeatureTrading, nil))]; isSet {
-		r.OnTradingChange(value.timestamp, value.isEnabled)
+		r.OnTradingChange(TradingChange{Timestamp: value.timestamp, IsEnabled: value.isEnabled, History: &wire.Decoder{}})
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -52,10 +51,9 @@ func TestSwitchOnDuringARepeatedSyncAddsTheMissedOutage(t *testing.T) {
 		}
 		return nil
 	}
-	failure := checkExtension()
+	requireNoError(t, checkExtension())
 	m.runWithFaults(11*time.Second, 0, restarted)
 	requireNoError(t, checkExtension())
-	expectedfailure.Require(t, "outage-added-late", failure)
 }
 
 func TestManyPausesDoNotRepeatAMissedOutage(t *testing.T) {
@@ -83,5 +81,5 @@ func TestManyPausesDoNotRepeatAMissedOutage(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, checkRepetition(3))
-	expectedfailure.Require(t, "outage-added-twice", checkRepetition(66))
+	requireNoError(t, checkRepetition(66))
 }
