@@ -37,7 +37,7 @@ type dropCreateCommand struct {
 	Price            int64             `placeholder:"AMOUNT" help:"Fixed price of one copy."`
 	Currency         string            `default:"gold" help:"Currency of the price and the bids."`
 	PlayerLimit      uint32            `default:"1" help:"Copies per player."`
-	OpensAt          time.Time         `placeholder:"TIME" help:"Opening time, such as 2030-01-02T18:00:00Z (default: now)."`
+	OpensAt          *time.Time        `placeholder:"TIME" help:"Opening time, such as 2030-01-02T18:00:00Z (default: now)."`
 	AnnouncesAt      string            `placeholder:"TIME" help:"When players may first see the drop: a time, now, or opening. Required with --opens-at."`
 	Draw             time.Duration     `placeholder:"DURATION" help:"Take entries for this long, and draw the winners (default: first come, first served)."`
 	EligibilityAsset string            `placeholder:"ASSET" help:"Admit only players who have this soulbound asset."`
@@ -62,10 +62,10 @@ func (c *dropCreateCommand) Run(ctx context.Context) error {
 	if c.Draw != 0 {
 		drop.Mode, drop.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, uint64(max(c.Draw.Milliseconds(), 0))
 	}
-	if !c.OpensAt.IsZero() {
-		drop.OpensAt = c.OpensAt.UnixMicro()
-	}
 	var err error
+	if drop.OpensAt, err = convertTimeArgument("--opens-at", c.OpensAt); err != nil {
+		return err
+	}
 	if drop.AnnouncesAt, err = c.parseAnnouncement(drop.GetOpensAt()); err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (c *dropCreateCommand) parseAnnouncement(opensAt int64) (int64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("--announces-at=%q must be now, opening, or a time such as 2030-01-02T18:00:00Z", c.AnnouncesAt)
 	}
-	return parsed.UnixMicro(), nil
+	return convertTimeArgument("--announces-at", &parsed)
 }
 
 type dropListCommand struct {
@@ -169,9 +169,13 @@ type dropRescheduleCommand struct {
 }
 
 func (c *dropRescheduleCommand) Run(ctx context.Context) error {
+	opensAt, err := convertTimeArgument("opens-at", &c.OpensAt)
+	if err != nil {
+		return err
+	}
 	return c.runWrite(ctx, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_ControlDrop{
 		ControlDrop: &sunreachv1.ControlDrop{
-			DropId: c.Drop, Action: sunreachv1.DropAction_DROP_ACTION_RESCHEDULE, OpensAt: c.OpensAt.UnixMicro(),
+			DropId: c.Drop, Action: sunreachv1.DropAction_DROP_ACTION_RESCHEDULE, OpensAt: opensAt,
 		},
 	}})
 }

@@ -20,6 +20,13 @@ func TestPlayerCannotReadAnUnannouncedDrop(t *testing.T) {
 	sunreach.expectFailure(create, "needs --announces-at")
 	sunreach.expectFailure(create+" --announces-at now --weight europe=2", `no weight for region="oceania"`)
 	sunreach.expectFailure("drop create sunblade --stock 5 --price 1 --announces-at now --opens-at 2020-01-01T00:00:00Z", "opens_at=1577836800000000")
+	for _, unset := range []string{"1970-01-01T00:00:00Z", "0001-01-01T00:00:00Z"} {
+		for _, prefix := range []string{
+			"drop create sunblade --stock 5 --price 1 --announces-at opening --opens-at ", create + " --announces-at ", "drop reschedule 1 ", "ledger player europe:1 --before ",
+		} {
+			sunreach.expectFailure(prefix+unset, unset+" must be after")
+		}
+	}
 	hidden, announced := sunreach.readDrop(game, create+" --announces-at opening"), sunreach.readDrop(game, create+" --announces-at now")
 	lines := strings.Split(strings.Join(strings.FieldsFunc(sunreach.runCommand("drop list"), func(r rune) bool { return r == ' ' }), " "), "\n")
 	if expected := fmt.Sprint(hidden.GetDropId(), " scheduled,unannounced sunblade 4321 gold 0/5 2/2"); !strings.HasPrefix(lines[2], expected) {

@@ -28,11 +28,11 @@ type ledgerCommand struct {
 type ledgerPlayerCommand struct {
 	connectionFlags
 	playerArgument
-	Asset     string    `help:"Print only entries of this currency or item type."`
-	Since     time.Time `placeholder:"TIME" help:"Print only entries at or after this RFC 3339 time."`
-	Before    time.Time `placeholder:"TIME" help:"Print only entries before this RFC 3339 time."`
-	PageSize  uint32    `help:"Entries per page (default: 100)."`
-	PageToken string    `help:"The next_page_token of the previous page."`
+	Asset     string     `help:"Print only entries of this currency or item type."`
+	Since     time.Time  `placeholder:"TIME" help:"Print only entries at or after this RFC 3339 time."`
+	Before    *time.Time `placeholder:"TIME" help:"Print only entries before this RFC 3339 time."`
+	PageSize  uint32     `help:"Entries per page (default: 100)."`
+	PageToken string     `help:"The next_page_token of the previous page."`
 }
 
 func (c *ledgerPlayerCommand) Run(ctx context.Context) error {
@@ -40,8 +40,9 @@ func (c *ledgerPlayerCommand) Run(ctx context.Context) error {
 	if !c.Since.IsZero() {
 		request.StartTimestamp = c.Since.UnixMicro()
 	}
-	if !c.Before.IsZero() {
-		request.EndTimestamp = c.Before.UnixMicro()
+	var err error
+	if request.EndTimestamp, err = convertTimeArgument("--before", c.Before); err != nil {
+		return err
 	}
 	return runRead(ctx, &c.connectionFlags, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListLedgerEntries{
 		ListLedgerEntries: request,
