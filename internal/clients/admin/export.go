@@ -25,6 +25,10 @@ const (
 	maxCutAttemptCount = 4
 	// maxMoveRetryCount bounds the further attempts that shard moves cause.
 	maxMoveRetryCount = 100
+	// maxCaptureLead is how long before a cell's time reaches the others' its captures begin. A node gives one up after 30 s.
+	maxCaptureLead = 20 * time.Second
+	// maxCellLag bounds the wait for a cell whose time is behind.
+	maxCellLag = hlc.MaxGap
 	// exportSilenceTimeout ends the export from a node that has stopped sending.
 	exportSilenceTimeout     = time.Minute
 	defaultExportConcurrency = 8
@@ -155,13 +159,17 @@ func (c *Client) collectExportReports(ctx context.Context, world *topology.World
 func (c *Client) captureWorld(ctx context.Context, status exportReports, options ExportOptions, delay time.Duration) ([]*ShardExport, hlc.Timestamp, error) {
 	exports, err := selectReplicas(status.WorldStatus, status.shards, options.AllReplicas)
 	var cut hlc.Timestamp
+	cellTimestamps := map[string]hlc.Timestamp{}
 	for _, node := range status.Nodes {
 		// A node without a ready replica may not have heard its cell's clocks.
 		if slices.ContainsFunc(node.Status.GetReplicas(), (*sunreachv1.ReplicaStatus).GetReady) {
-			cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
+			_, cell := status.World.FindNode(node.ID)
+			cellTimestamps[cell.Name] = max(cellTimestamps[cell.Name], hlc.Timestamp(node.Status.GetTimestamp()))
+			cut = max(cut, cellTimestamps[cell.Name])
 		}
 	}
-	if cut, err = options.Group.AgreeOnCut(ctx, cut.Add(time.Since(status.requestedAt)+delay), err); err != nil {
+	cutLead := time.Since(status.requestedAt) + delay
+	if cut, err = options.Group.AgreeOnCut(ctx, cut.Add(cutLead), err); err != nil {
 		return nil, 0, err
 	}
 
@@ -172,7 +180,15 @@ func (c *Client) captureWorld(ctx context.Context, status exportReports, options
 		request := &sunreachv1.ExportShardRequest{
 			Shard: uint32(export.Shard), CutTimestamp: int64(cut), IncludeHistory: options.IncludeHistory, FirstLedgerSequence: options.FirstLedgerSequences[export.Shard],
 		}
-		captures.Go(func() error { return export.wrapError(export.open(streamContext, c, request)) })
+		captures.Go(func() error {
+			_, cell := status.World.FindNode(export.Node.ID)
+			if timestamp, isKnown := cellTimestamps[cell.Name]; isKnown {
+				if err := waitForLaggingCell(ctx, cell.Name, cut.Sub(timestamp)-cutLead); err != nil {
+					return err
+				}
+			}
+			return export.wrapError(export.open(streamContext, c, request))
+		})
 	}
 	if _, err := options.Group.AgreeOnCut(ctx, cut, captures.Wait()); err != nil {
 		for _, export := range exports {
@@ -181,6 +197,19 @@ func (c *Client) captureWorld(ctx context.Context, status exportReports, options
 		return nil, 0, err
 	}
 	return exports, cut, nil
+}
+
+// waitForLaggingCell returns once a cell whose timestamps are lag behind the latest can begin a capture. Only a cell that is cut off lags.
+func waitForLaggingCell(ctx context.Context, cellName string, lag time.Duration) error {
+	if lag > maxCellLag {
+		return fmt.Errorf("the time of cell %q is %v behind another cell's, and at most %v is awaited; correct the clocks or restore the link between them", cellName, lag.Round(time.Second), maxCellLag)
+	}
+	select {
+	case <-time.After(lag - maxCaptureLead):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // selectReplicas prefers followers, which have less to do.

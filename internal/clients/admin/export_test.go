@@ -3,9 +3,12 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -36,23 +39,63 @@ func (n movingNode) ExportShard(_ *sunreachv1.ExportShardRequest, stream grpc.Se
 	return stream.Send(&sunreachv1.ExportShardResponse{})
 }
 
+func startAdminServer(t *testing.T, service sunreachv1.AdminServiceServer) (address string) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	t.Cleanup(server.Stop)
+	sunreachv1.RegisterAdminServiceServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	return listener.Addr().String()
+}
+
 func TestExportOutlastsShardMoves(t *testing.T) {
 	t.Parallel()
 	world, failureCount := &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 1}}, Cells: make([]topology.Cell, 1)}, new(atomic.Int64)
 	for index := range int64(2) {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		server := grpc.NewServer()
-		defer server.Stop()
-		sunreachv1.RegisterAdminServiceServer(server, movingNode{index: index, moveCount: maxCutAttemptCount, failureCount: failureCount})
-		go func() { _ = server.Serve(listener) }()
-		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: topology.NodeID(index + 1), GRPCAddress: listener.Addr().String()})
+		address := startAdminServer(t, movingNode{index: index, moveCount: maxCutAttemptCount, failureCount: failureCount})
+		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: topology.NodeID(index + 1), GRPCAddress: address})
 	}
 	client := NewClient(&profile.Profile{})
 	defer client.Close()
 	if _, err := client.ExportWorld(t.Context(), world, ExportOptions{}, func(*ShardExport) error { return nil }); err != nil {
 		t.Errorf("after %d moves: %v", failureCount.Load(), err)
+	}
+}
+
+// laggingNode has one shard, and refuses a capture that a node would give up before its cut.
+type laggingNode struct {
+	sunreachv1.UnimplementedAdminServiceServer
+	shard topology.ShardID
+	lag   time.Duration
+}
+
+func (n laggingNode) GetNodeStatus(context.Context, *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	return &sunreachv1.NodeStatus{Timestamp: time.Now().Add(-n.lag).UnixMicro(), Replicas: []*sunreachv1.ReplicaStatus{{Shard: uint32(n.shard), Ready: true}}}, nil
+}
+
+func (n laggingNode) ExportShard(request *sunreachv1.ExportShardRequest, stream grpc.ServerStreamingServer[sunreachv1.ExportShardResponse]) error {
+	if time.Until(time.UnixMicro(request.GetCutTimestamp()))+n.lag > 30*time.Second {
+		return errors.New("no entry after the cut was committed within 30 s")
+	}
+	return stream.Send(&sunreachv1.ExportShardResponse{})
+}
+
+func TestExportWaitsForACellWhoseTimeIsBehind(t *testing.T) {
+	t.Parallel()
+	for lag, expectedError := range map[time.Duration]string{33 * time.Second: "<nil>", time.Hour: `the time of cell "west-1" is`} {
+		world, _ := createHealthyReports(t)
+		for index := range world.Cells {
+			cell := &world.Cells[index]
+			cell.Nodes = cell.Nodes[:1]
+			cell.Nodes[0].GRPCAddress = startAdminServer(t, laggingNode{shard: cell.Shards[0], lag: time.Duration(index) * lag})
+		}
+		client := NewClient(&profile.Profile{})
+		defer client.Close()
+		if _, err := client.ExportWorld(t.Context(), world, ExportOptions{}, func(*ShardExport) error { return nil }); !strings.Contains(fmt.Sprint(err), expectedError) {
+			t.Errorf("lag=%v: error = %v, expected %s", lag, err, expectedError)
+		}
 	}
 }
