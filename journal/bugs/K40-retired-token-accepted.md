@@ -8,7 +8,7 @@ and revoked nothing.
 **Cause.** Nothing compared a node's keys with the world's.
 
 **Fix.** A token from the world directory names the oldest key of its ring, and `token retire` renews the operator's. A node that has verified such a
-token reports the earlier keys of its own file, and `status` lists that as a problem. Comparing the nodes with each other would miss the likeliest
+token reports that key, and `status` lists any earlier one as a problem. Only [comparing the nodes](retired-key-unseen-with-earlier-token.md) would miss the likeliest
 mistake, a file that was copied nowhere. The node does not drop the keys by itself, because a restart would bring them back silently. `token retire`
 fails if there was no earlier key.
 

@@ -155,8 +155,10 @@ type NodeStatus struct {
 	PromisedClusterVersion uint32 `protobuf:"varint,92,opt,name=promised_cluster_version,json=promisedClusterVersion,proto3" json:"promised_cluster_version,omitempty"`
 	// The cluster version that the node knows to be finalized.
 	ClusterVersion uint32 `protobuf:"varint,93,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// The token keys that have been retired, but that the node accepts because its key file is outdated.
-	RetiredTokenKeyIds []string `protobuf:"bytes,150,rep,name=retired_token_key_ids,json=retiredTokenKeyIds,proto3" json:"retired_token_key_ids,omitempty"`
+	// The keys whose tokens the node accepts, oldest first.
+	TokenKeyIds []string `protobuf:"bytes,158,rep,name=token_key_ids,json=tokenKeyIds,proto3" json:"token_key_ids,omitempty"`
+	// The keys that a verified token has named as its issuer's oldest. All keys before one of them are retired.
+	IssuerOldestKeyIds []string `protobuf:"bytes,159,rep,name=issuer_oldest_key_ids,json=issuerOldestKeyIds,proto3" json:"issuer_oldest_key_ids,omitempty"`
 	// The free space and the size of the data directory's file system.
 	DiskAvailableBytes uint64 `protobuf:"varint,170,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	DiskSizeBytes      uint64 `protobuf:"varint,171,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
@@ -539,9 +541,16 @@ func (x *NodeStatus) GetClusterVersion() uint32 {
 	return 0
 }
 
-func (x *NodeStatus) GetRetiredTokenKeyIds() []string {
+func (x *NodeStatus) GetTokenKeyIds() []string {
 	if x != nil {
-		return x.RetiredTokenKeyIds
+		return x.TokenKeyIds
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetIssuerOldestKeyIds() []string {
+	if x != nil {
+		return x.IssuerOldestKeyIds
 	}
 	return nil
 }
@@ -1853,7 +1862,7 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\x12\x1f\n" +
 	"\vomit_totals\x18\x01 \x01(\bR\n" +
 	"omitTotals\x12.\n" +
-	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xd3\x10\n" +
+	"\x13omit_balanced_items\x18\x02 \x01(\bR\x11omitBalancedItems\"\xf8\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -1910,8 +1919,9 @@ const file_sunreach_v1_admin_service_proto_rawDesc = "" +
 	"\x13min_cluster_version\x18Z \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18[ \x01(\rR\x11maxClusterVersion\x128\n" +
 	"\x18promised_cluster_version\x18\\ \x01(\rR\x16promisedClusterVersion\x12'\n" +
-	"\x0fcluster_version\x18] \x01(\rR\x0eclusterVersion\x122\n" +
-	"\x15retired_token_key_ids\x18\x96\x01 \x03(\tR\x12retiredTokenKeyIds\x121\n" +
+	"\x0fcluster_version\x18] \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rtoken_key_ids\x18\x9e\x01 \x03(\tR\vtokenKeyIds\x122\n" +
+	"\x15issuer_oldest_key_ids\x18\x9f\x01 \x03(\tR\x12issuerOldestKeyIds\x121\n" +
 	"\x14disk_available_bytes\x18\xaa\x01 \x01(\x04R\x12diskAvailableBytes\x12'\n" +
 	"\x0fdisk_size_bytes\x18\xab\x01 \x01(\x04R\rdiskSizeBytes\x12)\n" +
 	"\x10disk_nearly_full\x18\xac\x01 \x01(\bR\x0ediskNearlyFull\"S\n" +

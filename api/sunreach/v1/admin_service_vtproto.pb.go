@@ -142,6 +142,28 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if len(m.IssuerOldestKeyIds) > 0 {
+		for iNdEx := len(m.IssuerOldestKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IssuerOldestKeyIds[iNdEx])
+			copy(dAtA[i:], m.IssuerOldestKeyIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IssuerOldestKeyIds[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if len(m.TokenKeyIds) > 0 {
+		for iNdEx := len(m.TokenKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TokenKeyIds[iNdEx])
+			copy(dAtA[i:], m.TokenKeyIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenKeyIds[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.LostRouteNodeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.LostRouteNodeIds {
@@ -163,17 +185,6 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xba
-	}
-	if len(m.RetiredTokenKeyIds) > 0 {
-		for iNdEx := len(m.RetiredTokenKeyIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.RetiredTokenKeyIds[iNdEx])
-			copy(dAtA[i:], m.RetiredTokenKeyIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredTokenKeyIds[iNdEx])))
-			i--
-			dAtA[i] = 0x9
-			i--
-			dAtA[i] = 0xb2
-		}
 	}
 	if m.CatchUpSentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatchUpSentBytes))
@@ -1867,18 +1878,24 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.CatchUpSentBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatchUpSentBytes))
 	}
-	if len(m.RetiredTokenKeyIds) > 0 {
-		for _, s := range m.RetiredTokenKeyIds {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if len(m.LostRouteNodeIds) > 0 {
 		l = 0
 		for _, e := range m.LostRouteNodeIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.TokenKeyIds) > 0 {
+		for _, s := range m.TokenKeyIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.IssuerOldestKeyIds) > 0 {
+		for _, s := range m.IssuerOldestKeyIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.DiskAvailableBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskAvailableBytes))
@@ -3506,38 +3523,6 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 150:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredTokenKeyIds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RetiredTokenKeyIds = append(m.RetiredTokenKeyIds, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 151:
 			if wireType == 0 {
 				var v uint32
@@ -3614,6 +3599,70 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostRouteNodeIds", wireType)
 			}
+		case 158:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenKeyIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenKeyIds = append(m.TokenKeyIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 159:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerOldestKeyIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerOldestKeyIds = append(m.IssuerOldestKeyIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskAvailableBytes", wireType)
@@ -7442,42 +7491,6 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 150:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredTokenKeyIds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.RetiredTokenKeyIds = append(m.RetiredTokenKeyIds, stringValue)
-			iNdEx = postIndex
 		case 151:
 			if wireType == 0 {
 				var v uint32
@@ -7554,6 +7567,78 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostRouteNodeIds", wireType)
 			}
+		case 158:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenKeyIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.TokenKeyIds = append(m.TokenKeyIds, stringValue)
+			iNdEx = postIndex
+		case 159:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerOldestKeyIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.IssuerOldestKeyIds = append(m.IssuerOldestKeyIds, stringValue)
+			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskAvailableBytes", wireType)

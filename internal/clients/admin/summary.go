@@ -41,16 +41,33 @@ func SummarizeStatus(world *topology.World, nodes []NodeReport) *WorldStatus {
 	summary := summarizeShards(world, nodes, world.Regions.ListShards())
 	for index := range nodes {
 		summary.addNetworkFaults(&nodes[index])
-		if ids := nodes[index].Status.GetRetiredTokenKeyIds(); len(ids) > 0 {
-			summary.addProblem("node %s still accepts tokens of the retired keys %v; copy the current token-keys.toml to it", nodes[index].Name, ids)
-		}
 	}
+	summary.addRetiredTokenKeys()
 	for _, link := range summary.Links {
 		if !link.Reachable {
 			summary.addProblem("region %s cannot reach region %s", link.From, link.To)
 		}
 	}
 	return summary
+}
+
+// addRetiredTokenKeys reports each node with a key that precedes the oldest of another node, or of a token's issuer.
+func (s *WorldStatus) addRetiredTokenKeys() {
+	isOldest := map[string]bool{}
+	for _, node := range s.Nodes {
+		for index, id := range node.Status.GetTokenKeyIds() {
+			isOldest[id] = isOldest[id] || index == 0 || slices.Contains(node.Status.GetIssuerOldestKeyIds(), id)
+		}
+	}
+	for _, node := range s.Nodes {
+		ids := node.Status.GetTokenKeyIds()
+		for index, id := range slices.Backward(ids) {
+			if index > 0 && isOldest[id] {
+				s.addProblem("node %s still accepts tokens of the retired keys %v; copy the current token-keys.toml to it", node.Name, ids[:index])
+				break
+			}
+		}
+	}
 }
 
 // SummarizeRegion is SummarizeStatus for the reports of one region's nodes. An

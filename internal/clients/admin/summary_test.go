@@ -89,3 +89,20 @@ func TestSummaryNamesEachProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyThatAnotherNodeHasRetiredIsAProblem(t *testing.T) {
+	world, reports := createHealthyReports(t)
+	for _, report := range reports {
+		report.Status.TokenKeyIds = []string{"old"}
+	}
+	reports[1].Status.TokenKeyIds = []string{"old", "new"}
+	if problems := SummarizeStatus(world, reports).Problems; len(problems) != 0 {
+		t.Errorf("problems = %q during a rotation, expected none", problems)
+	}
+	for _, report := range slices.Delete(slices.Clone(reports), 1, 2) {
+		report.Status.TokenKeyIds = []string{"new"}
+	}
+	if problems := SummarizeStatus(world, reports).Problems; len(problems) != 1 || !strings.Contains(problems[0], reports[1].Name+" still accepts tokens of the retired keys [old]") {
+		t.Errorf("problems = %q, expected one about the key old of node %s", problems, reports[1].Name)
+	}
+}

@@ -145,17 +145,15 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 	return principal, principal.validate()
 }
 
-// ListRetiredKeyIDs returns the keys that the file still has, although a
-// verified token shows that its issuer has retired them.
-func (v *Verifier) ListRetiredKeyIDs() (retired []string) {
-	var earlier []string
+// ListKeyIDs returns the keys of the file, oldest first, and those of them that a verified token has named as its issuer's oldest.
+func (v *Verifier) ListKeyIDs() (accepted, issuerOldest []string) {
 	for _, key := range v.ring.Load().Keys {
 		if _, isOldest := v.oldestKeyIDs.Load(key.ID); isOldest {
-			retired = earlier
+			issuerOldest = append(issuerOldest, key.ID)
 		}
-		earlier = append(earlier, key.ID)
+		accepted = append(accepted, key.ID)
 	}
-	return retired
+	return accepted, issuerOldest
 }
 
 // Principal is the holder of a verified token. It is immutable.

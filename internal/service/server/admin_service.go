@@ -59,7 +59,7 @@ func (a *adminService) captureShard(ctx context.Context, id topology.ShardID, cu
 func (a *adminService) GetNodeStatus(ctx context.Context, request *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
 	status, err := a.backend.GetStatus(ctx, request)
 	if err == nil {
-		status.RetiredTokenKeyIds = a.verifier.ListRetiredKeyIDs()
+		status.TokenKeyIds, status.IssuerOldestKeyIds = a.verifier.ListKeyIDs()
 	}
 	return status, err
 }
