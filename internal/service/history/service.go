@@ -7,6 +7,7 @@ package history
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -35,6 +36,7 @@ type Backend interface {
 	GetWorld() *topology.World
 	// GetCatalog returns nil until the node has loaded a shard.
 	GetCatalog() *catalog.Catalog
+	GetCellTime() time.Time
 }
 
 // ReadFunc validates, authorizes and executes a client's query. It passes

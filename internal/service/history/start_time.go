@@ -26,7 +26,7 @@ const (
 )
 
 // getStartPosition returns the cursor's element for a shard that did not answer when a
-// stream opened at openedAt. The other shards' answers guard against this node's clock.
+// stream opened at openedAt. The other shards' answers guard against this cell's clocks.
 func getStartPosition(openedAt time.Time, ends map[topology.ShardID]*chunk) uint64 {
 	start := hlc.FromTime(openedAt)
 	for _, end := range ends {
@@ -37,14 +37,14 @@ func getStartPosition(openedAt time.Time, ends map[topology.ShardID]*chunk) uint
 	return startTimeFlag | uint64(max(0, start.Add(-startTimeMargin)))
 }
 
-// measureClockLag returns how far the shard's clock is behind this node's, or behind the
+// measureClockLag returns how far the shard's clock is behind this cell's, or behind the
 // fastest one that the shard has heard, which may be that of a cursor. It also returns the last answer.
 func (r *shardReader) measureClockLag(ctx context.Context, shard topology.ShardID) (time.Duration, *chunk) {
 	first := r.pollPages(ctx, shard, math.MaxUint64)
 	// The first answer may have the time of an entry from before a downtime, so a lag counts only in a later entry.
 	for last, deadline := first, time.Now().Add(entryTimeout); ; last = r.pollPages(ctx, shard, math.MaxUint64) {
 		timestamp := hlc.Timestamp(last.GetTimestamp())
-		lag := max(hlc.FromTime(time.Now()), timestamp).Sub(timestamp - hlc.Timestamp(last.GetTimestampLead()))
+		lag := max(hlc.FromTime(r.backend.GetCellTime()), timestamp).Sub(timestamp - hlc.Timestamp(last.GetTimestampLead()))
 		if last.err != nil || lag < minClockLag {
 			return 0, last
 		}

@@ -94,6 +94,23 @@ func TestStreamThatOpensDuringACutAllowsForAClockThatIsCorrectedBeforeTheHeal(t 
 	})
 }
 
+func TestWallClockOfTheNodeDoesNotMoveTheStartOfAStream(t *testing.T) {
+	for _, wallClockLead := range []time.Duration{time.Minute, -time.Minute} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			w := newFinalizedWorld(t)
+			w.clockLags[0], w.clockLags[1] = wallClockLead, wallClockLead
+			w.advanceTime(2 * time.Minute)
+			w.mintAsset("oceania:1", "gold", 1)
+			w.setUnreachable(oceaniaOnly)
+			w.advanceTime(10 * time.Second)
+			events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
+			w.mintAsset("oceania:1", "gold", 2)
+			w.setUnreachable(0)
+			checkQuantities(t, events.receiveEntries(2*time.Second), 2)
+		})
+	}
+}
+
 func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)

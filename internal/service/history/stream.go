@@ -99,7 +99,7 @@ func newEventStream(ctx context.Context, reader *shardReader, request *sunreachv
 		}
 		s.accounts[shard][player.Account] = struct{}{}
 	}
-	openedAt := time.Now()
+	openedAt := reader.backend.GetCellTime()
 	ends := reader.readShards(ctx, endRequests)
 	startPosition := getStartPosition(openedAt, ends)
 	for shard, end := range ends {

@@ -70,6 +70,9 @@ func (w *testWorld) GetCatalog() *catalog.Catalog {
 	return w.catalog
 }
 
+// GetCellTime is that of a node in europe.
+func (w *testWorld) GetCellTime() time.Time { return time.Now().Add(-w.clockLags[0]) }
+
 func (w *testWorld) Submit(calls []*shard.Call) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
