@@ -214,6 +214,29 @@ func TestLateBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) {
 	w.requireWrite("listing_not_found", w.addPlayer(southShard, 20), bidFormat, auction, 20)
 }
 
+// The creator accepts a bid from the south while it defers its announcement, and then learns of the close.
+func TestAcceptedBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d auction_count: 12 auction {starting_bid: 10} auction_duration_ms: 60000", w.now.Add(2*time.Second)))
+	auctions, shards := w.getDrop(id).GetAuctionListingIds(), w.layout.GetShardMap()
+	auction := auctions[slices.IndexFunc(auctions, func(auction uint64) bool { return shards.GetObjectShard(auction) == shards.GetObjectShard(id) })]
+	bidder := w.addPlayer(southShard, 10)
+	w.isolateRegion(1, true)
+	w.requireWrite("ok", "west:0", controlDropFormat, id, "CLOSE")
+	restart := w.stopRegion(0)
+	w.advanceWithEntries(3 * time.Second)
+	restart()
+	w.restoreLinks()
+	w.isolateRegion(1, true)
+	w.requireWrite("ok", bidder, bidFormat, auction, 10)
+	w.healNetwork()
+	requireEqual(t, "unannounced", w.getDrop(id).GetUnannounced(), true)
+	w.requireWrite("listing_not_found", w.addPlayer(southShard, 20), bidFormat, auction, 20)
+	w.advanceWithEntries(2 * time.Minute)
+	w.requireAssets(bidder, "sword=1")
+	w.requireWrite("listing_not_found", w.addPlayer(southShard, 20), bidFormat, auction, 20)
+}
+
 func TestCloseAfterMissedPostponementIsHiddenUntilNewAnnouncement(t *testing.T) {
 	w := newCheckedWorld(t)
 	id, opensAt := w.createUnannouncedDrop()

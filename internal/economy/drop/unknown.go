@@ -27,6 +27,14 @@ func (s *Set) FindUnknownCreator(id uint64) (creator topology.ShardID, isUnknown
 	return creator, isUnknown && creator != s.Shard && s.Layout.HasShard(creator)
 }
 
+// FindDropID returns the ID of the drop that is, or auctions, id. It returns zero if this shard has no such drop.
+func (s *Set) FindDropID(id uint64) uint64 {
+	if target := s.findByTarget(id); target != nil {
+		return target.ID
+	}
+	return 0
+}
+
 // IsVisibilityUnknown reports whether id is a drop, or its auction, whose announcement is overdue.
 func (s *Set) IsVisibilityUnknown(id uint64) bool { return s.IsAnnouncementOverdue(s.findByTarget(id)) }
 

@@ -60,7 +60,7 @@ func (q *diskReadQueue) startRead(read *servedRead, key uint64) {
 			l.engine.logger.Error("disk read failed", "shard", l.replica.shard, "error", err)
 			l.engine.failCall(read.call, command.CodeUnavailable)
 		default:
-			l.completeRead(read.call, read.response)
+			l.completeRead(*read)
 		}
 		q.Finish(key, l.engine.now)
 	})

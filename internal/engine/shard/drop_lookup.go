@@ -17,18 +17,21 @@ func (e *Engine) startDropLookup(original *Call, lookup *queries.DropLookup) {
 	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original, lookup}, attempt: attempt{origin: e.self}})
 }
 
-// Complete repeats the original call if its target does not exist, and refuses it otherwise.
+// Complete refuses the original call unless its target does not exist. Then a read keeps its response, and a write is repeated.
 func (d *dropLookup) Complete(calls []*Call) {
 	read := calls[0]
-	switch {
-	case d.lookup.IsAbsent(read.Response):
+	switch isAbsent := d.lookup.IsAbsent(read.Response); {
+	case isAbsent && d.original.Command == nil:
+		d.engine.completeCall(d.original)
+	case isAbsent:
 		d.original.isTargetAbsent = true
 		d.engine.repeatCall(d.original)
 	case read.Result.Code == command.CodeRegionUnreachable && d.original.Command == nil:
 		// A write gets this refusal only from the log, after the check of its key.
-		d.original.Result = read.Result
+		d.original.Result, d.original.Response = read.Result, nil
 		d.engine.completeCall(d.original)
 	default:
+		d.original.Response = nil
 		d.engine.failCall(d.original, command.CodeUnavailable)
 	}
 }

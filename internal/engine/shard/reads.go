@@ -38,6 +38,8 @@ type servedRead struct {
 	call     *Call
 	response *sunreachv1.ReadResponse
 	readDisk queries.DiskQuery
+	// lookup is set if only a drop's creator can confirm that the listing does not exist.
+	lookup *queries.DropLookup
 }
 
 // readQueue holds reads until a quorum has confirmed, after they arrived, that
@@ -179,19 +181,17 @@ func (l *leader) executeRead(call *Call) (cost int) {
 	}
 	skippedBefore := l.replica.reader.GetSkippedRowCount()
 	response, readDisk := l.replica.reader.Query(call.Query)
-	l.reads.served = append(l.reads.served, servedRead{call, response, readDisk})
+	l.reads.served = append(l.reads.served, servedRead{call: call, response: response, readDisk: readDisk})
 	return 1 + response.SizeVT()/readCostUnitSizeBytes + (l.replica.reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
 }
 
 func (l *leader) finishReads() {
 	reads := &l.reads
 	for _, read := range reads.served {
-		switch lookup := l.replica.reader.PrepareDropLookup(read.call.Query.GetGetListing().GetListingId()); {
-		case lookup != nil && !read.call.isTargetAbsent:
-			l.engine.startDropLookup(read.call, lookup)
-		case read.readDisk == nil:
-			l.completeRead(read.call, read.response)
-		default:
+		read.lookup = l.replica.reader.PrepareDropLookup(read.call.Query.GetGetListing().GetListingId())
+		if read.readDisk == nil {
+			l.completeRead(read)
+		} else {
 			reads.enqueueDiskRead(read, l.engine.now)
 		}
 	}
@@ -201,7 +201,12 @@ func (l *leader) finishReads() {
 	reads.served, reads.shed = truncate(reads.served), truncate(reads.shed)
 }
 
-func (l *leader) completeRead(call *Call, response *sunreachv1.ReadResponse) {
-	call.Result, call.Response, call.Leader = command.Result{Code: command.CodeOK}, response, l.engine.self
+func (l *leader) completeRead(read servedRead) {
+	call := read.call
+	call.Result, call.Response, call.Leader = command.Result{Code: command.CodeOK}, read.response, l.engine.self
+	if read.lookup != nil && read.response.GetListing() == nil {
+		l.engine.startDropLookup(call, read.lookup)
+		return
+	}
 	l.engine.completeCall(call)
 }

@@ -116,6 +116,40 @@ func TestMadeUpDropIDsAreRejectedWithoutHoldingFunds(t *testing.T) {
 	})
 }
 
+func TestHiddenAuctionWithBidIsReadableDuringCutFromCreator(t *testing.T) {
+	for _, action := range []string{"CLOSE", "CANCEL"} { // A cancelled auction is read from the archive.
+		t.Run(action, func(t *testing.T) {
+			runCase(t, func(s *script) {
+				remoteShard := topology.NewShardID(1, 0)
+				bidder := s.createPlayer(remoteShard, 2000)
+				s.awaitRecovery()
+				announcesAt := s.getWallTime().Add(10 * time.Second)
+				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" auction_count:4 auction{starting_bid:10} auction_duration_ms:600000 opens_at:%d announces_at:%d}`,
+					announcesAt, announcesAt).Id
+				_, response := s.executeRead(s.shard, newDropQuery(id))
+				auctions, heal := response.GetDrop().GetAuctionListingIds(), s.cutRegions()
+				s.runFor(3 * time.Second)
+				s.startWrite(write{request: s.newRequest(s.sender, `control_drop{drop_id:%d action:DROP_ACTION_%s}`, id, action), entry: s.findLeader(s.shard)})
+				s.runFor(announcesAt.Sub(s.getWallTime()) + time.Second)
+				s.startWrite(write{request: s.newRequest(bidder, dropBidFormat, auctions[1]), entry: s.findLeader(remoteShard)})
+				s.runFor(time.Second)
+				requireReads := func(expectedUnusedIDCode string) {
+					s.requireListingRead(auctions[1], "ok")
+					s.requireListingRead(auctions[3], expectedUnusedIDCode)
+					s.requireListingRead(auctions[3]+1000, expectedUnusedIDCode)
+				}
+				heal()
+				s.runFor(time.Minute)
+				requireReads("listing_not_found")
+				heal = s.cutRegions()
+				s.runFor(3 * time.Second)
+				requireReads("region_unreachable")
+				heal()
+			})
+		})
+	}
+}
+
 // The leader confirms reads without its disk, but applies no entry with the current time.
 func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
 	runCase(t, func(s *script) {

@@ -40,6 +40,8 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 	if !isUnknown {
 		return nil
 	}
+	// get_listing returns a hidden auction that has had a bid, so only the drop shows whether it is announced.
+	id = cmp.Or(r.Drops.FindDropID(id), id)
 	query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
 	if objectid.IsDropAuction(id) {
 		query.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
