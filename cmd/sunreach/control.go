@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
@@ -51,44 +50,39 @@ func (f *writeFlags) executeControl(ctx context.Context, request *sunreachv1.Wri
 	for _, region := range world.Regions {
 		regions = append(regions, region.Name)
 	}
-	var confirmations controlConfirmations
 	response, err := executeInRegions(request, regions, deciders, func() (*sunreachv1.WriteResponse, error) {
-		startedAt := time.Now()
-		response, err := attempts.executeNext(func() (*sunreachv1.WriteResponse, error) { return flags.executeWrite(ctx, request) })
-		region, _, _ := strings.Cut(request.GetPlayer(), ":")
-		confirmations.recordResponse(region, response, time.Since(startedAt))
-		return response, err
+		return attempts.executeNext(func() (*sunreachv1.WriteResponse, error) { return flags.executeWrite(ctx, request) })
 	})
-	if err == nil && !isReversible(request) && len(confirmations.missedRegions) > len(response.GetUnconfirmedRegions()) {
-		drop := f.readControlledDrop(ctx, confirmations.firstRegion, request.GetControlDrop().GetDropId())
-		response.UnconfirmedRegions = confirmations.listUnconfirmedRegions(drop, response.GetUnconfirmedRegions())
-	}
 	return response, errors.Join(err, attempts.waitForExpiry(ctx))
 }
 
 func hasKey(decider admin.Decider) bool { return decider.HasKey }
 
 // executeInRegions calls execute for each decider whose region may still lack the effect of request.
-// It returns the first success, or else the first rejection, with the regions that may lack it in the end.
+// It returns the first success, or else the first rejection, with the regions that may lack it in the end,
+// and those that it reached only after its confirmation_deadline.
 func executeInRegions(request *sunreachv1.WriteRequest, regions []string, deciders []admin.Decider,
 	execute func() (*sunreachv1.WriteResponse, error),
 ) (result *sunreachv1.WriteResponse, resultErr error) {
 	unconfirmed, isDecided := slices.Clone(regions), false
+	unconfirmedByDeadline := slices.Clone(regions)
 	for _, decider := range deciders {
 		if !slices.Contains(unconfirmed, decider.Region) {
 			continue
 		}
 		request.Player = decider.Player
 		response, err := execute()
+		isLate := isRepetitionLate(result.GetConfirmationDeadline(), response)
+		isConfirmed := func(string) bool { return false }
 		switch code := response.GetError().GetCode(); {
 		case err == nil:
-			unconfirmed = slices.DeleteFunc(unconfirmed, func(region string) bool { return !slices.Contains(response.GetUnconfirmedRegions(), region) })
+			isConfirmed = func(region string) bool { return !slices.Contains(response.GetUnconfirmedRegions(), region) }
 			if !isDecided || resultErr != nil {
 				result, resultErr, isDecided = response, nil, true
 			}
 		case code == command.CodeDropClosed.String() && request.GetControlDrop().GetAction() != sunreachv1.DropAction_DROP_ACTION_RESUME:
 			// This region has stopped the drop, which says nothing of the others.
-			unconfirmed = slices.DeleteFunc(unconfirmed, func(region string) bool { return region == decider.Region })
+			isConfirmed = func(region string) bool { return region == decider.Region }
 			if !isDecided {
 				result, resultErr, isDecided = response, err, true
 			}
@@ -98,15 +92,29 @@ func executeInRegions(request *sunreachv1.WriteRequest, regions []string, decide
 		default:
 			return response, err
 		}
+		if unconfirmed = slices.DeleteFunc(unconfirmed, isConfirmed); !isLate {
+			unconfirmedByDeadline = slices.DeleteFunc(unconfirmedByDeadline, isConfirmed)
+		}
 	}
 	if isDecided {
-		result.UnconfirmedRegions = unconfirmed
+		result.UnconfirmedRegions = unconfirmedByDeadline
 	}
 	return result, resultErr
 }
 
+// isRepetitionLate reports whether the regions that response confirms may have got the action after deadline, which is zero
+// if there is none. A response with the same deadline confirms only regions that have met it, whatever its timestamp.
+func isRepetitionLate(deadline int64, response *sunreachv1.WriteResponse) bool {
+	return deadline != 0 && response.GetConfirmationDeadline() != deadline && response.GetTimestamp()-response.GetTimestampLead() >= deadline
+}
+
 func warnOfUnconfirmedRegions(response *sunreachv1.WriteResponse) {
-	if regions := response.GetUnconfirmedRegions(); len(regions) > 0 {
+	switch regions, deadline := response.GetUnconfirmedRegions(), response.GetConfirmationDeadline(); {
+	case len(regions) == 0:
+	case deadline != 0:
+		fmt.Fprintf(os.Stderr, "Warning: not confirmed in %s by confirmation_deadline=%d, from when players there may see or buy the drop. "+
+			"A region that still lacks the action applies it when it is reachable again.\n", strings.Join(regions, ", "), deadline)
+	default:
 		fmt.Fprintf(os.Stderr, "Warning: not confirmed in %s. A region applies the action when it is reachable again.\n", strings.Join(regions, ", "))
 	}
 }

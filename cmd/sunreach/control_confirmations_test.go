@@ -1,41 +1,61 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 func TestRepetitionAfterAnnouncementStaysUnconfirmed(t *testing.T) {
-	newDrop := func(announcesAt int64, isUnannounced bool) *sunreachv1.Drop {
-		return &sunreachv1.Drop{Unannounced: isUnannounced, Terms: &sunreachv1.CreateDrop{AnnouncesAt: announcesAt}}
-	}
-	for _, repetition := range []*sunreachv1.WriteResponse{
-		{Outcome: sunreachv1.Outcome_OUTCOME_OK, Timestamp: 1300, TimestampLead: 1000, UnconfirmedRegions: []string{"a", "c"}},
-		{Outcome: sunreachv1.Outcome_OUTCOME_REJECTED, Timestamp: 300, Error: &sunreachv1.Error{Code: "drop_closed"}},
+	for name, test := range map[string]struct {
+		firstDeadline, repeatedDeadline int64
+		// The repetition in region b is decided at 300, and succeeds or is drop_closed.
+		expectedAfterSuccess, expectedAfterRejection string
+	}{
+		"no pending announcement":          {0, 0, "[c]", "[c]"},
+		"retry of a recorded action":       {50, 0, "[b c]", "[b c]"},
+		"late repetition":                  {200, 0, "[b c]", "[b c]"},
+		"repetition at the deadline":       {300, 0, "[b c]", "[b c]"},
+		"repetition in time":               {301, 0, "[c]", "[c]"},
+		"repetition waits to the deadline": {250, 250, "[c]", "[b c]"},
+		"repetition under a later one":     {250, 400, "[b c]", "[b c]"},
 	} {
-		var confirmations controlConfirmations
-		first := &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK, Timestamp: 200, UnconfirmedRegions: []string{"b", "c"}}
-		confirmations.recordResponse("a", first, 100*time.Microsecond)
-		confirmations.recordResponse("b", repetition, 0)
-		confirmations.recordResponse("c", nil, 0)
-		for name, test := range map[string]struct {
-			drop     *sunreachv1.Drop
-			expected string
-		}{
-			"no announcement":             {newDrop(0, false), "[c]"},
-			"announced before the action": {newDrop(50, false), "[c]"},
-			"retry of a recorded action":  {newDrop(50, true), "[b c]"},
-			"late repetition":             {newDrop(200, true), "[b c]"},
-			"late repetition on creator":  {newDrop(200, false), "[b c]"},
-			"repetition in time":          {newDrop(301, true), "[c]"},
-			"failed read":                 {nil, "[b c]"},
+		for repetition, expected := range map[*sunreachv1.WriteResponse]string{
+			{Timestamp: 1300, TimestampLead: 1000, UnconfirmedRegions: []string{"a", "c"}, ConfirmationDeadline: test.repeatedDeadline}: test.expectedAfterSuccess,
+			{Timestamp: 300, Error: &sunreachv1.Error{Code: "drop_closed"}}:                                                             test.expectedAfterRejection,
 		} {
-			if actual := fmt.Sprint(confirmations.listUnconfirmedRegions(test.drop, []string{"c"})); actual != test.expected {
-				t.Errorf("%s with repetition={%v}: unconfirmed_regions=%s, expected %s", name, repetition, actual, test.expected)
+			request := &sunreachv1.WriteRequest{}
+			responses := map[string]*sunreachv1.WriteResponse{
+				"a": {Timestamp: 200, UnconfirmedRegions: []string{"b", "c"}, ConfirmationDeadline: test.firstDeadline}, "b": repetition,
+			}
+			deciders := []admin.Decider{{Region: "a", Player: "a"}, {Region: "b", Player: "b"}, {Region: "c", Player: "c"}}
+			result, err := executeInRegions(request, []string{"a", "b", "c"}, deciders, func() (*sunreachv1.WriteResponse, error) {
+				response := responses[request.GetPlayer()]
+				if response == nil || response.GetError() != nil {
+					return response, errors.New("the write failed")
+				}
+				return response, nil
+			})
+			if actual := fmt.Sprint(result.GetUnconfirmedRegions()); actual != expected || err != nil {
+				t.Errorf("%s with repetition={%v}: unconfirmed_regions=%s and error=%v, expected %s", name, repetition, actual, err, expected)
 			}
 		}
+	}
+}
+
+func TestRepetitionConfirmsRegionOfUnreachableCreator(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe --region oceania")
+	created := connectFixtureClient(sunreach, defaultWorldDirectory).
+		requireWrite("", "oceania:0", "create_drop {item: 'sunblade' currency: 'gold' price: 7 stock_count: 4}")
+	sunreach.runCommand("dev fault cut europe oceania")
+	sunreach.waitForOutput("status", "region europe cannot reach region oceania")
+	sunreach.waitForOutput("status", "region oceania cannot reach region europe")
+	for _, action := range []string{"close", "cancel"} {
+		requireText(t, sunreach.runCommand(fmt.Sprintf("drop %s %d", action, created.GetId())), `"oceania"`, false)
 	}
 }

@@ -140,6 +140,36 @@ func TestControlThatArrivesAfterAnnouncementIsUnconfirmed(t *testing.T) {
 	}
 }
 
+func TestControlResultHasConfirmationDeadline(t *testing.T) {
+	for _, test := range []struct {
+		version           format.Version
+		announcementDelay time.Duration
+		hasDeadline       bool
+	}{{format.Latest, 2 * time.Second, true}, {format.Latest, time.Minute, true}, {format.Latest, 0, false}, {format.Version2, time.Minute, false}} {
+		w := newCheckedWorld(t)
+		w.setVersion(test.version)
+		announcesAt := w.now.Add(test.announcementDelay)
+		id := w.createDrop(fmt.Sprintf("stock_count: 1 announces_at: %d opens_at: %[1]d", announcesAt))
+		w.isolateRegion(2, false)
+		for _, action := range []string{"CLOSE", "CANCEL"} {
+			key := w.queueWrite(operator, w.newKey(), controlDropFormat, id, action)
+			w.runUntilIdle()
+			w.requireReload()
+			w.restartLeaders()
+			w.advanceWithEntries(6 * time.Second)
+			w.requireCode(key, "ok")
+			result, expected := w.results[key], int64(0)
+			if test.hasDeadline && action == "CLOSE" {
+				expected = int64(announcesAt)
+			}
+			response := protocol.BuildWriteResponse(&result, w.layout, nil)
+			requireEqual(t, fmt.Sprintf("confirmation_deadline of %s with %+v", action, test), response.GetConfirmationDeadline(), expected)
+			requireEqual(t, "price", response.GetPrice(), 0)
+		}
+		w.healNetwork()
+	}
+}
+
 // The command line repeats a cancellation in each unconfirmed region, which may have announced the drop by then.
 func TestRepeatedCancellationDoesNotAnnounceDrop(t *testing.T) {
 	w := newCheckedWorld(t)

@@ -6,8 +6,8 @@
 
 **Cause.** The command repeats a close or a cancellation in each unconfirmed region, and counted the repetition as a confirmation even after `announces_at`.
 
-**Fix.** If a repetition confirmed a region, the command reads the drop afterwards. If the action preceded the announcement, a region that confirmed after `announces_at` stays in the list.
+**Fix.** If the action preceded the announcement, a region that confirmed after `announces_at` stays in the list.
 
-**Cost.** One more read during a cut, of at most 10 s. If it fails, every region that the first write named stays in the list.
+**Failed attempt.** The command first read the drop afterwards to learn that, which [named regions wrongly](drop-cancel-names-confirmed-region.md). That page has the replacement and its cost.
 
 **Test.** `TestRepetitionAfterAnnouncementStaysUnconfirmed`.

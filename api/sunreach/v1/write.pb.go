@@ -766,8 +766,11 @@ type WriteResponse struct {
 	// For an operator's action on the whole world: the regions that had not confirmed
 	// it when it was answered. Each applies it as soon as it is reachable.
 	UnconfirmedRegions []string `protobuf:"bytes,200,rep,name=unconfirmed_regions,json=unconfirmedRegions,proto3" json:"unconfirmed_regions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a control_drop that postpones a drop or ends it unannounced, from cluster
+	// version 3: the time at which a region without the action announces or opens it.
+	ConfirmationDeadline int64 `protobuf:"varint,201,opt,name=confirmation_deadline,json=confirmationDeadline,proto3" json:"confirmation_deadline,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -896,6 +899,13 @@ func (x *WriteResponse) GetUnconfirmedRegions() []string {
 		return x.UnconfirmedRegions
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetConfirmationDeadline() int64 {
+	if x != nil {
+		return x.ConfirmationDeadline
+	}
+	return 0
 }
 
 // AbandonKey settles a write whose outcome is unknown, under that write's player
@@ -2690,7 +2700,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xef\x03\n" +
+	"\b_wait_ms\"\xa5\x04\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2707,7 +2717,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	" \x01(\x04R\fofferVersion\x12\x18\n" +
 	"\adeposit\x18\v \x01(\x03R\adeposit\x12(\n" +
 	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\x120\n" +
-	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\"@\n" +
+	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\x124\n" +
+	"\x15confirmation_deadline\x18\xc9\x01 \x01(\x03R\x14confirmationDeadline\"@\n" +
 	"\n" +
 	"AbandonKey\x122\n" +
 	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +

@@ -817,6 +817,13 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmationDeadline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmationDeadline))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.UnconfirmedRegions) > 0 {
 		for iNdEx := len(m.UnconfirmedRegions) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnconfirmedRegions[iNdEx])
@@ -3039,6 +3046,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ConfirmationDeadline != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmationDeadline))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5266,6 +5276,25 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnconfirmedRegions = append(m.UnconfirmedRegions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmationDeadline", wireType)
+			}
+			m.ConfirmationDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmationDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10409,6 +10438,25 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnconfirmedRegions = append(m.UnconfirmedRegions, stringValue)
 			iNdEx = postIndex
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmationDeadline", wireType)
+			}
+			m.ConfirmationDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmationDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -230,7 +230,7 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationControlDrop, Name: "control_drop", MinVersion: format.Version1, Roles: RoleOperator,
-		Player: PlayerIsOptional, IsUnrestricted: true, Target: TargetDrop,
+		Player: PlayerIsOptional, IsUnrestricted: true, Target: TargetDrop, Result: ResultConfirmationDeadline,
 		fields: fieldControl | fieldDrop, isValid: func(c *Command) bool { return c.DropAction.String() != "" },
 	},
 	{

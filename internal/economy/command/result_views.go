@@ -2,6 +2,7 @@ package command
 
 import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -25,6 +26,8 @@ const (
 	ResultLeaseEpoch
 	// ResultOfferVersion is a trade's version after an offer.
 	ResultOfferVersion
+	// ResultConfirmationDeadline is the time by which a region had to confirm a broadcast, or zero.
+	ResultConfirmationDeadline
 )
 
 // A check returns Passed, which has no code, or the result that ends the command.
@@ -131,6 +134,14 @@ func (r *Result) SetUnconfirmedRegions(regions topology.RegionSet) {
 // GetUnconfirmedRegions reverses SetUnconfirmedRegions.
 func (r *Result) GetUnconfirmedRegions() topology.RegionSet {
 	return topology.RegionSet(selectIf(r.Code == CodeOK, uint64(r.Asset)))
+}
+
+// SetConfirmationDeadline sets the time of a ResultConfirmationDeadline.
+func (r *Result) SetConfirmationDeadline(deadline hlc.Timestamp) { r.Value = int64(deadline) }
+
+// GetConfirmationDeadline reverses SetConfirmationDeadline.
+func (r *Result) GetConfirmationDeadline() hlc.Timestamp {
+	return hlc.Timestamp(selectIf(r.hasKind(ResultConfirmationDeadline), r.Value))
 }
 
 // MarkPlayerWrite says, in key_abandoned or key_not_found, that a player token has used the key.

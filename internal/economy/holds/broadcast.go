@@ -20,6 +20,8 @@ const recordBroadcast = 'b'
 // broadcastTimeout bounds the wait for a region that seemed reachable. It exceeds a failover and a round trip.
 const broadcastTimeout = 5 * time.Second
 
+const broadcastTagConfirmationDeadline = 1
+
 // broadcast has the acknowledgements of one setting, from format.Version2. It is
 // keyed by the ID of its hold, and outlives the hold until the last one has arrived.
 type broadcast struct {
@@ -29,6 +31,8 @@ type broadcast struct {
 	// deadline is zero after the timeout.
 	deadline hlc.Timestamp
 	timer    flat.Handle
+	// confirmationDeadline is that of LimitBroadcast, from format.Version3.
+	confirmationDeadline hlc.Timestamp
 }
 
 func (b *broadcast) getOutstandingRegions() (regions topology.RegionSet) {
@@ -102,6 +106,9 @@ func (t *Table) SettleBroadcast(hold *Hold, settlement *message.Settlement) {
 	if isTracked {
 		settlement.Result.SetUnconfirmedRegions(remaining.unreachable | remaining.getOutstandingRegions())
 	}
+	if remaining.confirmationDeadline != 0 {
+		settlement.Result.SetConfirmationDeadline(remaining.confirmationDeadline)
+	}
 	if value.acknowledgementCount == 0 || isTracked && remaining.deadline == 0 {
 		if t.context.Version >= format.Version3 {
 			// The last acknowledgement to arrive may be older than another. The result's consistency token must cover all.
@@ -149,7 +156,8 @@ func appendBroadcast(buffer []byte, source *records.Row[broadcast]) []byte {
 	for _, count := range source.Value.outstandingCounts {
 		buffer = records.AppendIntegers(buffer, uint64(count))
 	}
-	return records.AppendIntegers(buffer, uint64(source.Value.unreachable), uint64(source.Value.deadline))
+	buffer = records.AppendIntegers(buffer, uint64(source.Value.unreachable), uint64(source.Value.deadline))
+	return wire.AppendOptional(buffer, broadcastTagConfirmationDeadline, uint64(source.Value.confirmationDeadline))
 }
 
 func (t *Table) loadBroadcast(decoder *wire.Decoder, target *records.Row[broadcast]) {
@@ -161,4 +169,5 @@ func (t *Table) loadBroadcast(decoder *wire.Decoder, target *records.Row[broadca
 	if records.ReadInteger(decoder, &value.deadline); value.deadline != 0 {
 		t.startBroadcastTimer(target)
 	}
+	value.confirmationDeadline = hlc.Timestamp(decoder.ReadOptional(broadcastTagConfirmationDeadline))
 }
