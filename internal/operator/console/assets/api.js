@@ -174,7 +174,9 @@ export async function executeWrite(request, description = Object.keys(request).j
       }
       const isUnconfirmed = (region) =>
         repeated.error ? !isStopped(repeated) || region !== decider.region : repeated.unconfirmed_regions?.includes(region);
-      response.unconfirmed_regions = response.unconfirmed_regions.filter(isUnconfirmed);
+      if (!isRepetitionLate(response.confirmation_deadline, repeated)) {
+        response.unconfirmed_regions = response.unconfirmed_regions.filter(isUnconfirmed);
+      }
     }
   }
   removeOpenWrite(setting ?? identity);
@@ -182,4 +184,10 @@ export async function executeWrite(request, description = Object.keys(request).j
     throw new Error(formatError(response.error));
   }
   return response;
+}
+
+/** Reports whether repeated may have taken effect after deadline. A response with the same deadline confirms only regions that have met it. */
+function isRepetitionLate(deadline, repeated) {
+  const decidedAt = Number(repeated.timestamp) - Number(repeated.timestamp_lead ?? 0);
+  return Number(deadline) > 0 && repeated.confirmation_deadline !== deadline && decidedAt >= Number(deadline);
 }

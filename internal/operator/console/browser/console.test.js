@@ -235,6 +235,24 @@ test("a switch is repeated in a region that has not confirmed it, and names the 
   assert.equal(await page.locator("#notifications").getByText("Done").count(), 0);
 });
 
+test("a repetition confirms a region only by the confirmation_deadline of the first response", async () => {
+  await openView("Controls");
+  for (const [timestamp, expected] of [
+    ["299", "Done: Enable trading"],
+    ["300", "Not confirmed in oceania by its deadline: Enable trading"],
+  ]) {
+    const overrides = {
+      "europe:0": { unconfirmed_regions: ["oceania"], confirmation_deadline: "200" },
+      "oceania:0": { unconfirmed_regions: [], timestamp, timestamp_lead: "100" },
+    };
+    await page.route(WRITE_ROUTE, async (route) => {
+      await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...overrides[route.request().postDataJSON().player] } });
+    });
+    await submitAndWait(expected, "Feature switches", { feature: "trading", action: "Enable" }, "Apply");
+    await page.unroute(WRITE_ROUTE);
+  }
+});
+
 test("an invalid write leaves nothing in flight", async () => {
   await submitAndWait("invalid_argument", "Freeze a player", { player: "nowhere:1" }, "Apply");
   assert.equal(await findPanel(page, "Writes in flight").count(), 0);

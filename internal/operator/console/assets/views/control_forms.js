@@ -5,11 +5,14 @@ export const DIGITS = { inputmode: "numeric", pattern: "[0-9]+" };
 
 /** Executes request. It is reported as done only if it is in force in every region. */
 export async function executeAndReport(request, description) {
-  const { unconfirmed_regions: regions = [] } = await executeWrite(request, description);
+  const { unconfirmed_regions: regions = [], confirmation_deadline: deadline } = await executeWrite(request, description);
   if (regions.length === 0) {
     return `Done: ${description}.`;
   }
-  showNotification("warning", `Not confirmed in ${regions.join(", ")}: ${description}. A region applies it when it is reachable again.`);
+  const detail = deadline
+    ? ` by its deadline: ${description}. Players there may see or buy the drop. A region that still lacks the action`
+    : `: ${description}. A region`;
+  showNotification("warning", `Not confirmed in ${regions.join(", ")}${detail} applies it when it is reachable again.`);
   return undefined;
 }
 
