@@ -1,9 +1,12 @@
 package economy_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 )
@@ -79,4 +82,55 @@ func TestUpgradeRenewsSerialsOfAuctionsThatVersion2Restored(t *testing.T) {
 	w.advanceWithEntries(time.Second)
 	requireEqual(t, "the serial was issued before", buyAuction(restoredID) == lostSerial, false)
 	requireEqual(t, "serial of an auction created after the restore", buyAuction(laterID), expectedSerial)
+}
+
+func TestUpgradeRenewsSeedOfDrawThatVersion2Restored(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version2)
+	restoredID := w.createDrop("stock_count: 2 " + drawTerms)
+	players := w.enterDraw(restoredID, southShard, 3)
+	getSeedHash := func(id uint64) []byte { return w.getDrop(id).GetDraw().GetSeedHash() }
+	restoreAt, usedHashes := w.backUpForRestoreAt(), map[string]bool{string(getSeedHash(restoredID)): true}
+	for _, isRaisedByMessage := range []bool{false, false, true, true} {
+		w.setVersion(format.Version2)
+		w.now = w.now.Add(time.Second)
+		restoreAt(0)
+		laterID := w.createDrop("stock_count: 2 " + drawTerms)
+		laterHash := getSeedHash(laterID)
+		if isRaisedByMessage {
+			w.byID[southShard].builder.Version = format.Version3
+			w.requireWrite("ok", "south:0", controlDropFormat, laterID, "PAUSE")
+		}
+		w.setVersion(format.Version3)
+		w.advanceWithEntries(100 * time.Millisecond)
+		hash := string(getSeedHash(restoredID))
+		requireEqual(t, fmt.Sprint("the seed was used before, with isRaisedByMessage=", isRaisedByMessage), usedHashes[hash], false)
+		requireEqual(t, "a draw created after the restore keeps its seed", bytes.Equal(getSeedHash(laterID), laterHash), true)
+		usedHashes[hash] = true
+	}
+	w.advanceWithEntries(time.Minute)
+	w.checkDraw(restoredID, players)
+}
+
+// The first release restored the records of a backup unchanged.
+func TestUpgradeRenewsSerialsOfDropThatVersion1Restored(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version1)
+	buyer, id := w.addPlayer(southShard, 1000), w.createDrop("stock_count: 3")
+	var backups []*kv.Batch
+	for _, shard := range w.shards {
+		backups = append(backups, w.copyRecords(shard, false))
+	}
+	lostSerial := w.buyDropCopy(buyer, id)
+	for index, shard := range w.shards {
+		w.installRecords(shard, backups[index])
+	}
+	w.advanceWithEntries(time.Second)
+	w.setVersion(format.Version3)
+	w.advanceWithEntries(time.Second)
+	var failure error
+	if w.buyDropCopy(buyer, id) == lostSerial {
+		failure = fmt.Errorf("serial=%d was issued before the restore too", lostSerial)
+	}
+	expectedfailure.Require(t, "changes-4", failure)
 }

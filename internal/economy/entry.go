@@ -123,6 +123,8 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	if s.isRestored {
 		s.startEpoch(checked.time.CellTime)
+	}
+	if transition.IsRestore || s.context.Version > transition.PreviousVersion {
 		transition.Entropy = findEntropy(entry[entryHeaderSizeBytes:])
 	}
 	s.context.EpochClock.Advance(checked.time.CellTime)

@@ -49,7 +49,6 @@ func (w *world) backUp() (restore func()) {
 		for index, shard := range w.shards {
 			w.installRecords(shard, backups[index])
 			requireEqual(w.t, "is initial", shard.leader.state.IsInitial(), true)
-			shard.builder.AddEntropy(shard.leader.state, w.random)
 			w.commitEntry(shard)
 		}
 		w.now = w.now.Add(time.Millisecond)

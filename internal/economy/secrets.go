@@ -11,7 +11,7 @@ import (
 )
 
 // No export has the seed of a draw that still takes entries, and so no backup has.
-// A restored shard derives new seeds from random bytes in its first entry.
+// A restored shard derives new seeds from random bytes in its first entry of format.Version3.
 
 // RedactRecord returns the value that an export has for a record. It does not modify value.
 func RedactRecord(key, value []byte) []byte {
@@ -21,9 +21,13 @@ func RedactRecord(key, value []byte) []byte {
 	return value
 }
 
-// AddEntropy adds bytes from random if the entry may be the first of state after a restore.
+// AddEntropy adds bytes from random if the entry may be the first of format.Version3 after a restore of state.
+// It follows AddMessages, because a message can raise the version.
 func (b *EntryBuilder) AddEntropy(state *State, random *rand.Rand) {
-	if !state.isRestored || b.Version != 0 && b.Version < format.Version3 {
+	if !state.isRestored && (state.context.Epoch == 0 || state.context.Version >= format.Version3) {
+		return
+	}
+	if checked, err := state.checkEntry(b.Finish(0, 0)); err != nil || checked.version < format.Version3 {
 		return
 	}
 	var entropy []byte

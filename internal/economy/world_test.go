@@ -221,6 +221,7 @@ func (w *world) commitEntry(shard *testShard) {
 	if w.eastClockOffset != 0 && shard.id.Region() != 0 {
 		shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: w.now})
 	}
+	shard.builder.AddEntropy(shard.leader.state, w.random)
 	entry, output := shard.builder.Finish(timestamp, unreachable), &shard.leader.output
 	shard.builder.Reset()
 	if w.hasFollowers {

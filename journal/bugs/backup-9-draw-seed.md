@@ -8,7 +8,7 @@
 
 **Fix**, from version 3. The definition has only the hash. The creator keeps the seed in a record of its own, which `ExportShard` sends as zeros to every token, and sends it to the shards once all
 have closed their entries. A restored creator replaces that record from random bytes that its leader puts into the first entry, so two restores of one backup differ too.
-A draw whose seed had been sent keeps it, and gets the same winners. Draws that are open at the finalization are converted, with their seed and hash.
+A draw whose seed had been sent keeps it, and gets the same winners. Draws that are open at the finalization are converted, with their seed and hash, unless [version 2 restored them](draw-keeps-published-seed-after-older-restore.md).
 
 Zeroing the seed's bytes wherever they occur was rejected on paper: it changes queued messages, whose checksums a restored world compares, so it cannot serve backups.
 

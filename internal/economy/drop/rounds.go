@@ -99,11 +99,12 @@ func (s *Set) sealOlderDraws() {
 }
 
 // renewDraws replaces the seeds that the world may have published after its backup.
-func (s *Set) renewDraws(entropy []byte) {
+func (s *Set) renewDraws(transition Transition) {
 	for _, target := range s.listUndrawn() {
-		definition := target.Definition
-		s.sealDraw(&definition, sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(entropy), definition.ID)))
-		s.startRound(&definition)
+		if definition := target.Definition; transition.IsRestore || s.isFromBackup(target) {
+			s.sealDraw(&definition, sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(transition.Entropy), definition.ID)))
+			s.startRound(&definition)
+		}
 	}
 }
 

@@ -11,9 +11,10 @@ import (
 type Transition struct {
 	PreviousVersion format.Version
 	PreviousTime    hlc.Timestamp
-	// IsRestore says that the entry starts an epoch. Entropy is then its leader's random bytes.
+	// IsRestore says that the entry starts an epoch.
 	IsRestore bool
-	Entropy   []byte
+	// Entropy is the leader's random bytes, in the first entry of format.Version3 after a restore.
+	Entropy []byte
 }
 
 // BeginEntry runs before an entry's timers.
@@ -21,10 +22,8 @@ func (s *Set) BeginEntry(transition Transition) {
 	if s.Version < format.Version3 {
 		return
 	}
-	if transition.IsRestore {
-		s.renewDraws(transition.Entropy)
-	}
 	if transition.IsRestore || transition.PreviousVersion < format.Version3 {
+		s.renewDraws(transition)
 		for _, id := range s.ListIDs() {
 			if target := s.byID[id]; transition.IsRestore || s.isFromBackup(target) {
 				target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.RenewDropAuctionSerial(id) })

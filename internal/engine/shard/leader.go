@@ -141,7 +141,6 @@ func (l *leader) propose(isTick bool) {
 	builder.Version = max(engine.world.GetClusterVersion(), l.replica.GetVersion())
 	l.logSuspectReceipts(builder)
 	l.logMarks(builder)
-	builder.AddEntropy(l.replica.State, engine.config.Replication.Random)
 	if engine.now-l.acknowledgementsLoggedAt >= tickInterval/2 {
 		l.acknowledgementsLoggedAt = engine.now
 		l.sender.DrainAcknowledgements(builder.AddAcknowledgement)
@@ -166,6 +165,7 @@ func (l *leader) propose(isTick bool) {
 			liveWorkCount += batch.Count
 		}
 	})
+	builder.AddEntropy(l.replica.State, engine.config.Replication.Random)
 	builder.AddCellTime(l.advanceTime())
 	l.lastProposedAt = engine.now
 	index, err := engine.host.Propose(l.replica.shard, builder.Finish(l.timestamp, engine.unreachable))
