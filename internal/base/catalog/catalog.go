@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,17 +105,24 @@ type contents struct {
 	revision uint64
 }
 
+// idIndex depends only on the IDs and kinds of a catalog's assets.
+type idIndex struct {
+	// ids and currencies have the order of assets.
+	ids, currencies []AssetID
+	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
+	byDenseID  []int32
+	bySparseID map[AssetID]int32
+}
+
 // Catalog is an immutable, validated set of assets and rules. It is safe for
 // concurrent use. Callers must not modify what its methods return.
 type Catalog struct {
 	contents
-	// ids has the order of assets.
-	ids []AssetID
-	// byDenseID and bySparseID have indexes of assets plus one, so that zero means none.
-	byDenseID     []int32
-	bySparseID    map[AssetID]int32
-	byName        map[string]*Asset
-	currencyCount int
+	idIndex
+	// idsByFoldedName has the names in lower case.
+	idsByFoldedName map[string]AssetID
+	// assetHashSum is the sum of hashAsset over assets.
+	assetHashSum uint64
 	// categories and names are built at their first use, so only a catalog that serves searches has them.
 	categories                map[string]*Selection
 	names                     *nameIndex
@@ -136,27 +145,37 @@ func newPartial(rules Rules, assets []Asset) (*Catalog, error) {
 		return nil, err
 	}
 	catalog := &Catalog{
-		contents:   contents{rules: rules, assets: slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) })},
-		ids:        make([]AssetID, len(assets)),
-		bySparseID: map[AssetID]int32{},
-		byName:     make(map[string]*Asset, len(assets)),
+		contents:        contents{rules: rules, assets: slices.SortedFunc(slices.Values(assets), func(a, b Asset) int { return int(int64(a.ID) - int64(b.ID)) })},
+		idsByFoldedName: make(map[string]AssetID, len(assets)),
 	}
-	if len(assets) > 0 {
-		catalog.byDenseID = make([]int32, min(catalog.assets[len(assets)-1].ID, denseIDCount-1)+1)
-	}
-	for index := range catalog.assets {
-		asset := &catalog.assets[index]
-		catalog.byName[asset.Name], catalog.ids[index] = asset, asset.ID
-		if asset.Kind == KindCurrency {
-			catalog.currencyCount++
-		}
-		if asset.ID < denseIDCount {
-			catalog.byDenseID[asset.ID] = int32(index + 1)
-		} else {
-			catalog.bySparseID[asset.ID] = int32(index + 1)
-		}
+	catalog.idIndex = buildIDIndex(catalog.assets)
+	for _, asset := range catalog.assets {
+		catalog.idsByFoldedName[strings.ToLower(asset.Name)] = asset.ID
+		catalog.assetHashSum += hashAsset(asset)
 	}
 	return catalog, nil
+}
+
+// buildIDIndex takes assets in ascending order of ID.
+func buildIDIndex(assets []Asset) idIndex {
+	denseCount := sort.Search(len(assets), func(index int) bool { return assets[index].ID >= denseIDCount })
+	built := idIndex{ids: make([]AssetID, len(assets)), bySparseID: make(map[AssetID]int32, len(assets)-denseCount)}
+	if len(assets) > 0 {
+		built.byDenseID = make([]int32, min(assets[len(assets)-1].ID, denseIDCount-1)+1)
+	}
+	for index := range assets {
+		asset := &assets[index]
+		built.ids[index] = asset.ID
+		if asset.Kind == KindCurrency {
+			built.currencies = append(built.currencies, asset.ID)
+		}
+		if asset.ID < denseIDCount {
+			built.byDenseID[asset.ID] = int32(index + 1)
+		} else {
+			built.bySparseID[asset.ID] = int32(index + 1)
+		}
+	}
+	return built
 }
 
 // GetRules returns the catalog's rules.
@@ -179,7 +198,19 @@ func (c *Catalog) findIndex(id AssetID) int32 {
 }
 
 // FindAsset returns the asset with the given name, or nil.
-func (c *Catalog) FindAsset(name string) *Asset { return c.byName[name] }
+func (c *Catalog) FindAsset(name string) *Asset {
+	// Unlike strings.ToLower, this does not allocate for a valid name.
+	folded := append(make([]byte, 0, 64), name...)
+	for index, character := range folded {
+		if 'A' <= character && character <= 'Z' {
+			folded[index] += 'a' - 'A'
+		}
+	}
+	if asset := c.GetAsset(c.idsByFoldedName[string(folded)]); asset != nil && asset.Name == name {
+		return asset
+	}
+	return nil
+}
 
 // GetAssetName returns the name of the asset with the given ID: "" for zero,
 // and "#ID" for an asset that only a later catalog defines.
@@ -197,7 +228,10 @@ func (c *Catalog) GetAssetName(id AssetID) string {
 func (c *Catalog) ListAssets() []Asset { return c.assets }
 
 // CountCurrencies returns the number of assets of KindCurrency.
-func (c *Catalog) CountCurrencies() int { return c.currencyCount }
+func (c *Catalog) CountCurrencies() int { return len(c.currencies) }
+
+// ListCurrencies returns the IDs of the assets of KindCurrency in ascending order.
+func (c *Catalog) ListCurrencies() []AssetID { return c.currencies }
 
 // CheckUpdate returns an error unless next can replace c. Stored balances,
 // listings and ledger entries refer to assets by ID, so an update cannot

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 	"weak"
@@ -23,6 +24,22 @@ const (
 func (c *Catalog) Append(buffer []byte) []byte { return c.append(buffer) }
 
 func (c *contents) append(buffer []byte) []byte {
+	buffer = c.appendHeader(buffer)
+	// Growth by append would copy a large catalog five times.
+	const typicalOverheadBytes = 20
+	sizeBytes := 0
+	for index := range c.assets {
+		asset := &c.assets[index]
+		sizeBytes += len(asset.Name) + len(asset.DisplayName) + len(asset.Category) + typicalOverheadBytes
+	}
+	buffer = slices.Grow(buffer, sizeBytes)
+	for index := range c.assets {
+		buffer = appendAsset(buffer, &c.assets[index])
+	}
+	return wire.AppendOptional(buffer, tagRevision, c.revision)
+}
+
+func (c *contents) appendHeader(buffer []byte) []byte {
 	buffer = append(buffer, encodingVersion)
 	for _, value := range [...]int64{
 		int64(c.rules.ListingDeposit), int64(c.rules.SaleFee), int64(c.rules.MaxListingDuration),
@@ -31,15 +48,16 @@ func (c *contents) append(buffer []byte) []byte {
 	} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
-	for _, asset := range c.assets {
-		buffer = binary.AppendUvarint(buffer, uint64(asset.ID))
-		buffer = wire.AppendBytes(buffer, asset.Name)
-		buffer = wire.AppendBytes(buffer, asset.DisplayName)
-		buffer = wire.AppendBytes(buffer, asset.Category)
-		buffer = wire.AppendBool(append(buffer, byte(asset.Kind)), asset.IsSoulbound)
-		buffer = binary.AppendUvarint(buffer, uint64(asset.BalanceLimit))
-	}
-	return wire.AppendOptional(buffer, tagRevision, c.revision)
+	return buffer
+}
+
+func appendAsset(buffer []byte, asset *Asset) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(asset.ID))
+	buffer = wire.AppendBytes(buffer, asset.Name)
+	buffer = wire.AppendBytes(buffer, asset.DisplayName)
+	buffer = wire.AppendBytes(buffer, asset.Category)
+	buffer = wire.AppendBool(append(buffer, byte(asset.Kind)), asset.IsSoulbound)
+	return binary.AppendUvarint(buffer, uint64(asset.BalanceLimit))
 }
 
 // latestDecoded lets a node's shards share one Catalog. A copy for each would take as

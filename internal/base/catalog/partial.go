@@ -14,8 +14,13 @@ import (
 
 // ComputeDigest returns the SHA-256 of the catalog's rules and assets.
 func (c *Catalog) ComputeDigest() []byte {
-	digest := sha256.Sum256((&contents{rules: c.rules, assets: c.assets}).append(nil))
-	return digest[:]
+	digest, buffer := sha256.New(), c.appendHeader(nil)
+	digest.Write(buffer)
+	for index := range c.assets {
+		buffer = appendAsset(buffer[:0], &c.assets[index])
+		digest.Write(buffer)
+	}
+	return digest.Sum(nil)
 }
 
 // BuildPartial returns the partial catalog that MergePartial turns into next.
@@ -25,7 +30,7 @@ func (c *Catalog) BuildPartial(next *Catalog) (*Catalog, error) {
 
 // MergePartial returns a catalog with the rules and assets of partial, and the other assets of c.
 func (c *Catalog) MergePartial(partial *Catalog) (*Catalog, error) {
-	return New(partial.rules, c.mergeAssets(partial.assets))
+	return c.buildPatched(&contents{rules: partial.rules, assets: partial.assets})
 }
 
 // FilterFile returns file without the assets that c lacks. Unlike FormatFile, it omits exactly the keys that file omits.

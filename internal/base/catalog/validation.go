@@ -75,7 +75,7 @@ func validateAssets(assets []Asset) error {
 
 // requireCurrency passes on the result of a constructor, unless that is a catalog without a currency.
 func requireCurrency(created *Catalog, err error) (*Catalog, error) {
-	if err == nil && created.currencyCount == 0 {
+	if err == nil && created.CountCurrencies() == 0 {
 		return nil, errors.New(`assets must include at least one entry with kind="currency"`)
 	}
 	return created, err

@@ -45,6 +45,8 @@ type Context struct {
 	Catalog    *catalog.Catalog
 	// Currencies caches the catalog's currency IDs.
 	Currencies []catalog.AssetID
+	// IsCatalogDirty means that a patch has changed Catalog since the last checkpoint began.
+	IsCatalogDirty bool
 
 	IDs     objectid.Allocator
 	Timers  flat.TimerHeap

@@ -74,16 +74,18 @@ func (r *Registers) mayHaveUndeliveredCatalog() bool {
 
 // applyCatalogPatch gets each revision from several channels, each of which has them all in order.
 func (r *Registers) applyCatalogPatch(patch []byte) error {
-	encoded, err := r.Catalog.ApplyPatch(patch)
-	if encoded == nil {
+	patched, hasLowerLimit, err := r.Catalog.ApplyPatch(patch)
+	if patched == nil {
 		return err
 	}
 	r.relaySetting(GetCatalogShard(r.Layout), message.SettingCatalogPatch, patch)
 	previous := r.Catalog
-	if err = r.storeCatalog(encoded); r.Catalog.HasLowerLimitThan(previous) {
+	r.setCatalog(patched)
+	r.IsCatalogDirty = true
+	if hasLowerLimit {
 		r.Holds.KeepRefundLimits(previous)
 	}
-	return err
+	return nil
 }
 
 // applyCatalog ignores an update from before format.Version3 that a patch has overtaken.
@@ -104,16 +106,15 @@ func (r *Registers) installCatalog(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	r.Catalog, r.Currencies = decoded, nil
-	for _, asset := range decoded.ListAssets() {
-		if asset.Kind == catalog.KindCurrency {
-			r.Currencies = append(r.Currencies, asset.ID)
-		}
-	}
-	rules := decoded.GetRules()
+	r.setCatalog(decoded)
+	return nil
+}
+
+func (r *Registers) setCatalog(next *catalog.Catalog) {
+	r.Catalog, r.Currencies = next, next.ListCurrencies()
+	rules := next.GetRules()
 	r.Holdings.Ledger.SetRetention(rules.LedgerRetention, rules.LedgerSizeLimitBytes)
 	r.Keys.SetRetention(rules.KeyRetention)
-	return nil
 }
 
 // catalogRecord is the records.Set of the catalog.
@@ -125,8 +126,13 @@ func (c catalogRecord) LoadRecord(key []byte, decoder *wire.Decoder) {
 	}
 }
 
-// BeginCheckpoint has nothing to add, because storeCatalog writes each change.
-func (c catalogRecord) BeginCheckpoint(*kv.Batch) {}
+// BeginCheckpoint writes the catalog once, however many patches have changed it.
+func (c catalogRecord) BeginCheckpoint(batch *kv.Batch) {
+	if c.registers.IsCatalogDirty {
+		c.VisitRecords(batch.Set)
+		c.registers.IsCatalogDirty = false
+	}
+}
 
 func (c catalogRecord) VisitRecords(visit func(key, value []byte)) {
 	visit(CatalogKey, c.registers.Catalog.Append(nil))
