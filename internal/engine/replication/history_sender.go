@@ -49,7 +49,11 @@ func (h *Host) serveHistoryRequests() {
 
 func (h *Host) serveHistoryRequest(request *historyRequest) {
 	chunk, g := &historyChunk{shard: request.shard}, h.groupsByShard[request.shard]
-	if g == nil || g.isEmpty() || g.lacksHistory() || !g.ensureCheckpoint(request.minIndex) {
+	minIndex := request.minIndex
+	if g != nil && g.lacksHistory() {
+		minIndex = max(minIndex, g.data.historyReceiver.sourceIndex)
+	}
+	if g == nil || g.isEmpty() || g.lacksHistory() && g.data.historyReceiver.ranges.Contains(request.keys.Lower) || !g.ensureCheckpoint(minIndex) {
 		h.sendBulk(request.from, 0, chunk)
 		return
 	}
@@ -66,10 +70,29 @@ func (h *Host) serveHistoryRequest(request *historyRequest) {
 		} else if err != nil {
 			return err
 		}
+		keys, hasKeys := request.keys, true
+		missing, err := loadMissingHistory(snapshot)
+		if missing != nil {
+			keys, hasKeys = missing.trimToStored(h.config.History, keys, metadata.applied.index)
+		}
+		if err != nil || !hasKeys {
+			return err
+		}
 		chunk.index = metadata.applied.index
-		chunk.records, chunk.keys, err = appendRecords(make([]byte, 0, limitBytes+limitBytes/8), snapshot, request.keys, limitBytes)
+		chunk.records, chunk.keys, err = appendRecords(make([]byte, 0, limitBytes+limitBytes/8), snapshot, keys, limitBytes)
 		return err
 	}, func() { h.sendBulk(request.from, len(chunk.records), chunk) })
+}
+
+// trimToStored returns the leading part of keys in which the replica equals a complete one with
+// the checkpoint at checkpointIndex, or false if there is none.
+func (m missingHistory) trimToStored(layout HistoryLayout, keys kv.Range, checkpointIndex uint64) (kv.Range, bool) {
+	m.restartUnits(layout)
+	stored := kv.Ranges{keys}.Subtract(m.ranges...)
+	if checkpointIndex < m.sourceIndex || len(stored) == 0 || !slices.Equal(stored[0].Lower, keys.Lower) {
+		return kv.Range{}, false
+	}
+	return stored[0], true
 }
 
 // appendRecords appends the first records in keys until records has limitBytes, and
