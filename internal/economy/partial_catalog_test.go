@@ -77,7 +77,7 @@ func TestPartialCatalogLeavesUnchangedCurrenciesAlone(t *testing.T) {
 	}
 }
 
-// The size of the checkpoint stands for the work: a shard encodes, decodes and stores the whole catalog while it applies an update.
+// The size of the checkpoint stands for the work: a shard encodes and stores the whole catalog after an update.
 func TestFeeUpdateDoesNotRewriteEveryAsset(t *testing.T) {
 	w := newCheckedWorld(t)
 	const assetCount = 2000

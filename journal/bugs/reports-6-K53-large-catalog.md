@@ -12,8 +12,11 @@ A higher request limit was not chosen: every token would get it.
 
 The script passes. On six nodes with six shards each, three updates of a catalog of 180,000 to 200,000 assets passed, one of which added 19,999, and then the audit.
 
-**Open: the stall.** A bystander's worst mint took 1.8 to 2.3 s in those updates, on an overloaded machine. Shards still build, encode and store the whole catalog in apply: at 200,000 assets,
-0.5 s to validate it (twice on the first shard's nodes) and 0.1 s per shard. Removing that needs another representation of the catalog, which was not tried.
+**The stall.** A bystander's worst mint took 1.8 to 2.3 s in those updates, on an overloaded machine, because shards rebuilt the whole catalog in apply.
+Since the fix of [ledger-2](ledger-2-queued-catalog-updates.md) it takes about 0.1 s for an update of a fee or of one asset.
+
+**Open.** Some work still grows with the catalog: the digest on the first shard, the record in the next checkpoint, and a copy of the assets for each patch that changes one.
+So 20 such patches that arrive together stop a region of six shards for 1.3 s at 200,000 assets. Removing that needs another representation of the catalog, which was not tried.
 
 **Cost.** A field in `UpdateCatalog` and in the command. One update adds or changes at most 3.9 MB of assets.
 
