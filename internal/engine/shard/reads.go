@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +26,10 @@ const (
 	skippedRowsPerCostUnit = 16
 	// parallelReadCount is the number of reads from which waking other threads pays off.
 	parallelReadCount = 96
+	// maxPostponedReadCount keeps repetitions from displacing other reads. Further ones are refused.
+	maxPostponedReadCount = maxReadCostPerCycle / 4
+	// postponementInterval is how often a postponed read is repeated.
+	postponementInterval = 10 * time.Millisecond
 	// readRetryTimeout covers ReadIndex requests that Raft drops silently.
 	readRetryTimeout = 250 * time.Millisecond
 )
@@ -53,6 +58,9 @@ type readQueue struct {
 	// These are empty between cycles. executeReads takes arrived, and leaves the others to finishReads.
 	arrived, shed []*Call
 	served        []servedRead
+	// postponed has the confirmed reads that wait for an entry. They were last repeated at resumedAt.
+	postponed []*Call
+	resumedAt time.Duration
 
 	pointReads, scans *diskReadQueue
 	catalog           catalogImage
@@ -73,10 +81,17 @@ func (q *readQueue) drain(visit func(*Call)) {
 	for q.requested.Len() > 0 {
 		visit(q.requested.PopFront().call)
 	}
-	for _, call := range q.unrequested {
+	for _, call := range slices.Concat(q.postponed, q.unrequested) {
 		visit(call)
 	}
-	q.unrequested = nil
+	q.postponed, q.unrequested = nil, nil
+}
+
+func (q *readQueue) resumePostponed(now time.Duration) {
+	if now-q.resumedAt >= postponementInterval {
+		q.arrived, q.resumedAt = append(q.arrived, q.postponed...), now
+		q.postponed = truncate(q.postponed)
+	}
 }
 
 // enqueueRead queues a read, or a duplicate write whose key is pending in the local state.
@@ -144,6 +159,7 @@ func (e *Engine) serveReads() {
 	leaders, readCount := e.readingLeaders, 0
 	for _, replica := range e.replicas {
 		if leader := replica.leader; leader != nil {
+			leader.reads.resumePostponed(e.now)
 			if count := len(leader.reads.arrived) + leader.reads.confirmed.Len(); count > 0 {
 				leaders, readCount = append(leaders, leader), readCount+count
 			}
@@ -180,7 +196,12 @@ func (l *leader) executeRead(call *Call) (cost int) {
 		return 1
 	}
 	skippedBefore := l.replica.reader.GetSkippedRowCount()
+	l.replica.reader.IsEntryImminent = false
 	response, readDisk := l.replica.reader.Query(call.Query)
+	if l.replica.reader.IsEntryImminent && len(l.reads.postponed) < maxPostponedReadCount {
+		l.reads.postponed = append(l.reads.postponed, call)
+		return 1
+	}
 	l.reads.served = append(l.reads.served, servedRead{call: call, response: response, readDisk: readDisk})
 	return 1 + response.SizeVT()/readCostUnitSizeBytes + (l.replica.reader.GetSkippedRowCount()-skippedBefore)/skippedRowsPerCostUnit
 }

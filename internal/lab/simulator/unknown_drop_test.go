@@ -170,6 +170,26 @@ func TestShardWithoutRecentEntryDoesNotHideDropThatIsDue(t *testing.T) {
 	})
 }
 
+// Another shard may have sold a copy: by a faster disk just after the opening, or by a faster clock just before it.
+func TestReadAtTheOpeningOfADropWaitsForItsEntry(t *testing.T) {
+	for _, readOffset := range []time.Duration{-50 * time.Millisecond, 100 * time.Millisecond} {
+		for _, announcementLead := range []time.Duration{0, time.Second} {
+			runCase(t, func(s *script) {
+				cell, opensAt := s.getCell(), s.getWallTime().Add(time.Second)
+				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d announces_at:%d}`, opensAt, opensAt.Add(-announcementLead)).Id
+				s.runFor(opensAt.Sub(s.getWallTime()) - 100*time.Millisecond)
+				for _, member := range cell {
+					s.scheduleAfter(300*time.Millisecond, s.stallDisk(member))
+				}
+				s.runFor(100*time.Millisecond + readOffset)
+				if code, response := s.executeRead(s.shard, newDropQuery(id)); response.GetDrop().GetState() != "open" || response.GetDrop().GetUnannounced() {
+					s.failRun("a read %v after opens_at has code=%s and response={%v}, expected an open drop", readOffset, code, response)
+				}
+			})
+		}
+	}
+}
+
 func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {
 	newListQuery := func(uint64) *sunreachv1.ReadRequest {
 		return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}}

@@ -7,6 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/drop"
@@ -14,8 +15,12 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// maxAnnouncementLag is how long after announces_at a read may still find a drop unannounced. A serving shard logs ten entries a second.
-const maxAnnouncementLag = 500 * time.Millisecond
+// A read waits for the entry of an announcement or opening from maxAnnouncementLead before it, by which
+// another shard's time may be ahead, until maxAnnouncementLag after it. A serving shard logs ten entries a second.
+const (
+	maxAnnouncementLead = 100 * time.Millisecond
+	maxAnnouncementLag  = 500 * time.Millisecond
+)
 
 // DropLookup is a read that fails with drop_not_found or listing_not_found if,
 // and only if, an ID does not exist. See IsAbsent for an unannounced drop.
@@ -51,18 +56,28 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 
 // checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.
 func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
-	if !r.Drops.IsVisibilityUnknown(id) && !r.Drops.IsAnnouncementUnapplied(id, r.CellTime.Add(-maxAnnouncementLag)) {
+	if r.Drops.IsVisibilityUnknown(id) {
+		return r.buildCatchUpError(id)
+	}
+	return r.checkUnappliedChange(id, func(deadline hlc.Timestamp) bool { return r.Drops.IsAnnouncementUnapplied(id, deadline) })
+}
+
+// checkUnappliedChange refuses a read of id while other shards may have applied a change that this one has not.
+func (r *Reader) checkUnappliedChange(id uint64, isDueBy func(hlc.Timestamp) bool) *sunreachv1.ReadResponse {
+	if r.CellTime == 0 || !isDueBy(r.CellTime.Add(maxAnnouncementLead)) {
 		return nil
 	}
+	r.IsEntryImminent = !isDueBy(r.CellTime.Add(-maxAnnouncementLag))
 	return r.buildCatchUpError(id)
 }
 
-// checkSchedule is checkVisibility for a read that shows the state of source. It also refuses if the opening is overdue, because the state would be "scheduled".
+// checkSchedule is checkVisibility for a read that shows the state of source. It also refuses if the opening is due, because the state would be "scheduled".
 func (r *Reader) checkSchedule(source *drop.Drop) *sunreachv1.ReadResponse {
-	if opensAt := source.Terms.OpensAt; source.Phase == drop.PhaseActive && r.Clock.Now < opensAt && opensAt <= r.CellTime.Add(-maxAnnouncementLag) {
-		return r.buildCatchUpError(source.ID)
+	opensAt := source.Terms.OpensAt
+	if refusal := r.checkVisibility(source.ID); refusal != nil || source.Phase != drop.PhaseActive || opensAt <= r.Clock.Now {
+		return refusal
 	}
-	return r.checkVisibility(source.ID)
+	return r.checkUnappliedChange(source.ID, func(deadline hlc.Timestamp) bool { return opensAt <= deadline })
 }
 
 func (r *Reader) buildCatchUpError(id uint64) *sunreachv1.ReadResponse {

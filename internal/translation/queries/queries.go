@@ -21,7 +21,9 @@ import (
 type Reader struct {
 	economy.View
 	// CellTime is the current time, or zero. The state's is that of its last entry, which may precede a downtime.
-	CellTime        hlc.Timestamp
+	CellTime hlc.Timestamp
+	// IsEntryImminent is set by a refusal that the shard's next entries should end. The caller clears it, and may repeat the query.
+	IsEntryImminent bool
 	state           *economy.State
 	skippedRowCount int
 	// encodedRows is the buffer of encodeInventoryPage.
