@@ -13,7 +13,7 @@ A first version compared a leader's consecutive entries. It missed a step in the
 **Limits.** Without a message across the cut, only clocks can order an entry and the opening. So events from just before it can still be delivered, also by the size of a step that was wrong.
 In version 1 such a stream is refused, because that release's nodes could not resume it.
 
-**Open, with no fix.** No leader sees a correction that is made while the shard has none, or one by slewing, which changes the monotonic clock too. Take a cell that is a minute behind, writes just after the opening, and is restarted with right clocks.
+**Open, with no fix.** No leader sees a correction that is made while the shard has none, or one by slewing, which changes the monotonic clock too. Steps of up to 200 ms are not recorded either. Take a cell that is a minute behind, writes just after the opening, and is restarted with right clocks.
 Its disks and later messages equal those of a cell with right clocks that wrote a minute before the opening and was then down for a minute. The first stream must deliver the entry, and the second must not.
 Counting every interval between entries as a step was tried: it passes the expected failure and fails `TestDowntimeOfAShardDoesNotMoveTheStartOfAStream`, which needs only one ordinary fault.
 

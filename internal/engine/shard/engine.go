@@ -168,8 +168,8 @@ func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 	e.now = now
 	e.host.Advance(now, wall)
 	e.hybridClock.Advance(now, e.GetCellTime())
-	e.measureRecentStep()
 	e.updateDateCheck()
+	e.measureRecentStep()
 }
 
 // Submit starts calls. It does not retain the slice.

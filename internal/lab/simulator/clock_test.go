@@ -288,3 +288,21 @@ func TestLedgerRecordsClockStepsButNoDowntime(t *testing.T) {
 		s.requireClockSteps(step)
 	}))
 }
+
+func TestNodeThatStartsWithSlowClockRecordsNoClockStep(t *testing.T) {
+	for slowIndex := range 3 {
+		reportFailures(t, runCaseVariant(2, func(s *script) {
+			cell := s.getCell()
+			for _, member := range cell {
+				member.killProcess()
+			}
+			s.runFor(5 * time.Second)
+			cell[slowIndex].clockOffset = -time.Hour
+			for _, member := range cell {
+				member.startProcess()
+			}
+			s.awaitRecovery()
+			s.requireClockSteps()
+		}))
+	}
+}

@@ -94,6 +94,28 @@ func TestStreamThatOpensDuringACutAllowsForAClockThatIsCorrectedBeforeTheHeal(t 
 	})
 }
 
+func TestStreamThatOpensDuringACutOmitsOlderEventsOfACellThatIsBehind(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		w.mintAsset("oceania:1", "gold", 1)
+		w.advanceTime(30 * time.Second)
+		w.clockLags[1] = time.Minute
+		w.setUnreachable(oceaniaOnly)
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
+		w.mintAsset("oceania:1", "gold", 2)
+		w.advanceTime(2 * time.Minute)
+		w.setUnreachable(0)
+		entries := events.receiveEntries(2 * time.Second)
+		var failure error
+		if quantities := listQuantities(entries); slices.Equal(quantities, []int64{1, 2}) {
+			failure = fmt.Errorf("quantities = %v: the first is from 30 s before the opening", quantities)
+		} else {
+			checkQuantities(t, entries, 2)
+		}
+		expectedfailure.Require(t, "stream-starts-early", failure)
+	})
+}
+
 func TestWallClockOfTheNodeDoesNotMoveTheStartOfAStream(t *testing.T) {
 	for _, wallClockLead := range []time.Duration{time.Minute, -time.Minute} {
 		virtualtime.RunTest(t, func(t *testing.T) {
