@@ -154,6 +154,16 @@ test("names and serials are accepted as they are displayed, and a zero balance i
   await waitForText("Item provenance", player);
 });
 
+test("the list of drops names its missing regions", async () => {
+  const json = { drop_page: { missing_regions: ["oceania"] } };
+  await page.route("**/api/read?*", (route) => (route.request().postDataJSON().list_drops ? route.fulfill({ json }) : route.continue()));
+  await openView("Controls");
+  await waitForText("Drops", /no drop/i);
+  const text = await findPanel(page, "Drops").innerText();
+  assert.match(text, /Incomplete: no answer from oceania/);
+  assert.doesNotMatch(text, /No drop has been created/);
+});
+
 /** Returns the route of the next request for url. Later requests continue. */
 function interceptRequest(url) {
   let requestCount = 0;

@@ -5,6 +5,7 @@ import {
   createButton,
   createField,
   createIdentifier,
+  createNote,
   createPanel,
   createTable,
   loadPages,
@@ -44,7 +45,9 @@ async function renderDrops(pageToken, selectDrop) {
     { title: "Opening", render: (drop) => formatTimestamp(drop.terms.opens_at) },
     { title: "", render: (drop) => createButton("Select", () => selectDrop(drop.drop_id)) },
   ];
-  return { content: createTable(columns, page.drops, "No drop has been created."), nextPageToken: page.next_page_token };
+  const warning = page.missing_regions && createNote(`Incomplete: no answer from ${page.missing_regions.join(", ")}.`);
+  const placeholder = warning ? "The regions that answer have no drop." : "No drop has been created.";
+  return { content: [warning, createTable(columns, page.drops, placeholder)], nextPageToken: page.next_page_token };
 }
 
 /** Reads a drop's terms from the list if possible, because that needs no link to the drop's region. */
