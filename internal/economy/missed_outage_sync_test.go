@@ -222,3 +222,15 @@ func TestClockStepRepeatsNoAddedOutage(t *testing.T) {
 	w.healNetwork()
 	requireEqual(t, "extension", w.getExtension(auction, closesAt), 12*time.Second)
 }
+
+// The south's request has timed out without a response from the west, which takes no part in the draw.
+func TestClosedDrawIsDecidedWhileOutageIsPending(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("regions: 'east' regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 600000")
+	w.enterDraw(id, southShard, 1)
+	w.missTradingOff(5*time.Second, 0)
+	w.advanceWithEntries(11 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "CLOSE")
+	w.advanceWithEntries(time.Second)
+	requireEqual(t, "has a seed", len(w.getShardView(topology.GetObjectCreator(id), id).GetDraw().GetSeed()) > 0, true)
+}

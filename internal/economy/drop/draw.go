@@ -234,7 +234,7 @@ func (s *Set) updateEntryWindow(target *Drop) {
 		state.ClosesAt = min(state.ClosesAt, now)
 	}
 	switch {
-	case now < state.ClosesAt, now < state.ClosesAt+s.getPendingBlockedDuration(target):
+	case now < state.ClosesAt, target.Phase < PhaseClosed && now < state.ClosesAt+s.getPendingBlockedDuration(target):
 	case target.isSealed():
 		s.closeEntries(target, s.sendClose)
 	default:
