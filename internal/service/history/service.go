@@ -37,6 +37,7 @@ type Backend interface {
 	// GetCatalog returns nil until the node has loaded a shard.
 	GetCatalog() *catalog.Catalog
 	GetCellTime() time.Time
+	IsCellTimeConfirmed() bool
 }
 
 // ReadFunc validates, authorizes and executes a client's query. It passes

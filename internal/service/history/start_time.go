@@ -41,6 +41,9 @@ func getStartPosition(openedAt time.Time, ends map[topology.ShardID]*chunk) uint
 // fastest one that the shard has heard, which may be that of a cursor. It also returns the last answer.
 func (r *shardReader) measureClockLag(ctx context.Context, shard topology.ShardID) (time.Duration, *chunk) {
 	first := r.pollPages(ctx, shard, math.MaxUint64)
+	for first.err == nil && !r.backend.IsCellTimeConfirmed() {
+		first = r.pollPages(ctx, shard, math.MaxUint64)
+	}
 	// The first answer may have the time of an entry from before a downtime, so a lag counts only in a later entry.
 	for last, deadline := first, time.Now().Add(entryTimeout); ; last = r.pollPages(ctx, shard, math.MaxUint64) {
 		timestamp := hlc.Timestamp(last.GetTimestamp())

@@ -133,6 +133,29 @@ func TestWallClockOfTheNodeDoesNotMoveTheStartOfAStream(t *testing.T) {
 	}
 }
 
+func TestNodeWithUnconfirmedTimeDatesNoStream(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		request := &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}}
+		w.isTimeUnconfirmed.Store(true)
+		if _, err := newEventStream(t.Context(), w.service.reader, request); err != nil {
+			t.Errorf("error = %v for a shard that answers, expected none", err)
+		}
+		w.setUnreachable(oceaniaOnly)
+		if _, err := newEventStream(t.Context(), w.service.reader, request); err == nil {
+			t.Error("a stream for a silent shard opened at an unconfirmed time")
+		}
+		w.isTimeUnconfirmed.Store(false)
+		events := openStream(t, w.service.StreamEvents, request)
+		w.mintAsset("oceania:1", "gold", 1)
+		w.isTimeUnconfirmed.Store(true) // As when the cursor resumes on a started node.
+		w.setUnreachable(0)
+		checkQuantities(t, events.receiveEntries(2*time.Second))
+		w.isTimeUnconfirmed.Store(false)
+		checkQuantities(t, events.receiveEntries(2*time.Second), 1)
+	})
+}
+
 func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)

@@ -99,7 +99,7 @@ func newEventStream(ctx context.Context, reader *shardReader, request *sunreachv
 		}
 		s.accounts[shard][player.Account] = struct{}{}
 	}
-	openedAt := reader.backend.GetCellTime()
+	isTimeConfirmed, openedAt := reader.backend.IsCellTimeConfirmed(), reader.backend.GetCellTime()
 	ends := reader.readShards(ctx, endRequests)
 	startPosition := getStartPosition(openedAt, ends)
 	for shard, end := range ends {
@@ -108,6 +108,8 @@ func newEventStream(ctx context.Context, reader *shardReader, request *sunreachv
 			s.positions[shard] = end.GetNextSequence()
 		case s.world.GetClusterVersion() < format.Version2:
 			return nil, end.err // A node of version 1 could not resume from the cursor.
+		case !isTimeConfirmed:
+			return nil, protocol.NewErrorf(command.CodeUnavailable, "shard %s does not answer, and the node has not confirmed its cell's time yet", shard)
 		default:
 			s.positions[shard] = startPosition
 		}

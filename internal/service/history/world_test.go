@@ -39,6 +39,8 @@ type testWorld struct {
 	clockLags  [topology.MaxRegionCount]time.Duration
 	writeCount int
 	readCount  int
+
+	isTimeUnconfirmed atomic.Bool
 }
 
 func newTestWorld(t testing.TB) *testWorld {
@@ -72,6 +74,8 @@ func (w *testWorld) GetCatalog() *catalog.Catalog {
 
 // GetCellTime is that of a node in europe.
 func (w *testWorld) GetCellTime() time.Time { return time.Now().Add(-w.clockLags[0]) }
+
+func (w *testWorld) IsCellTimeConfirmed() bool { return !w.isTimeUnconfirmed.Load() }
 
 func (w *testWorld) Submit(calls []*shard.Call) {
 	w.mutex.Lock()
