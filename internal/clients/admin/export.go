@@ -25,8 +25,9 @@ const (
 	maxCutAttemptCount = 4
 	// maxMoveRetryCount bounds the further attempts that shard moves cause.
 	maxMoveRetryCount = 100
-	// maxCaptureLead is how long before a cell's time reaches the others' its captures begin. A node gives one up after 30 s.
-	maxCaptureLead = 20 * time.Second
+	// maxCaptureLead is how long before the cut a capture may begin. A node gives one up after 30 s, and its timestamps can run at half speed.
+	maxCaptureLead  = 12 * time.Second
+	lagPollInterval = time.Second
 	// maxCellLag bounds the wait for a cell whose time is behind.
 	maxCellLag = hlc.MaxGap
 	// exportSilenceTimeout ends the export from a node that has stopped sending.
@@ -159,17 +160,15 @@ func (c *Client) collectExportReports(ctx context.Context, world *topology.World
 func (c *Client) captureWorld(ctx context.Context, status exportReports, options ExportOptions, delay time.Duration) ([]*ShardExport, hlc.Timestamp, error) {
 	exports, err := selectReplicas(status.WorldStatus, status.shards, options.AllReplicas)
 	var cut hlc.Timestamp
-	cellTimestamps := map[string]hlc.Timestamp{}
+	reports := map[topology.NodeID]NodeReport{}
 	for _, node := range status.Nodes {
+		reports[node.ID] = node
 		// A node without a ready replica may not have heard its cell's clocks.
 		if slices.ContainsFunc(node.Status.GetReplicas(), (*sunreachv1.ReplicaStatus).GetReady) {
-			_, cell := status.World.FindNode(node.ID)
-			cellTimestamps[cell.Name] = max(cellTimestamps[cell.Name], hlc.Timestamp(node.Status.GetTimestamp()))
-			cut = max(cut, cellTimestamps[cell.Name])
+			cut = max(cut, hlc.Timestamp(node.Status.GetTimestamp()))
 		}
 	}
-	cutLead := time.Since(status.requestedAt) + delay
-	if cut, err = options.Group.AgreeOnCut(ctx, cut.Add(cutLead), err); err != nil {
+	if cut, err = options.Group.AgreeOnCut(ctx, cut.Add(time.Since(status.requestedAt)+delay), err); err != nil {
 		return nil, 0, err
 	}
 
@@ -181,11 +180,8 @@ func (c *Client) captureWorld(ctx context.Context, status exportReports, options
 			Shard: uint32(export.Shard), CutTimestamp: int64(cut), IncludeHistory: options.IncludeHistory, FirstLedgerSequence: options.FirstLedgerSequences[export.Shard],
 		}
 		captures.Go(func() error {
-			_, cell := status.World.FindNode(export.Node.ID)
-			if timestamp, isKnown := cellTimestamps[cell.Name]; isKnown {
-				if err := waitForLaggingCell(ctx, cell.Name, cut.Sub(timestamp)-cutLead); err != nil {
-					return err
-				}
+			if err := c.waitForLaggingNode(ctx, reports[export.Node.ID], cut); err != nil {
+				return export.wrapError(err)
 			}
 			return export.wrapError(export.open(streamContext, c, request))
 		})
@@ -199,16 +195,19 @@ func (c *Client) captureWorld(ctx context.Context, status exportReports, options
 	return exports, cut, nil
 }
 
-// waitForLaggingCell returns once a cell whose timestamps are lag behind the latest can begin a capture. Only a cell that is cut off lags.
-func waitForLaggingCell(ctx context.Context, cellName string, lag time.Duration) error {
-	if lag > maxCellLag {
-		return fmt.Errorf("the time of cell %q is %v behind another cell's, and at most %v is awaited; correct the clocks or restore the link between them", cellName, lag.Round(time.Second), maxCellLag)
-	}
-	select {
-	case <-time.After(lag - maxCaptureLead):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+// waitForLaggingNode polls a node until its timestamp is within maxCaptureLead of cut. Only a node that is cut off lags.
+func (c *Client) waitForLaggingNode(ctx context.Context, node NodeReport, cut hlc.Timestamp) error {
+	for {
+		switch lag := cut.Sub(hlc.Timestamp(node.Status.GetTimestamp())); {
+		case node.Status == nil:
+			return errors.New(node.Error)
+		case lag <= maxCaptureLead:
+			return nil
+		case lag > maxCellLag:
+			return fmt.Errorf("its time is %v behind another node's, and at most %v is awaited; correct the clocks or restore the link between them", lag.Round(time.Second), maxCellLag)
+		}
+		time.Sleep(lagPollInterval)
+		node = c.collectReports(ctx, []topology.Node{node.Node}, withoutTotals)[0]
 	}
 }
 

@@ -70,14 +70,18 @@ type laggingNode struct {
 	sunreachv1.UnimplementedAdminServiceServer
 	shard topology.ShardID
 	lag   time.Duration
+	// cutAt is when its timestamps began to advance at half speed.
+	cutAt time.Time
 }
 
+func (n laggingNode) getTime() time.Time { return n.cutAt.Add(time.Since(n.cutAt)/2 - n.lag) }
+
 func (n laggingNode) GetNodeStatus(context.Context, *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	return &sunreachv1.NodeStatus{Timestamp: time.Now().Add(-n.lag).UnixMicro(), Replicas: []*sunreachv1.ReplicaStatus{{Shard: uint32(n.shard), Ready: true}}}, nil
+	return &sunreachv1.NodeStatus{Timestamp: n.getTime().UnixMicro(), Replicas: []*sunreachv1.ReplicaStatus{{Shard: uint32(n.shard), Ready: true}}}, nil
 }
 
 func (n laggingNode) ExportShard(request *sunreachv1.ExportShardRequest, stream grpc.ServerStreamingServer[sunreachv1.ExportShardResponse]) error {
-	if time.Until(time.UnixMicro(request.GetCutTimestamp()))+n.lag > 30*time.Second {
+	if 2*time.UnixMicro(request.GetCutTimestamp()).Sub(n.getTime()) > 30*time.Second {
 		return errors.New("no entry after the cut was committed within 30 s")
 	}
 	return stream.Send(&sunreachv1.ExportShardResponse{})
@@ -85,12 +89,12 @@ func (n laggingNode) ExportShard(request *sunreachv1.ExportShardRequest, stream 
 
 func TestExportWaitsForACellWhoseTimeIsBehind(t *testing.T) {
 	t.Parallel()
-	for lag, expectedError := range map[time.Duration]string{33 * time.Second: "<nil>", time.Hour: `the time of cell "west-1" is`} {
+	for lag, expectedError := range map[time.Duration]string{33 * time.Second: "<nil>", time.Hour: "behind another node"} {
 		world, _ := createHealthyReports(t)
 		for index := range world.Cells {
 			cell := &world.Cells[index]
 			cell.Nodes = cell.Nodes[:1]
-			cell.Nodes[0].GRPCAddress = startAdminServer(t, laggingNode{shard: cell.Shards[0], lag: time.Duration(index) * lag})
+			cell.Nodes[0].GRPCAddress = startAdminServer(t, laggingNode{shard: cell.Shards[0], lag: time.Duration(index) * lag, cutAt: time.Now()})
 		}
 		client := NewClient(&profile.Profile{})
 		defer client.Close()
