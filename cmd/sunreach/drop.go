@@ -39,7 +39,7 @@ type dropCreateCommand struct {
 	PlayerLimit      uint32            `default:"1" help:"Copies per player."`
 	OpensAt          *time.Time        `placeholder:"TIME" help:"Opening time, such as 2030-01-02T18:00:00Z (default: now)."`
 	AnnouncesAt      string            `placeholder:"TIME" help:"When players may first see the drop: a time, now, or opening. Required with --opens-at."`
-	Draw             time.Duration     `placeholder:"DURATION" help:"Take entries for this long, and draw the winners (default: first come, first served)."`
+	Draw             *time.Duration    `placeholder:"DURATION" help:"Take entries for this long, and draw the winners (default: first come, first served)."`
 	EligibilityAsset string            `placeholder:"ASSET" help:"Admit only players who have this soulbound asset."`
 	Regions          []string          `name:"only-region" placeholder:"REGION" help:"Admit only players of these regions."`
 	LimitGroup       string            `placeholder:"NAME" help:"Apply --player-limit to all drops with this name together."`
@@ -59,7 +59,7 @@ func (c *dropCreateCommand) Run(ctx context.Context) error {
 		BucketsPerRegion: c.BucketsPerRegion, AuctionCount: c.Auctions,
 		EligibilityAsset: c.EligibilityAsset, Regions: c.Regions, LimitGroup: c.LimitGroup,
 	}
-	if c.Draw != 0 {
+	if c.Draw != nil {
 		drop.Mode, drop.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, uint64(max(c.Draw.Milliseconds(), 0))
 	}
 	var err error

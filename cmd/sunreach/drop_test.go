@@ -20,6 +20,7 @@ func TestPlayerCannotReadAnUnannouncedDrop(t *testing.T) {
 	sunreach.expectFailure(create, "needs --announces-at")
 	sunreach.expectFailure(create+" --announces-at now --weight europe=2", `no weight for region="oceania"`)
 	sunreach.expectFailure("drop create sunblade --stock 5 --price 1 --announces-at now --opens-at 2020-01-01T00:00:00Z", "opens_at=1577836800000000")
+	sunreach.expectFailure("drop create sunblade --stock 5 --price 1 --draw 0s", "entry_duration_ms")
 	for _, unset := range []string{"1970-01-01T00:00:00Z", "0001-01-01T00:00:00Z"} {
 		for _, prefix := range []string{
 			"drop create sunblade --stock 5 --price 1 --announces-at opening --opens-at ", create + " --announces-at ", "drop reschedule 1 ", "ledger player europe:1 --before ",

@@ -22,7 +22,7 @@ func parseCommandLine(t *testing.T, text string) (*commandLine, error) {
 func TestZeroPaddedIntegersAreDecimal(t *testing.T) {
 	parsed, err := parseCommandLine(t, "drop create sunblade --stock 0200 --price 0500 --weight europe=010,oceania=09 --draw 010m")
 	if created := parsed.Drop.Create; err != nil || created.Stock != 200 || created.Price != 500 ||
-		created.Weights["europe"] != 10 || created.Weights["oceania"] != 9 || created.Draw != 10*time.Minute {
+		created.Weights["europe"] != 10 || created.Weights["oceania"] != 9 || *created.Draw != 10*time.Minute {
 		t.Errorf("flags = %+v, error = %v", created, err)
 	}
 	if parsed, err := parseCommandLine(t, "listing remove 0100"); err != nil || parsed.Listing.Remove.Listing != 100 {
