@@ -12,5 +12,6 @@ no new record, and does not depend on why the histories differ.
 
 **Cost.** Two numbers for each restore in every answer to a poll, from cluster version 3. The stream's error follows its first, empty batch, so over HTTP its code is in `error.details`.
 The script reads only the error of a stream that never started; a copy that reads the details passes.
+A second model checked that copy: docs/api.md of both versions specifies that form, and on 7db0073 the copy still fails, with 882 discarded mints restored.
 
 **Tests.** `TestCursorOfAnEarlierDeploymentOfOneRestoreExpires` in `internal/service/history`, and `TestBaseMustBeIntactAndOfTheSameHistory` in `internal/operator/backup`.
