@@ -92,6 +92,15 @@ func (c *Cell) MayBeSuccessor(node *Node, replacedName string) bool {
 	return hasPrefix && !strings.Contains(suffix, "-") && node.Name == c.formatReplacementName(node.ID)
 }
 
+// FindLatestSuccessor returns the node with LastNodeID if ReplaceNode added it, and otherwise nil.
+// That node may have read w from its own directory, so its copy does not prove that w was published.
+func (w *World) FindLatestSuccessor() *Node {
+	if node, cell := w.FindNode(w.LastNodeID); node != nil && node.Name == cell.formatReplacementName(node.ID) {
+		return node
+	}
+	return nil
+}
+
 // Move assigns one shard to another cell of its region.
 type Move struct {
 	Shard ShardID

@@ -101,11 +101,38 @@ func callNodes[Response any](ctx context.Context, c *Client, addresses []string,
 }
 
 // GetWorld returns the highest version of the topology among the profile's nodes.
+// A version that may be unpublished counts only if no other node answers.
 func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	world, _, err := c.queryWorld(ctx)
+	return world, err
+}
+
+// GetPublishedWorld is GetWorld that returns an error instead of a version that may be unpublished.
+func (c *Client) GetPublishedWorld(ctx context.Context) (*topology.World, error) {
+	world, isPublished, err := c.queryWorld(ctx)
+	if err == nil && !isPublished {
+		return nil, fmt.Errorf("topology version %d may be unpublished: only node %s answered, which has joined no shard; start another node",
+			world.Version, world.FindLatestSuccessor().Name)
+	}
+	return world, err
+}
+
+// isPublicationProven reports whether the copy of world at address proves its publication.
+// The latest successor's copy does once a leader has replicated to that node.
+func (c *Client) isPublicationProven(ctx context.Context, world *topology.World, address string) bool {
+	successor := world.FindLatestSuccessor()
+	if successor == nil || successor.GRPCAddress != address {
+		return true
+	}
+	replicas := c.collectReports(ctx, []topology.Node{*successor}, withoutTotals)[0].Status.GetReplicas()
+	return slices.ContainsFunc(replicas, func(replica *sunreachv1.ReplicaStatus) bool { return replica.AppliedIndex > 0 })
+}
+
+func (c *Client) queryWorld(ctx context.Context) (newest *topology.World, isPublished bool, err error) {
+	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startLateAnswerTimeout := sync.OnceFunc(func() { time.AfterFunc(lateAnswerTimeout, cancel) })
-	documents, errs := callNodes(ctx, c, c.profile.Addresses,
+	documents, errs := callNodes(callContext, c, c.profile.Addresses,
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (string, error) {
 			document, err := service.GetWorld(ctx, &sunreachv1.GetWorldRequest{})
 			if err == nil {
@@ -113,7 +140,7 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 			}
 			return document.GetWorldToml(), err
 		})
-	var newest *topology.World
+	var unpublished *topology.World
 	var clusterVersion format.Version
 	for index, document := range documents {
 		// Hundreds of nodes send the same large document.
@@ -124,17 +151,23 @@ func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
 		if world, errs[index] = topology.ParseWorld([]byte(document)); errs[index] != nil {
 			continue
 		}
-		if clusterVersion = max(clusterVersion, world.ClusterVersion); newest == nil || world.GetRank() > newest.GetRank() {
+		clusterVersion = max(clusterVersion, world.ClusterVersion)
+		if !slices.Contains(documents[index+1:], document) && !c.isPublicationProven(ctx, world, c.profile.Addresses[index]) {
+			unpublished = world
+		} else if newest == nil || world.GetRank() > newest.GetRank() {
 			newest = world
 		}
 	}
+	if newest == nil && unpublished != nil {
+		return unpublished, false, nil
+	}
 	if newest == nil {
 		if index := slices.IndexFunc(errs, isTokenDenied); index >= 0 {
-			return nil, fmt.Errorf("%s denied the token: %w", c.profile.Addresses[index], errs[index])
+			return nil, false, fmt.Errorf("%s denied the token: %w", c.profile.Addresses[index], errs[index])
 		}
-		return nil, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), c.profile.Addresses[0], errs[0])
+		return nil, false, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), c.profile.Addresses[0], errs[0])
 	}
-	return newest.WithClusterVersion(clusterVersion), nil
+	return newest.WithClusterVersion(clusterVersion), true, nil
 }
 
 func isTokenDenied(err error) bool {

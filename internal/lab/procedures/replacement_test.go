@@ -189,6 +189,40 @@ func TestRecordedRemovalIsWithdrawn(t *testing.T) {
 	w.requireNoError(w.WaitUntilHealthy(w.ctx))
 }
 
+func TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	initial, machine := w.world, w.allocateMachines(1)[0]
+	w.requireNoError(w.Kill(w.nodes[0].ID))
+	// EditTopology starts the successor, which is then the only node with the new version.
+	w.requireNoError(w.EditTopology(w.ctx, func(editor *provision.Editor) error {
+		w.waitUntil(func() error {
+			_, err := editor.ReplaceNodeInMode(w.ctx, w.nodes[0].Name, machine, provision.RemovalImmediate)
+			return err
+		})
+		return errors.Join(w.Kill(w.nodes[1].ID), w.Kill(w.nodes[2].ID))
+	}))
+	reconcileWorld := func() error { return w.editTopology(func(*provision.Editor) error { return nil }) }
+	w.waitForError("may be unpublished", reconcileWorld)
+	for _, node := range w.nodes[1:] {
+		w.requireNoError(topology.SaveWorld(w.GetDirectory().GetNodePath(node.Name)+"/world.toml", initial))
+		w.requireNoError(w.Restart(node.ID))
+	}
+	w.waitUntil(reconcileWorld)
+	if !slices.Equal(w.world.ListNodes(), w.nodes) {
+		t.Errorf("got nodes %v, expected the initial nodes %v", w.world.ListNodes(), w.nodes)
+	}
+}
+
+func TestSuccessorWithReplicasProvesPublication(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	w.requireNoError(w.Kill(w.nodes[0].ID))
+	w.requireReplacement(w.nodes[0].Name, provision.RemovalImmediate)
+	w.startAddedNodes()
+	w.requireNoError(w.WaitUntilHealthy(w.ctx))
+	w.requireNoError(errors.Join(w.Kill(w.nodes[1].ID), w.Kill(w.nodes[2].ID)))
+	w.waitUntil(func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
+}
+
 func TestInterruptedReplacementRecordsNothing(t *testing.T) {
 	w := startEditedWorld(t, 3, format.Latest)
 	w.requireNoError(w.Pause(w.nodes[0].ID))

@@ -79,7 +79,7 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 	if e.world, err = topology.LoadWorld(e.directory.GetWorldPath()); err != nil {
 		return err
 	}
-	running, err := e.client.GetWorld(ctx)
+	running, err := e.client.GetPublishedWorld(ctx)
 	switch {
 	case err != nil:
 		return err
@@ -110,6 +110,9 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	_, cell := running.FindNode(removed[0].ID)
 	hasAnswer := false
 	for _, node := range e.client.GetBriefStatus(ctx, running).Nodes {
+		if node.Status.GetNodeId() != uint32(node.ID) {
+			continue // The successor may have the removed node's address.
+		}
 		if node.Status.GetTopologyVersion() >= e.world.Version {
 			return e.client.PublishWorld(ctx, e.world, running.ListPeers())
 		}
