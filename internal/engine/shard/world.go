@@ -113,9 +113,12 @@ func (e *Engine) receiveFromLaterNode(from topology.NodeID, frame []byte) {
 		sender := &peer{id: from}
 		e.appendPing(sender, health.Ping{})
 		e.sendRecords(from, transport.ClassLive, sender.live)
-	} else if world := e.readWorld(&decoder); world != nil && (world.Version > e.world.Version+1 || len(e.world.ListRemovedPeers(world)) == 0) {
-		// The next version may never have been published, and a removal must not take effect long after its check.
-		e.adoptWorld(world)
+	} else if world := e.readWorld(&decoder); world != nil {
+		// A successor's initial version may never have been published, and a removal must not take effect long after its check.
+		isPublished := world.Version > e.world.Version+1 && (from != world.LastNodeID || world.FindLatestSuccessor() == nil)
+		if isPublished || len(e.world.ListRemovedPeers(world)) == 0 {
+			e.adoptWorld(world)
+		}
 	}
 }
 

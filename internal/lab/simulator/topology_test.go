@@ -28,6 +28,31 @@ func TestNodeLearnsTheTopologyFromNodesThatItDoesNotKnow(t *testing.T) {
 	})
 }
 
+func TestOutdatedNodeIgnoresAnUnpublishedRemoval(t *testing.T) {
+	runCase(t, func(s *script) {
+		outdated := s.machines[5]
+		restart := s.killNode(outdated)
+		published := s.world.Clone()
+		published.Version++
+		s.machines[0].process.post(func() { s.machines[0].process.engine.PublishWorld(published) })
+		heal := s.network.cutLinks(s.machines, []*machine{outdated}, false)
+		replaced, _ := published.FindNode(s.machines[4].id)
+		spare := s.listSpareMachines(1)[0]
+		spare.FailureDomain = replaced.FailureDomain
+		recorded, err := published.ReplaceNode(replaced.Name, spare)
+		s.requireNoError(err)
+		s.world = recorded
+		s.addMachine(recorded.LastNodeID).startProcess()
+		restart()
+		if s.runFor(25 * time.Second); outdated.disk.world.Version == recorded.Version {
+			s.failRun("node=%d stored the unpublished version=%d", outdated.id, recorded.Version)
+		}
+		heal()
+		s.runFor(10 * time.Second) // The removal is safe once the restarted node votes.
+		s.machines[3].process.post(func() { s.machines[3].process.engine.PublishWorld(recorded) })
+	})
+}
+
 func TestRestartedNodeConfirmsItsTopologyWithAPeer(t *testing.T) {
 	runCase(t, func(s *script) {
 		restarted := s.machines[5]
