@@ -46,11 +46,15 @@ func TestFinalizationClosesConnectionsThatOpenedAfterThePromise(t *testing.T) {
 	}
 }
 
-func TestNodeOfALaterTopologyIsAnswered(t *testing.T) {
+func TestNodeOfALaterTopologyIsAnswered(t *testing.T) { checkAnswerToLaterNode(t, 0) }
+
+func TestLaterNodeOfAnotherRegionIsAnswered(t *testing.T) { checkAnswerToLaterNode(t, 1) }
+
+func checkAnswerToLaterNode(t *testing.T, region topology.RegionID) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.enableTLS(t)
-	n.configs[1].World.Cells[1].Region = 0
+	n.configs[1].World.Cells[1].Region = region
 	n.configs[0].World = &topology.World{Epoch: 7, ClusterVersion: format.Latest, LastNodeID: 1, Cells: n.configs[0].World.Cells[:1]}
 	outdated, added := n.startEndpoints(t)
 	added.Send(1, transport.ClassLive, []byte("ping"))

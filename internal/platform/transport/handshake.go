@@ -175,7 +175,7 @@ func (t *Transport) acceptHandshake(current *connection) (*peer, Class, error) {
 		return nil, 0, fmt.Errorf("%w: %w", errIncompatiblePeer, err)
 	}
 	remote := t.findPeer(message.From)
-	if remote == nil && message.Class == ClassLive {
+	if remote == nil && message.Class&^flagChunked == ClassLive {
 		remote = t.addLaterPeer(message.From)
 	}
 	if remote == nil {
