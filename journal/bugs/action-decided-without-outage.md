@@ -15,7 +15,7 @@ That replaces the blocked time in the definition, from [pauses-1](pauses-1-actio
 **Cost.** Such an auction's sale or refund comes a round trip later, or at the timeout if a region does not answer. A pause no longer ends the wait of an announcement either.
 An action on a drop with auctions sends one more message to each shard, once the trading switch has been set.
 
-**Limit.** A region that hears from nobody for 10 s decides by what it knows.
+**Limit.** A region that hears from nobody for 10 s decides by what it knows. So does one that lacks only the end of an outage: [switches-3](switches-3-cancellation-before-outage-end.md).
 
 **Tests.** `TestActionBeforeOutageArrivesAffectsAuctionThatHadTimeLeft` and `TestCancellationBeforeEndOfOutageArrivesRefundsNoWonAuction` fail without the fix, and `TestCancellationCarriesTheMissedOutage` with the failed attempt.
 Both real-process cases pass. `TestCancellationDuringSyncCountsUnendedOutage` required its results before the last response, which is the bug. It now requires a held bid then, and the same results at the timeout.

@@ -59,7 +59,7 @@ func (s *Set) applyPhaseToAuctions(target *Drop) {
 		return
 	}
 	elapsed := s.listCountedPeriods(target).GetUncoveredDuration(market.Period{Start: target.phaseChangedAt, End: s.Clock.Now})
-	pending := s.getPendingOutageDuration(target, target.phaseChangedAt)
+	pending := s.getPendingOutageDuration(target, target.phaseChangedAt) + s.getSupersededDuration(target)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) {
 		s.listings.UpdateBlock(id)
 		switch remaining, isDeferred := s.listings.GetRemainingDuration(id); {

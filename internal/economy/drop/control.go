@@ -187,6 +187,11 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 			if start := target.getPauseStart(); start != 0 && start < s.Clock.Now {
 				definition.endedPauses = target.endedPauses.Merge(market.Periods{{Start: start, End: s.Clock.Now}})
 			}
+			if definition.Phase == PhaseActive {
+				definition.resumedAt = definition.phaseChangedAt
+			} else if target.Phase == PhaseActive { // A resumption of format.Version2 has not set resumedAt.
+				definition.resumedAt = target.phaseChangedAt
+			}
 			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.mayBeAnnounced(target)
 		}
 	case !s.mayReschedule(target, arguments.opensAt):

@@ -34,6 +34,7 @@ const (
 	definitionTagPause
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
+	definitionTagResumedAt
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -84,6 +85,8 @@ type Definition struct {
 	announcementVersion uint64
 	// restoredAt is the creator's apply.EpochClock.RestoredAt at the drop's creation.
 	restoredAt hlc.Timestamp
+	// resumedAt is phaseChangedAt of the latest resumption.
+	resumedAt hlc.Timestamp
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -103,8 +106,8 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 	merged.pausedDuration, merged.announcementVersion = max(d.pausedDuration, other.pausedDuration), max(d.announcementVersion, other.announcementVersion)
 	merged.wasAnnounced = d.wasAnnounced && d.announcementVersion == merged.announcementVersion ||
 		other.wasAnnounced && other.announcementVersion == merged.announcementVersion
-	merged.endedPauses = d.endedPauses.Merge(other.endedPauses)
-	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration ||
+	merged.endedPauses, merged.resumedAt = d.endedPauses.Merge(other.endedPauses), max(d.resumedAt, other.resumedAt)
+	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration || merged.resumedAt != d.resumedAt ||
 		merged.wasAnnounced != d.wasAnnounced || merged.announcementVersion != d.announcementVersion || !slices.Equal(merged.endedPauses, d.endedPauses)
 }
 
@@ -201,7 +204,8 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	}
 	buffer = d.endedPauses.Append(buffer, definitionTagPause)
 	buffer = wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
-	return wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
+	buffer = wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
+	return wire.AppendOptional(buffer, definitionTagResumedAt, uint64(d.resumedAt))
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -210,7 +214,8 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
 	d.endedPauses = market.ReadPeriods(&fields, definitionTagPause)
 	d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion)
-	if d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt)); fields.Err() != nil || fields.Len() != 0 {
+	d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt))
+	if d.resumedAt = hlc.Timestamp(fields.ReadOptional(definitionTagResumedAt)); fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}
 }

@@ -43,11 +43,12 @@ const (
 	// tagFirstTime and the following tags are those of listOptionalTimes.
 	tagFirstTime = 32
 
-	tagAnsweredPeriod  = 46
-	tagCountedPeriod   = 47
-	tagSyncRegions     = 48
-	tagRoundEntryCount = 49
-	tagSeed            = 50
+	tagSupersededPeriod = 45
+	tagAnsweredPeriod   = 46
+	tagCountedPeriod    = 47
+	tagSyncRegions      = 48
+	tagRoundEntryCount  = 49
+	tagSeed             = 50
 )
 
 // Bucket locates one escrow bucket.
@@ -225,7 +226,8 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		target.isHidden = definition.Options.AnnouncesAt != 0
 	}
 	merged, isChanged := target.merge(definition)
-	if !isNew && !isChanged {
+	hasSupersededAction := s.recordSupersededAction(target, definition, &merged)
+	if !isNew && !isChanged && !hasSupersededAction {
 		return target
 	}
 	if isNew && s.Version >= format.Version3 && s.mayBeOutdated(target) {
@@ -233,12 +235,17 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
-	hasMissedPause := !isNew && merged.getPausedDuration(s.Clock.Now) > target.getPausedDuration(s.Clock.Now)
+	hasMissedPause := hasSupersededAction || !isNew && merged.getPausedDuration(s.Clock.Now) > target.getPausedDuration(s.Clock.Now)
 	knownPauses, setsDeadlines := target.endedPauses, isNew || merged.Terms.OpensAt != target.Terms.OpensAt
 	if isNew {
 		knownPauses = nil
 	} else if !setsDeadlines {
 		s.addEndedPauses(target, merged.endedPauses, knownPauses)
+	}
+	if merged.Phase != PhasePaused && target.sync.Deadline == 0 {
+		for _, period := range target.blocked.takeSuperseded() {
+			s.addMissedTime(target, period)
+		}
 	}
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
@@ -296,6 +303,7 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	for index, timestamp := range d.listOptionalTimes() {
 		buffer = wire.AppendOptional(buffer, tagFirstTime+uint8(index), uint64(*timestamp))
 	}
+	buffer = d.blocked.superseded.Append(buffer, tagSupersededPeriod)
 	buffer = d.sync.Answered.Append(buffer, tagAnsweredPeriod)
 	buffer = d.blocked.counted.Append(buffer, tagCountedPeriod)
 	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.AwaitedRegions)); d.Draw == nil {
@@ -347,6 +355,7 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	for index, timestamp := range loaded.listOptionalTimes() {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstTime + uint8(index)))
 	}
+	loaded.blocked.superseded = market.ReadPeriods(decoder, tagSupersededPeriod)
 	loaded.sync.Answered = market.ReadPeriods(decoder, tagAnsweredPeriod)
 	loaded.blocked.counted = market.ReadPeriods(decoder, tagCountedPeriod)
 	if loaded.sync.AwaitedRegions = topology.RegionSet(decoder.ReadOptional(tagSyncRegions)); loaded.Draw != nil {

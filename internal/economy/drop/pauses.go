@@ -19,6 +19,56 @@ type blockedTime struct {
 	pausedAt hlc.Timestamp
 	// counted has the periods that the deadlines include, except the shard's own outages and the current pause.
 	counted market.Periods
+	// superseded has the periods from a pause or a cancellation to a later action whose shard did not know of it. A resumption
+	// in between may still arrive and an extension is final, so they are added only after the drop's pause and its pending request.
+	superseded market.Periods
+}
+
+func (b *blockedTime) takeSuperseded() (periods market.Periods) {
+	periods, b.superseded = b.superseded, nil
+	return periods
+}
+
+// recordSupersededAction precedes the change of the definition of target to merged, its merge with received.
+// It updates blockedTime.superseded, and reports whether that has gained a period.
+func (s *Set) recordSupersededAction(target *Drop, received, merged *Definition) (isAdded bool) {
+	if s.Version < format.Version3 || !target.hasDeadlines() {
+		return false
+	}
+	periods, earlier := target.blocked.takeSuperseded(), &target.Definition
+	// Without a pause or a pending request, the period of received would be added before a resumption that follows it.
+	if received.phaseChangedAt < target.phaseChangedAt && (merged.Phase == PhasePaused || target.sync.Deadline != 0) {
+		earlier = received
+	}
+	added := market.Period{Start: earlier.phaseChangedAt, End: min(merged.phaseChangedAt, s.Clock.Now)}
+	isAdded = (earlier.Phase == PhasePaused || earlier.Phase == PhaseCancelled) && earlier.phaseChangedAt > merged.resumedAt &&
+		!merged.hasEndedPauseAt(added.Start) && slices.Concat(periods, s.listCountedPeriods(target)).GetUncoveredDuration(added) > 0
+	if isAdded {
+		periods = periods.Add(added)
+	}
+	for _, period := range periods {
+		if merged.resumedAt > period.Start {
+			period.End = min(period.End, merged.resumedAt)
+		}
+		if !merged.hasEndedPauseAt(period.Start) {
+			target.blocked.superseded = target.blocked.superseded.Add(period)
+		}
+	}
+	return isAdded
+}
+
+func (d *Definition) hasEndedPauseAt(timestamp hlc.Timestamp) bool {
+	timestamp = max(timestamp, d.Terms.OpensAt)
+	return slices.ContainsFunc(d.endedPauses, func(pause market.Period) bool { return pause.Start <= timestamp && timestamp < pause.End })
+}
+
+// getSupersededDuration returns the time that blockedTime.superseded adds at the end of the current pause. It is zero if there is none.
+func (s *Set) getSupersededDuration(target *Drop) hlc.Timestamp {
+	if target.Phase != PhasePaused || len(target.blocked.superseded) == 0 {
+		return 0
+	}
+	counted, bounds := s.listCountedPeriods(target), market.Period{Start: target.Terms.OpensAt, End: s.Clock.Now}
+	return counted.GetUncoveredDuration(bounds) - slices.Concat(counted, target.blocked.superseded).GetUncoveredDuration(bounds)
 }
 
 // getPausedDuration returns the time from the opening until now for which the drop has been paused.
@@ -56,7 +106,7 @@ func (s *Set) getPauseDelay(target *Drop) hlc.Timestamp {
 
 // getPendingBlockedDuration returns the most missed time that the ends of the current pause and outage can add to the deadlines of target.
 func (s *Set) getPendingBlockedDuration(target *Drop) hlc.Timestamp {
-	return s.getPauseDelay(target) + s.getPendingOutageDuration(target, s.Clock.Now)
+	return s.getPauseDelay(target) + s.getSupersededDuration(target) + s.getPendingOutageDuration(target, s.Clock.Now)
 }
 
 // recordPhase precedes the change of the definition of target to merged.

@@ -78,6 +78,9 @@ func (s *Set) startSyncs(downSince hlc.Timestamp) {
 // finishSync follows the last response, or the timeout.
 func (s *Set) finishSync(target *Drop) {
 	s.addMissedOutages(target, s.listings.TakeOutagesAfterSync(&target.sync))
+	if target.Phase != PhasePaused && len(target.blocked.superseded) > 0 {
+		s.addMissedOutages(target, target.blocked.takeSuperseded())
+	}
 	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
 		s.updateEntryWindow(target)
 	}

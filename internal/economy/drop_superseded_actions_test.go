@@ -1,0 +1,127 @@
+package economy_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+)
+
+// missActions stops the south for 70 s. The east decides missedActions from 50 s, a second
+// apart. The south decides localActions at its restart, and reconnects 2 s later.
+func (w *world) missActions(dropID uint64, missedActions, localActions []string) {
+	restartAt, restart := w.now.Add(70*time.Second), w.stopRegion(2)
+	w.advanceWithEntries(50 * time.Second)
+	for _, action := range missedActions {
+		w.requireWrite("ok", operator, controlDropFormat, dropID, action)
+		w.advanceWithEntries(time.Second)
+	}
+	w.advanceWithEntries(restartAt.Sub(w.now))
+	restart()
+	for _, action := range localActions {
+		w.requireWrite("ok", "south:0", controlDropFormat, dropID, action)
+	}
+	w.advanceWithEntries(2 * time.Second)
+	w.healNetwork()
+	w.requireReload()
+}
+
+func TestSupersededActionStopsAuction(t *testing.T) {
+	for _, test := range []struct {
+		missedActions, localActions []string
+		expectedAssets              string
+	}{
+		{[]string{"CANCEL"}, []string{"CANCEL"}, "gold=10"},
+		{[]string{"CANCEL"}, []string{"PAUSE"}, "gold=10"},
+		{[]string{"PAUSE"}, []string{"CANCEL"}, "gold=10"},
+		{[]string{"PAUSE"}, []string{"PAUSE", "CANCEL"}, "gold=10"},
+		{[]string{"PAUSE"}, []string{"PAUSE"}, "held:gold=10"},
+		{[]string{"PAUSE"}, []string{"CLOSE"}, "held:gold=10"},
+		{[]string{"PAUSE", "PAUSE"}, []string{"PAUSE"}, "held:gold=10"},
+		{[]string{"PAUSE", "RESUME", "PAUSE"}, []string{"PAUSE"}, "held:gold=10"},
+		{[]string{"PAUSE", "RESUME"}, []string{"CANCEL"}, "sword=1"},
+		{[]string{"PAUSE", "RESUME"}, []string{"PAUSE"}, "sword=1"},
+	} {
+		t.Run(fmt.Sprint(test.missedActions, test.localActions), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, _, bidder := w.createSouthAuction(operator)
+			w.missActions(id, test.missedActions, test.localActions)
+			w.requireAssets(bidder, test.expectedAssets)
+		})
+	}
+}
+
+func TestSupersededPauseLeavesRemainingTime(t *testing.T) {
+	for _, isDraw := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_draw=", isDraw), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			if isDraw {
+				id = w.createDrop("regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000")
+			}
+			w.missActions(id, []string{"PAUSE"}, []string{"PAUSE"})
+			w.advanceWithEntries(20 * time.Second)
+			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+			closesAt := w.getListing(auction).GetClosesAt()
+			if isDraw {
+				closesAt = w.getShardView(southShard, id).GetDraw().GetClosesAt()
+				w.enterDraw(id, southShard, 1)
+			}
+			requireEqual(t, "remaining time", hlc.Timestamp(closesAt).Sub(w.now).Round(time.Millisecond), 10*time.Second)
+		})
+	}
+}
+
+// The south is cut off. The east's pause of 1 s arrives during the south's pause of 5 s, just before its resumption.
+func TestSupersededPauseCountsOnlyUntilItsResumption(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	closesAt := w.now.Add(time.Minute)
+	w.isolateRegion(2, true)
+	for _, action := range []string{"PAUSE", "RESUME"} {
+		w.advanceWithEntries(time.Second)
+		w.requireWrite("ok", operator, controlDropFormat, id, action)
+	}
+	w.advanceWithEntries(20 * time.Second)
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
+	w.healNetwork()
+	w.advanceWithEntries(5 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+	requireEqual(t, "extension", w.getExtension(auction, closesAt), 6*time.Second)
+}
+
+func (w *world) checkAuctionState(id uint64, expected string) error {
+	if state := w.getListing(id).GetState().String(); state != expected {
+		return fmt.Errorf("state = %s, expected %s", state, expected)
+	}
+	return nil
+}
+
+func TestResumptionBeforePauseArrivesLeavesAuctionOpen(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	w.missActions(id, []string{"PAUSE"}, []string{"RESUME"})
+	expectedfailure.Require(t, "resume-before-pause", w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+}
+
+// Trading is off from 55 s to 56 s, so the auction closes at 61 s. The west's "on" arrives after the south's timeout.
+func TestCancellationRefundsNoWonAuctionIfOutageEndArrivesAfterTimeout(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	restart := w.stopRegion(2)
+	w.advanceWithEntries(55 * time.Second)
+	w.requireWrite("ok", operator, switchFormat, false)
+	w.isolateRegion(1, true)
+	w.advanceWithEntries(time.Second)
+	w.requireWrite("ok", "west:0", switchFormat, true)
+	w.advanceWithEntries(14 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "CANCEL")
+	restart()
+	w.restoreLinks()
+	w.isolateRegion(1, true)
+	w.advanceWithEntries(13 * time.Second)
+	w.healNetwork()
+	expectedfailure.Require(t, "switches-3", w.checkAuctionState(auction, "LISTING_STATE_SOLD"))
+}
