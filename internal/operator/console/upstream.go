@@ -135,6 +135,21 @@ func (c *console) listDeciders(r *http.Request, node *upstream) (any, error) {
 	return deciders, nil
 }
 
+// readClock returns the hybrid time of the request's region, from which the page derives not_after.
+// It returns zero if the cluster version lacks not_after, or if node is in another region.
+func readClock(r *http.Request, node *upstream) (any, error) {
+	if node.world.GetClusterVersion() < format.Version3 {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), nodeTimeout)
+	defer cancel()
+	nodeStatus, err := sunreachv1.NewAdminServiceClient(node.connection).GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{OmitTotals: true})
+	if err != nil || nodeStatus.GetRegion() != r.URL.Query().Get("region") {
+		return 0, err
+	}
+	return nodeStatus.GetTimestamp(), nil
+}
+
 func decodeMessage(r *http.Request, message proto.Message) error {
 	body, err := io.ReadAll(r.Body)
 	if err == nil {

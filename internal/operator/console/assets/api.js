@@ -1,11 +1,15 @@
 // The console's server passes each request, with the operator's token, to a node.
 
-import { findOpenWrite, removeOpenWrite, saveOpenWrite } from "./open_writes.js";
+import { findOpenWrite, getKeyRegion, removeOpenWrite, saveOpenWrite } from "./open_writes.js";
 
 const TOKEN_STORAGE_KEY = "sunreach-token";
 const MAX_WRITE_ATTEMPT_COUNT = 4;
 const RETRY_DELAY_MS = 500;
 const WRITE_TIMEOUT_MS = 10_000;
+// The margin is for the difference between the clocks of a region's nodes.
+const EXPIRY_MARGIN_MS = 2000;
+const MAX_EXPIRY_DELAY_MS = 15_000;
+const NO_DEADLINE = Number.MAX_SAFE_INTEGER;
 // A 401 is not among them: it may answer a copy that the browser has resent by itself.
 const INVALID_REQUEST_STATUSES = [400, 403];
 
@@ -88,12 +92,47 @@ function isIrreversible(request) {
   return ["DROP_ACTION_CLOSE", "DROP_ACTION_CANCEL"].includes(request.control_drop?.action);
 }
 
-/** Returns the regions that can decide request now, if any region may. That of an open write comes first, because it has the key. */
-async function listDeciders({ set_switch: change, control_drop: control }, earlier) {
+/** Returns the regions that can decide request now, if any region may. */
+async function listDeciders({ set_switch: change, control_drop: control }) {
   const isDecidedAnywhere = change || (control && control.action !== "DROP_ACTION_RESCHEDULE");
-  const deciders = isDecidedAnywhere ? ((await callApi(`deciders?drop_id=${control?.drop_id ?? ""}`)) ?? []) : [];
-  const isEarlier = (decider) => Number(decider.region === earlier?.decider?.region);
-  return deciders.sort((left, right) => isEarlier(right) - isEarlier(left));
+  return isDecidedAnywhere ? ((await callApi(`deciders?drop_id=${control?.drop_id ?? ""}`)) ?? []) : [];
+}
+
+/** Reports whether request loses to a write of its setting with a later timestamp, so that not_after can fence it. */
+function isOrderedByTimestamp({ set_switch: change, control_drop: control }) {
+  return Boolean(change) || ["DROP_ACTION_PAUSE", "DROP_ACTION_RESUME"].includes(control?.action);
+}
+
+/** Returns the writes of a stored record, which may be null, that have no result. An older release stored no notAfter. */
+function listUndecidedWrites(record) {
+  if (!record) {
+    return [];
+  }
+  const { earlierWrites = [], isDecided, ...write } = record;
+  return isDecided ? earlierWrites : [...earlierWrites, { notAfter: NO_DEADLINE, ...write }];
+}
+
+function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+/** Returns a function that estimates the timestamp of region, or undefined if that is unknown or the world lacks not_after. */
+async function fetchClock(region) {
+  const path = `clock?region=${encodeURIComponent(region)}`;
+  const timestamp = await callApi(path, undefined, AbortSignal.timeout(WRITE_TIMEOUT_MS)).catch(() => 0);
+  const observedAt = performance.now();
+  return timestamp ? () => timestamp + Math.floor((performance.now() - observedAt) * 1000) : undefined;
+}
+
+/** Waits until estimateTimestamp is past the notAfter of writes. Returns those that would take more than MAX_EXPIRY_DELAY_MS. */
+async function waitForExpiry(writes, estimateTimestamp) {
+  const timestamp = estimateTimestamp();
+  const getDelayMs = ({ notAfter }) => (notAfter - timestamp) / 1000 + EXPIRY_MARGIN_MS;
+  const delayMs = Math.max(...writes.map(getDelayMs).filter((delayMs) => delayMs <= MAX_EXPIRY_DELAY_MS));
+  if (delayMs > 0) {
+    await sleep(delayMs);
+  }
+  return writes.filter((write) => getDelayMs(write) > MAX_EXPIRY_DELAY_MS);
 }
 
 /** Throws if a later submission, of any tab, has taken over the record of a setting. */
@@ -109,8 +148,19 @@ async function sendRecord(record) {
   const request = decider ? { ...record.request, player: decider.player } : record.request;
   const path = `write?region=${encodeURIComponent(getHomeRegion(request.player))}`;
   saveOpenWrite(record);
+  const estimateTimestamp = (request.set_switch || request.control_drop) && (await fetchClock(getKeyRegion(decider)));
+  if (estimateTimestamp) {
+    record.earlierWrites = await waitForExpiry(record.earlierWrites, estimateTimestamp);
+  }
   for (let attempt = 1; ; attempt++) {
-    const response = await callApi(path, { ...request, idempotency_key: key }, AbortSignal.timeout(WRITE_TIMEOUT_MS)).catch((error) => ({
+    checkNotSuperseded(record);
+    const notAfter = estimateTimestamp && isOrderedByTimestamp(request) ? estimateTimestamp() + WRITE_TIMEOUT_MS * 1000 : undefined;
+    if (getSetting(request)) {
+      record.notAfter = Math.max(record.notAfter, notAfter ?? NO_DEADLINE);
+      saveOpenWrite(record);
+    }
+    const body = { ...request, idempotency_key: key, not_after: notAfter };
+    const response = await callApi(path, body, AbortSignal.timeout(WRITE_TIMEOUT_MS)).catch((error) => ({
       outcome: INVALID_REQUEST_STATUSES.includes(error.status) ? "OUTCOME_ERROR" : "OUTCOME_UNKNOWN",
       error: { message: error.message },
     }));
@@ -126,8 +176,7 @@ async function sendRecord(record) {
       const detail = response.error ? formatError(response.error) : "pending";
       throw new UndecidedError(`No final result yet (${detail}). The write may take effect; retry it from the list at the top.`);
     }
-    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-    checkNotSuperseded(record);
+    await sleep(RETRY_DELAY_MS);
   }
 }
 
@@ -136,23 +185,39 @@ async function sendRecord(record) {
  *
  * A setting reuses the key of any open write of that setting, so that the older one cannot arrive after it. If that key
  * turns out to be used, its result says nothing about the present, and the setting is sent again under a new key.
+ * A key fences only in its own region, so an open write of another region must expire first. One that does not stays
+ * stored, and is among the response's earlierWrites.
  *
  * A write that any region can decide is repeated in each region that has not confirmed it and that the console reaches.
  */
 export async function executeWrite(request, description = Object.keys(request).join(" ")) {
   const [identity, setting] = [JSON.stringify(request), getSetting(request)];
-  const earlier = findOpenWrite(setting ?? identity);
-  const deciders = await listDeciders(request, earlier);
-  const createRecord = (earlier, decider = deciders[0]) => ({
-    decider,
-    subject: setting ?? identity,
-    key: earlier?.key ?? `console-${crypto.randomUUID()}`,
-    request,
-    description,
-    startedAt: Date.now(),
-    submissionId: crypto.randomUUID(),
-    sentRequests: [...(earlier?.sentRequests ?? []), identity],
-  });
+  const initialRecord = findOpenWrite(setting ?? identity);
+  const deciders = await listDeciders(request);
+  // No await separates this read from the first saveOpenWrite, because another tab could store a record meanwhile.
+  const storedRecord = findOpenWrite(setting ?? identity) ?? initialRecord;
+  const undecidedWrites = listUndecidedWrites(storedRecord);
+  const findUndecidedWrite = (decider) => undecidedWrites.find((write) => getKeyRegion(write.decider) === getKeyRegion(decider));
+  // The region whose open write expires last comes first, because its key fences that write.
+  const getDeadline = (decider) => findUndecidedWrite(decider)?.notAfter ?? -1;
+  deciders.sort((left, right) => getDeadline(right) - getDeadline(left));
+  const earlier = findUndecidedWrite(deciders[0]);
+  let record = { earlierWrites: undecidedWrites.filter((write) => write !== earlier) };
+  const createRecord = (earlier, decider = deciders[0]) => {
+    record = {
+      decider,
+      subject: setting ?? identity,
+      key: earlier?.key ?? `console-${crypto.randomUUID()}`,
+      request,
+      description,
+      startedAt: Date.now(),
+      submissionId: crypto.randomUUID(),
+      sentRequests: [...(earlier?.sentRequests ?? []), identity],
+      notAfter: earlier?.notAfter ?? 0,
+      earlierWrites: record.earlierWrites,
+    };
+    return record;
+  };
   let response = await sendRecord(createRecord(earlier));
   const mayBeReplay = earlier?.sentRequests.includes(identity) && !isIrreversible(request);
   if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
@@ -170,7 +235,7 @@ export async function executeWrite(request, description = Object.keys(request).j
         }
       });
       if (!repeated) {
-        return response; // The region stays unconfirmed, and the repetition stays in flight.
+        return { ...response, earlierWrites: record.earlierWrites }; // The region stays unconfirmed, and the repetition stays in flight.
       }
       const isUnconfirmed = (region) =>
         repeated.error ? !isStopped(repeated) || region !== decider.region : repeated.unconfirmed_regions?.includes(region);
@@ -179,11 +244,17 @@ export async function executeWrite(request, description = Object.keys(request).j
       }
     }
   }
-  removeOpenWrite(setting ?? identity);
+  if (response.error && storedRecord && !earlier) {
+    saveOpenWrite({ ...storedRecord, submissionId: record.submissionId }); // A failed action replaces no write of another region.
+  } else if (record.earlierWrites.length > 0) {
+    saveOpenWrite({ ...record, isDecided: true });
+  } else {
+    removeOpenWrite(record.subject);
+  }
   if (response.error) {
     throw new Error(formatError(response.error));
   }
-  return response;
+  return { ...response, earlierWrites: record.earlierWrites };
 }
 
 /** Reports whether repeated may have taken effect after deadline. A response with the same deadline confirms only regions that have met it. */

@@ -79,7 +79,7 @@ async function refresh() {
   const query = new URLSearchParams(currencies.map((asset) => ["currency", asset.name]));
   const overview = await callApi(`overview?${query}`, undefined, signal);
   context.history.addOverview(overview);
-  selectWorld(overview.epoch);
+  selectWorld(overview);
   setChildren(getElement("health"), createBadge(...HEALTH_BADGES[overview.health]));
   if (!context.assets) {
     context.assets = assets;

@@ -1,13 +1,26 @@
 // The writes whose result the operator has not seen. Each is stored before it is
 // sent, so that it outlives a reload or a closed tab, and other tabs see it.
-// A record is { subject, key, request, description, startedAt, submissionId, sentRequests }.
+// A record is { subject, decider, key, request, description, startedAt, submissionId, sentRequests, notAfter, earlierWrites, isDecided }.
+// notAfter is the latest deadline of an attempt with key. earlierWrites has the subject's replaced records that have
+// another key and may still execute. They keep a record stored after its own result, which sets isDecided.
 
 const CHANGE_EVENT = "open-writes-change";
 let storagePrefix;
+let defaultRegion;
 
 /** Selects the world whose writes the other functions see. */
-export function selectWorld(epoch) {
+export function selectWorld({ epoch, regions }) {
   storagePrefix = `sunreach-write:${epoch}:`;
+  defaultRegion = regions[0];
+}
+
+/** Returns the region that has the key of a switch or a drop's control that is sent with decider, which may be undefined. */
+export function getKeyRegion(decider) {
+  return decider?.region ?? defaultRegion;
+}
+
+export function describeEarlierWrites(earlierWrites) {
+  return earlierWrites.map(({ description, decider }) => `"${description}" may still execute in ${getKeyRegion(decider)}.`).join(" ");
 }
 
 export function findOpenWrite(subject) {

@@ -216,11 +216,71 @@ test("a setting that is done is in force, whatever became of an earlier write", 
 
     // Another operator reverses a write whose response was lost.
     await submitWithoutResponse(true, ...createForm(forbid));
-    await sendDirectly({ ...delayed, idempotency_key: `another operator: ${title}` });
+    await sendDirectly({ ...delayed, not_after: undefined, idempotency_key: `another operator: ${title}` });
     await submitAndWait(`Done: ${forbid}`, ...createForm(forbid));
     await assert.rejects(transferGold(player), rejection);
     await submitAndWait(`Done: ${allow}`, ...createForm(allow));
   }
+});
+
+const DECIDERS_ROUTE = "**/api/deciders?*";
+const CLOCK_ROUTE = "**/api/clock?*";
+const createTransfersForm = (action) => ["Feature switches", { feature: "transfers", action }, "Apply"];
+
+/** Is submitAndWait while europe is not among the deciders. */
+async function submitInOceania(...submission) {
+  await page.route(DECIDERS_ROUTE, (route) => route.fulfill({ json: [{ region: "oceania", player: "oceania:0" }] }));
+  await submitAndWait(...submission).finally(() => page.unroute(DECIDERS_ROUTE));
+}
+
+test("an undecided switch or pause cannot execute after a later one that another region decides", async () => {
+  const { id: dropId } = await executeWrite({ create_drop: { item: "sunblade", currency: "gold", price: 1, stock_count: 2 } });
+  const createDropForm = (action) => ["Control a drop", { dropId, action }, "Apply"];
+  for (const [createForm, forbid, allow] of [
+    [createTransfersForm, "Disable", "Enable"],
+    [createDropForm, "Pause", "Resume"],
+  ]) {
+    const delayed = await submitWithoutResponse(false, ...createForm(forbid));
+    assert.equal(delayed.player, "europe:0");
+    await submitInOceania(`Done: ${allow}`, ...createForm(allow));
+    assert.equal((await sendDirectly(delayed)).error?.code, "unavailable");
+    assert.equal(await findPanel(page, "Writes in flight").count(), 0);
+  }
+});
+
+test("an undecided switch without not_after stays in flight until its own region fences it", async () => {
+  const player = "europe:23";
+  await mintGold(player);
+  await page.route(CLOCK_ROUTE, (route) => route.fulfill({ body: "0" })); // As before cluster version 3.
+  const delayed = await submitWithoutResponse(false, ...createTransfersForm("Disable"));
+  await page.unroute(CLOCK_ROUTE);
+  assert.equal(delayed.not_after, undefined);
+  await submitInOceania(/(Done|Not final): Enable/, ...createTransfersForm("Enable"));
+  assert.equal(await page.locator("#notifications").getByText("Done").count(), 0);
+  await page.reload();
+  await waitForText("Writes in flight", '"Disable transfers" may still execute in europe');
+  await clickButton(findPanel(page, "Writes in flight"), "Retry");
+  await page.getByText("Done: Enable").waitFor();
+  assert.equal(await findPanel(page, "Writes in flight").count(), 0);
+  assert.equal((await sendDirectly(delayed)).error?.code, "key_conflict");
+  await transferGold(player);
+});
+
+test("a switch fences a write that was stored while it listed its deciders", async () => {
+  const held = new Promise((resolve) => page.route(DECIDERS_ROUTE, resolve, { times: 1 }));
+  let delayed;
+  await page.route(WRITE_ROUTE, (route) => {
+    const request = route.request().postDataJSON();
+    delayed ??= request;
+    return request.set_switch.enabled ? route.continue() : route.abort();
+  });
+  const enabled = executeWrite({ set_switch: { feature: "FEATURE_TRANSFERS", enabled: true } });
+  const decidersRoute = await held;
+  await submitAndWait("No final result", ...createTransfersForm("Disable"));
+  await decidersRoute.continue();
+  await enabled;
+  await page.unroute(WRITE_ROUTE);
+  assert.equal((await sendDirectly(delayed)).error?.code, "key_conflict");
 });
 
 test("a switch is repeated in a region that has not confirmed it, and names the region if it still has not", async () => {

@@ -1,13 +1,17 @@
 import { executeWrite } from "../api.js";
 import { createForm, createNote, createPanel, showNotification } from "../components.js";
+import { describeEarlierWrites } from "../open_writes.js";
 
 export const DIGITS = { inputmode: "numeric", pattern: "[0-9]+" };
 
-/** Executes request. It is reported as done only if it is in force in every region. */
+/** Executes request. It is reported as done only if it is in force in every region, and no earlier write can undo it. */
 export async function executeAndReport(request, description) {
-  const { unconfirmed_regions: regions = [], confirmation_deadline: deadline } = await executeWrite(request, description);
+  const { unconfirmed_regions: regions = [], confirmation_deadline: deadline, earlierWrites } = await executeWrite(request, description);
+  if (earlierWrites.length > 0) {
+    showNotification("warning", `Not final: ${description}. ${describeEarlierWrites(earlierWrites)} Retry from the list at the top.`);
+  }
   if (regions.length === 0) {
-    return `Done: ${description}.`;
+    return earlierWrites.length > 0 ? undefined : `Done: ${description}.`;
   }
   const detail = deadline
     ? ` by its deadline: ${description}. Players there may see or buy the drop. A region that still lacks the action`

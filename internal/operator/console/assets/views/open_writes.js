@@ -1,7 +1,7 @@
 import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
 import { createElement } from "../dom.js";
 import { formatTimestamp } from "../format.js";
-import { listOpenWrites, removeOpenWrite } from "../open_writes.js";
+import { describeEarlierWrites, listOpenWrites, removeOpenWrite } from "../open_writes.js";
 import { executeAndReport } from "./control_forms.js";
 
 function createActions({ subject, request, description }) {
@@ -14,11 +14,15 @@ function createActions({ subject, request, description }) {
   return createElement("div", { class: "row" }, createButton("Retry", retry, true), createButton("Forget", forget));
 }
 
+function renderDescription({ description, earlierWrites = [] }) {
+  return [description, earlierWrites.length > 0 && createNote(describeEarlierWrites(earlierWrites))];
+}
+
 /** Returns the panel of the writes that have no result, or null if there is none. */
 export function createOpenWritesPanel() {
   const records = listOpenWrites();
   const columns = [
-    { title: "Action", render: (record) => record.description },
+    { title: "Action", render: renderDescription },
     { title: "Sent", render: (record) => formatTimestamp(record.startedAt * 1000) },
     { title: "", render: createActions },
   ];
