@@ -98,10 +98,8 @@ async function poll() {
   try {
     await refresh().finally(() => clearTimeout(staleTimer));
   } catch (error) {
-    if (isReloading) {
-      return; // showSignIn would remove the token that is stored for the next page.
-    }
-    if (error instanceof AuthorizationError) {
+    // showSignIn would remove the token that is stored for the next page. Polling continues, because a reload can be cancelled.
+    if (error instanceof AuthorizationError && !isReloading) {
       showSignIn(`The token was not accepted: ${error.message}`);
       return;
     }

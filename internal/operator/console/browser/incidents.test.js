@@ -121,6 +121,42 @@ test("the market labels lots, and reads prices and rankings from the chosen regi
   await repairWorld();
 });
 
+test("prices are marked as incomplete when another region answers for a dead one", async () => {
+  await Promise.all(OCEANIA_NODES.map((target) => injectFault({ kind: "kill", target })));
+  const isOceaniaDown = ({ links }) => links.length === 1 && !links[0].reachable;
+  while (!isOceaniaDown(await callModule("callApi", "overview"))) {
+    await sleep(200);
+  }
+  await page.reload(); // The new page has that overview, and no consistency token for the index to miss.
+  await openView("Market");
+  const panel = findPanel(page, "Auction house");
+  await panel.getByLabel("As seen from").selectOption("oceania");
+  await clickButton(panel, "Search");
+  await panel.getByRole("link", { name: "Copper" }).first().click();
+  await waitForText("Price history", "by hour");
+  const text = await findPanel(page, "Price history").innerText();
+  await repairWorld();
+  assert.match(text, /Incomplete: recent sales of oceania/);
+});
+
+test("a listing can be cancelled behind a cut", async () => {
+  const [player, item] = ["oceania:9", { asset: "copper_ore", quantity: 1 }];
+  await callModule("executeWrite", { player, mint: { amounts: [item, { asset: "gold", quantity: 99 }], reason: "test" } });
+  const listing = { item, currency: "gold", unit_price: 9, duration_ms: 3_600_000 };
+  const { id } = await callModule("executeWrite", { player, create_listing: listing });
+  await injectFault({ kind: "cut", target: "europe", peer: "oceania" });
+  await openView("Controls");
+  await page.getByLabel("Listing ID").fill(id);
+  page.once("dialog", (dialog) => dialog.accept());
+  await clickButton(page, "Cancel listing");
+  const text = await page
+    .locator("#notifications")
+    .getByText(/Cancelled listing|No final result|unreachable/)
+    .innerText();
+  await repairWorld();
+  assert.equal(text, `Cancelled listing ${id}.`);
+});
+
 test("a cancellation reaches a region that is selling behind a cut", async () => {
   const terms = { item: "sunblade", currency: "gold", price: 1, stock_count: 4 };
   const { id: sharedId } = await callModule("executeWrite", { create_drop: terms });
@@ -181,6 +217,17 @@ test("a poll that is rejected during the reload does not remove a linked token",
   await (await reloadRoute).continue();
   await loaded;
   assert.notEqual(await callModule("getToken"), null);
+  await waitForHealth("Healthy");
+});
+
+test("polling outlives a cancelled reload", async () => {
+  const reloadRoute = interceptRequest((url) => url.pathname === "/");
+  const pollRoute = await interceptRequest("**/api/overview?*");
+  await page.evaluate((hash) => setTimeout(() => Object.assign(location, { hash })), new URL(world.consoleUrl).hash);
+  await (await reloadRoute).fulfill({ status: 204 }); // The browser keeps the old page.
+  const nextPoll = page.waitForResponse((response) => response.url().includes("/api/overview?") && response.ok());
+  await pollRoute.fulfill({ status: 503, body: "no node answers" });
+  await nextPoll;
   await waitForHealth("Healthy");
 });
 

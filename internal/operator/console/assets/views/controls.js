@@ -31,14 +31,14 @@ function createSwitchPanel() {
   );
 }
 
-function createListingPanel() {
+function createListingPanel(regions) {
   const field = createField("Listing ID", "listingId", { required: true, ...DIGITS });
   return createControlPanel(
     "Cancel a listing",
     "The seller gets the items back, and the bidder a refund.",
     field,
     "Cancel listing",
-    ({ listingId }) => removeListing(listingId),
+    ({ listingId }) => removeListing(listingId, regions),
   );
 }
 
@@ -68,7 +68,7 @@ function createCompensationPanel(assets) {
   });
 }
 
-export function createControlsView({ assets }) {
+export function createControlsView({ history, assets }) {
   const switches = createSwitchStatesPanel();
   return {
     update: switches.update,
@@ -76,7 +76,7 @@ export function createControlsView({ assets }) {
       switches.element,
       createFreezePanel(),
       createSwitchPanel(),
-      createListingPanel(),
+      createListingPanel(history.overview.regions),
       createCompensationPanel(assets),
       createDropPanels(assets),
     ],

@@ -16,18 +16,21 @@ import { createElement, setChildren } from "../dom.js";
 import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
 
 const LEADERBOARD_LENGTH = 10;
+// The bits of an object ID from this index up are the index of its region; see topology.GetObjectRegion.
+const OBJECT_REGION_SHIFT = 60n;
 const ORDERS = [
   ["price", "Lowest price"],
   ["price_descending", "Highest price"],
   ["closing", "Closing soonest"],
 ];
 
-/** Cancels a listing with refunds, after a confirmation. */
-export async function removeListing(listingId) {
+/** Cancels a listing with refunds, after a confirmation. The listing's region executes that, so it needs no link to another region. */
+export async function removeListing(listingId, regions) {
   if (!confirm(`Cancel listing ${listingId} and refund its bidder?`)) {
     return undefined;
   }
-  await executeWrite({ remove_listing: { listing_id: listingId } }, `Cancel listing ${listingId}`);
+  const region = regions[Number(BigInt(listingId) >> OBJECT_REGION_SHIFT)];
+  await executeWrite({ player: region && `${region}:0`, remove_listing: { listing_id: listingId } }, `Cancel listing ${listingId}`);
   return `Cancelled listing ${listingId}.`;
 }
 
@@ -37,7 +40,7 @@ function describePrice(listing) {
   return [formatInteger(amount), createElement("span", { class: "muted" }, ` ${listing.currency} ${listing.auction ? bidUnit : "each"}`)];
 }
 
-function createListingTable(listings, assets, showPrices, reload) {
+function createListingTable(listings, assets, regions, showPrices, reload) {
   const createItemLink = ({ item, currency }) => {
     const click = (event) => {
       event.preventDefault();
@@ -46,7 +49,7 @@ function createListingTable(listings, assets, showPrices, reload) {
     return createElement("a", { href: "#market", click }, assets.get(item.asset)?.display_name ?? item.asset);
   };
   const cancel = async (listing) => {
-    const message = await removeListing(listing.listing_id);
+    const message = await removeListing(listing.listing_id, regions);
     reload();
     return message;
   };
@@ -71,7 +74,9 @@ function createListingTable(listings, assets, showPrices, reload) {
 async function renderPrices(asset, currency, viewpoint, { links }) {
   const query = { asset, currency, consistency_token: getConsistencyToken() };
   const { price_history: history } = await executeRead({ get_price_history: query }, viewpoint);
-  const cutRegions = links.filter((link) => link.from === viewpoint && !link.reachable).map((link) => link.to);
+  // A region without a running node reports no link, and any other region may have answered for it.
+  const ownLinks = links.filter((link) => link.from === viewpoint);
+  const cutRegions = (ownLinks.length > 0 ? ownLinks : links).filter((link) => !link.reachable).map((link) => link.to);
   const missingRegions = [...new Set([...(history.missing_regions ?? []), ...cutRegions])];
   const createColumn = (title, field) => ({ title, isNumeric: true, render: (point) => formatInteger(point[field]) });
   return [
@@ -143,7 +148,7 @@ export function createMarketView({ history, assets }) {
         viewpoint,
       );
       const warning = page.missing_regions && createNote(`Incomplete: the index is behind for ${page.missing_regions.join(", ")}.`);
-      const table = createListingTable(page.listings, assets, showPrices, () => search(filters));
+      const table = createListingTable(page.listings, assets, regions, showPrices, () => search(filters));
       return { content: [warning, table], nextPageToken: page.next_page_token };
     });
   const submit = ({ viewpoint: region, ...filters }) => {
