@@ -40,10 +40,12 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 	var record idempotency.Record
 	switch s.context.Keys.CheckInto(&record, request.Key, s.keyCheck.evidence[evidenceOwn]) {
 	case idempotency.StatusNew:
-		if request.NotAfter != 0 && s.context.Clock.Timestamp > request.NotAfter {
+		// Another spelling of the key may have a result. A redirected command keeps its NotAfter.
+		result := s.checkVariantKey(request)
+		if result.Code == 0 && !request.HasCanonicalKey() && request.NotAfter != 0 && s.context.Clock.Timestamp > request.NotAfter {
 			return command.NewResult(command.CodeUnavailable)
 		}
-		return s.checkVariantKey(request)
+		return result
 	case idempotency.StatusExpired:
 		return s.checkExpiredKey(request)
 	case idempotency.StatusFuture:

@@ -61,3 +61,45 @@ func TestRetryOfRecordedBuyNeedsNoDate(t *testing.T) {
 		t.Errorf("response = %v, error = %v; expected the recorded result", response, err)
 	}
 }
+
+// The scripted shard has a player token's successful buy of recordedDropID under the key.
+func TestServiceRetryOfPlayerBuyNeedsNoDate(t *testing.T) {
+	const recordedDropID, otherDropID = 1, 2
+	world := servertest.Start(t, servertest.Options{
+		NodeCount: 1,
+		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
+		Script: func(node topology.NodeID, call *shard.Call) bool {
+			query := call.Query.GetGetRequestStatus()
+			if query == nil {
+				var buy command.Command
+				if err := buy.Decode(call.Command); err != nil {
+					t.Errorf("Decode: %v", err)
+				}
+				if buy.Target != recordedDropID && buy.NotAfter == 1 {
+					call.Result = command.NewResult(command.CodeUnavailable)
+					return true
+				}
+				return servertest.AnswerOK(node, call)
+			}
+			if call.Response = (&sunreachv1.ReadResponse{}); query.GetIncludePlayerWrites() {
+				call.Response.Result = &sunreachv1.ReadResponse_RequestStatus{RequestStatus: &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome_OUTCOME_OK}}
+			}
+			return true
+		},
+	})
+	client := sunreachv1.NewEconomyServiceClient(dial(t, world))
+	sendBuy := func(dropID uint64) sunreachv1.Outcome {
+		request := &sunreachv1.WriteRequest{Player: "europe:1", IdempotencyKey: "buy", Operation: &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: dropID}}}
+		response, err := client.Write(withToken(t, world.Token), request)
+		if err != nil {
+			t.Fatalf("buy of drop_id=%d: %v", dropID, err)
+		}
+		return response.GetOutcome()
+	}
+	if outcome := sendBuy(otherDropID); outcome != sunreachv1.Outcome_OUTCOME_REFUSED {
+		t.Errorf("an undated buy of drop_id=%d, which is not a retry, has outcome=%v; expected a refusal", otherDropID, outcome)
+	}
+	if outcome := sendBuy(recordedDropID); outcome != sunreachv1.Outcome_OUTCOME_OK {
+		t.Errorf("the retry has outcome=%v; expected the recorded result", outcome)
+	}
+}

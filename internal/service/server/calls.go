@@ -72,11 +72,19 @@ func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequ
 	if failure == nil && translated.Operation == command.OperationBuyDrop && b.translator.Version >= format.Version2 && b.translator.GetCellTime == nil {
 		failure = errUncertainTime
 	}
+	// With an expired NotAfter the shard returns a recorded result or refuses. It also compares the parameters, which a status query cannot.
+	isLookupOnly := failure == errUncertainTime && b.translator.Version >= format.Version3
+	if isLookupOnly {
+		translated.NotAfter = 1
+	}
 	translated.Caller = b.principal.GetCaller()
 	call.Shard, call.Wait = b.translator.Layout.GetShardMap().GetPlayerShard(translated.Player), protocol.GetWait(request)
 	call.Command = translated.Append(call.Command[:0])
 	if failure != nil {
 		b.addRetryCheck(call, translated.Player, request.GetIdempotencyKey())
+		if isLookupOnly {
+			b.retryChecks[call].IncludePlayerWrites = true
+		}
 		return failure
 	}
 	if level, isLogged := b.getLogLevel(translated.Operation); isLogged {
