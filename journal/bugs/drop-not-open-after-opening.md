@@ -13,6 +13,15 @@ Only a measurement clears the flag, and the node gives up leadership only if it 
 But a node that restarts while all hold a step of 1 h then follows a single clock that is 450 ms fast, if its link to the other peer is delayed: `TestRestartDuringHeldStepDoesNotFollowFastClock`.
 Its measurements are the same in both cases. The limit stays, because a time that is too late closes auctions early.
 
-**Not tried.** Giving up leadership at 100 ms in `isSkewed` would not correct the time, but might end the rejections. It could leave a delayed cell without a node that is fit to lead.
+**Attempt, not adopted.** Giving up leadership whenever `maxLag` exceeds 100 ms made all 24 buys succeed, but failed `TestShardsCheckpointInTurn`. That failure was not analyzed.
+
+**Failed attempt at the bucket.** A bucket that answered `unavailable` made the buyer's shard record that as the key's final result, so every retry got it.
+
+**Fix for `buy_drop`.** From cluster version 3, a buyer's shard that has not reached the opening refuses a buy that is dated after it as `unavailable`, which leaves the key unused.
+A bucket admits such a buy, because the buyer's shard has reached the opening too. Only a node with a measured time dates a buy.
+The cost is that the retry of a refused buy arrives anew. See `TestBuyFromAfterTheOpeningIsNotRejectedByLaggingShard` and `TestBuyFromAfterTheOpeningIsNotRejectedByLaggingBucket`.
+
+**Still open.** The time is still early. By reading, bids and draw entries, which have no date, still get `drop_not_open`, and a drop whose announcement the shard has not reached is `drop_not_found`.
+A leader could log its `GetMaxCellTimeLag` with each entry, so that apply refuses these too. That has not been tried.
 
 **Test.** `TestNodeThatStartsWithSlowClockAndDelayedLinkHasTrueTime`, an expected failure. It checks the time, not a buy.

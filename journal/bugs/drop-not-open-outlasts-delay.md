@@ -14,4 +14,6 @@ so the two bounds come from different majorities. Once B is dead it votes for th
 **Failed attempt.** A tolerance of 100 ms for both bounds gives the right time here. But a delayed peer then confirms a clock that is 2 s fast after the third has stepped back by 300 ms:
 `TestDelayedPeerDoesNotConfirmFastClockAfterSmallStep`. That is worse, because it closes auctions early. The node cannot tell this bug's clocks from a step back of C's by 450 ms while A's is 450 ms fast.
 
+**Fix for `buy_drop`.** [drop-not-open-after-opening](drop-not-open-after-opening.md) has the fix, and what is still open.
+
 **Test.** `TestNodeWithSlowClockHasTrueTimeAfterDelayedPeerStops`, an expected failure. It checks the time, not a buy.

@@ -30,6 +30,12 @@ func (s *Set) checkDropOpen(target *Drop) command.Result {
 	return command.Passed
 }
 
+// isRejectedByClockLag reports whether result is drop_not_open although the buy's receivedAt is not before the opening.
+// The node that dated the buy had measured its time, which this shard's leader may not have.
+func (s *Set) isRejectedByClockLag(result command.Result, receivedAt hlc.Timestamp) bool {
+	return result.Code == command.CodeDropNotOpen && s.Version >= format.Version3 && receivedAt >= hlc.Timestamp(result.Value)
+}
+
 // HasAuction implements market.Drops.
 func (s *Set) HasAuction(listingID uint64) bool { return s.byListingID[listingID] != nil }
 
@@ -91,6 +97,9 @@ func (s *Set) checkBuyer(target *Drop, request *command.Command, buyer *holdings
 // reserveBuy ends nearly all requests of a drop, without a hold or a message.
 func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) command.Result {
 	target, result := s.findOpenDrop(request.Target, false)
+	if s.isRejectedByClockLag(result, request.ReceivedAt) {
+		return command.NewResult(command.CodeUnavailable)
+	}
 	if result.Code != 0 {
 		return result
 	}
@@ -135,7 +144,8 @@ func (s *Set) checkStock(target *Drop, receivedAt hlc.Timestamp) command.Result 
 
 func (s *Set) decideBuy(request *message.Request) command.Result {
 	target, queued := s.byID[request.Target], newQueuedRequest(request, s.Clock.Now)
-	if result := s.checkDropOpen(target); result.Code != 0 {
+	// The date is at most the time of the buyer's shard. A bucket cannot refuse, because that shard records any result as final.
+	if result := s.checkDropOpen(target); result.Code != 0 && !s.isRejectedByClockLag(result, hlc.Timestamp(request.Arguments.Signed)) {
 		return result
 	}
 	// A copy that passes through on its way to other waiters does not reopen the bucket.
