@@ -4,6 +4,9 @@
 
 **Cause.** The node has no earlier time to keep. Its peers' frames make their clocks seem slow, and they outvote its own.
 
-**Not fixed.** The node cannot tell a delay from an own clock that is fast by as much. The failed attempt of that fix trusted a started node's own clock.
+**Fix for tokens.** A node refuses a token as `unavailable` if it has expired by the latest possible time. On real processes with inbound delays of 600 ms, a read 250 ms after the expiry got 200 before, and 503 now.
+The cost is that a node with an unmeasured time refuses a token for up to its last 10 s. See `TestTokenThatMayHaveExpiredIsRefused` and `TestMaxLagIncludesTrueTimeAfterStartDuringDelay`.
+
+**The time is not fixed.** The node cannot tell a delay from an own clock that is fast by as much. The failed attempt of that fix trusted a started node's own clock.
 
 **Test.** `TestNodeThatStartsDuringDelayHasTrueTime`, an expected failure: with right clocks and a delay of 600 ms, the time is 601 ms early. It checks the time, not a token.

@@ -245,6 +245,10 @@ func (h *Host) GetCellTime() hlc.Timestamp {
 // frames have been delayed since the node's start or since a step of the cell's time.
 func (h *Host) MayCellTimeLag() bool { return h.clock.mayLag }
 
+// GetMaxCellTimeLag returns how early GetCellTime may be, or zero if it is measured.
+// The limit applies to a bound from a report that predates a step.
+func (h *Host) GetMaxCellTimeLag() time.Duration { return min(h.clock.maxLag, maxFrameDelay) }
+
 // GetEarliestClock returns the lowest estimate of a steady clock of the cell, as of the last Advance.
 func (h *Host) GetEarliestClock() hlc.Timestamp { return h.clock.estimates[0] }
 

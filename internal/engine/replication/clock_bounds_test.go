@@ -264,3 +264,23 @@ func TestRestartDuringHeldStepDoesNotFollowFastClock(t *testing.T) {
 	c.getNode(3).start()
 	c.requireMaxTimeLead(100*time.Millisecond, 10*time.Second)
 }
+
+func TestMaxLagIncludesTrueTimeAfterStartDuringDelay(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClockOffset(t, 0)
+	delayed := c.getNode(2)
+	delayed.kill()
+	delayed.extraLatency = 600 * time.Millisecond
+	delayed.start()
+	host := delayed.process.host
+	c.stepUntil("the node has its majority's time", host.HasMajorityTime)
+	for end := c.now + 5*time.Second; c.now < end; c.runFor(loadInterval) {
+		if lag := startWall.Add(c.now).Sub(host.GetCellTime()); lag > host.GetMaxCellTimeLag()+100*time.Millisecond {
+			c.failf("lag=%v exceeds max_lag=%v", lag, host.GetMaxCellTimeLag())
+		}
+	}
+	c.clearLatencies()
+	if c.runFor(3 * time.Second); host.GetMaxCellTimeLag() != 0 {
+		c.failf("max_lag=%v after the delay; expected 0", host.GetMaxCellTimeLag())
+	}
+}

@@ -16,6 +16,8 @@ func (n *Node) GetCellTime() time.Time {
 // IsCellTimeConfirmed is false while a later GetCellTime may return the time of a wrong clock, as after a start.
 func (n *Node) IsCellTimeConfirmed() bool { return n.loop.isCellTimeConfirmed.Load() }
 
+func (n *Node) getMaxCellTimeLag() time.Duration { return time.Duration(n.loop.maxCellTimeLag.Load()) }
+
 // AcceptClock confirms the node's wall clock.
 func (n *Node) AcceptClock(ctx context.Context) error {
 	return n.loop.execute(ctx, n.loop.engine.AcceptClock)

@@ -71,6 +71,8 @@ type eventLoop struct {
 	isCellTimeConfirmed atomic.Bool
 	// mayCellTimeLag is set while cellTimeBase may be early by a network delay.
 	mayCellTimeLag atomic.Bool
+	// maxCellTimeLag is a time.Duration, and is stored after cellTimeBase.
+	maxCellTimeLag atomic.Int64
 
 	engine *shard.Engine
 	wake   chan struct{}
@@ -123,6 +125,7 @@ func (l *eventLoop) run(ctx context.Context, governor *parallelism.Governor, log
 		cellTime, isConfirmed := l.engine.EstimateCellTime()
 		l.cellTimeBase.Store(int64(cellTime.Add(-now.Sub(l.createdAt))))
 		l.mayCellTimeLag.Store(l.engine.Host().MayCellTimeLag())
+		l.maxCellTimeLag.Store(int64(l.engine.Host().GetMaxCellTimeLag()))
 		l.isCellTimeConfirmed.Store(isConfirmed)
 		for _, frame := range current.frames {
 			l.engine.Receive(frame.from, frame.class, frame.data)

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -45,6 +46,20 @@ func TestTokensExpireByTheGivenClock(t *testing.T) {
 		offset = step
 		if _, err := verifier.Verify(token); (err == nil) != (offset == 0) {
 			t.Errorf("Verify with offset=%v = %v", offset, err)
+		}
+	}
+}
+
+func TestTokenThatMayHaveExpiredIsRefused(t *testing.T) {
+	ring, verifier := newVerifier(t)
+	token := issueToken(t, ring)
+	principal, err := verifier.Verify(token)
+	checkNoError(t, err)
+	verifier.GetTime = func() time.Time { return principal.ExpiresAt.Add(-time.Second) }
+	for maxLag, expected := range map[time.Duration]error{0: nil, time.Second - 1: nil, time.Second: ErrTimeUnconfirmed} {
+		verifier.GetMaxTimeLag = func() time.Duration { return maxLag }
+		if _, err := verifier.Verify(token); !errors.Is(err, expected) {
+			t.Errorf("Verify with max_lag=%v = %v; expected %v", maxLag, err, expected)
 		}
 	}
 }

@@ -34,6 +34,8 @@ type Verifier struct {
 	GetTime func() time.Time
 	// IsTimeConfirmed reports whether a later GetTime is reliable. Replace it only before the first use.
 	IsTimeConfirmed func() bool
+	// GetMaxTimeLag returns how early a later GetTime may be. Replace it only before the first use.
+	GetMaxTimeLag func() time.Duration
 
 	parser *jwt.Parser
 	path   string
@@ -53,7 +55,7 @@ func NewVerifier(path string) (*Verifier, error) {
 		return nil, err
 	}
 	verifier := &Verifier{
-		GetTime: time.Now, IsTimeConfirmed: func() bool { return true },
+		GetTime: time.Now, IsTimeConfirmed: func() bool { return true }, GetMaxTimeLag: func() time.Duration { return 0 },
 		path: path, cache: cache, earlyReloads: rate.NewLimiter(maxEarlyReloadsPerSecond, 1),
 	}
 	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience),
@@ -175,7 +177,8 @@ func (p *Principal) IsTimeConfirmed() bool { return p.verifier.IsTimeConfirmed()
 // CheckValidity returns an error once the token has expired or its key has been
 // removed. It is cheap enough to call for each message of a stream.
 func (p *Principal) CheckValidity() error {
-	if isTimeConfirmed := p.verifier.IsTimeConfirmed(); !p.verifier.GetTime().Before(p.ExpiresAt) {
+	isTimeConfirmed, maxLag, now := p.verifier.IsTimeConfirmed(), p.verifier.GetMaxTimeLag(), p.verifier.GetTime()
+	if !now.Before(p.ExpiresAt) {
 		err := fmt.Errorf("the token expired at %s", p.ExpiresAt.UTC().Format(time.RFC3339))
 		if !isTimeConfirmed {
 			return fmt.Errorf("%w, but %w", err, ErrTimeUnconfirmed)
@@ -184,6 +187,9 @@ func (p *Principal) CheckValidity() error {
 	}
 	if !slices.Contains(p.verifier.ring.Load().Keys, p.key) {
 		return errors.New("the token's key has been removed")
+	}
+	if maxLag > 0 && !now.Add(maxLag).Before(p.ExpiresAt) {
+		return fmt.Errorf("the token may have expired at %s, but %w", p.ExpiresAt.UTC().Format(time.RFC3339), ErrTimeUnconfirmed)
 	}
 	return nil
 }
