@@ -239,6 +239,43 @@ func TestAlternatingClockStepsDoNotPreventMeasurement(t *testing.T) {
 	c.requireMayLag(restarted, false)
 }
 
+func TestSmallStepsForwardDoNotPreventMeasurement(t *testing.T) {
+	t.Parallel()
+	for _, offsetsMilliseconds := range [][]int{{0, 30, 60}, {0, 51, 90}} {
+		t.Run(fmt.Sprint(offsetsMilliseconds), func(t *testing.T) {
+			t.Parallel()
+			c := newClusterWithClockOffset(t, 0)
+			restarted := c.getNode(2)
+			restarted.kill()
+			c.linkLatencies = map[link]time.Duration{{2, 1}: 250 * time.Millisecond, {2, 3}: 250 * time.Millisecond}
+			c.runFor(2 * time.Second)
+			restarted.start()
+			for stepIndex := range 45 {
+				restarted.stepClock(time.Duration(offsetsMilliseconds[stepIndex%len(offsetsMilliseconds)]) * time.Millisecond)
+				c.requireMaxTimeLead(100*time.Millisecond, 200*time.Millisecond)
+				if stepIndex == 30 {
+					c.requireMayLag(restarted, true)
+					clear(c.linkLatencies)
+				}
+			}
+			c.requireMayLag(restarted, false)
+		})
+	}
+}
+
+func TestJitterAfterStepBackDuringDelayDoesNotMoveTime(t *testing.T) {
+	t.Parallel()
+	const step, jitter = 450 * time.Millisecond, 20 * time.Millisecond
+	c := newClusterWithClockOffset(t, 0)
+	c.linkLatencies = map[link]time.Duration{{1, 2}: step, {3, 2}: step}
+	c.runFor(3 * time.Second)
+	for stepIndex := range 100 {
+		c.getNode(2).stepClock(-step + time.Duration(stepIndex%2)*jitter)
+		c.requireNodesHaveTrueTime(loadInterval)
+	}
+	c.requireNodesHaveTrueTime(3 * time.Second)
+}
+
 func TestPartlyReversedStepBackDuringDelayDoesNotMoveTime(t *testing.T) {
 	t.Parallel()
 	const step = 450 * time.Millisecond
