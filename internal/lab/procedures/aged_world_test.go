@@ -114,7 +114,12 @@ func TestRepairDamagedSegment(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(config.DataDirectory, "corrupt-1")); !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(errors.New("the node has set its data aside"), err)
 		}
-		return nil
+		return admin.PollUntil(ctx, func() error {
+			if _, err := os.Stat(filepath.Join(config.DataDirectory, "salvage-1")); !errors.Is(err, fs.ErrNotExist) {
+				return errors.Join(errors.New("salvage-1 remains after the repair"), err)
+			}
+			return nil
+		})
 	})
 }
 

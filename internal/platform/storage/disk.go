@@ -54,7 +54,7 @@ type Disk struct {
 }
 
 // Open locks and opens directory, creating it if needed. It removes damaged tables
-// and blob files, and records their keys under LostRangesKey. If the contents are
+// and blob files, records their keys under LostRangesKey, and keeps the previous store in "salvage-N". If the contents are
 // otherwise corrupt or unreadable, Open moves them to a "corrupt-N" subdirectory and returns an empty
 // Disk. It changes nothing on ErrNewerFormat, a failed write or a missing permission.
 func Open(directory string, options Options) (*Disk, error) {

@@ -113,7 +113,7 @@ func (d *Disk) salvageStore() error {
 	return wal.SyncDirectory(fileSystem, d.getPath(""))
 }
 
-// exciseDamagedFiles records the loss first, so that a crash cannot hide it.
+// exciseDamagedFiles keeps a salvage copy and records the loss first, so that a crash cannot hide it.
 func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error {
 	damaged, err := d.listDamagedRanges(store.database, report)
 	if err != nil {
@@ -127,6 +127,9 @@ func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error
 	}
 	if slices.ContainsFunc(damaged, nodeKeys.Overlaps) {
 		return ErrCorrupt
+	}
+	if err := d.createSalvageCopy(); err != nil {
+		return err
 	}
 	d.options.Logger.Error("removing damaged store files; their records will be copied from peers", "range_count", len(damaged))
 	lost, err := LoadLostRanges(store)

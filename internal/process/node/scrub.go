@@ -18,6 +18,7 @@ const (
 
 // startScrubbing verifies the store now and once every scrubInterval. The node serves
 // meanwhile, but reports no replica as ready while hidden damage could cost it a vote.
+// Once the store is trusted and repaired, its salvage copies are deleted.
 func (n *Node) startScrubbing(disk *storage.Disk) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var scrubber sync.WaitGroup
@@ -34,8 +35,10 @@ func (n *Node) startScrubbing(disk *storage.Disk) (stop func()) {
 			}
 		}
 	})
+	stopSalvageCleanup := n.startSalvageCleanup(disk)
 	return func() {
 		cancel()
+		stopSalvageCleanup()
 		scrubber.Wait()
 	}
 }

@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+// A salvage copy is the store as it was before an excision, which also removes the intact
+// records within a damaged table's bounds. If the peers excise them too, no other copy remains.
+const (
+	salvageCopyPrefix      = "salvage-"
+	partialSalvageCopyName = salvageCopyPrefix + "partial"
+	manifestPrefix         = "MANIFEST-"
+)
+
+// createSalvageCopy durably creates "salvage-N/store". No flush or compaction may be in progress.
+func (d *Disk) createSalvageCopy() error {
+	fileSystem := d.options.FileSystem
+	partialPath := fileSystem.PathJoin(d.directory, partialSalvageCopyName)
+	if err := fileSystem.RemoveAll(partialPath); err != nil {
+		return err
+	}
+	if err := d.linkStoreFiles(fileSystem.PathJoin(partialPath, storeName)); err != nil {
+		return err
+	}
+	existingNames, err := d.ListSalvageCopies()
+	if err != nil {
+		return err
+	}
+	number := 1
+	for slices.Contains(existingNames, salvageCopyPrefix+strconv.Itoa(number)) {
+		number++
+	}
+	target := fileSystem.PathJoin(d.directory, salvageCopyPrefix+strconv.Itoa(number))
+	d.options.Logger.Warn("keeping a copy of the damaged store until every replica is ready", "target", target)
+	if err := fileSystem.Rename(partialPath, target); err != nil {
+		return err
+	}
+	return wal.SyncDirectory(fileSystem, d.directory)
+}
+
+func (d *Disk) linkStoreFiles(targetDirectory string) error {
+	fileSystem := d.options.FileSystem
+	if err := wal.CreateDirectory(fileSystem, targetDirectory); err != nil {
+		return err
+	}
+	names, err := fileSystem.List(d.getPath(storeName))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name == lockName {
+			continue
+		}
+		source := fileSystem.PathJoin(d.getPath(storeName), name)
+		if err := linkStoreFile(fileSystem, source, fileSystem.PathJoin(targetDirectory, name)); err != nil {
+			// Pebble deletes obsolete files in the background, and a damaged inode has no data to keep.
+			if _, statError := fileSystem.Stat(source); !errors.Is(statError, fs.ErrNotExist) && !isMediaError(statError) {
+				return err
+			}
+		}
+	}
+	return wal.SyncDirectory(fileSystem, targetDirectory)
+}
+
+// linkStoreFile copies a manifest, to which Pebble appends, and links any other file. On a
+// file system without hard links it returns ErrCorrupt, so that Open sets the whole store aside.
+func linkStoreFile(fileSystem vfs.FS, source, target string) error {
+	if strings.HasPrefix(fileSystem.PathBase(source), manifestPrefix) {
+		return classifyFileError(source, vfs.Copy(fileSystem, source, target))
+	}
+	err := fileSystem.Link(source, target)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EXDEV) {
+		return fileError{source, fmt.Sprintf("cannot keep the file during a salvage: %v", err)}
+	}
+	return err
+}
+
+// ListSalvageCopies returns the names of the copies that Open has made of a damaged store.
+func (d *Disk) ListSalvageCopies() ([]string, error) {
+	names, err := d.options.FileSystem.List(d.directory)
+	return slices.DeleteFunc(names, func(name string) bool {
+		suffix, hasPrefix := strings.CutPrefix(name, salvageCopyPrefix)
+		_, parseError := strconv.ParseUint(suffix, 10, 32)
+		return !hasPrefix || parseError != nil && name != partialSalvageCopyName
+	}), err
+}
+
+// RemoveSalvageCopies makes the store's writes durable, and then deletes the copies.
+// The caller must have restored every range that LostRangesKey has listed.
+func (d *Disk) RemoveSalvageCopies() error {
+	names, err := d.ListSalvageCopies()
+	if err = errors.Join(err, d.Store.Flush()); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := d.options.FileSystem.RemoveAll(d.options.FileSystem.PathJoin(d.directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

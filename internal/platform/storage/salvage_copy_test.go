@@ -1,0 +1,129 @@
+package storage_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+	"github.com/sulvane/sunreach/internal/platform/storage/wal"
+)
+
+const overlappingTableCount = 3
+
+// overlappingStore has tables with distinct records and overlapping bounds, as those of hashed keys have.
+type overlappingStore struct {
+	fileSystem *vfs.MemFS
+	records    *kv.Memory
+	// missingPath is the table that was moved to missingTablePath.
+	missingPath string
+}
+
+const missingTablePath = "data/missing-table"
+
+func newOverlappingStore(t *testing.T, missingIndex int) overlappingStore {
+	fileSystem, records := vfs.NewCrashableMem(), kv.NewMemory()
+	disk := openDisk(t, fileSystem)
+	requireNoError(t, disk.Log.RaiseVersion(format.Latest))
+	for tableIndex := range byte(overlappingTableCount) {
+		var batch kv.Batch
+		for hash := range byte(4) {
+			batch.Set([]byte{0, 0, 0, 1, kv.SpaceHistory, 'T', hash, tableIndex}, []byte{tableIndex, hash})
+		}
+		records.Apply(&batch)
+		requireNoError(t, errors.Join(disk.Store.Write(nil, &batch), disk.Store.Flush()))
+	}
+	requireNoError(t, disk.Close())
+	missingPath := listHistoryFiles(t, fileSystem)[missingIndex]
+	requireNoError(t, fileSystem.Rename(missingPath, missingTablePath))
+	requireNoError(t, errors.Join(wal.SyncDirectory(fileSystem, dataDirectory), wal.SyncDirectory(fileSystem, "data/replicas/store")))
+	return overlappingStore{fileSystem, records, missingPath}
+}
+
+// requireCompleteCopy checks that the store in directory lacks nothing but the missing table.
+func (s overlappingStore) requireCompleteCopy(t *testing.T, source vfs.FS, directory string) {
+	t.Helper()
+	target := vfs.NewMem()
+	_, err := vfs.Clone(source, target, directory+"/store", "data/replicas/store")
+	requireNoError(t, errors.Join(err, vfs.CopyAcrossFS(source, missingTablePath, target, s.missingPath)))
+	disk := openDisk(t, target)
+	requireEqualContents(t, disk.Store, s.records)
+	requireNoError(t, disk.Close())
+}
+
+func TestSalvageKeepsIntactRecordsAcrossAPowerLossAtAnySync(t *testing.T) {
+	store := newOverlappingStore(t, 1)
+	var mutex sync.Mutex
+	var crashStates []*vfs.MemFS
+	requireNoError(t, openDisk(t, errorfs.Wrap(store.fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			mutex.Lock()
+			defer mutex.Unlock()
+			crashStates = append(crashStates, store.fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))).Close())
+	for _, fileSystem := range append(crashStates, store.fileSystem) {
+		requireNoError(t, openDisk(t, fileSystem).Close())
+		store.requireCompleteCopy(t, fileSystem, "data/salvage-1")
+	}
+}
+
+func TestRemoveSalvageCopiesLeavesOtherDirectories(t *testing.T) {
+	store := newOverlappingStore(t, 1)
+	disk := reopenAfterScrub(t, store.fileSystem)
+	requireNoError(t, errors.Join(store.fileSystem.MkdirAll("data/salvage-1.saved", 0o700), disk.RemoveSalvageCopies(), disk.Scrub(t.Context())))
+	names, err := store.fileSystem.List(dataDirectory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "salvage-") })
+	if expected := []string{"salvage-1.saved"}; err != nil || !slices.Equal(names, expected) {
+		t.Errorf("names=%q and error=%v; expected %q", names, err, expected)
+	}
+}
+
+func TestSalvageExcisesNothingWithoutACopy(t *testing.T) {
+	for errno, expectedDirectory := range map[syscall.Errno]string{syscall.EPERM: "data/corrupt-1", syscall.ENOSPC: "data/replicas"} {
+		store := newOverlappingStore(t, 1)
+		disk, err := storage.Open(dataDirectory, getOptions(errorfs.Wrap(store.fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpLink {
+				return errno
+			}
+			return nil
+		}))))
+		if errno == syscall.EPERM {
+			requireNoError(t, err)
+			requireNoError(t, disk.Close())
+		} else if !errors.Is(err, errno) {
+			t.Fatalf("Open returned %v; expected errno=%q", err, errno)
+		}
+		store.requireCompleteCopy(t, store.fileSystem, expectedDirectory)
+	}
+}
+
+// Replicas copy history only from each other's open stores, not from a salvage copy.
+func TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord(t *testing.T) {
+	served, missing := map[string]string{}, map[string]string{}
+	for missingIndex := range overlappingTableCount {
+		store := newOverlappingStore(t, missingIndex)
+		written, writtenError := readAll(store.records)
+		remaining, remainingError := readAll(reopenAfterScrub(t, store.fileSystem).Store)
+		requireNoError(t, errors.Join(writtenError, remainingError))
+		maps.Copy(missing, written)
+		maps.Copy(served, remaining)
+	}
+	var failure error
+	if maps.DeleteFunc(missing, func(key, value string) bool { return served[key] == value }); len(missing) > 0 {
+		failure = fmt.Errorf("no store serves record_count=%d, although each record had two intact copies", len(missing))
+	}
+	expectedfailure.Require(t, "patches-1", failure)
+}
