@@ -31,6 +31,7 @@ const (
 	definitionTagRound = iota + 1
 	definitionTagPausedDuration
 	definitionTagAnnounced
+	_ // Reserved: the tag of a removed field.
 	definitionTagPause
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
