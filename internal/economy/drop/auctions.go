@@ -47,7 +47,7 @@ func (s *Set) updateAuctions(target *Drop, previous *Definition, countedUntil hl
 		if target.Phase == PhaseCancelled && (isNew || isRescheduled || target.sync.Deadline == 0) {
 			s.listings.CancelDropAuction(id)
 		} else if isRescheduled {
-			s.listings.RescheduleDropAuction(id, closesAt)
+			s.listings.RescheduleDropAuction(id, closesAt, max(countedUntil, min(s.getLocalOpening(target, previous), s.Clock.Now)))
 		}
 	})
 }

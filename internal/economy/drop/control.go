@@ -184,7 +184,8 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 		}
 		if s.Version >= format.Version3 {
 			definition.pausedDuration = target.getPausedDuration(s.Clock.Now)
-			if start := target.getPauseStart(); start != 0 && start < s.Clock.Now {
+			// The shard may have missed an earlier opening, so each receiver clips the period in addMissedTime.
+			if start := target.phaseChangedAt; target.getPauseStart() != 0 && start < s.Clock.Now {
 				definition.endedPauses = target.endedPauses.Merge(market.Periods{{Start: start, End: s.Clock.Now}})
 			}
 			if definition.Phase == PhaseActive {

@@ -77,7 +77,7 @@ type Definition struct {
 	round uint64
 	// pausedDuration sums the pauses between the opening and phaseChangedAt.
 	pausedDuration hlc.Timestamp
-	// endedPauses has the latest of those pauses, in order.
+	// endedPauses has the latest pauses until phaseChangedAt, in order, including their time before the opening.
 	endedPauses market.Periods
 	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
 	wasAnnounced bool

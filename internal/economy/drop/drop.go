@@ -235,7 +235,8 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
-	hasMissedPause := hasSupersededAction || !isNew && merged.getPausedDuration(s.Clock.Now) > target.getPausedDuration(s.Clock.Now)
+	hasMissedPause := hasSupersededAction || !isNew && merged.getPausedDuration(s.Clock.Now) > target.getPausedDuration(s.Clock.Now) ||
+		target.Phase == PhaseActive && !slices.Equal(merged.endedPauses, target.endedPauses) // pausedDuration may be from an outdated OpensAt.
 	knownPauses, setsDeadlines := target.endedPauses, isNew || merged.Terms.OpensAt != target.Terms.OpensAt
 	if isNew {
 		knownPauses = nil

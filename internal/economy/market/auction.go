@@ -172,10 +172,15 @@ func (l *Listings) HideDropAuction(id uint64) {
 
 // RescheduleDropAuction moves the close of an auction, if it is open. A bidder has
 // relied on the close, so an auction with a bid never closes earlier.
-func (l *Listings) RescheduleDropAuction(id uint64, closesAt hlc.Timestamp) {
+// The end of a current pause adds the time since countedUntil to closesAt.
+func (l *Listings) RescheduleDropAuction(id uint64, closesAt, countedUntil hlc.Timestamp) {
 	if target := l.rows.Find(id); target != nil && (l.Version < format.Version2 || target.Value.HighestBid == 0 || closesAt > target.Value.ClosesAt) {
-		l.scheduleListing(l.rows.Edit(target), closesAt)
-		l.publishListing(&target.Value, nil)
+		value := l.rows.Edit(target)
+		if l.Version >= format.Version3 && value.block.pausedAt != 0 {
+			value.block.pausedAt = countedUntil
+		}
+		l.scheduleListing(value, closesAt)
+		l.publishListing(value, nil)
 	}
 }
 
