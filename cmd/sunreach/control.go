@@ -104,8 +104,10 @@ func executeInRegions(request *sunreachv1.WriteRequest, regions []string, decide
 
 // isRepetitionLate reports whether the regions that response confirms may have got the action after deadline, which is zero
 // if there is none. A response with the same deadline confirms only regions that have met it, whatever its timestamp.
+// A success without a deadline may be from a region that has missed a postponement and announced the drop.
 func isRepetitionLate(deadline int64, response *sunreachv1.WriteResponse) bool {
-	return deadline != 0 && response.GetConfirmationDeadline() != deadline && response.GetTimestamp()-response.GetTimestampLead() >= deadline
+	mayBeAnnounced := response.GetError() == nil && response.GetConfirmationDeadline() == 0
+	return deadline != 0 && response.GetConfirmationDeadline() != deadline && (mayBeAnnounced || response.GetTimestamp()-response.GetTimestampLead() >= deadline)
 }
 
 func warnOfUnconfirmedRegions(response *sunreachv1.WriteResponse) {
@@ -113,6 +115,7 @@ func warnOfUnconfirmedRegions(response *sunreachv1.WriteResponse) {
 	case len(regions) == 0:
 	case deadline != 0:
 		fmt.Fprintf(os.Stderr, "Warning: not confirmed in %s by confirmation_deadline=%d, from when players there may see or buy the drop. "+
+			"A region that has missed a postponement may have announced it earlier. "+
 			"A region that still lacks the action applies it when it is reachable again.\n", strings.Join(regions, ", "), deadline)
 	default:
 		fmt.Fprintf(os.Stderr, "Warning: not confirmed in %s. A region applies the action when it is reachable again.\n", strings.Join(regions, ", "))

@@ -257,8 +257,12 @@ export async function executeWrite(request, description = Object.keys(request).j
   return { ...response, earlierWrites: record.earlierWrites };
 }
 
-/** Reports whether repeated may have taken effect after deadline. A response with the same deadline confirms only regions that have met it. */
+/**
+ * Reports whether repeated may have taken effect after deadline. A response with the same deadline confirms only regions that have met it.
+ * A success without a deadline may be from a region that has missed a postponement and announced the drop.
+ */
 function isRepetitionLate(deadline, repeated) {
   const decidedAt = Number(repeated.timestamp) - Number(repeated.timestamp_lead ?? 0);
-  return Number(deadline) > 0 && repeated.confirmation_deadline !== deadline && decidedAt >= Number(deadline);
+  const mayBeAnnounced = !repeated.error && !Number(repeated.confirmation_deadline);
+  return Number(deadline) > 0 && repeated.confirmation_deadline !== deadline && (mayBeAnnounced || decidedAt >= Number(deadline));
 }

@@ -297,13 +297,14 @@ test("a switch is repeated in a region that has not confirmed it, and names the 
 
 test("a repetition confirms a region only by the confirmation_deadline of the first response", async () => {
   await openView("Controls");
-  for (const [timestamp, expected] of [
-    ["299", "Done: Enable trading"],
-    ["300", "Not confirmed in oceania by its deadline: Enable trading"],
+  for (const [timestamp, repeatedDeadline, expected] of [
+    ["299", "400", "Done: Enable trading"],
+    ["299", undefined, "Not confirmed in oceania by its deadline: Enable trading"],
+    ["300", "400", "Not confirmed in oceania by its deadline: Enable trading"],
   ]) {
     const overrides = {
       "europe:0": { unconfirmed_regions: ["oceania"], confirmation_deadline: "200" },
-      "oceania:0": { unconfirmed_regions: [], timestamp, timestamp_lead: "100" },
+      "oceania:0": { unconfirmed_regions: [], timestamp, timestamp_lead: "100", confirmation_deadline: repeatedDeadline },
     };
     await page.route(WRITE_ROUTE, async (route) => {
       await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...overrides[route.request().postDataJSON().player] } });

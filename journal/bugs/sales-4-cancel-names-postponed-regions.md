@@ -1,0 +1,13 @@
+# sales-4 (open): `drop cancel` names regions that executed it long before their `announces_at`
+
+**Found by** a model testing drops, on real processes.
+
+**Symptom.** The first region had missed a postponement by an hour, and was cut off just before the old `announces_at`. The command warned that players in both other regions may see the drop, which was cancelled unannounced.
+
+**Cause.** The first write waits until its outdated deadline, and `isRepetitionLate` counts every repetition after it as late, also one with a later deadline.
+
+**Failed attempt.** A repetition with a later deadline confirmed its regions. That removed the warning, but failed the case "repetition under a later one" of `TestRepetitionAfterAnnouncementStaysUnconfirmed`.
+A region that announced the drop, sold copies and then received the postponement returns the same response as one that received it in time, so the attempt could hide a real announcement. It was discarded.
+A fix needs each shard to store that it has retracted an announcement, and to report that in its acknowledgement.
+
+**Test.** `TestRepetitionConfirmsRegionThatReceivedPostponementInTime`, an expected failure.
