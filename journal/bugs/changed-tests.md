@@ -42,3 +42,7 @@
 | The economy's test world and replication's test node | A clock offset for one region, and a latency of a queue's work | Both are zero in the earlier tests |
 | The tests that use `testing/synctest` | [Run on one processor](synctest-crashes-the-race-detector.md) | No assertion changed. The reader made this change and the tightening above, and another model read both |
 | `TestBuyIsDatedOnlyByAConfirmedTime` | Its backend answers the status read that precedes a refusal | As strict: same assertions |
+| `TestCancellationDuringSyncCountsUnendedOutage` | Requires a held bid first, and [its results at the timeout](action-decided-without-outage.md) | Justified: the same results 8 s later |
+| The property test of missed outages, and four expected failures | No allowance for a delayed "on"; ordinary tests | Stricter |
+| `TestRepetitionAfterAnnouncementStaysUnconfirmed` | Rewritten for `confirmation_deadline`, without its case "failed read" | As strict: that case expected a wrong answer |
+| `TestServiceRetryOfPlayerBuyNeedsNoDate` | An ordinary test, whose scripted shard honors `NotAfter` | As strict: it fails without `NotAfter` |
