@@ -306,3 +306,25 @@ func TestNodeThatStartsWithSlowClockRecordsNoClockStep(t *testing.T) {
 		}))
 	}
 }
+
+func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		cell := s.getCell()
+		for index, member := range cell {
+			member.killProcess()
+			member.clockOffset = time.Duration(index-21) * time.Second
+		}
+		s.runFor(25 * time.Second)
+		for _, member := range cell {
+			member.startProcess()
+		}
+		s.runFor(15 * time.Second)
+		for _, member := range cell {
+			member.clockOffset = 0
+		}
+		s.runFor(time.Second)
+		s.acceptClocks()
+		s.awaitRecovery()
+		s.requireClockSteps(20 * time.Second)
+	}))
+}
