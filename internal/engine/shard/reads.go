@@ -27,9 +27,9 @@ const (
 	// parallelReadCount is the number of reads from which waking other threads pays off.
 	parallelReadCount = 96
 	// maxPostponedReadCount keeps repetitions from displacing other reads. Further ones are refused.
-	maxPostponedReadCount = maxReadCostPerCycle / 4
+	maxPostponedReadCount = maxQueuedReadCount / 8
 	// postponementInterval is how often a postponed read is repeated.
-	postponementInterval = 10 * time.Millisecond
+	postponementInterval = 20 * time.Millisecond
 	// readRetryTimeout covers ReadIndex requests that Raft drops silently.
 	readRetryTimeout = 250 * time.Millisecond
 )
@@ -182,6 +182,7 @@ func (e *Engine) serveReads() {
 func (l *leader) executeReads() {
 	reads := &l.reads
 	l.replica.reader.CellTime = l.engine.GetCellTime()
+	l.replica.reader.TimestampLead = l.engine.hybridClock.GetObserved().Sub(l.replica.reader.CellTime)
 	l.replica.reader.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
 	for _, call := range reads.arrived {
 		reads.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, l.engine.now)

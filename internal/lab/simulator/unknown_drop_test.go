@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/translation/queries"
@@ -188,6 +190,45 @@ func TestReadAtTheOpeningOfADropWaitsForItsEntry(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestManyReadsAtTheOpeningOfADropWait(t *testing.T) {
+	runCase(t, func(s *script) {
+		const readCount = 1000
+		opensAt := s.getWallTime().Add(time.Second)
+		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d}`, opensAt).Id
+		s.runFor(opensAt.Sub(s.getWallTime()) - 80*time.Millisecond)
+		openCount := 0
+		for range readCount {
+			s.sendCall(s.findLeader(s.shard), &shard.Call{Shard: s.shard, Query: newDropQuery(id)}, func(call *shard.Call) {
+				if call.Response.GetDrop().GetState() == "open" {
+					openCount++
+				}
+			})
+		}
+		if s.runFor(time.Second); openCount != readCount {
+			s.failRun("%d of %d reads found the drop open", openCount, readCount)
+		}
+	})
+}
+
+func TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt(t *testing.T) {
+	checkRead := func(clockLead time.Duration) (failure error) {
+		reportFailures(t, runCaseVariant(2, func(s *script) {
+			s.restartWithClocks(s.machines[6:], clockLead)
+			opensAt := s.getWallTime().Add(5 * time.Second)
+			id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d}`, opensAt).Id
+			s.runFor(opensAt.Sub(s.getWallTime()) - clockLead + 250*time.Millisecond)
+			if _, response := s.executeRead(s.shard, newDropQuery(id)); response.GetDrop().GetState() == "scheduled" {
+				failure = fmt.Errorf("the drop is scheduled 250 ms after a region with clock_lead=%v has opened it", clockLead)
+			}
+		}))
+		return failure
+	}
+	if err := checkRead(450 * time.Millisecond); err != nil {
+		t.Error(err)
+	}
+	expectedfailure.Require(t, "drop-read-precedes-own-purchase", checkRead(3*time.Second))
 }
 
 func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {

@@ -20,6 +20,8 @@ import (
 const (
 	maxAnnouncementLead = 100 * time.Millisecond
 	maxAnnouncementLag  = 500 * time.Millisecond
+	// maxAwaitedTimestampLead bounds how much earlier the wait starts while another cell's clocks are ahead.
+	maxAwaitedTimestampLead = 500 * time.Millisecond
 )
 
 // DropLookup is a read that fails with drop_not_found or listing_not_found if,
@@ -64,7 +66,7 @@ func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
 
 // checkUnappliedChange refuses a read of id while other shards may have applied a change that this one has not.
 func (r *Reader) checkUnappliedChange(id uint64, isDueBy func(hlc.Timestamp) bool) *sunreachv1.ReadResponse {
-	if r.CellTime == 0 || !isDueBy(r.CellTime.Add(maxAnnouncementLead)) {
+	if r.CellTime == 0 || !isDueBy(r.CellTime.Add(maxAnnouncementLead+min(max(r.TimestampLead, 0), maxAwaitedTimestampLead))) {
 		return nil
 	}
 	r.IsEntryImminent = !isDueBy(r.CellTime.Add(-maxAnnouncementLag))
