@@ -24,7 +24,11 @@ func (topologyCommand) Help() string { return "Each change is safe to interrupt 
 func printProgress(message string) { fmt.Fprintln(os.Stderr, message) }
 
 func (f *directoryFlag) editTopology(ctx context.Context, edit func(*provision.Editor) error) error {
-	editor, err := f.Directory.OpenEditor(ctx, provision.Options{}, printProgress)
+	return f.editTopologyWithOptions(ctx, provision.Options{}, edit)
+}
+
+func (f *directoryFlag) editTopologyWithOptions(ctx context.Context, options provision.Options, edit func(*provision.Editor) error) error {
+	editor, err := f.Directory.OpenEditor(ctx, options, printProgress)
 	if err != nil {
 		return err
 	}
@@ -124,7 +128,7 @@ type replaceNodeCommand struct {
 }
 
 func (c *replaceNodeCommand) Run(ctx context.Context) error {
-	return c.editTopology(ctx, func(editor *provision.Editor) error {
+	return c.editTopologyWithOptions(ctx, provision.Options{ReplacedNodeName: c.Node}, func(editor *provision.Editor) error {
 		mode := provision.RemovalDeferred
 		if c.Immediately {
 			mode = provision.RemovalImmediate

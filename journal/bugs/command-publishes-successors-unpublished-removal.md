@@ -8,7 +8,7 @@ the next topology command published the removal unchecked, and the cell lost its
 **Cause.** The profile lists the successor, which reads its topology from its own directory. `Client.GetWorld` took that copy as the running version.
 
 **Fix.** A version that only its latest successor reports counts once that node has applied an entry of a shard. Until then `GetWorld` prefers any other answer,
-and without one the editor refuses. The check before a withdrawal also compares node IDs, since a successor may have the removed node's address; no test covers that comparison.
+and without one the editor refuses. The check before a withdrawal also compares node IDs, since a successor may have the removed node's address.
 
 **Rejected.** Always ignoring the successor would withdraw a published removal if the other running nodes were outdated, and would block the recovery of a cell whose only survivor it is.
 

@@ -89,7 +89,7 @@ func (n laggingNode) ExportShard(request *sunreachv1.ExportShardRequest, stream 
 
 func TestExportWaitsForACellWhoseTimeIsBehind(t *testing.T) {
 	t.Parallel()
-	for lag, expectedError := range map[time.Duration]string{33 * time.Second: "<nil>", time.Hour: "behind another node"} {
+	for lag, expectedError := range map[time.Duration]string{33 * time.Second: "<nil>", time.Hour: "node west-1-a: its time is"} {
 		world, _ := createHealthyReports(t)
 		for index := range world.Cells {
 			cell := &world.Cells[index]

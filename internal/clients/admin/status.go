@@ -163,6 +163,9 @@ func (c *Client) collectReports(ctx context.Context, nodes []topology.Node, requ
 	for index, node := range nodes {
 		reports[index] = NodeReport{Node: node, Status: statuses[index], Error: status.Convert(errs[index]).Message()}
 		reports[index].isUnreachable = isUnreachableError(errs[index])
+		if id := statuses[index].GetNodeId(); id != 0 && id != uint32(node.ID) {
+			reports[index] = NodeReport{Node: node, Error: fmt.Sprintf("node %s answers at its address", statuses[index].GetName()), isUnreachable: true}
+		}
 	}
 	return reports
 }

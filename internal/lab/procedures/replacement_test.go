@@ -4,18 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 	"github.com/sulvane/sunreach/internal/operator/provision"
+	"github.com/sulvane/sunreach/internal/process/node"
 )
 
 // editedWorld is one cell whose topology a test changes without starting the nodes that it adds.
@@ -211,6 +217,47 @@ func TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns(t *testing.T) {
 	if !slices.Equal(w.world.ListNodes(), w.nodes) {
 		t.Errorf("got nodes %v, expected the initial nodes %v", w.world.ListNodes(), w.nodes)
 	}
+}
+
+// startedSuccessor answers as the node with nodeID, which has joined no shard.
+type startedSuccessor struct {
+	sunreachv1.UnimplementedAdminServiceServer
+	nodeID atomic.Uint32
+}
+
+func (n *startedSuccessor) GetNodeStatus(context.Context, *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
+	return &sunreachv1.NodeStatus{NodeId: n.nodeID.Load()}, nil
+}
+
+func TestRepeatedReplacementKeepsItsRunningSuccessor(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	replaced, machine, successor := w.nodes[0], w.allocateMachines(1)[0], new(startedSuccessor)
+	listener, err := new(net.ListenConfig).Listen(w.ctx, "tcp", "127.0.0.1:0")
+	w.requireNoError(errors.Join(err, w.Kill(replaced.ID)))
+	config, err := node.LoadConfig(w.GetDirectory().GetConfigPath(replaced.Name))
+	w.requireNoError(err)
+	apiTLS, err := config.TLS.LoadAPIConfig()
+	w.requireNoError(err)
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(apiTLS)))
+	defer server.Stop()
+	sunreachv1.RegisterAdminServiceServer(server, successor)
+	go func() { _ = server.Serve(listener) }()
+	// An election can fail the check of the removal, which is then withdrawn.
+	w.waitUntil(func() error {
+		recorded, err := w.world.ReplaceNode(replaced.Name, machine)
+		w.requireNoError(err)
+		recorded.FindLatestSuccessor().GRPCAddress = listener.Addr().String()
+		successor.nodeID.Store(uint32(recorded.LastNodeID))
+		w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
+		editor, err := w.GetDirectory().OpenEditor(w.ctx, provision.Options{ReplacedNodeName: replaced.Name}, func(message string) { t.Log(message) })
+		w.requireNoError(err)
+		w.requireNoError(editor.Close())
+		w.world = editor.GetWorld()
+		if w.world.Version != recorded.Version {
+			return fmt.Errorf("topology version=%d was withdrawn", recorded.Version)
+		}
+		return nil
+	})
 }
 
 func TestSuccessorWithReplicasProvesPublication(t *testing.T) {

@@ -101,7 +101,8 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 
 // resolveRecordedWorld handles a version that the directory has and running lacks. If
 // it removes a node and no node has it, the check of that removal is out of date. A
-// silent node may have it nevertheless, so it is withdrawn by a later version.
+// silent node may have it nevertheless, so it is withdrawn by a later version. A repeated
+// replacement whose successor runs is checked again instead.
 func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.World) error {
 	removed := running.ListRemovedPeers(e.world)
 	if len(removed) == 0 {
@@ -110,9 +111,6 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	_, cell := running.FindNode(removed[0].ID)
 	hasAnswer := false
 	for _, node := range e.client.GetBriefStatus(ctx, running).Nodes {
-		if node.Status.GetNodeId() != uint32(node.ID) {
-			continue // The successor may have the removed node's address.
-		}
 		if node.Status.GetTopologyVersion() >= e.world.Version {
 			return e.client.PublishWorld(ctx, e.world, running.ListPeers())
 		}
@@ -121,6 +119,15 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	if !hasAnswer {
 		return fmt.Errorf("topology version %d removes node %s, and no node of region %s says whether that has taken effect",
 			e.world.Version, removed[0].Name, running.Regions[cell.Region].Name)
+	}
+	if successor := e.world.FindLatestSuccessor(); successor != nil && successor.ID > running.LastNodeID && e.client.GetBriefStatus(ctx, e.world).IsRunning(successor.ID) {
+		if removed[0].Name == e.options.ReplacedNodeName {
+			previous := Editor{client: e.client, world: running}
+			if isRunning, err := previous.checkRemoval(ctx, &removed[0], RemovalDeferred); err == nil && !isRunning {
+				return e.client.PublishWorld(ctx, e.world, running.ListPeers())
+			}
+		}
+		e.reportProgress(fmt.Sprintf("stop node %s: it runs, but will not be in the topology", successor.Name))
 	}
 	e.reportProgress(fmt.Sprintf("withdrawing topology version %d: an interrupted command recorded the removal of node %s, which has not taken effect",
 		e.world.Version, removed[0].Name))
