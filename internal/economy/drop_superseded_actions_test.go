@@ -125,3 +125,125 @@ func TestCancellationRefundsNoWonAuctionIfOutageEndArrivesAfterTimeout(t *testin
 	w.healNetwork()
 	expectedfailure.Require(t, "switches-3", w.checkAuctionState(auction, "LISTING_STATE_SOLD"))
 }
+
+// timedAction is an operator's action on a drop through shard, at second after the drop's creation.
+type timedAction struct {
+	second        int
+	shard, action string
+}
+
+// The south is down until 70 s. It hears from the east then, and from the west 2 s later.
+func TestCloseEndsSupersededPauseButNoCancellation(t *testing.T) {
+	const west = "west:0"
+	for _, test := range []struct {
+		actions        []timedAction
+		expectedAssets string
+	}{
+		{[]timedAction{{57, west, "PAUSE"}, {58, operator, "CLOSE"}, {65, operator, "CANCEL"}}, "sword=1"},
+		{[]timedAction{{56, operator, "CLOSE"}, {57, west, "PAUSE"}, {65, operator, "CANCEL"}}, "sword=1"},
+		{[]timedAction{{50, west, "PAUSE"}, {58, operator, "CLOSE"}, {65, operator, "CANCEL"}}, "gold=10"},
+		{[]timedAction{{57, west, "CANCEL"}, {58, operator, "CLOSE"}, {65, operator, "CANCEL"}}, "gold=10"},
+		{[]timedAction{{56, operator, "CLOSE"}, {57, west, "CANCEL"}, {65, operator, "CANCEL"}}, "gold=10"},
+		{[]timedAction{{55, west, "PAUSE"}, {56, operator, "CLOSE"}, {57, west, "CANCEL"}, {65, operator, "CANCEL"}}, "gold=10"},
+	} {
+		t.Run(fmt.Sprint(test.actions), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, _, bidder := w.createSouthAuction(operator)
+			createdAt, restart := w.now, w.stopRegion(2)
+			w.isolateRegion(1, true)
+			for _, step := range test.actions {
+				w.advanceWithEntries(time.Duration(step.second)*time.Second - w.now.Sub(createdAt))
+				w.requireWrite("ok", step.shard, controlDropFormat, id, step.action)
+			}
+			w.advanceWithEntries(70*time.Second - w.now.Sub(createdAt))
+			restart()
+			w.reconnectAllButWest()
+			w.advanceWithEntries(2 * time.Second)
+			w.requireReload()
+			w.healNetwork()
+			w.requireAssets(bidder, test.expectedAssets)
+		})
+	}
+}
+
+func (w *world) reconnectAllButWest() {
+	w.restoreLinks()
+	w.isolateRegion(1, true)
+}
+
+func TestRepeatedSupersededPauseCountsInFull(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	closesAt := w.now.Add(time.Minute)
+	w.isolateRegion(2, true)
+	for range 2 {
+		w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(4 * time.Second)
+	}
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
+	w.healNetwork()
+	w.advanceWithEntries(6 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+	requireEqual(t, "extension", w.getExtension(auction, closesAt), 14*time.Second)
+}
+
+func TestResumptionAfterConcurrentPausesLeavesAuctionOpen(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	restart := w.stopRegion(2)
+	w.isolateRegion(1, true)
+	w.advanceWithEntries(40 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+	w.advanceWithEntries(25 * time.Second)
+	w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
+	w.restoreLinks()
+	w.isolateRegion(2, true)
+	w.advanceWithEntries(4 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+	restart()
+	w.reconnectAllButWest()
+	w.advanceWithEntries(2 * time.Second)
+	w.healNetwork()
+	expectedfailure.Require(t, "actions-3", w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+}
+
+// The west does not answer the restarted south, whose request is therefore pending at the resumption.
+func TestResumptionDuringSyncAfterRepeatedPauseAcceptsBids(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	bidder, restart := w.addPlayer(southShard, 900), w.stopRegion(2)
+	w.advanceWithEntries(56 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+	w.advanceWithEntries(14 * time.Second)
+	restart()
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
+	w.reconnectAllButWest()
+	w.advanceWithEntries(3 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+	for range 15 {
+		w.queueWrite(bidder, w.newKey(), bidFormat, auction, 900)
+		w.advanceWithEntries(time.Second)
+	}
+	var failure error
+	if amount := w.getListing(auction).GetHighestBid(); amount != 900 {
+		failure = fmt.Errorf("highest bid = %d, expected 900", amount)
+	}
+	expectedfailure.Require(t, "actions-4", failure)
+}
+
+func TestActionDuringSecondDowntimeCountsSupersededPause(t *testing.T) {
+	for action, expectedState := range map[string]string{"RESUME": "LISTING_STATE_OPEN", "CANCEL": "LISTING_STATE_CANCELLED"} {
+		t.Run(action, func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, bidder := w.createSouthAuction(operator)
+			w.missActions(id, []string{"PAUSE"}, []string{"PAUSE"})
+			w.requireAssets(bidder, "held:gold=10")
+			restart := w.stopRegion(2)
+			w.advanceWithEntries(4 * time.Second)
+			w.requireWrite("ok", operator, controlDropFormat, id, action)
+			restart()
+			w.healNetwork()
+			expectedfailure.Require(t, "actions-5", w.checkAuctionState(auction, expectedState))
+		})
+	}
+}

@@ -193,6 +193,12 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 			} else if target.Phase == PhaseActive { // A resumption of format.Version2 has not set resumedAt.
 				definition.resumedAt = target.phaseChangedAt
 			}
+			if definition.Phase == PhaseClosed {
+				definition.closedAt = definition.phaseChangedAt
+			}
+			if definition.Phase == PhaseCancelled {
+				definition.cancelledAt = definition.phaseChangedAt
+			}
 			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.mayBeAnnounced(target)
 		}
 	case !s.mayReschedule(target, arguments.opensAt):

@@ -36,6 +36,8 @@ const (
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
 	definitionTagResumedAt
+	definitionTagClosedAt
+	definitionTagCancelledAt
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -88,6 +90,13 @@ type Definition struct {
 	restoredAt hlc.Timestamp
 	// resumedAt is phaseChangedAt of the latest resumption.
 	resumedAt hlc.Timestamp
+	// closedAt and cancelledAt are phaseChangedAt of the earliest close and the earliest cancellation.
+	closedAt, cancelledAt hlc.Timestamp
+}
+
+// getEarliestNonzero returns zero only if a and b are both zero.
+func getEarliestNonzero(a, b hlc.Timestamp) hlc.Timestamp {
+	return min(cmp.Or(a, b), cmp.Or(b, a))
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -108,7 +117,9 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 	merged.wasAnnounced = d.wasAnnounced && d.announcementVersion == merged.announcementVersion ||
 		other.wasAnnounced && other.announcementVersion == merged.announcementVersion
 	merged.endedPauses, merged.resumedAt = d.endedPauses.Merge(other.endedPauses), max(d.resumedAt, other.resumedAt)
+	merged.closedAt, merged.cancelledAt = getEarliestNonzero(d.closedAt, other.closedAt), getEarliestNonzero(d.cancelledAt, other.cancelledAt)
 	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration || merged.resumedAt != d.resumedAt ||
+		merged.closedAt != d.closedAt || merged.cancelledAt != d.cancelledAt ||
 		merged.wasAnnounced != d.wasAnnounced || merged.announcementVersion != d.announcementVersion || !slices.Equal(merged.endedPauses, d.endedPauses)
 }
 
@@ -206,7 +217,9 @@ func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = d.endedPauses.Append(buffer, definitionTagPause)
 	buffer = wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
 	buffer = wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
-	return wire.AppendOptional(buffer, definitionTagResumedAt, uint64(d.resumedAt))
+	buffer = wire.AppendOptional(buffer, definitionTagResumedAt, uint64(d.resumedAt))
+	buffer = wire.AppendOptional(buffer, definitionTagClosedAt, uint64(d.closedAt))
+	return wire.AppendOptional(buffer, definitionTagCancelledAt, uint64(d.cancelledAt))
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
@@ -216,7 +229,9 @@ func (d *Definition) readExtension(decoder *wire.Decoder) {
 	d.endedPauses = market.ReadPeriods(&fields, definitionTagPause)
 	d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion)
 	d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt))
-	if d.resumedAt = hlc.Timestamp(fields.ReadOptional(definitionTagResumedAt)); fields.Err() != nil || fields.Len() != 0 {
+	d.resumedAt = hlc.Timestamp(fields.ReadOptional(definitionTagResumedAt))
+	d.closedAt = hlc.Timestamp(fields.ReadOptional(definitionTagClosedAt))
+	if d.cancelledAt = hlc.Timestamp(fields.ReadOptional(definitionTagCancelledAt)); fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}
 }

@@ -2,6 +2,7 @@ package drop
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -40,21 +41,32 @@ func (s *Set) recordSupersededAction(target *Drop, received, merged *Definition)
 	if received.phaseChangedAt < target.phaseChangedAt && (merged.Phase == PhasePaused || target.sync.Deadline != 0) {
 		earlier = received
 	}
+	periods = slices.DeleteFunc(periods, func(period market.Period) bool { return merged.hasEndedPauseAt(period.Start) })
 	added := market.Period{Start: earlier.phaseChangedAt, End: min(merged.phaseChangedAt, s.Clock.Now)}
+	if earlier.Phase == PhasePaused && merged.closedAt != 0 {
+		added.End = min(added.End, merged.closedAt)
+	}
 	isAdded = (earlier.Phase == PhasePaused || earlier.Phase == PhaseCancelled) && earlier.phaseChangedAt > merged.resumedAt &&
 		!merged.hasEndedPauseAt(added.Start) && slices.Concat(periods, s.listCountedPeriods(target)).GetUncoveredDuration(added) > 0
 	if isAdded {
 		periods = periods.Add(added)
 	}
-	for _, period := range periods {
+	for _, period := range merged.excludeClosedTime(periods) {
 		if merged.resumedAt > period.Start {
 			period.End = min(period.End, merged.resumedAt)
 		}
-		if !merged.hasEndedPauseAt(period.Start) {
-			target.blocked.superseded = target.blocked.superseded.Add(period)
-		}
+		target.blocked.superseded = target.blocked.superseded.Add(period)
 	}
 	return isAdded
+}
+
+// excludeClosedTime returns periods without the time from closedAt to cancelledAt, in which a close prevails over any pause.
+func (d *Definition) excludeClosedTime(periods market.Periods) market.Periods {
+	end := cmp.Or(d.cancelledAt, math.MaxInt64)
+	if d.closedAt == 0 || end <= d.closedAt {
+		return periods
+	}
+	return slices.Concat(periods.Clip(market.Period{End: d.closedAt}), periods.Clip(market.Period{Start: end, End: math.MaxInt64}))
 }
 
 func (d *Definition) hasEndedPauseAt(timestamp hlc.Timestamp) bool {
