@@ -81,8 +81,6 @@ type cellClock struct {
 	measuredLag time.Duration
 	// localBase is local minus the monotonic time, as of the last updateClock.
 	localBase hlc.Timestamp
-	// unrecordedStep is the net change of localBase since the last step that the comparison recorded.
-	unrecordedStep time.Duration
 	// liveEstimates is estimates without the silent peers' votes.
 	liveEstimates []hlc.Timestamp
 	// isLocalSlow means that a live majority, or other cells, have shown local to be the cell's wrong clock.
@@ -114,7 +112,11 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	clock := &h.clock
 	clock.local.Advance(h.monotonic, wall)
 	localBase := clock.local.Now().Add(-h.monotonic)
-	h.recordClockStep(localBase.Sub(clock.localBase))
+	if stepBack := clock.localBase.Sub(localBase); stepBack > clockTolerance/2 {
+		h.comparison.RecordStepBack(stepBack, h.now)
+	} else if stepBack < -clockTolerance/2 {
+		h.comparison.RecordStepForward(-stepBack)
+	}
 	clock.localBase, clock.liveEstimates = localBase, append(clock.liveEstimates[:0], clock.local.Now())
 	clock.estimates, clock.upperBounds, clock.intervals = clock.estimates[:0], clock.upperBounds[:0], clock.intervals[:0]
 	clock.addVote(clock.local.Now(), clock.local.Now())
@@ -174,20 +176,6 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 		clock.local.AcceptStep()
 	}
 	clock.medianBase, clock.offset = median.Add(-h.monotonic), clock.local.Now().Sub(median)
-}
-
-// recordClockStep passes step, the change of localBase in this cycle, to the comparison. Changes within
-// clockTolerance/2 are summed, so that small steps forward reverse a step back, and jitter does not.
-func (h *Host) recordClockStep(step time.Duration) {
-	clock := &h.clock
-	if step < -clockTolerance/2 {
-		h.comparison.RecordStepForward(max(0, clock.unrecordedStep))
-		h.comparison.RecordStepBack(-step, h.now)
-		clock.unrecordedStep = 0
-	} else if clock.unrecordedStep += step; clock.unrecordedStep > clockTolerance/2 {
-		h.comparison.RecordStepForward(clock.unrecordedStep)
-		clock.unrecordedStep = 0
-	}
 }
 
 // joinMajority makes a new process continue its cell's time if that differs from

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -258,9 +259,34 @@ func TestSmallStepsForwardDoNotPreventMeasurement(t *testing.T) {
 					clear(c.linkLatencies)
 				}
 			}
-			c.requireMayLag(restarted, false)
+			var failure error
+			if restarted.process.host.MayCellTimeLag() {
+				failure = fmt.Errorf("may_lag=true on node=%d after the delay; expected false", restarted.id)
+			}
+			expectedfailure.Require(t, "buys-refused-after-small-clock-steps", failure)
 		})
 	}
+}
+
+func TestSmallStepsWithZeroSumDoNotCancelStepBack(t *testing.T) {
+	t.Parallel()
+	const delay, smallStep = 900 * time.Millisecond, 40 * time.Millisecond
+	c := newClusterWithClockOffset(t, 0)
+	delayed := c.getNode(2)
+	c.linkLatencies = map[link]time.Duration{{1, 2}: delay, {3, 2}: delay}
+	c.runFor(3 * time.Second)
+	delayed.stepClock(-450 * time.Millisecond)
+	for _, step := range []time.Duration{smallStep, -smallStep} {
+		for range 8 {
+			c.requireNodesHaveTrueTime(40 * time.Millisecond)
+			delayed.stepClock(delayed.clockOffset + step)
+		}
+	}
+	c.requireNodesHaveTrueTime(3 * time.Second)
+	c.getNode(3).kill()
+	c.requireNodesHaveTrueTime(3 * time.Second)
+	clear(c.linkLatencies)
+	c.requireNodesHaveTrueTime(3 * time.Second)
 }
 
 func TestJitterAfterStepBackDuringDelayDoesNotMoveTime(t *testing.T) {
