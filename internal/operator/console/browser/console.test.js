@@ -233,7 +233,19 @@ async function submitInOceania(...submission) {
   await submitAndWait(...submission).finally(() => page.unroute(DECIDERS_ROUTE));
 }
 
-test("an undecided switch or pause cannot execute after a later one that another region decides", async () => {
+/** Repeats a clock read until a node of its region answers, because a write gets no not_after if that read fails. */
+async function retryClockRead(route) {
+  for (;;) {
+    const response = await route.fetch();
+    if (response.ok() && (await response.json()) > 0) {
+      return route.fulfill({ response });
+    }
+  }
+}
+
+test("an undecided switch or pause cannot execute after a later one that another region decides", async (context) => {
+  await page.route(CLOCK_ROUTE, retryClockRead);
+  context.after(() => page.unroute(CLOCK_ROUTE));
   const { id: dropId } = await executeWrite({ create_drop: { item: "sunblade", currency: "gold", price: 1, stock_count: 2 } });
   const createDropForm = (action) => ["Control a drop", { dropId, action }, "Apply"];
   for (const [createForm, forbid, allow] of [

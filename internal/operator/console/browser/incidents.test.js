@@ -122,6 +122,10 @@ test("the market labels lots, and reads prices and rankings from the chosen regi
 });
 
 test("prices are marked as incomplete when another region answers for a dead one", async () => {
+  // europe's index gets this listing without oceania.
+  const [player, item] = ["europe:7", { asset: "copper_ore", quantity: 1 }];
+  await callModule("executeWrite", { player, mint: { amounts: [item, { asset: "gold", quantity: 99 }], reason: "test" } });
+  await callModule("executeWrite", { player, create_listing: { item, currency: "gold", unit_price: 9, duration_ms: 3_600_000 } });
   await Promise.all(OCEANIA_NODES.map((target) => injectFault({ kind: "kill", target })));
   const isOceaniaDown = ({ links }) => links.length === 1 && !links[0].reachable;
   while (!isOceaniaDown(await callModule("callApi", "overview"))) {
@@ -131,8 +135,15 @@ test("prices are marked as incomplete when another region answers for a dead one
   await openView("Market");
   const panel = findPanel(page, "Auction house");
   await panel.getByLabel("As seen from").selectOption("oceania");
-  await clickButton(panel, "Search");
-  await panel.getByRole("link", { name: "Copper" }).first().click();
+  const link = panel.getByRole("row", { name: player }).getByRole("link", { name: "Copper" });
+  const clickIfPresent = () => link.evaluateAll((links) => links.map((element) => element.click()).length > 0);
+  // The index may lag. The delay grows because each search discards the pending result of the previous one.
+  let delayMs = 100;
+  do {
+    await clickButton(panel, "Search");
+    delayMs *= 2;
+    await sleep(delayMs);
+  } while (!(await clickIfPresent()));
   await waitForText("Price history", "by hour");
   const text = await findPanel(page, "Price history").innerText();
   await repairWorld();
