@@ -74,6 +74,7 @@ func (c *console) newHandler() http.Handler {
 	routes.Handle("GET /api/deciders", c.requireOperator(c.listDeciders))
 	routes.Handle("GET /api/clock", c.requireOperator(readClock))
 	routes.Handle("POST /api/read", c.requireOperator(forwardRead))
+	routes.Handle("POST /api/prices", c.requireOperator(forwardReadWithRegion))
 	routes.Handle("POST /api/write", c.requireOperator(forwardWrite))
 	if c.Development != nil {
 		c.addDevelopmentRoutes(routes)

@@ -194,6 +194,18 @@ func forwardWrite(r *http.Request, node *upstream) (any, error) {
 	return encodeMessage(response)
 }
 
+// forwardReadWithRegion adds the region of node, which may differ from the request's. It is empty if node does not report it.
+func forwardReadWithRegion(r *http.Request, node *upstream) (any, error) {
+	response, err := forwardRead(r, node)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), nodeTimeout)
+	defer cancel()
+	nodeStatus, _ := sunreachv1.NewAdminServiceClient(node.connection).GetNodeStatus(ctx, &sunreachv1.GetNodeStatusRequest{OmitTotals: true})
+	return map[string]any{"region": nodeStatus.GetRegion(), "response": response}, nil
+}
+
 // forwardRead uses the batch stream, the one method that accepts every query.
 func forwardRead(r *http.Request, node *upstream) (any, error) {
 	request := &sunreachv1.ReadRequest{}

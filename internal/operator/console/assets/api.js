@@ -77,6 +77,15 @@ export async function executeRead(request, region = "") {
   return response;
 }
 
+/** Is executeRead for get_price_history. Returns { history, answeringRegion }; answeringRegion is empty if it is unknown. */
+export async function readPrices(query, region) {
+  const { response, region: answeringRegion } = await callApi(`prices?region=${encodeURIComponent(region)}`, { get_price_history: query });
+  if (response.error) {
+    throw new Error(formatError(response.error));
+  }
+  return { history: response.price_history, answeringRegion };
+}
+
 /** Returns the state that request sets, which a later write can set otherwise, or undefined. */
 function getSetting({ player, freeze_player: freeze, set_switch: change, control_drop: control }) {
   if (freeze) {
@@ -124,15 +133,30 @@ async function fetchClock(region) {
   return timestamp ? () => timestamp + Math.floor((performance.now() - observedAt) * 1000) : undefined;
 }
 
-/** Waits until estimateTimestamp is past the notAfter of writes. Returns those that would take more than MAX_EXPIRY_DELAY_MS. */
-async function waitForExpiry(writes, estimateTimestamp) {
-  const timestamp = estimateTimestamp();
-  const getDelayMs = ({ notAfter }) => (notAfter - timestamp) / 1000 + EXPIRY_MARGIN_MS;
-  const delayMs = Math.max(...writes.map(getDelayMs).filter((delayMs) => delayMs <= MAX_EXPIRY_DELAY_MS));
-  if (delayMs > 0) {
+/**
+ * Waits until the clock of region is past the notAfter of record.earlierWrites, and removes those. It keeps those that
+ * would take more than MAX_EXPIRY_DELAY_MS. Returns the last successful result of fetchClock, or undefined.
+ */
+async function waitForExpiry(record, region) {
+  let estimateTimestamp;
+  for (let remainingMs = MAX_EXPIRY_DELAY_MS; ;) {
+    // Only a new reading proves an expiry, because timestamps advance at half speed after fast clocks are corrected.
+    const latestEstimate = await fetchClock(region);
+    if (!latestEstimate) {
+      return estimateTimestamp;
+    }
+    estimateTimestamp = latestEstimate;
+    const timestamp = estimateTimestamp();
+    const getDelayMs = ({ notAfter }) => (notAfter - timestamp) / 1000 + EXPIRY_MARGIN_MS;
+    record.earlierWrites = record.earlierWrites.filter((write) => getDelayMs(write) > 0);
+    const delaysMs = record.earlierWrites.map(getDelayMs).filter((delayMs) => delayMs <= remainingMs);
+    if (delaysMs.length === 0) {
+      return estimateTimestamp;
+    }
+    const delayMs = Math.min(Math.max(...delaysMs, RETRY_DELAY_MS), remainingMs);
     await sleep(delayMs);
+    remainingMs -= delayMs;
   }
-  return writes.filter((write) => getDelayMs(write) > MAX_EXPIRY_DELAY_MS);
 }
 
 /** Throws if a later submission, of any tab, has taken over the record of a setting. */
@@ -148,10 +172,7 @@ async function sendRecord(record) {
   const request = decider ? { ...record.request, player: decider.player } : record.request;
   const path = `write?region=${encodeURIComponent(getHomeRegion(request.player))}`;
   saveOpenWrite(record);
-  const estimateTimestamp = (request.set_switch || request.control_drop) && (await fetchClock(getKeyRegion(decider)));
-  if (estimateTimestamp) {
-    record.earlierWrites = await waitForExpiry(record.earlierWrites, estimateTimestamp);
-  }
+  const estimateTimestamp = (request.set_switch || request.control_drop) && (await waitForExpiry(record, getKeyRegion(decider)));
   for (let attempt = 1; ; attempt++) {
     checkNotSuperseded(record);
     const notAfter = estimateTimestamp && isOrderedByTimestamp(request) ? estimateTimestamp() + WRITE_TIMEOUT_MS * 1000 : undefined;
@@ -174,7 +195,8 @@ async function sendRecord(record) {
     }
     if (attempt === MAX_WRITE_ATTEMPT_COUNT || response.outcome === "OUTCOME_ERROR") {
       const detail = response.error ? formatError(response.error) : "pending";
-      throw new UndecidedError(`No final result yet (${detail}). The write may take effect; retry it from the list at the top.`);
+      const message = `No final result yet (${detail}). The write may take effect; retry it from the list at the top.`;
+      throw Object.assign(new UndecidedError(message), { code: response.error?.code });
     }
     await sleep(RETRY_DELAY_MS);
   }
@@ -189,11 +211,12 @@ async function sendRecord(record) {
  * stored, and is among the response's earlierWrites.
  *
  * A write that any region can decide is repeated in each region that has not confirmed it and that the console reaches.
+ * remainingDeciders is for the recursive call after a region has refused the write.
  */
-export async function executeWrite(request, description = Object.keys(request).join(" ")) {
+export async function executeWrite(request, description = Object.keys(request).join(" "), remainingDeciders = undefined) {
   const [identity, setting] = [JSON.stringify(request), getSetting(request)];
   const initialRecord = findOpenWrite(setting ?? identity);
-  const deciders = await listDeciders(request);
+  const deciders = remainingDeciders ?? (await listDeciders(request));
   // No await separates this read from the first saveOpenWrite, because another tab could store a record meanwhile.
   const storedRecord = findOpenWrite(setting ?? identity) ?? initialRecord;
   const undecidedWrites = listUndecidedWrites(storedRecord);
@@ -218,7 +241,16 @@ export async function executeWrite(request, description = Object.keys(request).j
     };
     return record;
   };
-  let response = await sendRecord(createRecord(earlier));
+  let response;
+  try {
+    response = await sendRecord(createRecord(earlier));
+  } catch (error) {
+    if (error.code !== "region_unreachable" || deciders.length < 2) {
+      throw error;
+    }
+    // This region lacks the drop. Its write stays stored, so it is an earlier write for the next region.
+    return executeWrite(request, description, deciders.slice(1));
+  }
   const mayBeReplay = earlier?.sentRequests.includes(identity) && !isIrreversible(request);
   if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
     response = await sendRecord(createRecord());

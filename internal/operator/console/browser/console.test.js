@@ -278,6 +278,57 @@ test("an undecided switch without not_after stays in flight until its own region
   await transferGold(player);
 });
 
+/** Opens a page with its own storage, whose deciders, clocks and writes are mocked. */
+async function openMockedPage(context, getTimestamp, getResponse) {
+  const mockedPage = await world.openPage();
+  context.after(() => mockedPage.close());
+  const deciders = ["europe", "oceania"].map((region) => ({ region, player: `${region}:0` }));
+  await mockedPage.route(DECIDERS_ROUTE, (route) => route.fulfill({ json: deciders }));
+  await mockedPage.route(CLOCK_ROUTE, (route) => route.fulfill({ body: String(getTimestamp()) }));
+  await mockedPage.route(WRITE_ROUTE, (route) => route.fulfill({ json: getResponse(route.request().postDataJSON()) }));
+  await mockedPage.goto(world.consoleUrl);
+  await mockedPage.getByRole("status").getByText("Healthy").waitFor();
+  const executeMockedWrite = (request) =>
+    mockedPage.evaluate(async ([path, body]) => (await import(path)).executeWrite(body), ["./api.js", request]);
+  return { deciders, executeMockedWrite };
+}
+
+test("an undecided switch expires by the region's timestamps, not by the browser's clock", async (context) => {
+  let timestamp = 1_800_000_000_000_000;
+  const getResponse = (request) => {
+    if (request.set_switch.enabled) {
+      return { outcome: "OUTCOME_OK" };
+    }
+    timestamp = request.not_after - 6_000_000; // The clock stops before not_after.
+    return { outcome: "OUTCOME_UNKNOWN" };
+  };
+  const { deciders, executeMockedWrite } = await openMockedPage(context, () => timestamp, getResponse);
+  const setTrading = (enabled) => executeMockedWrite({ set_switch: { feature: "FEATURE_TRADING", enabled } });
+  await assert.rejects(setTrading(false), /No final result/);
+  deciders.shift();
+  const { earlierWrites } = await setTrading(true);
+  assert.equal(earlierWrites.length, 1);
+  assert.equal(earlierWrites[0].decider.region, "europe");
+});
+
+test("a region that lacks a drop does not block its later controls", async (context) => {
+  const executedActions = [];
+  const getResponse = ({ player, control_drop: control }) => {
+    if (player === "oceania:0") {
+      return { outcome: "OUTCOME_REFUSED", error: { code: "region_unreachable", message: "region=europe" } };
+    }
+    executedActions.push(control.action);
+    return { outcome: "OUTCOME_OK", unconfirmed_regions: ["oceania"] };
+  };
+  const { executeMockedWrite } = await openMockedPage(context, () => 0, getResponse);
+  const actions = ["DROP_ACTION_PAUSE", "DROP_ACTION_RESUME", "DROP_ACTION_CANCEL"];
+  for (const action of actions) {
+    const response = await executeMockedWrite({ control_drop: { drop_id: "1", action } });
+    assert.deepEqual(response.unconfirmed_regions, ["oceania"]);
+  }
+  assert.deepEqual(executedActions, actions);
+});
+
 test("a switch fences a write that was stored while it listed its deciders", async () => {
   const held = new Promise((resolve) => page.route(DECIDERS_ROUTE, resolve, { times: 1 }));
   let delayed;

@@ -150,6 +150,28 @@ test("prices are marked as incomplete when another region answers for a dead one
   assert.match(text, /Incomplete: recent sales of oceania/);
 });
 
+test("prices name the regions that the answering region cannot reach", async (context) => {
+  const mockedPage = await world.openPage();
+  context.after(() => mockedPage.close());
+  const links = [
+    { from: "europe", to: "oceania", reachable: false },
+    { from: "oceania", to: "europe", reachable: false },
+  ];
+  const overview = { ...(await callModule("callApi", "overview")), links };
+  const listing = { listing_id: "1", seller: "europe:7", item: { asset: "copper_ore", quantity: "1" }, currency: "gold", closes_at: "1" };
+  const response = { listing_page: { listings: [listing] }, leaderboard: {}, price_history: {} };
+  await mockedPage.route(/api\/overview/, (route) => route.fulfill({ json: overview }));
+  await mockedPage.route("**/api/read?*", (route) => route.fulfill({ json: response }));
+  await mockedPage.route("**/api/prices?*", (route) => route.fulfill({ json: { region: "europe", response } }));
+  await mockedPage.goto(world.consoleUrl);
+  await mockedPage.getByRole("navigation").getByRole("link", { name: "Market" }).click();
+  const panel = findPanel(mockedPage, "Auction house");
+  await panel.getByLabel("As seen from").selectOption("oceania");
+  await clickButton(panel, "Search");
+  await panel.getByRole("link", { name: "Copper" }).dispatchEvent("click");
+  assert.match(await findPanel(mockedPage, "Price history").getByText("Incomplete").innerText(), /sales of oceania may/);
+});
+
 test("a listing can be cancelled behind a cut", async () => {
   const [player, item] = ["oceania:9", { asset: "copper_ore", quantity: 1 }];
   await callModule("executeWrite", { player, mint: { amounts: [item, { asset: "gold", quantity: 99 }], reason: "test" } });

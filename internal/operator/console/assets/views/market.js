@@ -1,4 +1,4 @@
-import { executeRead, executeWrite, getConsistencyToken } from "../api.js";
+import { executeRead, executeWrite, getConsistencyToken, readPrices } from "../api.js";
 import {
   createAsyncRegion,
   createBadge,
@@ -73,9 +73,9 @@ function createListingTable(listings, assets, regions, showPrices, reload) {
 
 async function renderPrices(asset, currency, viewpoint, { links }) {
   const query = { asset, currency, consistency_token: getConsistencyToken() };
-  const { price_history: history } = await executeRead({ get_price_history: query }, viewpoint);
-  // A region without a running node reports no link, and any other region may have answered for it.
-  const ownLinks = links.filter((link) => link.from === viewpoint);
+  const { history, answeringRegion } = await readPrices(query, viewpoint);
+  // Every cut link counts if answeringRegion is unknown or has reported no link.
+  const ownLinks = links.filter((link) => link.from === answeringRegion);
   const cutRegions = (ownLinks.length > 0 ? ownLinks : links).filter((link) => !link.reachable).map((link) => link.to);
   const missingRegions = [...new Set([...(history.missing_regions ?? []), ...cutRegions])];
   const createColumn = (title, field) => ({ title, isNumeric: true, render: (point) => formatInteger(point[field]) });
