@@ -6,8 +6,8 @@ Alternating runs on an idle machine of 32 vCPUs. Every run was valid and had no 
 
 | | 7db0073 | Version 3 |
 | --- | --- | --- |
-| `transfer-peak --scale 0.05`, writes/s (92e9882) | 858,549, 881,406, 861,322 | 853,006, 828,332, 856,390 |
-| Per CPU-second | 71,724, 85,310, 82,121 | 82,363, 81,279, 83,263 |
+| `transfer-peak --scale 0.05`, writes/s (14d1470) | 843,098, 877,358, 907,801 | 813,711, 890,877, 891,887 |
+| Per CPU-second | 70,762, 85,368, 88,259 | 80,350, 86,929, 87,106 |
 | `launch-day --seed 1`, worst bystander p99 in ms (85aa47a) | 116, 58, 41 | 44, 36, 58 |
 | Writes per CPU-second | 948, 1,005, 997 | 974, 994, 990 |
 
@@ -15,7 +15,7 @@ The host withheld 148 CPU-seconds in the run with 116 ms.
 
 ## The scripts of the first list of bugs
 
-At 27cca3e, 76 of 77 pass. The other is [backup-10](bugs/backup-10-restore-deployed-twice.md), whose file says why.
+At ebfc35a, 76 of 77 pass. The other is [backup-10](bugs/backup-10-restore-deployed-twice.md), whose file says why.
 At 6d98438, seven of the eight cases from other systems' bug reports pass. `reads_survive` expects equal reads after a restore, where drop versions, unsold serials and an open
 draw's seed now change on purpose. It also concatenates the `uncancelled_regions` of each page. It shows no other difference.
 
@@ -27,13 +27,17 @@ The check has no clock faults, stalled disks, lost unsynced writes, restored wor
 
 ## Not tried by a new tester
 
-5b28757, 211a756, 3bbc51f, 0c7ada3, 87e39fc, 330dc4f and the console's fix for a lost token.
+Every fix after 0accfe8, up to 590ab2f. No second reader has seen the test of `buys-refused-after-small-clock-steps` since it became an expected failure.
 
-## Leads that nobody has tried to reproduce
+## Leads
 
-- A retried watch keeps the attempt timeout of its whole wait, so a second stalled node may still time it out. A `wait_ms` just above 30,000 may become valid in a retry.
-- If the deciding region is cut off from a drop's creator, `drop close` and `drop cancel` say that regions which have applied the action have yet to.
-- A hidden auction with a bid may be unreadable during a cut from the drop's creator (G8-2). Reading an ended hidden auction costs a lookup that an unused ID does not.
-- A drop action that is decided before its region hears of a missed outage may still close a due auction.
-- `status` does not show that a node refuses buys because it cannot date them.
-- Seen once each: a TypeScript event loop that is blocked for 1.2 s turned `stale_lease` into `unknown`, and one new world of 351 accepted no connection. Its logs were lost.
+- `status` is ok, with only a notice of a slow node, while a node refuses buys because it cannot date them (one run).
+- `status` misses retired token keys on a node of 7db0073, and reports a node that missed two key files as silent.
+- Deleted and bit-flipped tables of one kind together made 5 of 6 nodes set their whole data directory aside. The log does not say why the salvage failed.
+- In a fuzzer of drop controls, two auctions with a bid and three reschedules closed about 2.7 s late. Under load, three closed about 1.4 s late, once.
+- With a wrong clock, one recovery after the loss of two disks took 17 s. A wrong clock seems to block shard moves.
+- A simulated cell with links of 25 to 30 kB/s lost its leaders under 500 writes/s, and had unfinished writes 30 s later.
+- By reading: `claim_deliveries` without amounts, and a transfer of items with attributes, are charged far less than they cost.
+- By reading: a browser throttles a background tab's timers, which lengthens the TypeScript client's timeouts of four ticks.
+- Whether a read of an ended hidden auction takes measurably longer than that of an unused ID was inconclusive twice.
+- Seen once: a new world of 351 accepted no connection. Its logs were lost.

@@ -46,3 +46,7 @@
 | The property test of missed outages, and four expected failures | No allowance for a delayed "on"; ordinary tests | Stricter |
 | `TestRepetitionAfterAnnouncementStaysUnconfirmed` | Rewritten for `confirmation_deadline`, without its case "failed read" | As strict: that case expected a wrong answer |
 | `TestServiceRetryOfPlayerBuyNeedsNoDate` | An ordinary test, whose scripted shard honors `NotAfter` | As strict: it fails without `NotAfter` |
+| The same test | A later reader found its refusal weaker, since the scripted shard makes it | **Tightened:** `TestBuyWithExpiredNotAfterOnlyReturnsItsRecord` requires the real refusal, also after a redirect |
+| `TestExportWaitsForACellWhoseTimeIsBehind` | Timestamps at half speed | Stricter, but it had lost the node's name in the error; **restored** |
+| The console's "a setting that is done is in force" | The other operator's request has no `not_after` | As strict |
+| "Repetition in time", and the console's test of `confirmation_deadline` | A repetition without a deadline confirms no region | As strict: they expected the wrong answer of sales-3 |

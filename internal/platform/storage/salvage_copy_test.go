@@ -125,5 +125,5 @@ func TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord(t *testing.T) 
 	if maps.DeleteFunc(missing, func(key, value string) bool { return served[key] == value }); len(missing) > 0 {
 		failure = fmt.Errorf("no store serves record_count=%d, although each record had two intact copies", len(missing))
 	}
-	expectedfailure.Require(t, "patches-1", failure)
+	expectedfailure.Require(t, "salvage-deleted-the-last-intact-copy", failure)
 }
