@@ -21,9 +21,10 @@ draw's seed now change on purpose. It also concatenates the `uncancelled_regions
 
 ## The recorded check
 
-A model that had not written the code recorded clients' requests under 37 kinds of fault, with about 130 rules that detect 20 of 20 planted defects. At 80b97c8, three runs of 240 s had no violation:
-cells of three, cells of five, and an upgrade from 7db0073 with a rollback. They had 167,235 writes, 251,203 reads and 85 fault episodes.
-The check has no clock faults, stalled disks, lost unsynced writes, restored worlds or client libraries.
+Models that had not written the code recorded clients' requests under faults, stalled and failing disks included, and checked them against the promises. The rules detected 25 of 25 planted defects before their last edits.
+Three rules were relaxed after false alarms. At 590ab2f, three runs of 240 s had no violation:
+cells of three, cells of five, and an upgrade from 7db0073 with a rollback. They had 165,546 writes, 284,058 reads and 78 fault episodes.
+Those runs had no clock faults, lost unsynced writes, TypeScript client or console.
 
 ## Not tried by a new tester
 
