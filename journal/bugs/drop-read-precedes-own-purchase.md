@@ -4,6 +4,10 @@
 - **Cause.** Each shard opens a drop by the time of its own log. The creator answered from its last entry until the opening was [500 ms overdue](drop-hidden-by-stale-time.md).
 - **Fix.** The leader postpones such a read until it has applied the announcement or opening. That starts 100 ms early, because another cell's clock may be that far ahead, and up to 500 ms earlier if timestamps show that one is.
 - **Cost.** Reads of a drop and its auctions wait around those two instants, for at most 1.1 s. A shard postpones 8,192 reads, and refuses further ones retryably. A model testing the fix exceeded its first limit of 256 by polling 200 auctions.
-  Its script still gets 100 refusals in 12,000 reads, instead of 700. By reading, they are of another shard's auctions, whose lookup at the creator returns after the announcement.
-- **Open.** A region whose clocks are over 500 ms ahead still sells while the creator answers `scheduled`. A longer wait would let one wrong date block every scheduled drop's reads. Left to try: a bucket's report of a sale proves the opening.
-- **Tests.** `TestReadAtTheOpeningOfADropWaitsForItsEntry`, `TestManyReadsAtTheOpeningOfADropWait`, and `TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt`, which has the expected failure.
+- **Second fix.** A region whose clocks are over 500 ms ahead sold while the creator answered `scheduled`. A longer wait would let one wrong date block every scheduled drop's reads.
+  The drop is now `stale` if the latest timestamp of any cell, or the time of the reading node's, has reached the opening or announcement. In the fast region a player gets `unavailable` instead of `drop_not_found`.
+  With clocks 3 s ahead, 8 of 8 reads after a purchase were wrong before, and none is now. After such clocks are corrected, drops that open within the timestamps' remaining lead are `stale` needlessly.
+- **Open.** Through a node of another region, that buyer still gets `drop_not_found`. That node cannot tell clocks that are fast from clocks that were, because timestamps keep their lead.
+  In the second case nobody has announced the drop, and any other answer would reveal it (DR-6). Refusing every unused ID too would hide it, but for twice the clocks' error, which can be days.
+- **Tests.** `TestReadAtTheOpeningOfADropWaitsForItsEntry`, `TestManyReadsAtTheOpeningOfADropWait`, `TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt` and `TestDropReadDoesNotPrecedeTheTimeOfItsRegion`.
+  `TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing` has the expected failure.

@@ -802,6 +802,7 @@ type Drop struct {
 	// Auctions that have not been reported as ended.
 	OpenAuctionCount uint32 `protobuf:"varint,301,opt,name=open_auction_count,json=openAuctionCount,proto3" json:"open_auction_count,omitempty"`
 	// A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold.
+	// Or a region whose clocks are ahead may have announced or opened the drop.
 	Stale bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Set for DROP_MODE_DRAW.
 	Draw *Draw `protobuf:"bytes,303,opt,name=draw,proto3" json:"draw,omitempty"`

@@ -53,6 +53,8 @@ type attempt struct {
 	isRedirected bool
 	// isTargetAbsent is set once a dropLookup has found that the target does not exist.
 	isTargetAbsent bool
+	// isTargetAnnounced is set once a dropLookup has found that the creator has announced the target.
+	isTargetAnnounced bool
 }
 
 // IterateCalls is slices.All, and loads the next calls into the processor's

@@ -18,6 +18,7 @@ func (e *Engine) startDropLookup(original *Call, lookup *queries.DropLookup) {
 }
 
 // Complete refuses the original call unless its target does not exist. Then a read keeps its response, and a write is repeated.
+// A call is also repeated, once, if the drop was announced during the lookup.
 func (d *dropLookup) Complete(calls []*Call) {
 	read := calls[0]
 	switch isAbsent := d.lookup.IsAbsent(read.Response); {
@@ -25,6 +26,9 @@ func (d *dropLookup) Complete(calls []*Call) {
 		d.engine.completeCall(d.original)
 	case isAbsent:
 		d.original.isTargetAbsent = true
+		d.engine.repeatCall(d.original)
+	case d.lookup.IsAnnounced(read.Response) && !d.original.isTargetAnnounced:
+		d.original.isTargetAnnounced, d.original.Response = true, nil
 		d.engine.repeatCall(d.original)
 	case read.Result.Code == command.CodeRegionUnreachable && d.original.Command == nil:
 		// A write gets this refusal only from the log, after the check of its key.

@@ -1,12 +1,13 @@
 package simulator
 
 import (
-	"fmt"
+	"cmp"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/translation/queries"
@@ -212,23 +213,55 @@ func TestManyReadsAtTheOpeningOfADropWait(t *testing.T) {
 	})
 }
 
+// The auction's shard still hides it, and the lookup reaches the creator after the announcement.
+func TestRequestWhoseLookupSpansTheAnnouncementIsNotRefused(t *testing.T) {
+	runCase(t, func(s *script) {
+		remoteShard := topology.NewShardID(1, 0)
+		bidder := s.createPlayer(remoteShard, 2000)
+		s.awaitRecovery()
+		announcesAt := s.getWallTime().Add(5 * time.Second)
+		id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" auction_count:4 auction{starting_bid:10} auction_duration_ms:600000 opens_at:%d announces_at:%d}`,
+			announcesAt.Add(time.Minute), announcesAt).Id
+		_, response := s.executeRead(s.shard, newDropQuery(id))
+		auction := response.GetDrop().GetAuctionListingIds()[1]
+		owner := s.world.GetShardMap().GetObjectShard(auction)
+		query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: auction}}}
+		readCodes := map[string]bool{}
+		var bids []*firstAttempt
+		for s.runFor(announcesAt.Sub(s.getWallTime()) - time.Second); s.getWallTime() < announcesAt; s.runFor(20 * time.Millisecond) {
+			s.sendCall(s.findLeader(owner), &shard.Call{Shard: owner, Query: query}, func(call *shard.Call) {
+				readCodes[cmp.Or(call.Response.GetError().GetCode(), call.Result.Code.String())] = true
+			})
+			bids = append(bids, s.beginAttempt(write{request: s.newRequest(bidder, dropBidFormat, auction), entry: s.findLeader(remoteShard)}))
+		}
+		s.runFor(3 * time.Second)
+		if codes := slices.Sorted(maps.Keys(readCodes)); !slices.Equal(codes, []string{"listing_not_found", "ok"}) {
+			s.failRun("reads have codes=%v, expected listing_not_found and ok", codes)
+		}
+		for index, bid := range bids {
+			if code := bid.response.GetError().GetCode(); code != "listing_not_found" && code != "drop_not_open" {
+				s.failRun("bid %d has code=%s, expected listing_not_found or drop_not_open", index, code)
+			}
+		}
+	})
+}
+
 func TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt(t *testing.T) {
-	checkRead := func(clockLead time.Duration) (failure error) {
+	for _, clockLead := range []time.Duration{450 * time.Millisecond, 3 * time.Second} {
 		reportFailures(t, runCaseVariant(2, func(s *script) {
 			s.restartWithClocks(s.machines[6:], clockLead)
-			opensAt := s.getWallTime().Add(5 * time.Second)
+			opensAt := s.getWallTime().Add(10 * time.Second)
 			id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 opens_at:%d}`, opensAt).Id
+			if _, response := s.executeRead(s.shard, newDropQuery(id)); response.GetDrop().GetState() != "scheduled" || response.GetDrop().GetStale() {
+				s.failRun("before any region's opening a read has response={%v}, expected a scheduled drop that is not stale", response)
+			}
 			s.runFor(opensAt.Sub(s.getWallTime()) - clockLead + 250*time.Millisecond)
-			if _, response := s.executeRead(s.shard, newDropQuery(id)); response.GetDrop().GetState() == "scheduled" {
-				failure = fmt.Errorf("the drop is scheduled 250 ms after a region with clock_lead=%v has opened it", clockLead)
+			_, response := s.executeRead(s.shard, newDropQuery(id))
+			if drop := response.GetDrop(); drop.GetState() == "scheduled" && (clockLead < 500*time.Millisecond || !drop.GetStale()) {
+				s.failRun("the drop is scheduled with stale=%t 250 ms after a region with clock_lead=%v has opened it", drop.GetStale(), clockLead)
 			}
 		}))
-		return failure
 	}
-	if err := checkRead(450 * time.Millisecond); err != nil {
-		t.Error(err)
-	}
-	expectedfailure.Require(t, "drop-read-precedes-own-purchase", checkRead(3*time.Second))
 }
 
 func TestShardWithoutRecentEntryShowsNoOutdatedSchedule(t *testing.T) {

@@ -9,7 +9,9 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 const (
@@ -55,15 +57,16 @@ func (s *Server) readShard(ctx context.Context, id topology.ShardID, request *su
 }
 
 func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	for deadline := time.Now().Add(bucketTimeout); ; time.Sleep(reportPollInterval) {
+	for startedAt := time.Now(); ; time.Sleep(reportPollInterval) {
 		response, bucketResponses, err := r.readFixedPriceSales(ctx, request)
 		drop := response.GetDrop()
 		if drop == nil {
 			return response, err
 		}
 		isBehind, isUnconfirmed := r.checkAuctionEnds(ctx, request, response)
-		if isSelling := markSellingBuckets(drop, bucketResponses); !isBehind && !isSelling || time.Now().After(deadline) {
-			drop.Stale = isBehind || isUnconfirmed || slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
+		if isSelling := markSellingBuckets(drop, bucketResponses); !isBehind && !isSelling || time.Since(startedAt) > bucketTimeout {
+			drop.Stale = drop.GetStale() || isBehind || isUnconfirmed || r.isScheduleBehind(drop, startedAt) ||
+				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
 			drop.ShardEndedAuctionCount = 0
 			r.recordProgress(drop)
 			return response, err
@@ -75,12 +78,28 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 func (r *dropReader) readDropForPlayer(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	id := request.GetGetDrop().GetDropId()
 	if _, isAnnounced := r.announcedIDs.Load(id); !isAnnounced {
-		if response, err := r.readShard(ctx, topology.GetObjectCreator(id), request); response.GetDrop() == nil || response.GetDrop().GetUnannounced() {
+		startedAt := time.Now()
+		response, err := r.readShard(ctx, topology.GetObjectCreator(id), request)
+		switch drop := response.GetDrop(); {
+		case drop.GetUnannounced() && r.isScheduleBehind(drop, startedAt):
+			return protocol.BuildReadError(command.CodeUnavailable, "the creator of drop_id=%d has not announced it yet, because its clocks are behind this region's", id), nil
+		case drop == nil || drop.GetUnannounced():
 			return response, err
 		}
 		r.announcedIDs.Store(id, nil)
 	}
 	return r.readDrop(ctx, request)
+}
+
+// isScheduleBehind reports whether drop, the creator's view, lacks an announcement or opening that was due in this node's cell at startedAt.
+func (r *dropReader) isScheduleBehind(drop *sunreachv1.Drop, startedAt time.Time) bool {
+	wasDue := func(scheduledAt int64) bool {
+		return scheduledAt <= r.getCellTime().Add(-time.Since(startedAt)).UnixMicro()
+	}
+	if drop.GetUnannounced() {
+		return (drop.GetState() == "scheduled" || drop.GetState() == "paused") && wasDue(drop.GetTerms().GetAnnouncesAt())
+	}
+	return drop.GetState() == "scheduled" && wasDue(drop.GetTerms().GetOpensAt())
 }
 
 // checkAuctionEnds reports whether response, the creator's view, lacks the end of an auction, and whether a shard did not answer.

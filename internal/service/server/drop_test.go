@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
@@ -47,4 +51,66 @@ func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The creator's clocks are behind those of the node's region, whose shards may have sold copies.
+func TestDropReadDoesNotPrecedeTheTimeOfItsRegion(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		state                        string
+		isUnannounced, isMarkedStale bool
+		scheduleOffset               time.Duration
+		expected                     string
+	}{
+		"before the opening":          {"scheduled", false, false, 50 * time.Millisecond, "code= stale=false"},
+		"marked by the creator":       {"scheduled", false, true, time.Second, "code= stale=true"},
+		"after the opening":           {"scheduled", false, false, -time.Millisecond, "code= stale=true"},
+		"open":                        {"open", false, false, -time.Millisecond, "code= stale=false"},
+		"before the announcement":     {"scheduled", true, false, 50 * time.Millisecond, "code= stale=false"},
+		"after the announcement":      {"scheduled", true, false, -time.Millisecond, "code=unavailable stale=false"},
+		"paused":                      {"paused", true, false, -time.Millisecond, "code=unavailable stale=false"},
+		"cancelled while unannounced": {"cancelled", true, false, -time.Millisecond, "code= stale=false"},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			scheduledAt := time.Now().Add(testCase.scheduleOffset).UnixMicro()
+			response := readDropAsPlayer(t, &sunreachv1.Drop{
+				State: testCase.state, Unannounced: testCase.isUnannounced, Stale: testCase.isMarkedStale,
+				Terms: &sunreachv1.CreateDrop{OpensAt: scheduledAt, AnnouncesAt: scheduledAt},
+			})
+			if actual := fmt.Sprintf("code=%s stale=%t", response.GetError().GetCode(), response.GetDrop().GetStale()); actual != testCase.expected {
+				t.Errorf("%s: the response has %s, expected %s", name, actual, testCase.expected)
+			}
+		})
+	}
+}
+
+// The creator knows that a third region's clocks have passed announces_at. This node's have not.
+func TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		scheduledAt := time.Now().Add(time.Second).UnixMicro()
+		var failure error
+		if response := readDropAsPlayer(t, &sunreachv1.Drop{
+			State: "scheduled", Unannounced: true, Stale: true, Terms: &sunreachv1.CreateDrop{OpensAt: scheduledAt, AnnouncesAt: scheduledAt},
+		}); response.GetDrop().GetUnannounced() {
+			failure = errors.New("the drop is unannounced, so a player gets drop_not_found")
+		}
+		expectedfailure.Require(t, "drop-read-precedes-own-purchase", failure)
+	})
+}
+
+// readDropAsPlayer reads a drop whose creator answers with creatorView after 100 ms.
+func readDropAsPlayer(t *testing.T, creatorView *sunreachv1.Drop) *sunreachv1.ReadResponse {
+	reader := dropReader{getCellTime: time.Now, readShard: func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		time.Sleep(100 * time.Millisecond)
+		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: proto.CloneOf(creatorView)}}, nil
+	}}
+	if !creatorView.GetUnannounced() {
+		reader.announcedIDs.Store(uint64(1), nil)
+	}
+	response, err := reader.readDropForPlayer(t.Context(), &sunreachv1.ReadRequest{
+		Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: 1}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response
 }

@@ -22,6 +22,8 @@ const (
 	maxAnnouncementLag  = 500 * time.Millisecond
 	// maxAwaitedTimestampLead bounds how much earlier the wait starts while another cell's clocks are ahead.
 	maxAwaitedTimestampLead = 500 * time.Millisecond
+	// maxTimestampAge bounds the age of the latest timestamp from a connected cell.
+	maxTimestampAge = time.Second
 )
 
 // DropLookup is a read that fails with drop_not_found or listing_not_found if,
@@ -31,6 +33,8 @@ type DropLookup struct {
 	Query   *sunreachv1.ReadRequest
 	// hidesUnannounced says that an unannounced drop counts as absent.
 	hidesUnannounced bool
+	// hasDrop says that the drop has reached the asking shard.
+	hasDrop bool
 }
 
 // IsAbsent reports whether the creator's response, which is nil if it did not answer, shows that the ID names nothing for players.
@@ -38,6 +42,11 @@ func (l *DropLookup) IsAbsent(response *sunreachv1.ReadResponse) bool {
 	code := protocol.FindCode(response.GetError().GetCode())
 	return code == command.CodeDropNotFound || code == command.CodeListingNotFound ||
 		l.hidesUnannounced && response.GetDrop().GetUnannounced()
+}
+
+// IsAnnounced reports whether the creator's response shows the announcement of a drop that the asking shard has.
+func (l *DropLookup) IsAnnounced(response *sunreachv1.ReadResponse) bool {
+	return l.hasDrop && response.GetDrop() != nil && !response.GetDrop().GetUnannounced()
 }
 
 // PrepareDropLookup returns nil unless id may be a drop or a drop's auction
@@ -48,12 +57,13 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 		return nil
 	}
 	// get_listing returns a hidden auction that has had a bid, so only the drop shows whether it is announced.
-	id = cmp.Or(r.Drops.FindDropID(id), id)
+	dropID := r.Drops.FindDropID(id)
+	id = cmp.Or(dropID, id)
 	query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
 	if objectid.IsDropAuction(id) {
 		query.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
 	}
-	return &DropLookup{creator, query, r.Version >= format.Version3}
+	return &DropLookup{creator, query, r.Version >= format.Version3, dropID != 0}
 }
 
 // checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.
@@ -75,11 +85,21 @@ func (r *Reader) checkUnappliedChange(id uint64, isDueBy func(hlc.Timestamp) boo
 
 // checkSchedule is checkVisibility for a read that shows the state of source. It also refuses if the opening is due, because the state would be "scheduled".
 func (r *Reader) checkSchedule(source *drop.Drop) *sunreachv1.ReadResponse {
-	opensAt := source.Terms.OpensAt
-	if refusal := r.checkVisibility(source.ID); refusal != nil || source.Phase != drop.PhaseActive || opensAt <= r.Clock.Now {
+	if refusal := r.checkVisibility(source.ID); refusal != nil {
 		return refusal
 	}
-	return r.checkUnappliedChange(source.ID, func(deadline hlc.Timestamp) bool { return opensAt <= deadline })
+	return r.checkUnappliedChange(source.ID, func(deadline hlc.Timestamp) bool { return r.isOpeningUnapplied(source, deadline) })
+}
+
+// isDueInFasterCell reports whether a cell whose clocks are ahead may have announced or opened source, although this shard has not.
+func (r *Reader) isDueInFasterCell(source *drop.Drop) bool {
+	deadline := r.CellTime.Add(r.TimestampLead + maxTimestampAge)
+	return r.TimestampLead > maxAnnouncementLead && (r.Drops.IsAnnouncementUnapplied(source.ID, deadline) || r.isOpeningUnapplied(source, deadline))
+}
+
+// isOpeningUnapplied reports whether the opening of source is after the last entry and due by deadline.
+func (r *Reader) isOpeningUnapplied(source *drop.Drop, deadline hlc.Timestamp) bool {
+	return source.Phase == drop.PhaseActive && r.Clock.Now < source.Terms.OpensAt && source.Terms.OpensAt <= deadline
 }
 
 func (r *Reader) buildCatchUpError(id uint64) *sunreachv1.ReadResponse {
@@ -164,7 +184,7 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	if source.Draw != nil {
 		r.addDraw(source, response)
 	}
-	response.State = r.getDropState(source, response)
+	response.State, response.Stale = r.getDropState(source, response), r.isDueInFasterCell(source)
 	return response
 }
 

@@ -487,6 +487,7 @@ export type Drop = Message<"sunreach.v1.Drop"> & {
 
   /**
    * A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold.
+   * Or a region whose clocks are ahead may have announced or opened the drop.
    *
    * @generated from field: bool stale = 302;
    */
