@@ -135,9 +135,9 @@ func (l *Ledger) encodeHeader() []byte {
 	} {
 		value = binary.AppendUvarint(value, field)
 	}
-	value = appendGaps(wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data), l.gaps)
+	value = appendRanges(wire.AppendBytes(appendTotals(value, l.openTotals.assets), l.openPage.data), gapsTag, l.gaps)
 	value = wire.AppendOptional(value, prunedTimestampTag, uint64(l.prunedTimestamp))
-	return appendClockSteps(wire.AppendOptional(value, itemRecordCountTag, l.itemRecordCount), l.clockSteps)
+	return appendRanges(wire.AppendOptional(value, itemRecordCountTag, l.itemRecordCount), clockStepsTag, l.clockSteps)
 }
 
 func (l *Ledger) loadHeader(_, value []byte) error {
@@ -151,9 +151,9 @@ func (l *Ledger) loadHeader(_, value []byte) error {
 	l.writer.storedFirstSequence = l.firstSequence
 	l.openTotals.AddTotals(decodeTotals(&decoder))
 	openPage := decoder.ReadBytes()
-	l.gaps = readGaps(&decoder)
+	l.gaps = readRanges[uint64](&decoder, gapsTag)
 	l.prunedTimestamp, l.itemRecordCount = hlc.Timestamp(decoder.ReadOptional(prunedTimestampTag)), decoder.ReadOptional(itemRecordCountTag)
-	l.clockSteps = readClockSteps(&decoder)
+	l.clockSteps = readRanges[hlc.Timestamp](&decoder, clockStepsTag)
 	if len(openPage) == 0 || decoder.Err() != nil {
 		return decoder.Err()
 	}

@@ -1,18 +1,16 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
 const maxClockStepCount = 8
 
 // clockStep is a range [first, end) of cell time that the cell's clocks have skipped.
-type clockStep struct{ first, end hlc.Timestamp }
+type clockStep = valueRange[hlc.Timestamp]
 
 // RecordClockStep records that the cell time has stepped forward by size to end. Beyond maxClockStepCount,
 // the two oldest steps become one at the later's time, which can only move a converted time further back.
@@ -34,19 +32,4 @@ func (l *Ledger) ListClockStepBounds() (bounds []int64) {
 		bounds = append(bounds, int64(step.first), int64(step.end))
 	}
 	return bounds
-}
-
-func appendClockSteps(buffer []byte, steps []clockStep) []byte {
-	buffer = wire.AppendOptional(buffer, clockStepsTag, uint64(len(steps)))
-	for _, step := range steps {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(step.first)), uint64(step.end))
-	}
-	return buffer
-}
-
-func readClockSteps(decoder *wire.Decoder) (steps []clockStep) {
-	for count := decoder.ReadOptional(clockStepsTag); count > 0 && decoder.Err() == nil; count-- {
-		steps = append(steps, clockStep{hlc.Timestamp(decoder.ReadUvarint()), hlc.Timestamp(decoder.ReadUvarint())})
-	}
-	return steps
 }

@@ -1,13 +1,7 @@
 package ledger
 
-import (
-	"encoding/binary"
-
-	"github.com/sulvane/sunreach/internal/base/wire"
-)
-
 // gap is a range [first, end) of sequence numbers that a restore has skipped.
-type gap struct{ first, end uint64 }
+type gap = valueRange[uint64]
 
 // SkipTo makes sequence the next one to be assigned, unless the ledger has passed it.
 func (l *Ledger) SkipTo(sequence uint64) {
@@ -51,19 +45,4 @@ func (v *View) CountEntries() uint64 {
 		count -= max(skipped.end, v.FirstSequence) - max(skipped.first, v.FirstSequence)
 	}
 	return count
-}
-
-func appendGaps(buffer []byte, gaps []gap) []byte {
-	buffer = wire.AppendOptional(buffer, gapsTag, uint64(len(gaps)))
-	for _, skipped := range gaps {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, skipped.first), skipped.end)
-	}
-	return buffer
-}
-
-func readGaps(decoder *wire.Decoder) (gaps []gap) {
-	for count := decoder.ReadOptional(gapsTag); count > 0 && decoder.Err() == nil; count-- {
-		gaps = append(gaps, gap{decoder.ReadUvarint(), decoder.ReadUvarint()})
-	}
-	return gaps
 }
