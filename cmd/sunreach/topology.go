@@ -128,7 +128,7 @@ type replaceNodeCommand struct {
 }
 
 func (c *replaceNodeCommand) Run(ctx context.Context) error {
-	return c.editTopologyWithOptions(ctx, provision.Options{ReplacedNodeName: c.Node}, func(editor *provision.Editor) error {
+	return c.editTopologyWithOptions(ctx, provision.Options{ReplacedNodeName: c.Node, AcceptsDataLoss: c.AcceptDataLoss}, func(editor *provision.Editor) error {
 		mode := provision.RemovalDeferred
 		if c.Immediately {
 			mode = provision.RemovalImmediate

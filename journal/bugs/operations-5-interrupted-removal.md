@@ -9,6 +9,6 @@
 **Fix.** An interrupt fails the check and cannot come between recording and publishing. A recorded removal that no node has is withdrawn by a later version
 with the running nodes, since a silent node may have it. Checking it again was rejected: another command would then remove a node that the operator had given up removing.
 
-**Cost.** A withdrawal uses up a version and a node ID. It needs an answer from the removed node's region.
+**Cost.** A withdrawal uses up a version and a node ID. It needs [a majority of the removed node's cell](withdrawal-of-completed-replacements.md).
 
 **Tests.** `TestInterruptedReplacementRecordsNothing`, `TestRecordedRemovalIsWithdrawn`.

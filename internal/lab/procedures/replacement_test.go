@@ -195,6 +195,40 @@ func TestRecordedRemovalIsWithdrawn(t *testing.T) {
 	w.requireNoError(w.WaitUntilHealthy(w.ctx))
 }
 
+// The directory has replacements that the answering nodes lack. Silent nodes may have completed them.
+func TestRemovalThatMayHaveTakenEffectIsNotWithdrawn(t *testing.T) {
+	for name, testCase := range map[string]struct{ replacementCount, stoppedCount int }{
+		"a minority answers":     {1, 2},
+		"two versions are ahead": {2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startEditedWorld(t, 3, format.Latest)
+			recorded := w.world
+			for index, machine := range w.allocateMachines(testCase.replacementCount) {
+				next, err := recorded.ReplaceNode(w.nodes[index].Name, machine)
+				w.requireNoError(err)
+				recorded = next
+			}
+			for _, node := range w.nodes[:testCase.stoppedCount] {
+				w.requireNoError(w.Kill(node.ID))
+			}
+			w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
+			w.waitForError("may have taken effect", func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
+			w.waitUntil(func() error {
+				editor, err := w.GetDirectory().OpenEditor(w.ctx, provision.Options{AcceptsDataLoss: true}, func(message string) { t.Log(message) })
+				if err != nil {
+					return err
+				}
+				w.world = editor.GetWorld()
+				return editor.Close()
+			})
+			if w.world.Version != recorded.Version {
+				t.Errorf("got topology version=%d with AcceptsDataLoss, expected the recorded version=%d", w.world.Version, recorded.Version)
+			}
+		})
+	}
+}
+
 func TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns(t *testing.T) {
 	w := startEditedWorld(t, 3, format.Latest)
 	initial, machine := w.world, w.allocateMachines(1)[0]

@@ -100,7 +100,7 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 }
 
 // resolveRecordedWorld handles a version that the directory has and running lacks. If
-// it removes a node and no node has it, the check of that removal is out of date. A
+// it removes a node and a majority of that cell lacks it, the check of that removal is out of date. A
 // silent node may have it nevertheless, so it is withdrawn by a later version. A repeated
 // replacement whose successor runs is checked again instead.
 func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.World) error {
@@ -108,17 +108,14 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	if len(removed) == 0 {
 		return e.client.PublishWorld(ctx, e.world, running.ListPeers())
 	}
-	_, cell := running.FindNode(removed[0].ID)
-	hasAnswer := false
-	for _, node := range e.client.GetBriefStatus(ctx, running).Nodes {
-		if node.Status.GetTopologyVersion() >= e.world.Version {
-			return e.client.PublishWorld(ctx, e.world, running.ListPeers())
-		}
-		hasAnswer = hasAnswer || node.Status.GetRegion() == running.Regions[cell.Region].Name
-	}
-	if !hasAnswer {
-		return fmt.Errorf("topology version %d removes node %s, and no node of region %s says whether that has taken effect",
-			e.world.Version, removed[0].Name, running.Regions[cell.Region].Name)
+	reports := e.client.GetBriefStatus(ctx, running).Nodes
+	isPublished := slices.ContainsFunc(reports, func(node admin.NodeReport) bool { return node.Status.GetTopologyVersion() >= e.world.Version })
+	switch err := e.checkUnpublished(running, removed[0].ID, reports); {
+	case isPublished, err != nil && e.options.AcceptsDataLoss:
+		return e.client.PublishWorld(ctx, e.world, running.ListPeers())
+	case err != nil:
+		return fmt.Errorf("topology version %d lacks node %s and may have taken effect, but %w; start more nodes, "+
+			"or if they are lost run `sunreach topology replace-node --accept-data-loss`", e.world.Version, removed[0].Name, err)
 	}
 	if successor := e.world.FindLatestSuccessor(); successor != nil && successor.ID > running.LastNodeID && e.client.GetBriefStatus(ctx, e.world).IsRunning(successor.ID) {
 		if removed[0].Name == e.options.ReplacedNodeName {
@@ -134,6 +131,27 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	next := running.Clone()
 	next.Version, next.LastNodeID = e.world.Version+1, e.world.LastNodeID
 	return e.commitWorld(ctx, next)
+}
+
+// checkUnpublished returns an error if reports may be those of nodes that have only missed the recorded removal of removedID.
+func (e *Editor) checkUnpublished(running *topology.World, removedID topology.NodeID, reports []admin.NodeReport) error {
+	if running.Version+1 < e.world.Version { // A removal is recorded only after the previous version's publication.
+		return fmt.Errorf("the nodes that answer have only version %d", running.Version)
+	}
+	_, cell := running.FindNode(removedID)
+	if len(cell.Shards) == 0 { // Its nodes may never have started.
+		cell = running.FindShardCell(topology.NewShardID(cell.Region, 0))
+	}
+	answerCount := 0
+	for _, report := range reports {
+		if report.Status != nil && slices.Contains(cell.Nodes, report.Node) {
+			answerCount++
+		}
+	}
+	if 2*answerCount <= len(cell.Nodes) {
+		return fmt.Errorf("only %d of the %d nodes of cell %s answer", answerCount, len(cell.Nodes), cell.Name)
+	}
+	return nil
 }
 
 // updateOutdatedNodes reaches the nodes that gossip cannot: a node accepts only

@@ -65,6 +65,8 @@ type Options struct {
 	StartTimeout time.Duration
 	// ReplacedNodeName is the node that the command replaces, if any. OpenEditor may complete its interrupted replacement.
 	ReplacedNodeName string
+	// AcceptsDataLoss lets OpenEditor publish a recorded removal if too few nodes answer to show that it has not taken effect.
+	AcceptsDataLoss bool
 }
 
 // Initialize creates the directory, which must be absent or empty. On an error it is unchanged.
