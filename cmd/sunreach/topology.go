@@ -128,13 +128,14 @@ type replaceNodeCommand struct {
 }
 
 func (c *replaceNodeCommand) Run(ctx context.Context) error {
-	return c.editTopologyWithOptions(ctx, provision.Options{ReplacedNodeName: c.Node, AcceptsDataLoss: c.AcceptDataLoss}, func(editor *provision.Editor) error {
-		mode := provision.RemovalDeferred
-		if c.Immediately {
-			mode = provision.RemovalImmediate
-		} else if c.AcceptDataLoss {
-			mode = provision.RemovalUnchecked
-		}
+	mode := provision.RemovalDeferred
+	if c.Immediately {
+		mode = provision.RemovalImmediate
+	} else if c.AcceptDataLoss {
+		mode = provision.RemovalUnchecked
+	}
+	options := provision.Options{Replacement: provision.Replacement{NodeName: c.Node, Machine: c.Machine, Mode: mode}}
+	return c.editTopologyWithOptions(ctx, options, func(editor *provision.Editor) error {
 		replacement, err := editor.ReplaceNodeInMode(ctx, c.Node, c.Machine, mode)
 		if err != nil {
 			return err

@@ -231,7 +231,8 @@ func PollUntil(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		if lastErr == nil || ctx.Err() == nil {
+		// An RPC can report the deadline before ctx does.
+		if deadline, hasDeadline := ctx.Deadline(); lastErr == nil || ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline)) {
 			lastErr = err
 		}
 		select {

@@ -36,8 +36,9 @@ func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard
 	if err := c.OverrideQuarantine(ctx, node, shard); err != nil {
 		return OverrideNone, err
 	}
+	isQuarantined := func(replica *sunreachv1.ReplicaStatus) bool { return replica.State == "quarantined" }
 	isWaiting := func(replica *sunreachv1.ReplicaStatus) bool {
-		return replica.State == "quarantined" || replica.BlockedReason != ""
+		return isQuarantined(replica) || replica.BlockedReason != ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout)
 	defer cancel()
@@ -51,7 +52,7 @@ func (c *Client) OverrideReplica(ctx context.Context, node *topology.Node, shard
 			return errors.New("the replica is released, but " + describeClockTie(node.Name, status))
 		case after.Term >= before.Term+replication.ForcedTermStep:
 			effect = OverrideRemovedVoters
-		case isWaiting(before) && !isWaiting(after):
+		case isWaiting(before) && !isWaiting(after), isQuarantined(before) && !isQuarantined(after):
 			effect = OverrideReleased
 		case after.LeaderNodeId == 0:
 			return errors.New("nothing has changed, and the replica has no leader; see `sunreach status`")

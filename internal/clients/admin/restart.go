@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -19,24 +20,40 @@ type RollingRestart struct {
 
 // Run restarts each node only while its region has no problem, so no shard
 // ever has two replicas down, and returns once the last has left quarantine.
+// It follows changes of the topology, and also restarts the nodes that they add to an unfinished region.
 func (r RollingRestart) Run(ctx context.Context, client *Client, world *topology.World) error {
-	for _, cell := range world.Cells {
-		for _, node := range cell.Nodes {
-			if err := client.WaitForRegion(ctx, world, cell.Region, r.ReportProgress); err != nil {
+	refreshWorld := func() *topology.World {
+		if current, err := client.GetPublishedWorld(ctx); err == nil && current.GetRank() > world.GetRank() {
+			world = current
+		}
+		return world
+	}
+	isRestarted := map[topology.NodeID]bool{}
+	for region := range topology.RegionID(len(world.Regions)) {
+		for {
+			if err := pollWithProgress(ctx, r.ReportProgress, func() error {
+				err := client.checkRegionReadiness(ctx, world, region)
+				if err != nil {
+					refreshWorld()
+				}
+				return err
+			}); err != nil {
 				return err
 			}
-			if err := r.restartNode(ctx, client, node); err != nil {
-				return fmt.Errorf("restart node %s: %w", node.Name, err)
+			remaining := slices.DeleteFunc(listRegionPeers(world, region), func(node topology.Node) bool { return isRestarted[node.ID] || world.IsDeparting(node.ID) })
+			if len(remaining) == 0 {
+				break
 			}
-		}
-		if err := client.WaitForRegion(ctx, world, cell.Region, r.ReportProgress); err != nil {
-			return err
+			if err := r.restartNode(ctx, client, remaining[0], refreshWorld); err != nil {
+				return fmt.Errorf("restart node %s: %w", remaining[0].Name, err)
+			}
+			isRestarted[remaining[0].ID] = true
 		}
 	}
 	return nil
 }
 
-func (r RollingRestart) restartNode(ctx context.Context, client *Client, node topology.Node) error {
+func (r RollingRestart) restartNode(ctx context.Context, client *Client, node topology.Node, refreshWorld func() *topology.World) error {
 	before := client.collectReports(ctx, []topology.Node{node}, withTotals)[0]
 	if before.Status == nil {
 		return fmt.Errorf("no status: %s", before.Error)
@@ -53,6 +70,9 @@ func (r RollingRestart) restartNode(ctx context.Context, client *Client, node to
 	return PollUntil(ctx, func() error {
 		after := client.collectReports(ctx, []topology.Node{node}, withTotals)[0]
 		if after.Status == nil {
+			if current, _ := refreshWorld().FindNode(node.ID); current == nil {
+				return nil
+			}
 			return fmt.Errorf("no status: %s", after.Error)
 		}
 		if after.Status.StartedAt == before.Status.StartedAt {

@@ -164,7 +164,8 @@ func (c *Client) collectReports(ctx context.Context, nodes []topology.Node, requ
 		reports[index] = NodeReport{Node: node, Status: statuses[index], Error: status.Convert(errs[index]).Message()}
 		reports[index].isUnreachable = isUnreachableError(errs[index])
 		if id := statuses[index].GetNodeId(); id != 0 && id != uint32(node.ID) {
-			reports[index] = NodeReport{Node: node, Error: fmt.Sprintf("node %s answers at its address", statuses[index].GetName()), isUnreachable: true}
+			name := cmp.Or(statuses[index].GetName(), fmt.Sprintf("%d, which was removed,", id))
+			reports[index] = NodeReport{Node: node, Error: fmt.Sprintf("node %s answers at its address", name), isUnreachable: true}
 		}
 	}
 	return reports
@@ -191,9 +192,11 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, world *topology.World) er
 // WaitForRegion polls until a region has no problem, and no node is still loading
 // its search index. While it waits, it passes the problems to reportProgress at intervals.
 func (c *Client) WaitForRegion(ctx context.Context, world *topology.World, region topology.RegionID, reportProgress func(string)) error {
-	return pollWithProgress(ctx, reportProgress, func() error {
-		return checkReadiness(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region, "")
-	})
+	return pollWithProgress(ctx, reportProgress, func() error { return c.checkRegionReadiness(ctx, world, region) })
+}
+
+func (c *Client) checkRegionReadiness(ctx context.Context, world *topology.World, region topology.RegionID) error {
+	return checkReadiness(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region, "")
 }
 
 // WaitForUsedCells is WaitForRegion that ignores the silent nodes of the cells without shards, except for the cell named destination.

@@ -191,6 +191,10 @@ func TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer(t *testing.T) {
 	c.runFor(time.Second)
 	c.requireNoError(damaged.overrideQuarantine())
 	c.requireNoLeaderFor(10 * time.Second)
+	if damaged.getReplicaStatus().IsBlocked || !current.getReplicaStatus().IsBlocked {
+		t.Errorf("got is_blocked=%t for the released replica and %t for its peer, expected only the peer to need an override",
+			damaged.getReplicaStatus().IsBlocked, current.getReplicaStatus().IsBlocked)
+	}
 	damaged.requireOverrideError("nodes [3] answer and have a longer log")
 	c.requireNoError(current.overrideQuarantine())
 	c.waitUntilWritable()

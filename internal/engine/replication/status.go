@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -154,7 +155,9 @@ func (g *group) getStatus() ReplicaStatus {
 		Learners:        listNodes(configuration.learners),
 	}
 	status.IsReady = g.quarantine.hasRecovered && !g.lacksHistory() && (status.State == StateLeader || status.State == StateFollower)
-	status.IsBlocked = len(status.WaitingFor) > 0 && g.host.now-g.leaderContactAt >= blockedDelay
+	// No override lowers the floor while a peer that has reached it answers.
+	hasPeerAtFloor := !g.quarantine.isActive && slices.ContainsFunc(status.WaitingFor, func(node topology.NodeID) bool { return g.findFreshReport(node) != nil })
+	status.IsBlocked = len(status.WaitingFor) > 0 && !hasPeerAtFloor && g.host.now-g.leaderContactAt >= blockedDelay
 	status.HasLostQuorum = g.host.now-g.leaderContactAt >= blockedDelay && g.hasLostQuorum() && g.checkForcedMembership() == nil
 	if g.leadership != nil {
 		status.IsChangingMembership = !g.isSettled() || configuration.isJoint() || g.lastChangeIndex > g.data.applied.index

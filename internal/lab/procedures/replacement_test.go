@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -215,7 +216,8 @@ func TestRemovalThatMayHaveTakenEffectIsNotWithdrawn(t *testing.T) {
 			w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
 			w.waitForError("may have taken effect", func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
 			w.waitUntil(func() error {
-				editor, err := w.GetDirectory().OpenEditor(w.ctx, provision.Options{AcceptsDataLoss: true}, func(message string) { t.Log(message) })
+				options := provision.Options{Replacement: provision.Replacement{Mode: provision.RemovalUnchecked}}
+				editor, err := w.GetDirectory().OpenEditor(w.ctx, options, func(message string) { t.Log(message) })
 				if err != nil {
 					return err
 				}
@@ -223,7 +225,7 @@ func TestRemovalThatMayHaveTakenEffectIsNotWithdrawn(t *testing.T) {
 				return editor.Close()
 			})
 			if w.world.Version != recorded.Version {
-				t.Errorf("got topology version=%d with AcceptsDataLoss, expected the recorded version=%d", w.world.Version, recorded.Version)
+				t.Errorf("got topology version=%d with RemovalUnchecked, expected the recorded version=%d", w.world.Version, recorded.Version)
 			}
 		})
 	}
@@ -264,10 +266,20 @@ func (n *startedSuccessor) GetNodeStatus(context.Context, *sunreachv1.GetNodeSta
 }
 
 func TestRepeatedReplacementKeepsItsRunningSuccessor(t *testing.T) {
+	t.Parallel()
+	for mode, stoppedCount := range map[provision.RemovalMode]int{provision.RemovalDeferred: 1, provision.RemovalImmediate: 0, provision.RemovalUnchecked: 2} {
+		t.Run(fmt.Sprintf("mode=%d", mode), func(t *testing.T) { testRepeatedReplacement(t, mode, stoppedCount) })
+	}
+}
+
+func testRepeatedReplacement(t *testing.T, mode provision.RemovalMode, stoppedCount int) {
 	w := startEditedWorld(t, 3, format.Latest)
 	replaced, machine, successor := w.nodes[0], w.allocateMachines(1)[0], new(startedSuccessor)
 	listener, err := new(net.ListenConfig).Listen(w.ctx, "tcp", "127.0.0.1:0")
-	w.requireNoError(errors.Join(err, w.Kill(replaced.ID)))
+	w.requireNoError(err)
+	for _, stopped := range w.nodes[:stoppedCount] {
+		w.requireNoError(w.Kill(stopped.ID))
+	}
 	config, err := node.LoadConfig(w.GetDirectory().GetConfigPath(replaced.Name))
 	w.requireNoError(err)
 	apiTLS, err := config.TLS.LoadAPIConfig()
@@ -283,7 +295,8 @@ func TestRepeatedReplacementKeepsItsRunningSuccessor(t *testing.T) {
 		recorded.FindLatestSuccessor().GRPCAddress = listener.Addr().String()
 		successor.nodeID.Store(uint32(recorded.LastNodeID))
 		w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
-		editor, err := w.GetDirectory().OpenEditor(w.ctx, provision.Options{ReplacedNodeName: replaced.Name}, func(message string) { t.Log(message) })
+		options := provision.Options{Replacement: provision.Replacement{NodeName: replaced.Name, Machine: machine, Mode: mode}}
+		editor, err := w.GetDirectory().OpenEditor(w.ctx, options, func(message string) { t.Log(message) })
 		w.requireNoError(err)
 		w.requireNoError(editor.Close())
 		w.world = editor.GetWorld()
@@ -403,5 +416,32 @@ func TestRepeatedReplacementRejectsTheAddressOfAnotherNode(t *testing.T) {
 		if isDeparting := w.world.IsDeparting(w.nodes[0].ID); isDeparting != (mode == provision.RemovalDeferred) {
 			t.Fatalf("mode=%d: is_departing=%v after the rejected command", mode, isDeparting)
 		}
+	}
+}
+
+func TestReplacementIsRepeatableWithoutTheReplacedNodesDirectory(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	replaced, machine := w.nodes[0], w.allocateMachines(1)[0]
+	w.requireNoError(errors.Join(w.Kill(replaced.ID), os.RemoveAll(w.GetDirectory().GetNodePath(replaced.Name))))
+	replaceNode := func() error { return w.replaceNode(replaced.Name, machine, provision.RemovalImmediate) }
+	w.waitUntil(replaceNode)
+	w.requireNoError(replaceNode())
+}
+
+func TestRollingRestartFollowsAReplacement(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	var restartedIDs []topology.NodeID
+	restart := admin.RollingRestart{ReportProgress: func(message string) { t.Log(message) }, RestartNode: func(ctx context.Context, node topology.Node) error {
+		restartedIDs = append(restartedIDs, node.ID)
+		if w.requireNoError(w.Terminate(ctx, node.ID)); node != w.nodes[0] {
+			return w.Restart(node.ID)
+		}
+		w.requireReplacement(node.Name, provision.RemovalImmediate) // Its machine does not return.
+		w.startAddedNodes()
+		return nil
+	}}
+	w.requireNoError(restart.Run(w.ctx, w.GetAdmin(), w.world))
+	if slices.Sort(restartedIDs); !slices.Equal(restartedIDs, []topology.NodeID{1, 2, 3, w.world.LastNodeID}) {
+		t.Errorf("restarted the nodes %v, expected each of both topologies once", restartedIDs)
 	}
 }

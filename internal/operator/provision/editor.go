@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
@@ -111,16 +112,16 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	reports := e.client.GetBriefStatus(ctx, running).Nodes
 	isPublished := slices.ContainsFunc(reports, func(node admin.NodeReport) bool { return node.Status.GetTopologyVersion() >= e.world.Version })
 	switch err := e.checkUnpublished(running, removed[0].ID, reports); {
-	case isPublished, err != nil && e.options.AcceptsDataLoss:
+	case isPublished, err != nil && e.options.Replacement.Mode == RemovalUnchecked:
 		return e.client.PublishWorld(ctx, e.world, running.ListPeers())
 	case err != nil:
 		return fmt.Errorf("topology version %d lacks node %s and may have taken effect, but %w; start more nodes, "+
 			"or if they are lost run `sunreach topology replace-node --accept-data-loss`", e.world.Version, removed[0].Name, err)
 	}
 	if successor := e.world.FindLatestSuccessor(); successor != nil && successor.ID > running.LastNodeID && e.client.GetBriefStatus(ctx, e.world).IsRunning(successor.ID) {
-		if removed[0].Name == e.options.ReplacedNodeName {
+		if repeated := e.options.Replacement; removed[0].Name == repeated.NodeName && successor.PeerAddress == repeated.Machine.GetPeerAddress() {
 			previous := Editor{client: e.client, world: running}
-			if isRunning, err := previous.checkRemoval(ctx, &removed[0], RemovalDeferred); err == nil && !isRunning {
+			if isRunning, err := previous.checkRemoval(ctx, &removed[0], repeated.Mode); err == nil && (!isRunning || repeated.Mode == RemovalImmediate) {
 				return e.client.PublishWorld(ctx, e.world, running.ListPeers())
 			}
 		}
@@ -184,6 +185,9 @@ func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
 	if err := e.directory.writeNodes(next, addedNodes, e.options); err != nil {
 		return err
 	}
+	if err := e.recordRemovedNodes(e.world.ListRemovedPeers(next)); err != nil {
+		return err
+	}
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
@@ -225,9 +229,19 @@ func (e *Editor) AddCell(ctx context.Context, regionName string, machines []topo
 	return &next.Cells[len(next.Cells)-1], e.commitWorld(ctx, next)
 }
 
-// wasRemoved tells a repeated command from a mistyped name: a removed node keeps its directory.
+// recordRemovedNodes creates an empty directory for each of nodes whose own was moved to its machine.
+func (e *Editor) recordRemovedNodes(nodes []topology.Node) error {
+	for _, node := range nodes {
+		if err := durable.CreateDirectory(e.directory.GetNodePath(node.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wasRemoved tells a repeated command from a mistyped name: a removed node has a directory.
 func (e *Editor) wasRemoved(nodeName string) bool {
-	_, err := os.Stat(e.directory.GetConfigPath(nodeName))
+	_, err := os.Stat(e.directory.GetNodePath(nodeName))
 	return err == nil
 }
 

@@ -63,10 +63,8 @@ type Options struct {
 	BootstrapNode func(node.Config) error
 	// StartTimeout is how long a move waits for the nodes of a cell without shards. The default is one minute.
 	StartTimeout time.Duration
-	// ReplacedNodeName is the node that the command replaces, if any. OpenEditor may complete its interrupted replacement.
-	ReplacedNodeName string
-	// AcceptsDataLoss lets OpenEditor publish a recorded removal if too few nodes answer to show that it has not taken effect.
-	AcceptsDataLoss bool
+	// Replacement is what the command will ask for, if anything. OpenEditor may complete its interrupted run.
+	Replacement Replacement
 }
 
 // Initialize creates the directory, which must be absent or empty. On an error it is unchanged.

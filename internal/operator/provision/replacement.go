@@ -24,6 +24,13 @@ const (
 	RemovalUnchecked
 )
 
+// Replacement has the arguments of ReplaceNodeInMode.
+type Replacement struct {
+	NodeName string
+	Machine  topology.Machine
+	Mode     RemovalMode
+}
+
 // ReplaceNode is ReplaceNodeInMode with RemovalDeferred.
 func (e *Editor) ReplaceNode(ctx context.Context, name string, machine topology.Machine) (*topology.Node, error) {
 	return e.ReplaceNodeInMode(ctx, name, machine, RemovalDeferred)
