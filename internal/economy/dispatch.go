@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -129,7 +130,9 @@ func (s *State) applySettlement(settlement *message.Settlement) error {
 }
 
 func (s *State) applySettingNotice(notice *message.Notice) error {
-	if err := s.applySetting(notice.Payload); err != nil {
+	s.context.SettingDecidedAt = hlc.Timestamp(notice.Arguments.Signed)
+	err := s.applySetting(notice.Payload)
+	if s.context.SettingDecidedAt = 0; err != nil {
 		return err
 	}
 	if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {

@@ -73,6 +73,20 @@ func (c *Catalog) ApplyPatch(encoded []byte) (patched *Catalog, hasLowerLimit bo
 	return patched, hasLowerLimit, nil
 }
 
+// ListBindingChanges returns the assets of c whose IsSoulbound differs in encoded, a patch that ApplyPatch has accepted.
+func (c *Catalog) ListBindingChanges(encoded []byte) (ids []AssetID) {
+	patch, err := decodeContents(encoded)
+	if err != nil {
+		return nil
+	}
+	for _, asset := range patch.assets {
+		if current := c.GetAsset(asset.ID); current != nil && current.IsSoulbound != asset.IsSoulbound {
+			ids = append(ids, asset.ID)
+		}
+	}
+	return ids
+}
+
 // contentKey identifies a catalog in this process. Within one world the revision alone does.
 type contentKey struct {
 	rules                  Rules

@@ -22,6 +22,8 @@ const (
 	recordItem   = 'i'
 	recordTotals = 't'
 	recordFreeze = 'z'
+
+	recordRestrictionHistory = 'y'
 )
 
 // Holdings is the players and value of one replica.
@@ -35,6 +37,7 @@ type Holdings struct {
 	totals  records.Table[Totals]
 	// remoteFreezes has the frozen players of other shards.
 	remoteFreezes freezeSet
+	Restrictions  RestrictionHistory
 	// totalsRows caches the rows of totals, which are never removed.
 	totalsRows flat.SparseArray[flat.Handle]
 	// held counts the value in the shard's records, by asset. Load recomputes it from them.
@@ -70,6 +73,7 @@ func New(context *apply.Context) *Holdings {
 	h.items.Register(&context.Records, recordItem, records.Codec[item]{Append: h.appendItem, Load: h.loadItem})
 	h.totals.Register(&context.Records, recordTotals, records.Codec[Totals]{Append: appendTotals, Load: loadTotals})
 	context.Records.Register(recordFreeze, h.remoteFreezes)
+	context.Records.Register(recordRestrictionHistory, &h.Restrictions)
 	return h
 }
 

@@ -70,12 +70,14 @@ func (h *Holdings) ListFrozenAccounts() []uint64 {
 
 // SetRemoteFreeze records whether player is frozen, unless player is of this shard.
 func (h *Holdings) SetRemoteFreeze(player topology.PlayerID, isFrozen bool) {
-	switch {
-	case h.context.Shards.GetPlayerShard(player) == h.context.Shard:
-	case isFrozen:
+	if h.context.Shards.GetPlayerShard(player) == h.context.Shard {
+		return
+	}
+	h.RecordFreezeChange(player, isFrozen, h.context.SettingDecidedAt)
+	if isFrozen {
 		h.remoteFreezes[player] = struct{}{}
 		h.context.Records.Next.Set(formatFreezeKey(player), freezeValue)
-	default:
+	} else {
 		delete(h.remoteFreezes, player)
 		h.context.Records.Next.Delete(formatFreezeKey(player))
 	}

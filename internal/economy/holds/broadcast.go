@@ -64,6 +64,10 @@ func (t *Table) sendSetting(hold *Hold, setting []byte) {
 	sent := broadcast{deadline: t.context.Clock.Now.Add(broadcastTimeout)}
 	for _, shard := range t.context.Layout.ListShards() {
 		notice := message.Notice{Kind: message.KindSetting, Player: t.context.GetPlayerID(hold.Value.Account), Payload: setting}
+		if t.context.Version >= format.Version3 {
+			// Unlike the cell time, the timestamp follows the other regions if this one's clocks are slow.
+			notice.Arguments.Signed = int64(t.context.Clock.Timestamp)
+		}
 		if t.context.IsReachable(shard.Region()) {
 			notice.HoldID = hold.Key
 			hold.Value.acknowledgementCount++

@@ -57,6 +57,8 @@ type Drops interface {
 	ReportOutageEnd()
 	// GetPendingOutageDuration is Listings.GetPendingOutageDuration for the auction's drop.
 	GetPendingOutageDuration(listingID uint64) hlc.Timestamp
+	// ListAuctionBlockedPeriods returns the pauses and outages that the auction's remaining duration includes.
+	ListAuctionBlockedPeriods(listingID uint64) Periods
 	GetOpensAt(listingID uint64) hlc.Timestamp
 	// CountBid counts a bid that CheckBid has passed, and that is not refused, as demand.
 	CountBid(listingID uint64)
@@ -236,6 +238,9 @@ func (l *Listings) decideRemoval(request *message.Request) command.Result {
 	target, result := l.findOpenListing(request.Target)
 	if target == nil {
 		return result
+	}
+	if remaining, isDeferred := l.GetRemainingDuration(target.Key); isDeferred && remaining <= 0 {
+		return command.NewResult(command.CodeListingSuspended) // findOpenListing passes the auction of a drop.
 	}
 	l.endUnsoldListing(target, StateCancelled, true)
 	l.Messages.SendDecision(request, command.Succeeded)

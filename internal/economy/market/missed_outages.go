@@ -49,6 +49,7 @@ func (l *Listings) hasTimeLeft(value *record, closesAt hlc.Timestamp) bool {
 
 // BeginEntry runs before the timers of the entry that follows the one of previousTime.
 func (l *Listings) BeginEntry(previousTime hlc.Timestamp) {
+	l.updateRestrictionHistory()
 	downtime := l.Clock.Now.Sub(previousTime)
 	if l.Version < format.Version3 || downtime < MinDowntime {
 		return

@@ -82,6 +82,9 @@ func (r *Registers) applyCatalogPatch(patch []byte) error {
 	previous := r.Catalog
 	r.setCatalog(patched)
 	r.IsCatalogDirty = true
+	for _, asset := range previous.ListBindingChanges(patch) {
+		r.Holdings.RecordBindingChange(asset, r.SettingDecidedAt)
+	}
 	if hasLowerLimit {
 		r.Holds.KeepRefundLimits(previous)
 	}

@@ -23,6 +23,7 @@ func (r *Registers) relaySetting(origin topology.ShardID, kind message.SettingKi
 		return
 	}
 	notice := message.Notice{Kind: message.KindSetting, Payload: append([]byte{byte(kind)}, setting...)}
+	notice.Arguments.Signed = int64(r.SettingDecidedAt)
 	for _, shard := range r.Layout.ListShards() {
 		if shard != origin && isRelayLink(r.Shard, shard) {
 			r.Messages.SendNotice(shard, &notice)

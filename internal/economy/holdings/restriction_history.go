@@ -1,0 +1,143 @@
+package holdings
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// pruneIntervalCount is the number of changes between two prunings, each of which visits every listing.
+const pruneIntervalCount = 256
+
+// restrictionSubject is an asset, or a player if isAsset is false.
+type restrictionSubject struct {
+	player  topology.PlayerID
+	asset   catalog.AssetID
+	isAsset bool
+}
+
+// restrictionChange is the start or the end of a freeze or a binding.
+type restrictionChange struct {
+	// decidedAt is at most appliedAt, which is a cell time of this shard.
+	decidedAt, appliedAt hlc.Timestamp
+	subject              restrictionSubject
+	isRestricted         bool
+}
+
+// RestrictionHistory is the records.Set of the shard's latest changes, from format.Version3.
+// A listing that closes after its deadline needs the restrictions as of that deadline.
+type RestrictionHistory struct {
+	// changes is in ascending order of appliedAt.
+	changes []restrictionChange
+	// retainedCount is the number of changes after the last Prune.
+	retainedCount     int
+	isStored, isDirty bool
+}
+
+// RecordFreezeChange precedes a freeze or an unfreeze of player.
+func (h *Holdings) RecordFreezeChange(player topology.PlayerID, isFrozen bool, decidedAt hlc.Timestamp) {
+	if h.isFrozen(player) != isFrozen {
+		h.recordRestrictionChange(restrictionSubject{player: player}, isFrozen, decidedAt)
+	}
+}
+
+// RecordBindingChange follows a catalog update that has changed whether asset is soulbound.
+func (h *Holdings) RecordBindingChange(asset catalog.AssetID, decidedAt hlc.Timestamp) {
+	h.recordRestrictionChange(restrictionSubject{asset: asset, isAsset: true}, h.getAsset(asset).IsSoulbound, decidedAt)
+}
+
+// recordRestrictionChange omits a change whose decidedAt is zero, which therefore applies to every open listing.
+func (h *Holdings) recordRestrictionChange(subject restrictionSubject, isRestricted bool, decidedAt hlc.Timestamp) {
+	if history, now := &h.Restrictions, h.context.Clock.Now; h.context.Version >= format.Version3 && decidedAt != 0 {
+		history.changes = append(history.changes, restrictionChange{min(decidedAt, now), now, subject, isRestricted})
+		history.isStored, history.isDirty = true, true
+	}
+}
+
+// WasFrozen reports whether player was frozen at deadline.
+func (h *Holdings) WasFrozen(player topology.PlayerID, deadline hlc.Timestamp) bool {
+	return h.Restrictions.wasRestricted(restrictionSubject{player: player}, h.CheckRelease(player).Code != 0, deadline)
+}
+
+// WasSoulbound is WasFrozen for the binding of asset.
+func (h *Holdings) WasSoulbound(asset catalog.AssetID, deadline hlc.Timestamp) bool {
+	return h.Restrictions.wasRestricted(restrictionSubject{asset: asset, isAsset: true}, h.CheckTradable(command.Amount{Asset: asset}).Code != 0, deadline)
+}
+
+func (r *RestrictionHistory) wasRestricted(subject restrictionSubject, isRestrictedNow bool, deadline hlc.Timestamp) bool {
+	for _, change := range r.listAppliedSince(deadline) {
+		if change.subject == subject && change.decidedAt >= deadline {
+			return !change.isRestricted
+		}
+	}
+	return isRestrictedNow
+}
+
+func (r *RestrictionHistory) listAppliedSince(start hlc.Timestamp) []restrictionChange {
+	index, _ := slices.BinarySearchFunc(r.changes, start, func(change restrictionChange, start hlc.Timestamp) int { return cmp.Compare(change.appliedAt, start) })
+	return r.changes[index:]
+}
+
+// Len returns the number of changes.
+func (r *RestrictionHistory) Len() int { return len(r.changes) }
+
+// NeedsPruning reports whether pruneIntervalCount changes have followed the last Prune.
+func (r *RestrictionHistory) NeedsPruning() bool {
+	return len(r.changes) >= r.retainedCount+pruneIntervalCount
+}
+
+// Prune deletes the changes that the shard applied before earliestDeadline.
+func (r *RestrictionHistory) Prune(earliestDeadline hlc.Timestamp) {
+	r.changes = slices.Clone(r.listAppliedSince(earliestDeadline))
+	r.retainedCount, r.isDirty = len(r.changes), true
+}
+
+// ClampTimes limits the times of the changes to now, which is lower after the correction of a wrong date.
+func (r *RestrictionHistory) ClampTimes(now hlc.Timestamp) {
+	for index := len(r.changes) - 1; index >= 0 && r.changes[index].appliedAt > now; index-- {
+		change := &r.changes[index]
+		change.decidedAt, change.appliedAt, r.isDirty = min(change.decidedAt, now), now, true
+	}
+}
+
+// BeginCheckpoint implements records.Set.
+func (r *RestrictionHistory) BeginCheckpoint(batch *kv.Batch) {
+	if r.isDirty {
+		r.VisitRecords(batch.Set)
+		r.isDirty = false
+	}
+}
+
+// VisitRecords implements records.Set.
+func (r *RestrictionHistory) VisitRecords(visit func(key, value []byte)) {
+	if !r.isStored {
+		return
+	}
+	value := records.AppendIntegers(nil, uint64(r.retainedCount))
+	for _, change := range r.changes {
+		value = records.AppendIntegers(command.AppendPlayer(value, change.subject.player), uint64(change.subject.asset), uint64(change.decidedAt), uint64(change.appliedAt))
+		value = wire.AppendBool(wire.AppendBool(value, change.subject.isAsset), change.isRestricted)
+	}
+	visit([]byte{kv.SpaceState, recordRestrictionHistory}, value)
+}
+
+// LoadRecord implements records.Set.
+func (r *RestrictionHistory) LoadRecord(_ []byte, decoder *wire.Decoder) {
+	r.isStored, r.retainedCount = true, int(decoder.ReadUvarint())
+	for decoder.Len() > 0 && decoder.Err() == nil {
+		change := restrictionChange{subject: restrictionSubject{player: command.ReadPlayer(decoder)}}
+		records.ReadInteger(decoder, &change.subject.asset)
+		records.ReadInteger(decoder, &change.decidedAt)
+		records.ReadInteger(decoder, &change.appliedAt)
+		change.subject.isAsset, change.isRestricted = decoder.ReadBool(), decoder.ReadBool()
+		r.changes = append(r.changes, change)
+	}
+}
