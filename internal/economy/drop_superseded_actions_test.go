@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 // missActions stops the south for 70 s. The east decides missedActions from 50 s, a second
@@ -103,7 +105,7 @@ func TestResumptionBeforePauseArrivesLeavesAuctionOpen(t *testing.T) {
 	w := newCheckedWorld(t)
 	id, auction, _ := w.createSouthAuction(operator)
 	w.missActions(id, []string{"PAUSE"}, []string{"RESUME"})
-	expectedfailure.Require(t, "resume-before-pause", w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+	requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
 }
 
 // Trading is off from 55 s to 56 s, so the auction closes at 61 s. The west's "on" arrives after the south's timeout.
@@ -204,7 +206,7 @@ func TestResumptionAfterConcurrentPausesLeavesAuctionOpen(t *testing.T) {
 	w.reconnectAllButWest()
 	w.advanceWithEntries(2 * time.Second)
 	w.healNetwork()
-	expectedfailure.Require(t, "actions-3", w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+	requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
 }
 
 // The west does not answer the restarted south, whose request is therefore pending at the resumption.
@@ -224,11 +226,7 @@ func TestResumptionDuringSyncAfterRepeatedPauseAcceptsBids(t *testing.T) {
 		w.queueWrite(bidder, w.newKey(), bidFormat, auction, 900)
 		w.advanceWithEntries(time.Second)
 	}
-	var failure error
-	if amount := w.getListing(auction).GetHighestBid(); amount != 900 {
-		failure = fmt.Errorf("highest bid = %d, expected 900", amount)
-	}
-	expectedfailure.Require(t, "actions-4", failure)
+	requireEqual(t, "highest bid", w.getListing(auction).GetHighestBid(), 900)
 }
 
 func TestActionDuringSecondDowntimeCountsSupersededPause(t *testing.T) {
@@ -243,7 +241,68 @@ func TestActionDuringSecondDowntimeCountsSupersededPause(t *testing.T) {
 			w.requireWrite("ok", operator, controlDropFormat, id, action)
 			restart()
 			w.healNetwork()
-			expectedfailure.Require(t, "actions-5", w.checkAuctionState(auction, expectedState))
+			requireNoError(t, w.checkAuctionState(auction, expectedState))
 		})
 	}
+}
+
+// The east pauses with 4 s left. The south resumes at its restart, and then reaches only one region.
+func TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion(t *testing.T) {
+	for absentRegion := range topology.RegionID(2) {
+		t.Run(fmt.Sprint("absent_region=", absentRegion), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			drawID := w.requireWrite("ok", "south:0", createDropFormat, "regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000").Reference
+			player, restart := w.addPlayer(southShard, 2000), w.stopRegion(2)
+			w.advanceWithEntries(56 * time.Second)
+			w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+			w.requireWrite("ok", operator, controlDropFormat, drawID, "PAUSE")
+			w.advanceWithEntries(14 * time.Second)
+			restart()
+			w.requireWrite("ok", "south:0", controlDropFormat, id, "RESUME")
+			w.requireWrite("ok", "south:0", controlDropFormat, drawID, "RESUME")
+			w.restoreLinks()
+			w.isolateRegion(absentRegion, true)
+			w.advanceWithEntries(time.Second)
+			requireEqual(t, "remaining time", w.getExtension(auction, w.now), 3*time.Second)
+			w.requireWrite("ok", player, bidFormat, auction, 900)
+			w.requireWrite("ok", player, enterDrawFormat, drawID)
+		})
+	}
+}
+
+// The south is cut off, and resumes after 200 pauses of 100 ms. That is more than a history holds.
+func TestQueuedPausesBeforeLocalResumptionCountOnce(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	closesAt := w.now.Add(time.Minute)
+	w.isolateRegion(2, true)
+	for range 200 {
+		for _, action := range []string{"PAUSE", "RESUME"} {
+			w.requireWrite("ok", operator, controlDropFormat, id, action)
+			w.advanceWithEntries(100 * time.Millisecond)
+		}
+	}
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "RESUME")
+	w.healNetwork()
+	w.requireReload()
+	requireEqual(t, "extension", w.getExtension(auction, closesAt), 20*time.Second)
+}
+
+func TestPauseOfVersion2CountsUntilConcurrentResumption(t *testing.T) {
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version2)
+	id, auction, _ := w.createSouthAuction(operator)
+	closesAt := w.now.Add(time.Minute)
+	restart := w.stopRegion(2)
+	for _, action := range []string{"PAUSE", "RESUME", "PAUSE"} {
+		w.requireWrite("ok", operator, controlDropFormat, id, action)
+		w.advanceWithEntries(5 * time.Second)
+	}
+	w.setVersion(format.Latest)
+	w.byID[southShard].builder.Version = format.Latest
+	restart()
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "RESUME")
+	w.healNetwork()
+	requireEqual(t, "extension", w.getExtension(auction, closesAt), 10*time.Second)
 }

@@ -58,8 +58,9 @@ func (s *Set) applyPhaseToAuctions(target *Drop) {
 	if s.Version < format.Version3 || target.Phase != PhasePaused && target.Phase != PhaseCancelled {
 		return
 	}
-	elapsed := s.listCountedPeriods(target).GetUncoveredDuration(market.Period{Start: target.phaseChangedAt, End: s.Clock.Now})
-	pending := s.getPendingOutageDuration(target, target.phaseChangedAt) + s.getSupersededDuration(target)
+	stoppedAt := target.getStopTime()
+	elapsed := s.listCountedPeriods(target).GetUncoveredDuration(market.Period{Start: stoppedAt, End: s.Clock.Now})
+	pending := s.getPendingOutageDuration(target, stoppedAt) + s.getPendingPauseDuration(target)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) {
 		s.listings.UpdateBlock(id)
 		switch remaining, isDeferred := s.listings.GetRemainingDuration(id); {

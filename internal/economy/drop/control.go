@@ -11,7 +11,6 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
-	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
@@ -183,22 +182,7 @@ func (s *Set) buildControlled(target *Drop, arguments controlArguments) (Definit
 			definition.phaseChangedAt = max(s.Clock.Timestamp, definition.phaseChangedAt+1)
 		}
 		if s.Version >= format.Version3 {
-			definition.pausedDuration = target.getPausedDuration(s.Clock.Now)
-			// The shard may have missed an earlier opening, so each receiver clips the period in addMissedTime.
-			if start := target.phaseChangedAt; target.getPauseStart() != 0 && start < s.Clock.Now {
-				definition.endedPauses = target.endedPauses.Merge(market.Periods{{Start: start, End: s.Clock.Now}})
-			}
-			if definition.Phase == PhaseActive {
-				definition.resumedAt = definition.phaseChangedAt
-			} else if target.Phase == PhaseActive { // A resumption of format.Version2 has not set resumedAt.
-				definition.resumedAt = target.phaseChangedAt
-			}
-			if definition.Phase == PhaseClosed {
-				definition.closedAt = definition.phaseChangedAt
-			}
-			if definition.Phase == PhaseCancelled {
-				definition.cancelledAt = definition.phaseChangedAt
-			}
+			s.recordAction(&definition, target)
 			definition.wasAnnounced = definition.Phase >= PhaseClosed && definition.Options.AnnouncesAt != 0 && s.mayBeAnnounced(target)
 		}
 	case !s.mayReschedule(target, arguments.opensAt):

@@ -9,7 +9,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/records"
@@ -29,15 +28,10 @@ const (
 // The tags of the fields that format.Version3 added to a definition.
 const (
 	definitionTagRound = iota + 1
-	definitionTagPausedDuration
+	definitionTagAction
 	definitionTagAnnounced
-	_ // Reserved: the tag of a removed field.
-	definitionTagPause
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
-	definitionTagResumedAt
-	definitionTagClosedAt
-	definitionTagCancelledAt
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,
@@ -77,10 +71,8 @@ type Definition struct {
 
 	// round is positive in a sealed draw; see rounds.go.
 	round uint64
-	// pausedDuration sums the pauses between the opening and phaseChangedAt.
-	pausedDuration hlc.Timestamp
-	// endedPauses has the latest pauses until phaseChangedAt, in order, including their time before the opening.
-	endedPauses market.Periods
+	// actions is empty unless the drop has deadlines.
+	actions actionHistory
 	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
 	wasAnnounced bool
 	// announcementVersion orders the values of wasAnnounced. The creator increments it when the drop ends unannounced
@@ -88,15 +80,6 @@ type Definition struct {
 	announcementVersion uint64
 	// restoredAt is the creator's apply.EpochClock.RestoredAt at the drop's creation.
 	restoredAt hlc.Timestamp
-	// resumedAt is phaseChangedAt of the latest resumption.
-	resumedAt hlc.Timestamp
-	// closedAt and cancelledAt are phaseChangedAt of the earliest close and the earliest cancellation.
-	closedAt, cancelledAt hlc.Timestamp
-}
-
-// getEarliestNonzero returns zero only if a and b are both zero.
-func getEarliestNonzero(a, b hlc.Timestamp) hlc.Timestamp {
-	return min(cmp.Or(a, b), cmp.Or(b, a))
 }
 
 // merge returns the terms of the higher version, with the prevailing phase: a
@@ -113,14 +96,11 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 		prevailing = other
 	}
 	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
-	merged.pausedDuration, merged.announcementVersion = max(d.pausedDuration, other.pausedDuration), max(d.announcementVersion, other.announcementVersion)
+	merged.actions, merged.announcementVersion = d.actions.merge(other.actions...), max(d.announcementVersion, other.announcementVersion)
 	merged.wasAnnounced = d.wasAnnounced && d.announcementVersion == merged.announcementVersion ||
 		other.wasAnnounced && other.announcementVersion == merged.announcementVersion
-	merged.endedPauses, merged.resumedAt = d.endedPauses.Merge(other.endedPauses), max(d.resumedAt, other.resumedAt)
-	merged.closedAt, merged.cancelledAt = getEarliestNonzero(d.closedAt, other.closedAt), getEarliestNonzero(d.cancelledAt, other.cancelledAt)
-	return merged, other.Version > d.Version || prevailing == other || merged.pausedDuration != d.pausedDuration || merged.resumedAt != d.resumedAt ||
-		merged.closedAt != d.closedAt || merged.cancelledAt != d.cancelledAt ||
-		merged.wasAnnounced != d.wasAnnounced || merged.announcementVersion != d.announcementVersion || !slices.Equal(merged.endedPauses, d.endedPauses)
+	return merged, other.Version > d.Version || prevailing == other || !slices.Equal(merged.actions, d.actions) ||
+		merged.wasAnnounced != d.wasAnnounced || merged.announcementVersion != d.announcementVersion
 }
 
 // IsOfVersion1 reports whether the drop was created under the rules of format.Version1.
@@ -211,27 +191,20 @@ func (d *Definition) append(buffer []byte) []byte {
 
 func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = wire.AppendOptional(buffer, definitionTagRound, d.round)
-	if buffer = wire.AppendOptional(buffer, definitionTagPausedDuration, uint64(d.pausedDuration)); d.wasAnnounced {
+	if buffer = d.actions.append(buffer); d.wasAnnounced {
 		buffer = append(buffer, definitionTagAnnounced)
 	}
-	buffer = d.endedPauses.Append(buffer, definitionTagPause)
 	buffer = wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
-	buffer = wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
-	buffer = wire.AppendOptional(buffer, definitionTagResumedAt, uint64(d.resumedAt))
-	buffer = wire.AppendOptional(buffer, definitionTagClosedAt, uint64(d.closedAt))
-	return wire.AppendOptional(buffer, definitionTagCancelledAt, uint64(d.cancelledAt))
+	return wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
 	fields := wire.NewDecoder(decoder.ReadBytes())
-	d.round, d.pausedDuration = fields.ReadOptional(definitionTagRound), hlc.Timestamp(fields.ReadOptional(definitionTagPausedDuration))
+	d.round, d.actions = fields.ReadOptional(definitionTagRound), readActionHistory(&fields)
 	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
-	d.endedPauses = market.ReadPeriods(&fields, definitionTagPause)
 	d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion)
 	d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt))
-	d.resumedAt = hlc.Timestamp(fields.ReadOptional(definitionTagResumedAt))
-	d.closedAt = hlc.Timestamp(fields.ReadOptional(definitionTagClosedAt))
-	if d.cancelledAt = hlc.Timestamp(fields.ReadOptional(definitionTagCancelledAt)); fields.Err() != nil || fields.Len() != 0 {
+	if fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
 	}
 }

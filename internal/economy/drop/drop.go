@@ -43,12 +43,11 @@ const (
 	// tagFirstTime and the following tags are those of listOptionalTimes.
 	tagFirstTime = 32
 
-	tagSupersededPeriod = 45
-	tagAnsweredPeriod   = 46
-	tagCountedPeriod    = 47
-	tagSyncRegions      = 48
-	tagRoundEntryCount  = 49
-	tagSeed             = 50
+	tagAnsweredPeriod  = 46
+	tagCountedPeriod   = 47
+	tagSyncRegions     = 48
+	tagRoundEntryCount = 49
+	tagSeed            = 50
 )
 
 // Bucket locates one escrow bucket.
@@ -219,6 +218,7 @@ func (s *Set) applyDefinition(setting []byte) error {
 
 // learnDrop merges definition into what the shard knows.
 func (s *Set) learnDrop(definition *Definition) *Drop {
+	definition.actions = s.listActions(definition)
 	target := s.byID[definition.ID]
 	isNew := target == nil
 	if isNew {
@@ -226,8 +226,7 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 		target.isHidden = definition.Options.AnnouncesAt != 0
 	}
 	merged, isChanged := target.merge(definition)
-	hasSupersededAction := s.recordSupersededAction(target, definition, &merged)
-	if !isNew && !isChanged && !hasSupersededAction {
+	if !isNew && !isChanged {
 		return target
 	}
 	if isNew && s.Version >= format.Version3 && s.mayBeOutdated(target) {
@@ -235,18 +234,12 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	// A late timer must not let the new definition hide an announced drop, or pause or cancel an auction past its close.
 	s.announceIfDue(target)
-	hasMissedPause := hasSupersededAction || !isNew && merged.getPausedDuration(s.Clock.Now) > target.getPausedDuration(s.Clock.Now) ||
-		target.Phase == PhaseActive && !slices.Equal(merged.endedPauses, target.endedPauses) // pausedDuration may be from an outdated OpensAt.
-	knownPauses, setsDeadlines := target.endedPauses, isNew || merged.Terms.OpensAt != target.Terms.OpensAt
+	hasMissedPause := target.actions.lacksPauseOf(merged.actions)
+	endedPauses, setsDeadlines := merged.actions.listFinalPauses(target.actions), isNew || merged.Terms.OpensAt != target.Terms.OpensAt
 	if isNew {
-		knownPauses = nil
+		endedPauses = merged.actions.listFinalPauses(nil)
 	} else if !setsDeadlines {
-		s.addEndedPauses(target, merged.endedPauses, knownPauses)
-	}
-	if merged.Phase != PhasePaused && target.sync.Deadline == 0 {
-		for _, period := range target.blocked.takeSuperseded() {
-			s.addMissedTime(target, period)
-		}
+		s.addEndedPauses(target, endedPauses)
 	}
 	if target.Draw != nil && !isNew {
 		s.updateEntryWindow(target)
@@ -266,8 +259,9 @@ func (s *Set) learnDrop(definition *Definition) *Drop {
 	}
 	if setsDeadlines {
 		s.markLateOpeningCounted(target, &previous)
-		s.addEndedPauses(target, merged.endedPauses, knownPauses)
+		s.addEndedPauses(target, endedPauses)
 	}
+	s.syncPendingPauses(target)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.UpdateBlock(id) })
 	if s.applyPhaseToAuctions(target); target.Draw != nil {
 		s.advanceDraw(target)
@@ -304,7 +298,6 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	for index, timestamp := range d.listOptionalTimes() {
 		buffer = wire.AppendOptional(buffer, tagFirstTime+uint8(index), uint64(*timestamp))
 	}
-	buffer = d.blocked.superseded.Append(buffer, tagSupersededPeriod)
 	buffer = d.sync.Answered.Append(buffer, tagAnsweredPeriod)
 	buffer = d.blocked.counted.Append(buffer, tagCountedPeriod)
 	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.AwaitedRegions)); d.Draw == nil {
@@ -356,7 +349,6 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	for index, timestamp := range loaded.listOptionalTimes() {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstTime + uint8(index)))
 	}
-	loaded.blocked.superseded = market.ReadPeriods(decoder, tagSupersededPeriod)
 	loaded.sync.Answered = market.ReadPeriods(decoder, tagAnsweredPeriod)
 	loaded.blocked.counted = market.ReadPeriods(decoder, tagCountedPeriod)
 	if loaded.sync.AwaitedRegions = topology.RegionSet(decoder.ReadOptional(tagSyncRegions)); loaded.Draw != nil {

@@ -2,7 +2,6 @@ package drop
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -20,75 +19,68 @@ type blockedTime struct {
 	pausedAt hlc.Timestamp
 	// counted has the periods that the deadlines include, except the shard's own outages and the current pause.
 	counted market.Periods
-	// superseded has the periods from a pause or a cancellation to a later action whose shard did not know of it. A resumption
-	// in between may still arrive and an extension is final, so they are added only after the drop's pause and its pending request.
-	superseded market.Periods
 }
 
-func (b *blockedTime) takeSuperseded() (periods market.Periods) {
-	periods, b.superseded = b.superseded, nil
-	return periods
+// listActions returns the actions of definition with its prevailing one, which the rules of format.Version2 do not record.
+func (s *Set) listActions(definition *Definition) actionHistory {
+	prevailing := action{timestamp: definition.phaseChangedAt, phase: definition.Phase}
+	if s.Version < format.Version3 || !definition.hasDeadlines() || definition.actions.findAction(prevailing).timestamp == prevailing.timestamp {
+		return definition.actions
+	}
+	return definition.actions.merge(prevailing)
 }
 
-// recordSupersededAction precedes the change of the definition of target to merged, its merge with received.
-// It updates blockedTime.superseded, and reports whether that has gained a period.
-func (s *Set) recordSupersededAction(target *Drop, received, merged *Definition) (isAdded bool) {
-	if s.Version < format.Version3 || !target.hasDeadlines() {
-		return false
+// recordAction adds to controlled the change of the phase of target that this shard has decided. The pause that it ends
+// is final. After a resumption every known pause is, because players need the remaining time at once.
+func (s *Set) recordAction(controlled *Definition, target *Drop) {
+	if controlled.hasDeadlines() {
+		decided := action{timestamp: controlled.phaseChangedAt, phase: controlled.Phase}
+		controlled.actions = target.actions.merge(decided).markFinal(func(pause action) bool {
+			return decided.phase == PhaseActive || pause.timestamp == target.phaseChangedAt
+		})
 	}
-	periods, earlier := target.blocked.takeSuperseded(), &target.Definition
-	// Without a pause or a pending request, the period of received would be added before a resumption that follows it.
-	if received.phaseChangedAt < target.phaseChangedAt && (merged.Phase == PhasePaused || target.sync.Deadline != 0) {
-		earlier = received
-	}
-	periods = slices.DeleteFunc(periods, func(period market.Period) bool { return merged.hasEndedPauseAt(period.Start) })
-	added := market.Period{Start: earlier.phaseChangedAt, End: min(merged.phaseChangedAt, s.Clock.Now)}
-	if earlier.Phase == PhasePaused && merged.closedAt != 0 {
-		added.End = min(added.End, merged.closedAt)
-	}
-	isAdded = (earlier.Phase == PhasePaused || earlier.Phase == PhaseCancelled) && earlier.phaseChangedAt > merged.resumedAt &&
-		!merged.hasEndedPauseAt(added.Start) && slices.Concat(periods, s.listCountedPeriods(target)).GetUncoveredDuration(added) > 0
-	if isAdded {
-		periods = periods.Add(added)
-	}
-	for _, period := range merged.excludeClosedTime(periods) {
-		if merged.resumedAt > period.Start {
-			period.End = min(period.End, merged.resumedAt)
-		}
-		target.blocked.superseded = target.blocked.superseded.Add(period)
-	}
-	return isAdded
 }
 
-// excludeClosedTime returns periods without the time from closedAt to cancelledAt, in which a close prevails over any pause.
-func (d *Definition) excludeClosedTime(periods market.Periods) market.Periods {
-	end := cmp.Or(d.cancelledAt, math.MaxInt64)
-	if d.closedAt == 0 || end <= d.closedAt {
-		return periods
+// hasPendingPause reports whether a running deadline of target lacks a pause that is not final.
+func (s *Set) hasPendingPause(target *Drop) bool {
+	return s.Version >= format.Version3 && target.Phase != PhasePaused && s.Clock.Now > target.Terms.OpensAt &&
+		len(target.actions.listPendingPauses()) > 0 && (s.needsSync(target) || target.Draw != nil && s.mayReopen(target))
+}
+
+// syncPendingPauses follows a change of the definition of target. A pending pause precedes an action whose
+// shard did not know of it, and its own resumption may be queued behind it. So the shard asks every region first.
+func (s *Set) syncPendingPauses(target *Drop) {
+	if target.sync.Deadline == 0 && s.hasPendingPause(target) {
+		s.startSync(target, s.Clock.Now)
+		s.finalizePauses(target, nil) // There may be no shard to ask.
 	}
-	return slices.Concat(periods.Clip(market.Period{End: d.closedAt}), periods.Clip(market.Period{Start: end, End: math.MaxInt64}))
 }
 
-func (d *Definition) hasEndedPauseAt(timestamp hlc.Timestamp) bool {
-	timestamp = max(timestamp, d.Terms.OpensAt)
-	return slices.ContainsFunc(d.endedPauses, func(pause market.Period) bool { return pause.Start <= timestamp && timestamp < pause.End })
+// finalizePauses adds the pending pauses to the deadlines of target: those in confirmed, or all if no request is pending.
+func (s *Set) finalizePauses(target *Drop, confirmed actionHistory) {
+	if previous := target.actions; s.hasPendingPause(target) {
+		target.actions = previous.markFinal(func(pause action) bool { return target.sync.Deadline == 0 || confirmed.findAction(pause) != action{} })
+		s.addMissedOutages(target, target.actions.listFinalPauses(previous))
+	}
 }
 
-// getSupersededDuration returns the time that blockedTime.superseded adds at the end of the current pause. It is zero if there is none.
-func (s *Set) getSupersededDuration(target *Drop) hlc.Timestamp {
-	if target.Phase != PhasePaused || len(target.blocked.superseded) == 0 {
+// getPendingPauseDuration returns the most time that the pending pauses of target can add to its deadlines.
+func (s *Set) getPendingPauseDuration(target *Drop) (duration hlc.Timestamp) {
+	if s.Version < format.Version3 {
 		return 0
 	}
-	counted, bounds := s.listCountedPeriods(target), market.Period{Start: target.Terms.OpensAt, End: s.Clock.Now}
-	return counted.GetUncoveredDuration(bounds) - slices.Concat(counted, target.blocked.superseded).GetUncoveredDuration(bounds)
+	for _, period := range target.actions.listPendingPauses().Clip(market.Period{Start: target.Terms.OpensAt, End: s.Clock.Now}) {
+		duration += s.listCountedPeriods(target).GetUncoveredDuration(period)
+	}
+	return duration
 }
 
-// getPausedDuration returns the time from the opening until now for which the drop has been paused.
-func (d *Definition) getPausedDuration(now hlc.Timestamp) hlc.Timestamp {
-	if start := d.getPauseStart(); start != 0 {
-		return d.pausedDuration + max(0, now-start)
+// getStopTime returns the time of the earliest cancellation, or else of the prevailing action.
+func (d *Definition) getStopTime() hlc.Timestamp {
+	if index := slices.IndexFunc(d.actions, func(candidate action) bool { return candidate.phase == PhaseCancelled }); index >= 0 {
+		return d.actions[index].timestamp
 	}
-	return d.pausedDuration
+	return d.phaseChangedAt
 }
 
 // getPauseStart returns the time from which the current pause counts, or zero if there is none or it is from format.Version1.
@@ -118,7 +110,7 @@ func (s *Set) getPauseDelay(target *Drop) hlc.Timestamp {
 
 // getPendingBlockedDuration returns the most missed time that the ends of the current pause and outage can add to the deadlines of target.
 func (s *Set) getPendingBlockedDuration(target *Drop) hlc.Timestamp {
-	return s.getPauseDelay(target) + s.getSupersededDuration(target) + s.getPendingOutageDuration(target, s.Clock.Now)
+	return s.getPauseDelay(target) + s.getPendingPauseDuration(target) + s.getPendingOutageDuration(target, s.Clock.Now)
 }
 
 // recordPhase precedes the change of the definition of target to merged.
@@ -141,6 +133,7 @@ func (s *Set) recordPhase(target *Drop, merged *Definition, isNew bool) {
 // markOlderTimeCounted follows the upgrade to format.Version3. The earlier rules counted blocked time until end without recording its periods.
 func (s *Set) markOlderTimeCounted(target *Drop, end hlc.Timestamp) {
 	if target.hasDeadlines() {
+		target.actions = s.listActions(&target.Definition)
 		target.blocked.counted = target.blocked.counted.Add(market.Period{Start: target.Terms.OpensAt, End: end})
 		if s.markDirty(target); target.Phase == PhasePaused {
 			target.blocked.pausedAt = cmp.Or(target.phaseChangedAt, end)
@@ -157,12 +150,10 @@ func (s *Set) markLateOpeningCounted(target *Drop, previous *Definition) {
 
 func (d *Definition) hasDeadlines() bool { return d.Terms.AuctionCount > 0 || d.Options.IsDraw() }
 
-// addEndedPauses is addMissedTime for each of pauses that is not among known.
-func (s *Set) addEndedPauses(target *Drop, pauses, known market.Periods) {
+// addEndedPauses is addMissedTime for each of pauses.
+func (s *Set) addEndedPauses(target *Drop, pauses market.Periods) {
 	for _, pause := range pauses {
-		if !slices.Contains(known, pause) {
-			s.addMissedTime(target, pause)
-		}
+		s.addMissedTime(target, pause)
 	}
 }
 

@@ -149,7 +149,8 @@ func (s *Set) applyDrawClosed(notice *message.Notice) error {
 	target := s.learnDrop(closed)
 	switch tally := &target.Draw.Tally; {
 	case closed.round != target.round || !s.hasSecretSeed(target):
-	case notice.Arguments.Signed == closeRetracted, target.Phase < PhaseClosed && closed.phaseChangedAt != target.phaseChangedAt:
+	case notice.Arguments.Signed == closeRetracted,
+		target.Phase < PhaseClosed && (closed.phaseChangedAt != target.phaseChangedAt || closed.actions.lacksPauseOf(target.actions)):
 		s.repeatRound(target)
 	default:
 		tally.roundEntryCount += notice.Arguments.Unsigned

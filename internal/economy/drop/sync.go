@@ -21,7 +21,8 @@ const syncTagPeriod = 1
 
 // IsCloseDeferred implements market.Drops.
 func (s *Set) IsCloseDeferred(listingID uint64, closesAt hlc.Timestamp) bool {
-	return s.byListingID[listingID].sync.IsDeferred(closesAt)
+	parent := s.byListingID[listingID]
+	return parent.sync.Deadline != 0 && parent.sync.IsDeferred(closesAt+s.getPendingPauseDuration(parent))
 }
 
 // isAnnouncementDeferred is IsCloseDeferred for the announcement.
@@ -78,9 +79,6 @@ func (s *Set) startSyncs(downSince hlc.Timestamp) {
 // finishSync follows the last response, or the timeout.
 func (s *Set) finishSync(target *Drop) {
 	s.addMissedOutages(target, s.listings.TakeOutagesAfterSync(&target.sync))
-	if target.Phase != PhasePaused && len(target.blocked.superseded) > 0 {
-		s.addMissedOutages(target, target.blocked.takeSuperseded())
-	}
 	if s.IsAnnouncementOverdue(target) && target.Draw != nil {
 		s.updateEntryWindow(target)
 	}
@@ -89,6 +87,7 @@ func (s *Set) finishSync(target *Drop) {
 	} else {
 		s.setSync(target, sync.GetFinished())
 	}
+	s.finalizePauses(target, nil)
 	s.applyPhaseToAuctions(target)
 	s.finishRound(target)
 }
@@ -125,6 +124,10 @@ func (s *Set) applySync(notice *message.Notice) error {
 	}
 	isFinished := target.sync.RecordResponse(notice.Source, requestedAt, periods)
 	s.addMissedOutages(target, s.listings.TakeMissedOutages(&target.sync, false))
+	// Late bids are refused meanwhile, so an active drop does not wait for every region. A shard of the same one may have been down too.
+	if target.Phase == PhaseActive && notice.Source.Region() != s.Shard.Region() {
+		s.finalizePauses(target, definition.actions)
+	}
 	if s.markDirty(target); isFinished {
 		s.finishSync(target)
 	}

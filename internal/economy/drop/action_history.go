@@ -1,0 +1,122 @@
+package drop
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/market"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+const maxActionCount = 128
+
+// action is an operator's change of the phase, even if another has superseded it.
+type action struct {
+	// timestamp is the action's phaseChangedAt. With phase it identifies and orders the action.
+	timestamp hlc.Timestamp
+	phase     Phase
+	// isFinal says that each shard adds the time from this pause to the next action to its deadlines. An extension
+	// cannot be undone, so it is unset while an action in between may still be queued; see syncPendingPauses.
+	isFinal bool
+}
+
+func compareActions(a, b action) int {
+	return cmp.Or(cmp.Compare(a.timestamp, b.timestamp), cmp.Compare(a.phase, b.phase))
+}
+
+// actionHistory has the latest actions, in order. Copies of a definition share it, so it is immutable.
+type actionHistory []action
+
+// merge returns the latest actions of both. The result does not depend on the order of merges.
+func (h actionHistory) merge(other ...action) actionHistory {
+	if slices.Equal(h, other) {
+		return h
+	}
+	merged := slices.Clone(h)
+	for _, added := range other {
+		if index, isKnown := slices.BinarySearchFunc(merged, added, compareActions); isKnown {
+			merged[index].isFinal = merged[index].isFinal || added.isFinal
+		} else {
+			merged = slices.Insert(merged, index, added)
+		}
+	}
+	return merged[max(0, len(merged)-maxActionCount):]
+}
+
+// findAction returns the history's copy of target, or the zero action.
+func (h actionHistory) findAction(target action) action {
+	if index, isKnown := slices.BinarySearchFunc(h, target, compareActions); isKnown {
+		return h[index]
+	}
+	return action{}
+}
+
+// lacksPauseOf reports whether other has a pause that h does not have.
+func (h actionHistory) lacksPauseOf(other actionHistory) bool {
+	return slices.ContainsFunc(other, func(candidate action) bool {
+		return candidate.phase == PhasePaused && h.findAction(candidate) == action{}
+	})
+}
+
+// iterateEndedPauses yields each pause with the period until the next action. A close or a cancellation prevails over every later pause.
+func (h actionHistory) iterateEndedPauses() iter.Seq2[action, market.Period] {
+	return func(yield func(action, market.Period) bool) {
+		for index := 0; index+1 < len(h) && h[index].phase < PhaseClosed; index++ {
+			if h[index].phase == PhasePaused && !yield(h[index], market.Period{Start: h[index].timestamp, End: h[index+1].timestamp}) {
+				return
+			}
+		}
+	}
+}
+
+// markFinal returns the history with isFinal set in the ended pauses for which isIncluded is true.
+func (h actionHistory) markFinal(isIncluded func(pause action) bool) actionHistory {
+	var marked []action
+	for pause := range h.iterateEndedPauses() {
+		if !pause.isFinal && isIncluded(pause) {
+			pause.isFinal = true
+			marked = append(marked, pause)
+		}
+	}
+	return h.merge(marked...)
+}
+
+// listFinalPauses returns the periods of the pauses that are final, and are not so in previous.
+func (h actionHistory) listFinalPauses(previous actionHistory) (periods market.Periods) {
+	for pause, period := range h.iterateEndedPauses() {
+		if pause.isFinal && !previous.findAction(pause).isFinal {
+			periods = append(periods, period)
+		}
+	}
+	return periods
+}
+
+// listPendingPauses returns the periods of the ended pauses that are not final.
+func (h actionHistory) listPendingPauses() (periods market.Periods) {
+	for pause, period := range h.iterateEndedPauses() {
+		if !pause.isFinal {
+			periods = append(periods, period)
+		}
+	}
+	return periods
+}
+
+func (h actionHistory) append(buffer []byte) []byte {
+	for _, current := range h {
+		buffer = records.AppendIntegers(wire.AppendBool(append(buffer, definitionTagAction), current.isFinal), uint64(current.timestamp), uint64(current.phase))
+	}
+	return buffer
+}
+
+func readActionHistory(decoder *wire.Decoder) (history actionHistory) {
+	for decoder.SkipTag(definitionTagAction) {
+		current := action{isFinal: decoder.ReadBool()}
+		records.ReadInteger(decoder, &current.timestamp)
+		records.ReadInteger(decoder, &current.phase)
+		history = append(history, current)
+	}
+	return history
+}
