@@ -1,4 +1,4 @@
-# actions-3: a resumption that knows of two concurrent pauses carries only the later one (open)
+# actions-3: a resumption that knows of two concurrent pauses carries only the later one
 
 **Found by** a model testing 4440002 on real processes. Promises DR-4 and G5-1. 7db0073 has it too.
 
@@ -7,6 +7,6 @@ The auction gained 4.1 s instead of 24.4 s, and was sold. With one cut link and 
 
 **Cause**, by reading. `buildControlled` puts only the prevailing pause into `endedPauses`, and the receiver ignores the first pause because it precedes `resumedAt`.
 
-**Left to try.** No fix was attempted. A resumption could merge `blocked.superseded` into `endedPauses`.
+**Fix**, from version 3: the history of [resume-before-pause](resume-before-pause.md), which has the cost. A resumption carries every pause that its shard knows of.
 
-**Test.** `TestResumptionAfterConcurrentPausesLeavesAuctionOpen`, an expected failure.
+**Test.** `TestResumptionAfterConcurrentPausesLeavesAuctionOpen` fails without the fix. Both real-process cases pass.

@@ -1,4 +1,4 @@
-# actions-4: after a repeated pause, a resumption during the sync refuses bids and entries for the remaining time (open)
+# actions-4: after a repeated pause, a resumption during the sync refuses bids and entries for the remaining time
 
 **Found by** a model testing 4440002 on real processes. Promises DR-4, DR-14 and EC-21. 7db0073 fails the auction's case too.
 
@@ -7,6 +7,6 @@ A higher bid got `drop_paused` for 7 s, and then `listing_closed`. A draw likewi
 
 **Cause**, by reading. `learnDrop` adds `blocked.superseded` only if no request is pending. `finishSync` adds it later, but not the time for which bids were refused.
 
-**Left to try.** No fix was attempted. `finishSync` could also add the time for which the deadline was deferred after the resumption, if the superseded period leaves time.
+**Fix**, from version 3: the history of [resume-before-pause](resume-before-pause.md), which has the cost. A resumption makes the known pauses final, so each shard adds them at once.
 
-**Test.** `TestResumptionDuringSyncAfterRepeatedPauseAcceptsBids`, an expected failure.
+**Test.** `TestResumptionDuringSyncAfterRepeatedPauseAcceptsBids` fails without the fix. The real-process cases of the auction and the draw pass.

@@ -1,4 +1,4 @@
-# actions-5: after a repeated pause, a resumption or cancellation during a second downtime sells the auction (open)
+# actions-5: after a repeated pause, a resumption or cancellation during a second downtime sells the auction
 
 **Found by** a model testing 4440002 on real processes. Promises DR-4, DR-17 and EC-21. It is a limit of [switches-2](switches-2-superseded-action.md). 7db0073 sells at the first restart.
 
@@ -7,6 +7,6 @@
 **Cause**, by reading. The new request keeps `learnDrop` from adding `blocked.superseded`, but does not defer the auction, whose unextended deadline precedes `sync.KnownUntil`.
 The test shows the bug with a second downtime of 4 s, and not with one of 20 s.
 
-**Left to try.** No fix was attempted. `IsCloseDeferred` could include the superseded periods in the deadline that it compares with `sync.KnownUntil`.
+**Fix**, from version 3: the history of [resume-before-pause](resume-before-pause.md), which has the cost. `IsCloseDeferred` also includes the pauses that are not final yet.
 
-**Test.** `TestActionDuringSecondDowntimeCountsSupersededPause`, an expected failure.
+**Test.** `TestActionDuringSecondDowntimeCountsSupersededPause` fails without the fix. Both real-process cases pass.

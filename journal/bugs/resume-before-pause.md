@@ -1,4 +1,4 @@
-# resume-before-pause: a resumption by a region that has not heard of the pause loses the pause (open)
+# resume-before-pause: a resumption by a region that has not heard of the pause loses the pause
 
 **Found by** a model fixing [switches-2](switches-2-superseded-action.md), of which it is the remainder. Promise DR-4. It was not run on real processes.
 
@@ -6,7 +6,25 @@
 
 **Cause.** The resumption prevails, and its shard records no ended pause.
 
-**Left to try.** No fix was built. The fix of switches-2 ignores a pause that precedes the latest resumption, because it cannot tell it from an outdated copy of a pause that ended without a record:
-one before the opening, of version 2, or evicted. A resumption could name the last action that its shard knew of.
+The root is shared with actions-1 to actions-5: six fields each kept a fragment of a drop's actions, so the paused time depended on their order of arrival.
 
-**Test.** `TestResumptionBeforePauseArrivesLeavesAuctionOpen`, an expected failure.
+**Fix**, from version 3. A definition has one history of its latest 128 actions, merged as a set, and a pause lasts until the next action in it. The six fields are gone.
+An extension cannot be undone, so a pause is added only once it is marked final, and keeps auctions and draws open until then. It becomes final:
+
+- by the action that ends it, or by any resumption whose shard knows of it;
+- otherwise when the shard's request to every region ends, unless the drop is paused. The shard starts a request if none is pending;
+- in an active drop, by the first response of another region that has it, because late bids are refused meanwhile.
+
+**Rejected on paper.** Adding a pause at its arrival: a queued pause arrives just before its own resumption, and would count until a later local action.
+Dating actions by their age, as for the trading switch: that would extend [outage-misdated-by-clock-step](outage-misdated-by-clock-step.md) to pauses.
+
+**Discarded attempt.** An active drop waited for the response of the pause's own region. It passed the tests of that time, but by reading refused bids for 10 s if that region was down.
+
+**Cost.** About 12 bytes per action in the definition of a drop with auctions or a draw, and about 60 more lines. After concurrent actions a shard may send a request without any downtime,
+which defers its closes by a round trip, or by up to 10 s if a region does not answer.
+
+**Limits**, by reading. A resumption that arrives after its pause became final does not shorten a deadline, as in [outage-ended-twice](outage-ended-twice.md).
+Actions are still dated by their timestamps, which follow the fastest region's clocks, and a shard adds no part of a missed pause that is in its future.
+
+**Tests.** `TestRandomActionsAndFaultsExtendDeadlinesByThePauses` checks deadlines and closes against a model, under cuts, downtime, delays, reschedules and reloads. Without the fix 13 of its 120 seeds fail; with it 10,000 pass.
+`TestResumptionBeforePauseArrivesLeavesAuctionOpen`, `TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion` and `TestPauseOfVersion2CountsUntilConcurrentResumption` fail without it too.

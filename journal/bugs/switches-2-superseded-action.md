@@ -14,7 +14,6 @@ A resumption within the period removes or shortens it. A definition has the time
 
 **Cost.** A timestamp in the definition, and up to 64 periods in the drop's record. `closes_at` lacks the period until the resumption.
 
-**Limits.** [resume-before-pause](resume-before-pause.md). By reading: a pause that arrives after a close or a cancellation, with no request pending, is still ignored.
-If the first pause's resumption arrives only after the period has been added, the deadline gains too much. A resumption or cancellation during the request after a further downtime may still sell the auction.
+**Replaced.** This fix was incomplete. The history of [resume-before-pause](resume-before-pause.md) replaced it, with those of actions-1 and actions-2.
 
 **Tests.** `TestSupersededActionStopsAuction` and `TestSupersededPauseLeavesRemainingTime` fail without the fix. `TestSupersededPauseCountsOnlyUntilItsResumption` covers the rejected design's case. The three real-process cases pass.

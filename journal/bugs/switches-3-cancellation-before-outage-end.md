@@ -17,5 +17,6 @@ must refund the bidder (DR-17), and it is in force in the south once the east re
 | Wait for "on" or the west | Right, late | Holds the bid without a time limit after a confirmed cancellation, against DR-17 and EC-21 |
 
 The run without "on" needs fewer faults, and `TestCancellationDuringSyncCountsUnendedOutage` requires its refund. No fix was built.
+The history of actions of [resume-before-pause](resume-before-pause.md) does not change this: no region that the south reaches has the "on".
 
 **Test.** `TestCancellationRefundsNoWonAuctionIfOutageEndArrivesAfterTimeout`, an expected failure.
