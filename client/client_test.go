@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"runtime/metrics"
 	"strings"
 	"sync"
@@ -498,6 +499,28 @@ func TestClientFollowsTopologyChanges(t *testing.T) {
 		}
 		return call.FirstNode == 2
 	})
+}
+
+func TestIdleClientFollowsTopologyChanges(t *testing.T) {
+	world := servertest.Start(t, servertest.Options{NodeCount: 2})
+	initial, next := world.Nodes[0].GetWorld().Clone(), world.Nodes[0].GetWorld().Clone()
+	initial.Cells[0].Nodes, next.Cells[0].Nodes, next.Version = initial.Cells[0].Nodes[:1], next.Cells[0].Nodes[1:], 2
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err = errors.Join(err, world.Nodes[0].UpdateWorld(initial)); err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	defer time.AfterFunc(servertest.Timeout, func() { listener.Close() }).Stop()
+	connect(t, world, client.Options{})
+	next.Cells[0].Nodes[0].GRPCAddress = listener.Addr().String()
+	if err := world.Nodes[0].UpdateWorld(next); err != nil {
+		t.Fatal(err)
+	}
+	connection, err := listener.Accept()
+	if err != nil {
+		t.Fatalf("the client has not connected to the new node: %v", err)
+	}
+	connection.Close()
 }
 
 func TestCancellationAndCloseReportUnknown(t *testing.T) {

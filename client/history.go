@@ -100,6 +100,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isE
 		if ctx.Err() == nil && (isFinal || c.getTime() >= deadline) {
 			return newError(ctx, outcome, detail, "")
 		}
+		c.requestRefresh() // The nodes may have been removed. Those of earlier releases do not announce that.
 		if !sleep(ctx, max(getRetryAfter(detail), maxBackoff)) {
 			return ctx.Err()
 		}

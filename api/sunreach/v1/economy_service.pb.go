@@ -101,7 +101,7 @@ type BatchResponse struct {
 	Reads    []*ReadResponse        `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The leaders of shards whose requests this node had to forward.
 	Leaders []*ShardRoute `protobuf:"bytes,5,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	// A client whose Routes are older calls GetRoutes.
+	// A client whose Routes are older calls GetRoutes. A change also sends a message on an idle stream.
 	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// The node is stopping, or the token has expired. The client sends no more
 	// requests on this stream, half-closes it and reads the remaining responses.

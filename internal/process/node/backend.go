@@ -121,6 +121,7 @@ func (n *Node) executeWithError(ctx context.Context, task func() error) error {
 func (n *Node) installWorld(world *topology.World) {
 	n.world.Store(world)
 	n.transport.SetWorld(world)
+	n.apiServer.AnnounceTopology()
 	n.workers.Run(executor.QueueStore, func() {
 		// An old or empty disk has not made the promise of a version that is finalized.
 		if err := errors.Join(n.log.RaiseVersion(world.GetClusterVersion()), topology.SaveWorld(n.config.WorldFile, world)); err != nil {

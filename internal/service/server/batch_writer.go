@@ -31,13 +31,22 @@ type batchWriter struct {
 	leaders map[topology.ShardID]topology.NodeID
 }
 
+// AnnounceTopology makes every batch stream send the Backend's topology version,
+// so that an idle client learns of new nodes before those that it knows are stopped.
+func (s *Server) AnnounceTopology() {
+	next := make(chan struct{})
+	if previous := s.topologySignal.Swap(&next); previous != nil {
+		close(*previous)
+	}
+}
+
 // runWriter sends responses until the reader is done and nothing is outstanding.
 func (s *batchStream) runWriter() error {
 	writer := &batchWriter{batchStream: s, builder: callBuilder{server: s.server}, leaders: map[topology.ShardID]topology.NodeID{}}
 	if _, cell := s.server.config.Backend.GetWorld().FindNode(s.server.config.Node); cell != nil {
 		writer.region = cell.Region
 	}
-	ctx, drainSignal := s.rpc.Context(), s.server.serving.Done()
+	ctx, drainSignal, topologySignal := s.rpc.Context(), s.server.serving.Done(), *s.server.topologySignal.Load()
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
 	var calls []*shard.Call
@@ -75,6 +84,8 @@ func (s *batchStream) runWriter() error {
 			isMessageDue = false
 		case <-heartbeat.C:
 			isMessageDue = true
+		case <-topologySignal:
+			isMessageDue, topologySignal = true, *s.server.topologySignal.Load()
 		case <-drainSignal:
 			s.isDraining.Store(true)
 			isMessageDue, drainSignal = true, nil

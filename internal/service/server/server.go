@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -130,6 +131,8 @@ type Server struct {
 	// serving is cancelled when Shutdown begins.
 	serving    context.Context
 	beginDrain context.CancelFunc
+	// topologySignal is closed and replaced by AnnounceTopology.
+	topologySignal atomic.Pointer[chan struct{}]
 }
 
 // New returns a Server with the economy, admin, health and reflection services.
@@ -144,6 +147,7 @@ func New(config Config) *Server {
 		serviceDecodingSlots: semaphore.NewWeighted(serviceDecodingSizeBytes), readOnlyDecodingSlots: semaphore.NewWeighted(readOnlyDecodingSizeBytes),
 	}
 	s.serving, s.beginDrain = context.WithCancel(context.Background())
+	s.AnnounceTopology()
 	s.logsEveryWrite = config.Logger.Enabled(s.serving, slog.LevelDebug)
 	s.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),

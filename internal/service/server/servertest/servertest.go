@@ -224,6 +224,9 @@ func (n *Node) GetWorld() *topology.World { return n.world.topology.Load() }
 // UpdateWorld replaces the topology of all nodes.
 func (n *Node) UpdateWorld(world *topology.World) error {
 	n.world.topology.Store(world)
+	for _, node := range n.world.Nodes {
+		node.Server.AnnounceTopology()
+	}
 	return nil
 }
 

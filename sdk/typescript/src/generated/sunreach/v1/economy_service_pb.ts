@@ -90,7 +90,7 @@ export type BatchResponse = Message<"sunreach.v1.BatchResponse"> & {
   leaders: ShardRoute[];
 
   /**
-   * A client whose Routes are older calls GetRoutes.
+   * A client whose Routes are older calls GetRoutes. A change also sends a message on an idle stream.
    *
    * @generated from field: uint64 topology_version = 6;
    */
