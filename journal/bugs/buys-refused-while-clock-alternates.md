@@ -5,5 +5,5 @@
 - **Cause.** Each step back was added to the peers' upper bounds and postponed the expiry of the sum. Steps forward were not subtracted.
 - **Fix.** A step forward of over 50 ms is subtracted, down to zero. The sum is then the distance to the clock's highest offset that a report may describe.
 - **Cost.** None known. No format changes.
-- **Limit.** Steps back that are under about 750 ms apart still accumulate if no such step forward reverses them. That is an [open bug](buys-refused-after-small-clock-steps.md).
+- **Limit.** Steps back still accumulated if no such step forward reversed them, until a [later fix](buys-refused-after-small-clock-steps.md).
 - **Tests.** `TestAlternatingClockStepsDoNotPreventMeasurement`. `TestPartlyReversedStepBackDuringDelayDoesNotMoveTime` checks that the correction still applies.

@@ -110,8 +110,8 @@ type path struct {
 	roundTrip time.Duration
 	// unmeasuredCount is the number of windows since the last one with a roundTrip.
 	unmeasuredCount int
-	// stepBack is how far this node's clock has stepped back. A report that arrives before stepReportedAt may not include it.
-	stepBack, stepReportedAt time.Duration
+	// unreportedSteps is ordered by reportedAt, and its sizes do not increase.
+	unreportedSteps []unreportedStep
 }
 
 // getStalls takes the worse direction, because one pause can show in both.
@@ -230,6 +230,7 @@ func (c *Comparison) RecordSentEntries(to topology.NodeID, sizeBytes int) {
 func (c *Comparison) ReceiveReport(from topology.NodeID, report Report, now time.Duration) {
 	if found := c.findPath(from); found != nil {
 		found.report, found.reportedAt = report, now
+		found.discardReportedSteps()
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	clockWindow = 500 * time.Millisecond
 	// clockSampleLifetime is how long a silent peer keeps its estimate.
 	clockSampleLifetime = 2 * clockWindow
+	// minLocalStep exceeds the jitter of a clock reading. Smaller changes of the local clock are recorded once their sum reaches it.
+	minLocalStep = time.Millisecond
 	// adoptionPeriod is how long a node keeps a time from other cells against its own cell's majority.
 	adoptionPeriod = 10 * time.Second
 )
@@ -79,7 +81,7 @@ type cellClock struct {
 	maxLag time.Duration
 	// measuredLag is how early the median could be when it was measured.
 	measuredLag time.Duration
-	// localBase is local minus the monotonic time, as of the last updateClock.
+	// localBase is local minus the monotonic time, as of its last recorded step.
 	localBase hlc.Timestamp
 	// liveEstimates is estimates without the silent peers' votes.
 	liveEstimates []hlc.Timestamp
@@ -112,16 +114,15 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 	clock := &h.clock
 	clock.local.Advance(h.monotonic, wall)
 	localBase := clock.local.Now().Add(-h.monotonic)
-	if stepBack := clock.localBase.Sub(localBase); stepBack > clockTolerance/2 {
-		h.comparison.RecordStepBack(stepBack, h.now)
-	} else if stepBack < -clockTolerance/2 {
-		h.comparison.RecordStepForward(-stepBack)
+	if localStep := localBase.Sub(clock.localBase); localStep.Abs() >= minLocalStep {
+		h.comparison.RecordClockStep(localStep, h.now)
+		clock.localBase = localBase
 	}
-	clock.localBase, clock.liveEstimates = localBase, append(clock.liveEstimates[:0], clock.local.Now())
+	clock.liveEstimates = append(clock.liveEstimates[:0], clock.local.Now())
 	clock.estimates, clock.upperBounds, clock.intervals = clock.estimates[:0], clock.upperBounds[:0], clock.intervals[:0]
 	clock.addVote(clock.local.Now(), clock.local.Now())
 	unchangedTime := clock.medianBase.Add(h.monotonic)
-	latestTime, hasAllReports := unchangedTime.Add(clock.maxLag), true
+	latestTime, hasAllReports, hasUnreportedPeer := unchangedTime.Add(clock.maxLag), true, false
 	for _, peer := range h.cellPeers {
 		peer.clock.consumeSample(h.monotonic-step, h.now, clock.medianBase)
 		switch {
@@ -132,6 +133,7 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 			if isReported {
 				upperBound = max(estimate, clock.local.Now().Add(maxLead))
 			}
+			hasUnreportedPeer = hasUnreportedPeer || !isReported
 			// A report that contradicts the estimate is from before a step of either clock.
 			hasAllReports = hasAllReports && isReported && estimate.Sub(clock.local.Now().Add(maxLead)) <= clockTolerance
 			clock.addVote(estimate, upperBound)
@@ -162,7 +164,12 @@ func (h *Host) updateClock(wall hlc.Timestamp, step time.Duration) {
 		clock.isMeasured, latestTime = false, median.Add(maxFrameDelay)
 	}
 	clock.updateLocalSlowness(median, len(h.cellPeers)+1)
-	if clock.mayLag = !h.HasMajorityTime(); !clock.mayLag && !clock.isMeasured {
+	if clock.mayLag = !h.HasMajorityTime(); clock.mayLag {
+		// Any of the clocks may be the right one, and an unreported path may have any delay.
+		if clock.maxLag = slices.Max(clock.upperBounds).Sub(median); hasUnreportedPeer {
+			clock.maxLag = maxFrameDelay
+		}
+	} else if !clock.isMeasured {
 		bounds := clockInterval{clock.estimates[medianIndex], latestTime}
 		if hasAllReports {
 			bounds = clock.narrowBounds(clockInterval{bounds.earliest, maxMedian}, len(h.cellPeers)+1)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -259,11 +258,7 @@ func TestSmallStepsForwardDoNotPreventMeasurement(t *testing.T) {
 					clear(c.linkLatencies)
 				}
 			}
-			var failure error
-			if restarted.process.host.MayCellTimeLag() {
-				failure = fmt.Errorf("may_lag=true on node=%d after the delay; expected false", restarted.id)
-			}
-			expectedfailure.Require(t, "buys-refused-after-small-clock-steps", failure)
+			c.requireMayLag(restarted, false)
 		})
 	}
 }
@@ -345,5 +340,127 @@ func TestMaxLagIncludesTrueTimeAfterStartDuringDelay(t *testing.T) {
 	c.clearLatencies()
 	if c.runFor(3 * time.Second); host.GetMaxCellTimeLag() != 0 {
 		c.failf("max_lag=%v after the delay; expected 0", host.GetMaxCellTimeLag())
+	}
+}
+
+func TestSmallStepsBackDuringDelayDoNotMoveTime(t *testing.T) {
+	t.Parallel()
+	const delay = 900 * time.Millisecond
+	c := newClusterWithClockOffset(t, 0)
+	delayed := c.getNode(2)
+	c.linkLatencies = map[link]time.Duration{{1, 2}: delay, {3, 2}: delay}
+	c.runFor(3 * time.Second)
+	for range 10 {
+		delayed.stepClock(delayed.clockOffset - 45*time.Millisecond)
+		c.requireNodesHaveTrueTime(200 * time.Millisecond)
+	}
+	c.requireNodesHaveTrueTime(3 * time.Second)
+}
+
+func TestRandomStepsOfOneClockDuringDelayDoNotMoveTime(t *testing.T) {
+	t.Parallel()
+	const seedCount = 60
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 1, 3)
+			c.runFor(2 * time.Second)
+			c.linkLatencies = map[link]time.Duration{}
+			for _, delayed := range []link{{1, 2}, {3, 2}, {2, 1}, {2, 3}} {
+				c.linkLatencies[delayed] = c.drawDuration(1200 * time.Millisecond)
+			}
+			c.runFor(4 * time.Second)
+			stepping, maxStep, maxInterval := c.getNode(2), time.Millisecond+c.drawDuration(200*time.Millisecond), time.Millisecond+c.drawDuration(400*time.Millisecond)
+			for range 40 {
+				stepping.stepClock(stepping.clockOffset + maxStep/3 - c.drawDuration(maxStep))
+				c.requireNodesHaveTrueTime(c.drawDuration(maxInterval))
+			}
+			c.requireNodesHaveTrueTime(4 * time.Second)
+		})
+	}
+}
+
+// requireMaxLagIncludesTrueTime checks, during duration, that the time of n is not earlier than its max_lag allows.
+func (c *cluster) requireMaxLagIncludesTrueTime(n *node, duration time.Duration) {
+	c.t.Helper()
+	for host, end := n.process.host, c.now+duration; c.now < end; c.runFor(loadInterval) {
+		if lag := startWall.Add(c.now).Sub(host.GetCellTime()); lag > host.GetMaxCellTimeLag()+100*time.Millisecond {
+			c.failf("node=%d with clock_offset=%v and is_tied=%t has lag=%v; expected at most max_lag=%v", n.id, n.clockOffset, host.IsClockTied(), lag, host.GetMaxCellTimeLag())
+		}
+	}
+}
+
+func TestMaxLagIncludesTrueTimeWhileClocksAreTied(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{0, -2 * time.Second, 2 * time.Second} {
+		c := newClusterWithClockOffset(t, 0)
+		restarted := c.getNode(3)
+		restarted.kill()
+		c.linkLatencies, c.cutLinks[link{2, 3}] = map[link]time.Duration{{1, 3}: 800 * time.Millisecond}, true
+		c.runFor(4 * time.Second)
+		restarted.clockOffset = offset
+		restarted.start()
+		c.stepUntil("the clocks are tied", restarted.process.host.IsClockTied)
+		c.requireMaxLagIncludesTrueTime(restarted, 10*time.Second)
+	}
+}
+
+func TestReportAboutPreviousProcessDoesNotConfirmTime(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < 250*time.Millisecond; phase += 25 * time.Millisecond {
+		c := newClusterWithClockOffset(t, -time.Hour)
+		c.linkLatencies = map[link]time.Duration{{3, 2}: 300 * time.Millisecond, {2, 1}: 20 * time.Millisecond, {1, 2}: 20 * time.Millisecond}
+		c.runFor(time.Second + phase)
+		restarted := c.getNode(2)
+		restarted.kill()
+		restarted.start()
+		c.stepUntil("the node has its majority's time", restarted.process.host.HasMajorityTime)
+		c.requireMaxLagIncludesTrueTime(restarted, time.Second)
+	}
+}
+
+func TestMaxLagIncludesTrueTimeAfterStartWithSlowClock(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-900 * time.Millisecond, -time.Hour} {
+		c := newClusterWithClockOffset(t, 0)
+		restarted := c.restartBehindDelayedLink(offset)
+		c.requireMaxLagIncludesTrueTime(restarted, time.Second)
+		c.getNode(2).kill()
+		clear(c.linkLatencies)
+		c.requireMaxLagIncludesTrueTime(restarted, 10*time.Second)
+	}
+}
+
+// Openings and the expiry of tokens are decided by this bound.
+func TestMaxLagIncludesTrueTimeUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	const seedCount = 60
+	wrongOffsets := []time.Duration{0, 85 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second, 9 * time.Second, 3 * time.Minute, time.Hour}
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 1, 3+2*int(seed%2))
+			c.linkLatencies = map[link]time.Duration{}
+			wrong := c.getNode(1)
+			wrong.kill()
+			if wrong.clockOffset = wrongOffsets[c.random.IntN(len(wrongOffsets))]; c.random.IntN(3) != 0 {
+				wrong.clockOffset = -wrong.clockOffset
+			}
+			wrong.start()
+			for range 25 {
+				c.injectClockFault(0)
+				for end := c.now + c.drawDuration(3*time.Second); c.now < end; {
+					c.runFor(loadInterval)
+					for _, n := range c.listRunningNodes() {
+						host := n.process.host
+						// The wall clock is read in the same cycle as the cell's time.
+						trueTime := host.GetSteadyClock().Now().Add(host.GetSteadyClock().GetHeldStep() - n.clockOffset)
+						if lag := trueTime.Sub(host.GetCellTime()); host.HasMajorityTime() && lag > host.GetMaxCellTimeLag()+100*time.Millisecond {
+							c.failf("node=%d has lag=%v with wrong_offset=%v and may_lag=%t; expected at most max_lag=%v", n.id, lag, wrong.clockOffset, host.MayCellTimeLag(), host.GetMaxCellTimeLag())
+						}
+					}
+				}
+			}
+		})
 	}
 }

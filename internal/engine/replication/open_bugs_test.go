@@ -119,35 +119,3 @@ func TestNodeWithSlowClockHasTrueTimeAfterDelayedPeerStops(t *testing.T) {
 	c.runFor(10 * time.Second)
 	expectedfailure.Require(t, "drop-not-open-outlasts-delay", c.checkCellTime(restarted))
 }
-
-func TestSmallStepsBackDuringDelayDoNotMoveTime(t *testing.T) {
-	t.Parallel()
-	const delay = 900 * time.Millisecond
-	c := newClusterWithClockOffset(t, 0)
-	delayed := c.getNode(2)
-	c.linkLatencies = map[link]time.Duration{{1, 2}: delay, {3, 2}: delay}
-	c.runFor(3 * time.Second)
-	for range 10 {
-		delayed.stepClock(delayed.clockOffset - 45*time.Millisecond)
-		c.runFor(200 * time.Millisecond)
-	}
-	c.runFor(3 * time.Second)
-	expectedfailure.Require(t, "time-early-after-small-steps-back", c.checkCellTime(delayed))
-}
-
-func TestMaxLagIncludesTrueTimeWhileClocksAreTied(t *testing.T) {
-	t.Parallel()
-	c := newClusterWithClockOffset(t, 0)
-	restarted := c.getNode(3)
-	restarted.kill()
-	c.linkLatencies, c.cutLinks[link{2, 3}] = map[link]time.Duration{{1, 3}: 800 * time.Millisecond}, true
-	c.runFor(4 * time.Second)
-	restarted.start()
-	c.runFor(10 * time.Second)
-	host := restarted.process.host
-	var failure error
-	if lag := startWall.Add(c.now).Sub(host.GetCellTime()); lag > host.GetMaxCellTimeLag()+100*time.Millisecond {
-		failure = fmt.Errorf("lag=%v exceeds max_lag=%v with is_tied=%t", lag, host.GetMaxCellTimeLag(), host.IsClockTied())
-	}
-	expectedfailure.Require(t, "expired-token-accepted-during-clock-tie", failure)
-}

@@ -208,6 +208,7 @@ func (h *Host) acceptHeader(from *peer, header frameHeader) bool {
 		}
 		from.incarnation, from.challenge = header.senderIncarnation, h.config.Random.Uint64()|1
 		from.clearOutgoing()
+		h.comparison.RecordPeerRestart(from.node)
 		if slices.Contains(h.unselectedPeers, from) {
 			h.selectCellPeers()
 		}

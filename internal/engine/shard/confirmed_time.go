@@ -19,5 +19,8 @@ func (e *Engine) EstimateCellTime() (now hlc.Timestamp, isConfirmed bool) {
 		return e.GetCellTime(), true
 	}
 	confirmation.earliestBase = max(confirmation.earliestBase, logTime.Add(-e.now))
-	return max(e.GetCellTime(), confirmation.earliestBase.Add(e.now)), false
+	if now = e.GetCellTime(); !e.host.HasMajorityTime() {
+		now = max(now, e.host.GetSteadyClock().Now()) // In a tie, the cell's time is the lower clock's.
+	}
+	return max(now, confirmation.earliestBase.Add(e.now)), false
 }
