@@ -6,7 +6,7 @@
 - **Cause.** After downtime a shard defers closes for up to 10 s, and `isCloseRestricted` read the state at the end of that wait.
 - **The same mistake elsewhere**, found by reading and shown in tests of the state machine:
   - A listing behind a backlog of timers was judged likewise, also one with a fixed price, whose deposit was refunded instead of sunk.
-  - `remove_listing` cancelled a drop's deferred auction after its `closes_at`. It now gets `listing_suspended`, as on a player's.
+  - `remove_listing` cancelled a drop's deferred auction after its `closes_at`. It now gets `listing_suspended`, as on a player's. A model also showed this on real processes, and that case passes.
   - Draws and the expiry of trades consult no restriction.
 - **Fix.** From cluster version 3 each shard stores its latest changes of freezes and bindings, and a close ignores those that were decided after the listing's time ran out.
   A setting's message has the timestamp of its decision, also when it is relayed, so a freeze from before `closes_at` that arrives during the wait still counts.
