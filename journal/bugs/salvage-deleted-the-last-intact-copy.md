@@ -10,18 +10,41 @@ No disk had the keys any more. No key executed twice.
 **Fix, for the deletion.** Before it changes anything, the salvage links the store's files into `salvage-N`, with a copy of the manifest. The directory gets its name by a rename, after it is durable.
 The node deletes the copies once its topology is confirmed and all its replicas are ready, so a restart or a partition keeps them. No clock or format is involved. A released binary ignores the directory.
 
-**Cost.** One link per store file during a salvage. Until the repair ends, deleted files free no space, which is at most the store's size for each copy. Without hard links the whole directory is set aside.
+The copy has the log too. Its last segment is copied and the others are linked, and the log then deletes those instead of reusing them.
 
-**Still open.** The cell does not recover by itself, and no command reads the copies. A replica that is discarded for damaged live state keeps its store in the copy, but not its log after the checkpoint:
-segments are reused, so they cannot be linked, and copying them could fill the disk in a crash loop.
+**Fix, for the recovery.** A replica whose peers have refused it for 2 s [salvages its history](../../docs/replication.md#salvage-copies). It reads its own copies around the damaged blocks,
+merges its peers' partial records, and accepts a merged range only if that matches a count in its checkpoint. The counts already existed. Any ordinary chunk cancels the salvage.
 
-**Rejected, by reading the code.** Dropping only the damaged file leaves a range with unknown gaps, and can expose records that its tombstones had deleted.
-A `historyChunk` claims to have all records of its range, so a receiver would take the gaps for unused keys, and execute them again.
-The union of three partial stores has the same fault if a record is damaged in all of them.
+| Hazard | Guard |
+| --- | --- |
+| A second salvage copies a store that was still being repaired | A copy's own missing ranges count only together with an older copy that reaches their index |
+| A missing table's tombstones expose pruned records | Records in a gap are taken only where the checkpoint says that nothing was pruned |
+| A peer's later record takes a lost one's place in the count | The count waits for a checkpoint as new as every source |
+| The copy is of a discarded replica, from before an `override` | It is ignored, by its term |
+| A crash, or a full disk | Records are stored atomically with the missing ranges. Nothing is excised before the copy is durable |
 
-**Left to try.** Serve partial chunks from the salvage copies, in a new message of cluster version 3, and merge them. Permanent keys are independent records, unlike pages and units, which replicas may divide differently.
-The merge needs a proof of completeness, such as a count of the shard's permanent keys in the replicated state. Without a match the range must stay missing.
+**Cost.** One link per file and a copy of 16 MiB during a salvage. Until the repair ends, deleted files free no space. Without hard links the whole directory is set aside.
+Two messages of cluster version 3. A count reads the shard's records of that kind, and that of closed listings loads the shard a second time. Neither was measured on a large store.
+After a rollback to 7db0073, the log reuses the linked segments.
 
-**Tests.** `TestSalvageKeepsIntactRecordsAcrossAPowerLossAtAnySync` and `TestSalvageExcisesNothingWithoutACopy` fail without the fix. `TestRepairDamagedSegment` checks on real nodes that the copy is deleted.
-`TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord` is expected to fail.
-In a rerun of the reproduction, the copies had all 16 tables of the shard's keys, byte for byte, and the shard stayed unavailable. With two damaged nodes, both were repaired and deleted their copies.
+**Rejected, by reading the code.** Dropping only the damaged file leaves unknown gaps, which a receiver would take for unused keys. Pebble's sequence numbers do not say which entries a compacted or copied table had.
+Cluster version 2 counts keys too, but a shard does not record whether it ran version 1 before, whose keys are uncounted.
+
+**Still open.** These are refused, with the copies kept:
+
+- The damaged blocks themselves overlap on all replicas, and the range has no count. That is all history of a shard that has run a version before 3, and otherwise
+  one generation of UUIDv7 keys, a drop's closed auctions, and the closed listings and trades that are pruned next. A missing file counts as one block.
+- [The live state is damaged on every replica.](live-state-damaged-on-every-replica.md)
+
+**Tests.** `TestSalvageKeepsIntactRecordsAcrossAPowerLossAtAnySync`, `TestSalvageExcisesNothingWithoutACopy` and `TestSalvageCopyKeepsTheLogWhileItsSegmentsAreRecycled` fail without the first fix.
+`TestReplicasRecoverUncountedHistoryAroundDifferentBlocks`, `TestReplicasMergeCountedHistoryAcrossPowerLosses` and `TestDiscardedReplicaSuppliesTheLastCopyOfCountedHistory` fail without the second.
+`TestSalvageCopyIsExactOutsideItsGaps`, `TestCountedRangeIsCompleteOnlyWithEveryRecord` and the tests named `StaysMissing` check that no gap is accepted. `TestReplicasMergeUncountedHistory` is expected to fail.
+
+On three real nodes:
+
+| Damage on each node | Result |
+| --- | --- |
+| The original reproduction | Healthy; retries, new keys and a backup succeed |
+| 18 tables of keys, ledger and provenance, flipped or deleted, with up to five kills during the repair (3 runs) | Healthy; the audit passes, and no retry of 2,300 changed |
+| Different blocks of six compacted tables, in version 2 with one node on 7db0073 | The same |
+| Three tables of a shard's keys deleted, of about the same checkpoints | The shard answers `unavailable`, and `status` says why |

@@ -57,6 +57,19 @@ func (r Ranges) Subtract(removed ...Range) Ranges {
 	return r
 }
 
+// Intersect returns the keys that are also in one of others. It retains their bounds.
+func (r Ranges) Intersect(others ...Range) (common Ranges) {
+	for _, part := range r {
+		for _, other := range others {
+			if part.Overlaps(other) {
+				lower, upper := slices.MaxFunc([][]byte{part.Lower, other.Lower}, bytes.Compare), slices.MinFunc([][]byte{part.Upper, other.Upper}, bytes.Compare)
+				common = append(common, Range{lower, upper})
+			}
+		}
+	}
+	return common.Add()
+}
+
 // Add returns the union of the set and added. It retains their bounds.
 func (r Ranges) Add(added ...Range) Ranges {
 	sorted := slices.DeleteFunc(slices.Concat(r, added), Range.isEmpty)

@@ -173,6 +173,7 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 				report.Name, replica.node.Name, replica.State, replica.LeaderNodeId)
 		}
 	}
+	s.checkSources(report.Name, replicas)
 	if leader := findLeader(replicas); leader == nil {
 		s.addProblem("shard %s has no leader", report.Name)
 		s.Health = HealthUnavailable
@@ -182,6 +183,21 @@ func (s *WorldStatus) addShard(shard topology.ShardID, replicas []replicaReport)
 	}
 	report.HasProblem = len(s.Problems) > previousProblemCount
 	s.Shards = append(s.Shards, report)
+}
+
+// checkSources reports a shard whose replicas may have no peer to be repaired from.
+func (s *WorldStatus) checkSources(shardName string, replicas []replicaReport) {
+	const advice = "If that lasts while every node runs, all its replicas are damaged: keep their salvage-N and corrupt-N directories, and restore the world from a backup"
+	stateCounts, hasReadyReplica := map[string]int{}, false
+	for _, replica := range replicas {
+		stateCounts[replica.State]++
+		hasReadyReplica = hasReadyReplica || replica.Ready
+	}
+	if len(replicas) > 0 && stateCounts["joining"] == len(replicas) {
+		s.addProblem("shard %s has its state on no node that answers. %s", shardName, advice)
+	} else if stateCounts["copying_history"] > 0 && !hasReadyReplica {
+		s.addProblem("shard %s has no ready replica to copy history from. %s", shardName, advice)
+	}
 }
 
 func (s *WorldStatus) addLeader(report *ShardReport, leader *replicaReport) {

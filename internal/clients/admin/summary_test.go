@@ -76,6 +76,14 @@ func TestSummaryNamesEachProblem(t *testing.T) {
 		}},
 		{HealthDegraded, "stalled disk", func(n []NodeReport) { n[1].Status.DiskStalled = true }},
 		{HealthDegraded, "on node east-1-b is not ready", func(n []NodeReport) { n[1].Status.Replicas[0].Ready = false }},
+		{HealthDegraded, "shard east/0 has no ready replica to copy history from", func(n []NodeReport) {
+			n[0].Status.Replicas[0].Ready, n[1].Status.Replicas[0].Ready, n[1].Status.Replicas[0].State, n[2].Status = false, false, "copying_history", nil
+		}},
+		{HealthUnavailable, "shard east/0 has its state on no node that answers", func(n []NodeReport) {
+			for _, report := range n[:3] {
+				report.Status.Replicas[0].Ready, report.Status.Replicas[0].State = false, "joining"
+			}
+		}},
 		{HealthDegraded, "no replica on node east-1-c", func(n []NodeReport) { n[2].Status.Replicas = nil }},
 		{HealthDegraded, "has voters [1 2 3] and is moving", func(n []NodeReport) { n[0].Status.Replicas[0].Placed = false }},
 		{HealthDegraded, "violates conservation of [gold]", func(n []NodeReport) { n[5].Status.Replicas[0].Totals[0].Held = "9" }},

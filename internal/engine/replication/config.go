@@ -60,6 +60,8 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 	Tuning Tuning
+	// SalvageCopies has the store as it was before each removal of damaged files, from the oldest.
+	SalvageCopies []storage.SalvageReader
 	// PreviousRun is set if this process has closed the same data directory.
 	PreviousRun RunSummary
 

@@ -29,15 +29,23 @@ type historyChunk struct {
 	source  uint64
 	keys    kv.Range
 	records []byte
+	// isPartial means that records may omit some in keys, and that index is the latest checkpoint that any is from.
+	isPartial bool
 }
 
 func (c *historyChunk) appendTo(buffer []byte) []byte {
-	buffer = appendUvarints(appendMessageHeader(buffer, kindHistoryChunk, c.shard), c.index, c.source)
+	kind := kindHistoryChunk
+	if c.isPartial {
+		kind = kindPartialHistoryChunk
+	}
+	buffer = appendUvarints(appendMessageHeader(buffer, kind, c.shard), c.index, c.source)
 	return wire.AppendBytes(c.keys.AppendTo(buffer), c.records)
 }
 
-func readHistoryChunk(decoder *wire.Decoder, shard topology.ShardID) *historyChunk {
-	return &historyChunk{shard: shard, index: decoder.ReadUvarint(), source: decoder.ReadUvarint(), keys: kv.ReadRange(decoder), records: decoder.ReadBytes()}
+func readHistoryChunk(decoder *wire.Decoder, shard topology.ShardID, isPartial bool) *historyChunk {
+	return &historyChunk{
+		shard: shard, index: decoder.ReadUvarint(), source: decoder.ReadUvarint(), keys: kv.ReadRange(decoder), records: decoder.ReadBytes(), isPartial: isPartial,
+	}
 }
 
 // historyReceiver copies a replica's missing history from its peers, in key order,
@@ -53,6 +61,7 @@ type historyReceiver struct {
 	requestedAt, dueAt     time.Duration
 	writeCount             int
 	isFinishing            bool
+	salvage                salvageSchedule
 }
 
 // setMissingHistory takes what loadMissingHistory has returned.
@@ -96,10 +105,14 @@ func (h *Host) requestHistory() {
 	}
 }
 
+func (g *group) listHistorySources() []topology.NodeID {
+	return slices.DeleteFunc(listNodes(g.data.configuration.listMembers()), func(node topology.NodeID) bool { return node == g.host.config.Node })
+}
+
 // selectNextSource starts at a different member for each shard.
 func (g *group) selectNextSource() {
 	receiver := g.data.historyReceiver
-	nodes := slices.DeleteFunc(listNodes(g.data.configuration.listMembers()), func(node topology.NodeID) bool { return node == g.host.config.Node })
+	nodes := g.listHistorySources()
 	if len(nodes) == 0 {
 		return
 	}
@@ -116,7 +129,10 @@ func (c *historyChunk) deliver(host *Host, from *peer) {
 		return
 	}
 	switch receiver := g.data.historyReceiver; {
+	case c.isPartial:
+		g.receivePartialChunk(c, from.node)
 	case c.index == 0 && from.node == receiver.node && receiver.isAwaiting:
+		receiver.salvage.recordRefusal(host.now)
 		g.selectNextSource()
 		receiver.isAwaiting, receiver.dueAt = false, host.now+tickInterval
 	case c.index >= receiver.index && receiver.startsAt(c.keys.Lower):
@@ -152,6 +168,7 @@ func (g *group) storeHistoryChunk(chunk *historyChunk) {
 	host, receiver, prefix := g.host, g.data.historyReceiver, g.data.reader.prefix
 	previous := receiver.ranges
 	receiver.ranges, receiver.sourceIndex = previous.Subtract(chunk.keys), max(receiver.sourceIndex, chunk.index)
+	receiver.salvage = salvageSchedule{}
 	receiver.writeCount++
 	batch := receiver.toBatch()
 	if unit := host.config.History.GetUnitPrefix(chunk.keys.Lower); bytes.Equal(unit, chunk.keys.Lower) {

@@ -19,21 +19,29 @@ type historyRequest struct {
 	shard    topology.ShardID
 	minIndex uint64
 	keys     kv.Range
+	// isPartial asks for the records that the source has, even if it lacks others.
+	isPartial bool
 	// from is not encoded.
 	from topology.NodeID
 }
 
 func (r *historyRequest) appendTo(buffer []byte) []byte {
-	return r.keys.AppendTo(appendUvarints(appendMessageHeader(buffer, kindHistoryRequest, r.shard), r.minIndex))
+	kind := kindHistoryRequest
+	if r.isPartial {
+		kind = kindPartialHistoryRequest
+	}
+	return r.keys.AppendTo(appendUvarints(appendMessageHeader(buffer, kind, r.shard), r.minIndex))
 }
 
-func readHistoryRequest(decoder *wire.Decoder, shard topology.ShardID) *historyRequest {
-	return &historyRequest{shard: shard, minIndex: decoder.ReadUvarint(), keys: kv.ReadRange(decoder)}
+func readHistoryRequest(decoder *wire.Decoder, shard topology.ShardID, isPartial bool) *historyRequest {
+	return &historyRequest{shard: shard, minIndex: decoder.ReadUvarint(), keys: kv.ReadRange(decoder), isPartial: isPartial}
 }
 
 func (r *historyRequest) deliver(host *Host, from *peer) {
 	r.from = from.node
-	isRepeated := func(other *historyRequest) bool { return other.shard == r.shard && other.from == r.from }
+	isRepeated := func(other *historyRequest) bool {
+		return other.shard == r.shard && other.from == r.from && other.isPartial == r.isPartial
+	}
 	host.historyRequests = append(slices.DeleteFunc(host.historyRequests, isRepeated), r)
 	host.serveHistoryRequests()
 }
@@ -48,12 +56,12 @@ func (h *Host) serveHistoryRequests() {
 }
 
 func (h *Host) serveHistoryRequest(request *historyRequest) {
-	chunk, g := &historyChunk{shard: request.shard}, h.groupsByShard[request.shard]
+	chunk, g := &historyChunk{shard: request.shard, isPartial: request.isPartial}, h.groupsByShard[request.shard]
 	minIndex := request.minIndex
 	if g != nil && g.lacksHistory() {
 		minIndex = max(minIndex, g.data.historyReceiver.sourceIndex)
 	}
-	if g == nil || g.isEmpty() || g.lacksHistory() && g.data.historyReceiver.ranges.Contains(request.keys.Lower) || !g.ensureCheckpoint(minIndex) {
+	if g == nil || g.isEmpty() || !request.isPartial && g.lacksHistory() && g.data.historyReceiver.ranges.Contains(request.keys.Lower) || !g.ensureCheckpoint(minIndex) {
 		h.sendBulk(request.from, 0, chunk)
 		return
 	}
@@ -72,13 +80,15 @@ func (h *Host) serveHistoryRequest(request *historyRequest) {
 		}
 		keys, hasKeys := request.keys, true
 		missing, err := loadMissingHistory(snapshot)
-		if missing != nil {
+		if missing != nil && !request.isPartial {
 			keys, hasKeys = missing.trimToStored(h.config.History, keys, metadata.applied.index)
 		}
 		if err != nil || !hasKeys {
 			return err
 		}
-		chunk.index = metadata.applied.index
+		if chunk.index = metadata.applied.index; missing != nil {
+			chunk.index = max(chunk.index, missing.sourceIndex)
+		}
 		chunk.records, chunk.keys, err = appendRecords(make([]byte, 0, limitBytes+limitBytes/8), snapshot, keys, limitBytes)
 		return err
 	}, func() { h.sendBulk(request.from, len(chunk.records), chunk) })

@@ -145,6 +145,9 @@ func (h *Host) Advance(monotonic time.Duration, wall hlc.Timestamp) {
 	for _, group := range h.groups {
 		group.tick()
 	}
+	for _, group := range h.groups {
+		group.advanceSalvage()
+	}
 	h.tickSenders()
 	h.tickComparison()
 	h.serveHistoryRequests()

@@ -33,6 +33,9 @@ const (
 	// The history messages exist from format.Version2.
 	kindHistoryRequest
 	kindHistoryChunk
+	// Their partial forms exist from format.Version3.
+	kindPartialHistoryRequest
+	kindPartialHistoryChunk
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -92,10 +95,10 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 			messages = append(messages, readSnapshotAcknowledgement(&decoder, shard))
 		case kindDelayReport, kindConditionReport:
 			messages = append(messages, readDelayReport(&decoder, kind == kindConditionReport))
-		case kindHistoryRequest:
-			messages = append(messages, readHistoryRequest(&decoder, shard))
-		case kindHistoryChunk:
-			messages = append(messages, readHistoryChunk(&decoder, shard))
+		case kindHistoryRequest, kindPartialHistoryRequest:
+			messages = append(messages, readHistoryRequest(&decoder, shard, kind == kindPartialHistoryRequest))
+		case kindHistoryChunk, kindPartialHistoryChunk:
+			messages = append(messages, readHistoryChunk(&decoder, shard, kind == kindPartialHistoryChunk))
 		default:
 			decoder.Fail()
 		}

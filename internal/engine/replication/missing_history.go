@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 )
 
@@ -24,6 +25,12 @@ type HistoryLayout interface {
 	// records that replicas divide differently, so all must come from one replica.
 	// No sealed range or deletion divides a unit, and a sealed unit gets no new record.
 	GetUnitPrefix(key []byte) []byte
+	// ListCountedRanges returns sealed ranges without units in which no checkpoint up to this one has
+	// deleted a record, and that ListCompleteRanges can verify. Their records may come from partial copies.
+	ListCountedRanges(shard topology.ShardID, checkpoint kv.Reader) (kv.Ranges, error)
+	// ListCompleteRanges returns the part of missing in which checkpoint provably has every
+	// record. checkpoint has no record of a later entry than its own.
+	ListCompleteRanges(shard topology.ShardID, checkpoint kv.Reader, missing kv.Ranges) (kv.Ranges, error)
 }
 
 var (

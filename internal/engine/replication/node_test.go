@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/memory"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
@@ -57,6 +58,7 @@ type node struct {
 	// If reopensInProcess is set, each start gets the previousRun.
 	reopensInProcess bool
 	previousRun      replication.RunSummary
+	salvageCopies    []storage.SalvageReader
 	// frameCount counts the frames sent to the node.
 	frameCount int
 	// If bulkBytesPerSecond is set, the bulk frames to the node share one queue of that rate, which is empty at bulkIdleAt.
@@ -94,7 +96,7 @@ func (n *node) start() {
 		Node: n.id, World: n.world, Log: log, Store: c.wrapStore(n), Executor: p, Tuning: c.tuning, Logger: c.newLogger(n.id),
 		Random:      rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		Send:        func(to topology.NodeID, isBulk bool, frame []byte) { c.queueFrame(n, to, isBulk, frame) },
-		LoadMachine: c.loadMachine, History: rowLayout{}, PreviousRun: n.previousRun,
+		LoadMachine: c.loadMachine, History: rowLayout{}, PreviousRun: n.previousRun, SalvageCopies: n.salvageCopies,
 		OnMachine: func(shard topology.ShardID, machine replication.Machine) {
 			p.machines[shard], _ = machine.(*registerMachine)
 		},

@@ -51,10 +51,12 @@ type Disk struct {
 	directory string
 	lock      io.Closer
 	store     *pebbleStore
+	// salvageReaders is ordered from the oldest copy.
+	salvageReaders []*salvageReader
 }
 
 // Open locks and opens directory, creating it if needed. It removes damaged tables
-// and blob files, records their keys under LostRangesKey, and keeps the previous store in "salvage-N". If the contents are
+// and blob files, records their keys under LostRangesKey, and keeps the previous store and log in "salvage-N". If the contents are
 // otherwise corrupt or unreadable, Open moves them to a "corrupt-N" subdirectory and returns an empty
 // Disk. It changes nothing on ErrNewerFormat, a failed write or a missing permission.
 func Open(directory string, options Options) (*Disk, error) {
@@ -79,6 +81,9 @@ func Open(directory string, options Options) (*Disk, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
+	}
+	if err := disk.findSalvageCopies(); err != nil {
+		return nil, errors.Join(err, disk.Close())
 	}
 	return disk, nil
 }
@@ -106,7 +111,7 @@ func (d *Disk) repairContents(cause error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if err := d.setContentsAside(cause); err != nil {
+	if err := d.setContentsAside(cause, err); err != nil {
 		return err
 	}
 	return d.openContents()
@@ -143,7 +148,7 @@ func (d *Disk) openContents() error {
 	return nil
 }
 
-func (d *Disk) setContentsAside(cause error) error {
+func (d *Disk) setContentsAside(cause, salvageError error) error {
 	fileSystem := d.options.FileSystem
 	for number := 1; ; number++ {
 		target := fileSystem.PathJoin(d.directory, fmt.Sprintf(setAsideNameFormat, number))
@@ -152,7 +157,7 @@ func (d *Disk) setContentsAside(cause error) error {
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		d.options.Logger.Error("setting corrupt data aside; replicas will be rebuilt from peers", "target", target, "error", cause)
+		d.options.Logger.Error("setting corrupt data aside; replicas will be rebuilt from peers", "target", target, "error", cause, "salvage_error", salvageError)
 		if err := fileSystem.Rename(fileSystem.PathJoin(d.directory, replicasName), target); err != nil {
 			return err
 		}
@@ -177,7 +182,7 @@ func (d *Disk) GetUsage() (vfs.DiskUsage, error) {
 
 // Close releases the directory. No call on Log or Store may be in progress.
 func (d *Disk) Close() error {
-	return errors.Join(d.store.Close(), d.Log.Close(), d.lock.Close())
+	return errors.Join(d.closeSalvageReaders(), d.store.Close(), d.Log.Close(), d.lock.Close())
 }
 
 // failure records the first error that makes a store unusable.

@@ -93,8 +93,10 @@ func (d *Disk) salvageStore() error {
 	var report damageReport
 	if err := log.Close(); err != nil {
 		return err
-	} else if log.GetVersion() < format.Version2 || hasMarker && (json.Unmarshal(marker, &report) != nil || !report.isOfDataFile()) {
-		return ErrCorrupt
+	} else if log.GetVersion() < format.Version2 {
+		return fmt.Errorf("%w: cluster_version=%d cannot record a lost range", ErrCorrupt, log.GetVersion())
+	} else if hasMarker && (json.Unmarshal(marker, &report) != nil || !report.isOfDataFile()) {
+		return fmt.Errorf("%w: damage_report=%q names no table, blob file or key", ErrCorrupt, marker)
 	}
 	options := newPebbleOptions(fileSystem, d.getPath(storeName), d.options.Logger, failure)
 	// Nothing may read the damaged files.
@@ -115,7 +117,7 @@ func (d *Disk) salvageStore() error {
 
 // exciseDamagedFiles keeps a salvage copy and records the loss first, so that a crash cannot hide it.
 func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error {
-	damaged, err := d.listDamagedRanges(store.database, report)
+	damaged, err := d.listDamagedRanges(store, report)
 	if err != nil {
 		return err
 	} else if len(damaged) == 0 {
@@ -126,7 +128,7 @@ func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error
 		return err
 	}
 	if slices.ContainsFunc(damaged, nodeKeys.Overlaps) {
-		return ErrCorrupt
+		return fmt.Errorf("%w: a damaged table may have the node's own records", ErrCorrupt)
 	}
 	if err := d.createSalvageCopy(); err != nil {
 		return err
@@ -150,46 +152,68 @@ func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error
 	return err
 }
 
-// listDamagedRanges returns the bounds of the tables that need the reported
-// file, or a file that is missing or has the wrong size.
-func (d *Disk) listDamagedRanges(database *pebble.DB, report damageReport) (damaged kv.Ranges, err error) {
+// tableDescription is a table of the manifest. After an excision, several may share one file.
+type tableDescription struct {
+	bounds    kv.Range
+	name      string
+	sizeBytes uint64
+	blobs     []uint64
+}
+
+func listTables(database *pebble.DB) (tables []tableDescription) {
+	for _, level := range database.DebugCurrentVersion().Levels {
+		for table := range level.All() {
+			var blobs []uint64
+			for _, reference := range table.BlobReferences {
+				blobs = append(blobs, uint64(reference.FileID))
+			}
+			bounds := kv.Range{Lower: bytes.Clone(table.Smallest().UserKey), Upper: append(bytes.Clone(table.Largest().UserKey), 0)}
+			tables = append(tables, tableDescription{bounds, table.TableBacking.DiskFileNum.String() + tableSuffix, table.TableBacking.Size, blobs})
+		}
+	}
+	return tables
+}
+
+// listDamagedRanges returns the bounds of the tables that need the reported file, or a
+// file that is missing or has the wrong size, and of the damaged tables that overlap those.
+func (d *Disk) listDamagedRanges(store *pebbleStore, report damageReport) (damaged kv.Ranges, err error) {
 	fileSystem := d.options.FileSystem
-	isDamaged := func(name string, sizeBytes uint64) bool {
-		checkError := checkFileSize(fileSystem, fileSystem.PathJoin(d.getPath(storeName), name), sizeBytes)
+	hasFailed := func(checkError error) bool {
 		if !errors.Is(checkError, ErrCorrupt) {
 			err = errors.Join(err, checkError)
 		}
-		return checkError != nil || name == report.FileName
+		return checkError != nil
 	}
-	version := database.DebugCurrentVersion()
+	isDamaged := func(name string, sizeBytes uint64) bool {
+		return hasFailed(checkFileSize(fileSystem, fileSystem.PathJoin(d.getPath(storeName), name), sizeBytes)) || name == report.FileName
+	}
+	tables := listTables(store.database)
 	// suspectedBlobs are those that may have the value of report.Key.
 	damagedBlobs, suspectedBlobs := map[uint64]bool{}, map[uint64]bool{}
-	visitTables := func(visit func(bounds kv.Range, name string, sizeBytes uint64, blobs []uint64)) {
-		for _, level := range version.Levels {
-			for table := range level.All() {
-				var blobs []uint64
-				for _, reference := range table.BlobReferences {
-					blobs = append(blobs, uint64(reference.FileID))
-				}
-				bounds := kv.Range{Lower: bytes.Clone(table.Smallest().UserKey), Upper: append(bytes.Clone(table.Largest().UserKey), 0)}
-				visit(bounds, table.TableBacking.DiskFileNum.String()+tableSuffix, table.TableBacking.Size, blobs)
-			}
+	for _, table := range tables {
+		for _, id := range table.blobs {
+			suspectedBlobs[id] = suspectedBlobs[id] || kv.Ranges{table.bounds}.Contains(report.Key)
 		}
 	}
-	visitTables(func(bounds kv.Range, _ string, _ uint64, blobs []uint64) {
-		for _, id := range blobs {
-			suspectedBlobs[id] = suspectedBlobs[id] || kv.Ranges{bounds}.Contains(report.Key)
-		}
-	})
-	for file := range version.BlobFiles.All() {
+	for file := range store.database.DebugCurrentVersion().BlobFiles.All() {
 		id, name := uint64(file.FileID), file.Physical.FileNum.String()+blobSuffix
 		damagedBlobs[id] = isDamaged(name, file.Physical.Size) ||
 			suspectedBlobs[id] && errors.Is(verifyBlobFile(fileSystem, fileSystem.PathJoin(d.getPath(storeName), name)), ErrCorrupt)
 	}
-	visitTables(func(bounds kv.Range, name string, sizeBytes uint64, blobs []uint64) {
-		if isDamaged(name, sizeBytes) || slices.ContainsFunc(blobs, func(id uint64) bool { return damagedBlobs[id] }) {
-			damaged = damaged.Add(bounds)
+	for _, table := range tables {
+		if isDamaged(table.name, table.sizeBytes) || slices.ContainsFunc(table.blobs, func(id uint64) bool { return damagedBlobs[id] }) {
+			damaged = damaged.Add(table.bounds)
 		}
-	})
+	}
+	// An excision reads each table that it removes a part of, and fails on damage there.
+	isDivided := func(table tableDescription) bool {
+		return slices.ContainsFunc(damaged, table.bounds.Overlaps) && len(kv.Ranges{table.bounds}.Subtract(damaged...)) > 0
+	}
+	for index := slices.IndexFunc(tables, isDivided); index >= 0; index = slices.IndexFunc(tables, isDivided) {
+		if table := tables[index]; hasFailed(classifyFileError(table.name, d.verifyTable(store, table.name))) {
+			damaged = damaged.Add(table.bounds)
+		}
+		tables = slices.Delete(tables, index, index+1)
+	}
 	return damaged, err
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,7 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
-// A salvage copy is the store as it was before an excision, which also removes the intact
+// A salvage copy is the store and the log as they were before an excision, which also removes the intact
 // records within a damaged table's bounds. If the peers excise them too, no other copy remains.
 const (
 	salvageCopyPrefix      = "salvage-"
@@ -22,7 +23,7 @@ const (
 	manifestPrefix         = "MANIFEST-"
 )
 
-// createSalvageCopy durably creates "salvage-N/store". No flush or compaction may be in progress.
+// createSalvageCopy durably creates "salvage-N". No flush or compaction may be in progress.
 func (d *Disk) createSalvageCopy() error {
 	fileSystem := d.options.FileSystem
 	partialPath := fileSystem.PathJoin(d.directory, partialSalvageCopyName)
@@ -30,6 +31,9 @@ func (d *Disk) createSalvageCopy() error {
 		return err
 	}
 	if err := d.linkStoreFiles(fileSystem.PathJoin(partialPath, storeName)); err != nil {
+		return err
+	}
+	if err := wal.LinkSegments(fileSystem, d.getPath(logName), fileSystem.PathJoin(partialPath, logName)); err != nil {
 		return err
 	}
 	existingNames, err := d.ListSalvageCopies()
@@ -95,11 +99,39 @@ func (d *Disk) ListSalvageCopies() ([]string, error) {
 	}), err
 }
 
+func (d *Disk) findSalvageCopies() error {
+	names, err := d.ListSalvageCopies()
+	slices.SortFunc(names, func(left, right string) int { return cmp.Or(len(left)-len(right), cmp.Compare(left, right)) })
+	for _, name := range names {
+		if name != partialSalvageCopyName {
+			d.Log.PreventSegmentReuse()
+			directory := d.options.FileSystem.PathJoin(d.directory, name, storeName)
+			d.salvageReaders = append(d.salvageReaders, &salvageReader{fileSystem: d.options.FileSystem, directory: directory, logger: d.options.Logger})
+		}
+	}
+	return err
+}
+
+// ListSalvageReaders returns a reader for each salvage copy, from the oldest. They fail after RemoveSalvageCopies.
+func (d *Disk) ListSalvageReaders() (readers []SalvageReader) {
+	for _, reader := range d.salvageReaders {
+		readers = append(readers, reader)
+	}
+	return readers
+}
+
+func (d *Disk) closeSalvageReaders() (err error) {
+	for _, reader := range d.salvageReaders {
+		err = errors.Join(err, reader.Close())
+	}
+	return err
+}
+
 // RemoveSalvageCopies makes the store's writes durable, and then deletes the copies.
 // The caller must have restored every range that LostRangesKey has listed.
 func (d *Disk) RemoveSalvageCopies() error {
 	names, err := d.ListSalvageCopies()
-	if err = errors.Join(err, d.Store.Flush()); err != nil {
+	if err = errors.Join(err, d.Store.Flush(), d.closeSalvageReaders()); err != nil {
 		return err
 	}
 	for _, name := range names {

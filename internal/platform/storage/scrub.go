@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -72,7 +73,7 @@ func (d *Disk) scrubTable(ctx context.Context, limiter *rate.Limiter, table *peb
 	}
 	name := table.BackingSSTNum.String() + tableSuffix
 	// A compaction may have deleted the table since it was listed.
-	if err := d.verifyTable(ctx, name); err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
+	if err := d.verifyTable(d.store, name); err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
 		return d.store.checkError(classifyFileError(name, err))
 	}
 	return ctx.Err()
@@ -93,8 +94,13 @@ func (d *Disk) scrubValues(ctx context.Context, limiter *rate.Limiter, lower, up
 }
 
 // verifyTable covers the filters and shadowed keys, which a scan can skip.
-func (d *Disk) verifyTable(ctx context.Context, name string) error {
-	file, err := d.options.FileSystem.Open(d.options.FileSystem.PathJoin(d.getPath(storeName), name))
+func (d *Disk) verifyTable(store *pebbleStore, name string) error {
+	fileSystem := d.options.FileSystem
+	return readTable(fileSystem, fileSystem.PathJoin(d.getPath(storeName), name), store.readerOptions, (*sstable.Reader).ValidateBlockChecksums)
+}
+
+func readTable(fileSystem vfs.FS, path string, options sstable.ReaderOptions, read func(*sstable.Reader) error) error {
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return err
 	}
@@ -102,9 +108,9 @@ func (d *Disk) verifyTable(ctx context.Context, name string) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	reader, err := sstable.NewReader(ctx, readable, d.store.readerOptions)
+	reader, err := sstable.NewReader(context.Background(), readable, options)
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(read(reader), reader.Close())
 }

@@ -25,9 +25,37 @@ func (l *Log) Recycle(firstNeededSegment uint64) error {
 	return nil
 }
 
+// LinkSegments durably copies the closed log in directory to targetDirectory. All segments but the last
+// are hard links, so each later Open of directory must be followed by PreventSegmentReuse.
+func LinkSegments(fileSystem vfs.FS, directory, targetDirectory string) error {
+	names, err := fileSystem.List(directory)
+	if err = errors.Join(err, CreateDirectory(fileSystem, targetDirectory)); err != nil {
+		return err
+	}
+	source, target := Log{fileSystem: fileSystem, directory: directory}, Log{fileSystem: fileSystem, directory: targetDirectory}
+	segments := parseFileNumbers(names, segmentSuffix)
+	for index, number := range segments {
+		copyFile := vfs.LinkOrCopy
+		if index == len(segments)-1 {
+			copyFile = vfs.Copy
+		}
+		if err := copyFile(fileSystem, source.getPath(number, segmentSuffix), target.getPath(number, segmentSuffix)); err != nil {
+			return err
+		}
+	}
+	return SyncDirectory(fileSystem, targetDirectory)
+}
+
+// PreventSegmentReuse makes Recycle delete the segments before the current one instead of
+// overwriting them. It must precede the first Append and Recycle.
+func (l *Log) PreventSegmentReuse() { l.firstReusableSegment = l.header.number }
+
 // recycleSegment syncs the directory for each segment, so that a crash cannot
 // leave a gap in the segment numbers.
 func (l *Log) recycleSegment(segment uint64) error {
+	if segment < l.firstReusableSegment {
+		return errors.Join(l.fileSystem.Remove(l.getPath(segment, segmentSuffix)), SyncDirectory(l.fileSystem, l.directory))
+	}
 	number := l.allocateSpareNumber()
 	sparePath := l.getPath(number, spareSuffix)
 	if err := l.renameFile(l.getPath(segment, segmentSuffix), sparePath); err != nil {

@@ -68,8 +68,8 @@ type Log struct {
 	buffer      []byte
 	appendError error
 
-	// Recycle owns this field.
-	firstSegment uint64
+	// Recycle owns these fields.
+	firstSegment, firstReusableSegment uint64
 
 	spareMutex      sync.Mutex
 	spares          []uint64

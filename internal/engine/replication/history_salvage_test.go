@@ -1,0 +1,201 @@
+package replication_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// countedPrefix has countedRecordCount records in a cluster from newCountedCluster.
+var countedPrefix = []byte{kv.SpaceHistory, 'T'}
+
+const countedRecordCount = 200
+
+func (rowLayout) ListCountedRanges(topology.ShardID, kv.Reader) (kv.Ranges, error) {
+	return kv.Ranges{kv.NewPrefixRange(countedPrefix...)}, nil
+}
+
+func (rowLayout) ListCompleteRanges(_ topology.ShardID, checkpoint kv.Reader, missing kv.Ranges) (kv.Ranges, error) {
+	counted := kv.NewCountedRange(checkpoint, kv.NewPrefixRange(countedPrefix...), countedRecordCount, kv.CountRecord)
+	if isComplete, err := counted.IsComplete(); !isComplete || err != nil {
+		return nil, err
+	}
+	return missing.Intersect(counted.Retained), nil
+}
+
+func formatBootstrapKey(shard topology.ShardID, key []byte) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(shard)), []byte{0, 1}, key)
+}
+
+func newCountedCluster(t *testing.T) *cluster {
+	c := newAgedCluster(t, 3)
+	c.retainedUnitCount = 1000
+	var batch kv.Batch
+	for index := range byte(countedRecordCount) {
+		batch.Set(append(countedPrefix[:2:2], index), make([]byte, 100))
+	}
+	for _, n := range c.nodes {
+		c.requireNoError(errors.Join(n.disk.store.Write(formatBootstrapKey(c.shards[0], nil), &batch), n.disk.store.Flush()))
+	}
+	c.runFor(5 * time.Second)
+	return c
+}
+
+// damagedCopy is a salvage copy that lacks the records in gap that satisfy isLost.
+type damagedCopy struct {
+	store  kv.Reader
+	gap    kv.Range
+	isLost func(key []byte) bool
+}
+
+func (c damagedCopy) ScanIntact(keys kv.Range, visit func(key, value []byte) bool) (kv.Ranges, error) {
+	gaps := kv.Ranges{c.gap}.Intersect(keys)
+	err := c.store.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
+		continues := gaps.Contains(key) && c.isLost(key) || visit(key, value)
+		if !continues {
+			gaps = gaps.Add(kv.Range{Lower: bytes.Clone(key), Upper: keys.Upper})
+		}
+		return continues
+	})
+	return gaps, err
+}
+
+// damageTable does what a salvage does to a stopped node whose table with these bounds is damaged in gap.
+func (n *node) damageTable(bounds, gap kv.Range, isLost func(key []byte) bool) {
+	shard := n.cluster.shards[0]
+	gap = kv.Range{Lower: formatBootstrapKey(shard, gap.Lower), Upper: formatBootstrapKey(shard, gap.Upper)}
+	n.salvageCopies = append(n.salvageCopies, damagedCopy{n.disk.store.NewSnapshot(), gap, isLost})
+	n.loseKeys(shard, bounds)
+}
+
+func (c *cluster) restartAllWith(damage func(index int, stopped *node)) {
+	for index, n := range c.nodes {
+		n.kill()
+		damage(index, n)
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+}
+
+func isAnyKey([]byte) bool { return true }
+
+func (c *cluster) requireRecoveredHistory() {
+	c.t.Helper()
+	if c.waitUntilHealthy(); c.countFullCopies() != len(c.nodes) {
+		c.failf("the shard has %d full copies; expected %d", c.countFullCopies(), len(c.nodes))
+	}
+	c.checkRows()
+	for _, n := range c.nodes {
+		counted := kv.NewCountedRange(n.process.host.GetReader(c.shards[0]), kv.NewPrefixRange(countedPrefix...), countedRecordCount, kv.CountRecord)
+		if isComplete, err := counted.IsComplete(); !isComplete || err != nil {
+			c.failf("node=%d lacks counted records, with error=%v", n.id, err)
+		}
+	}
+}
+
+func formatUnitRange(first, end int) kv.Range {
+	return kv.Range{Lower: formatUnitPrefix(uint64(first) * rowsPerUnit), Upper: formatUnitPrefix(uint64(end) * rowsPerUnit)}
+}
+
+func TestReplicasRecoverUncountedHistoryAroundDifferentBlocks(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.restartAllWith(func(index int, n *node) {
+		n.damageTable(kv.NewPrefixRange(agedPagePrefix...), kv.NewPrefixRange(kv.SpaceHistory, 'P', 0, 0, byte(index)), isAnyKey)
+	})
+	// The second copies have later checkpoints than the first, and lack the pages.
+	c.runFor(1500 * time.Millisecond)
+	c.restartAllWith(func(index int, n *node) {
+		gap := formatUnitRange(index+1, index+2)
+		gap.Lower = append(gap.Lower, rowsPerUnit/2)
+		n.damageTable(formatUnitRange(1, 5), gap, isAnyKey)
+	})
+	c.requireRecoveredHistory()
+}
+
+func TestBlockThatEveryCopyLacksStaysMissing(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.restartAllWith(func(_ int, n *node) {
+		n.damageTable(kv.NewPrefixRange(agedPagePrefix...), kv.NewPrefixRange(kv.SpaceHistory, 'P', 0, 0, 3), isAnyKey)
+	})
+	c.runFor(5 * time.Second)
+	// These copies have no gap in the block, but list it as missing.
+	c.restartAllWith(func(_ int, n *node) { n.damageTable(formatUnitRange(1, 2), kv.Range{}, isAnyKey) })
+	if c.runFor(20 * time.Second); c.countFullCopies() != 0 {
+		c.failf("the shard has %d full copies; expected 0", c.countFullCopies())
+	}
+}
+
+func TestReplicasMergeCountedHistoryAcrossPowerLosses(t *testing.T) {
+	t.Parallel()
+	counted := kv.NewPrefixRange(countedPrefix...)
+	for delay := 2 * time.Second; delay < 2600*time.Millisecond; delay += 100 * time.Millisecond {
+		c := newCountedCluster(t)
+		c.restartAllWith(func(index int, n *node) {
+			n.damageTable(counted, counted, func(key []byte) bool { return int(key[len(key)-1])%3 != index })
+		})
+		c.runFor(delay)
+		c.restartAllWith(func(int, *node) {})
+		c.requireRecoveredHistory()
+	}
+}
+
+func TestMergeThatLacksOneRecordStaysMissing(t *testing.T) {
+	t.Parallel()
+	c, counted := newCountedCluster(t), kv.NewPrefixRange(countedPrefix...)
+	c.restartAllWith(func(index int, n *node) {
+		n.damageTable(counted, counted, func(key []byte) bool { return int(key[len(key)-1])%3 == index || key[len(key)-1] == 77 })
+	})
+	if c.runFor(20 * time.Second); c.countFullCopies() != 0 {
+		c.failf("the shard has %d full copies; expected 0", c.countFullCopies())
+	}
+}
+
+func TestDiscardedReplicaSuppliesTheLastCopyOfCountedHistory(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.restartAllWith(func(index int, n *node) {
+		damaged := kv.NewPrefixRange(countedPrefix...)
+		if index == 0 {
+			damaged = kv.NewPrefixRange(kv.SpaceState, 0)
+		}
+		n.damageTable(damaged, damaged, isAnyKey)
+	})
+	c.requireRecoveredHistory()
+}
+
+func TestReplicasWithDifferentDamageToLiveStateRecover(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.restartAllWith(func(index int, n *node) {
+		register := kv.NewPrefixRange(kv.SpaceState, byte(index))
+		n.damageTable(register, register, isAnyKey)
+	})
+	var failure error
+	if c.runFor(20 * time.Second); c.findLeader(c.shards[0]) == nil {
+		failure = errors.New("the shard has no leader, although each register is intact on two disks")
+	}
+	expectedfailure.Require(t, "live-state-damaged-on-every-replica", failure)
+}
+
+func TestReplicasMergeUncountedHistory(t *testing.T) {
+	t.Parallel()
+	c, block := newCountedCluster(t), kv.NewPrefixRange(kv.SpaceHistory, 'P', 0, 0, 3)
+	c.restartAllWith(func(index int, n *node) {
+		n.damageTable(block, block, func(key []byte) bool { return int(key[len(key)-1])%3 == index })
+	})
+	var failure error
+	if c.runFor(20 * time.Second); c.countFullCopies() == 0 {
+		failure = errors.New("no replica has its history, although each page is intact on two disks")
+	}
+	expectedfailure.Require(t, "salvage-deleted-the-last-intact-copy", failure)
+}

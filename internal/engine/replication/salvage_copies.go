@@ -1,0 +1,193 @@
+package replication
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+)
+
+// salvageStepMultiple is what one salvageStep reads from a copy, in units of Tuning.SnapshotChunkBytes.
+const salvageStepMultiple = 32
+
+var errSalvageGap = errors.New("the description of a replica is in a damaged part of the copy")
+
+// exactReader fails the reads of a salvage copy that touch a gap.
+type exactReader struct{ source storage.SalvageReader }
+
+// Get implements kv.Reader.
+func (r exactReader) Get(key []byte) (value []byte, err error) {
+	err = r.Scan(key, append(slices.Clone(key), 0), func(_, stored []byte) bool {
+		value = slices.Clone(stored)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return value, nil
+}
+
+// Scan implements kv.Reader, but fails if visit returns false.
+func (r exactReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	gaps, err := r.source.ScanIntact(kv.Range{Lower: lower, Upper: upper}, visit)
+	if len(gaps) > 0 {
+		return errSalvageGap
+	}
+	return err
+}
+
+// salvagedReplica is one generation of a shard in a salvage copy.
+type salvagedReplica struct {
+	source          storage.SalvageReader
+	prefix          []byte
+	checkpointIndex uint64
+	missing         missingHistory
+	// lost is what an earlier salvage had removed from the store. Its keys include their prefixes.
+	lost kv.Ranges
+	// records and gaps are those of a salvageStep's keys.
+	records []byte
+	gaps    kv.Ranges
+}
+
+func (r *salvagedReplica) addPrefix(keys kv.Range) kv.Range {
+	return kv.Range{Lower: slices.Concat(r.prefix, keys.Lower), Upper: slices.Concat(r.prefix, keys.Upper)}
+}
+
+// salvageStep reads the first records in keys from all salvage copies, off the event loop.
+type salvageStep struct {
+	config  *Config
+	world   *topology.World
+	shard   topology.ShardID
+	replica replicaID
+	applied position
+	counted kv.Ranges
+	// readCopies reduces keys to the part that it has read.
+	keys kv.Range
+
+	// records has every record in complete, and those that were found in counted.
+	records     []byte
+	complete    kv.Ranges
+	sourceIndex uint64
+}
+
+// readCopies finds the records of the entries up to minIndex. Its results are valid despite an error, which only excludes a copy.
+func (s *salvageStep) readCopies(minIndex uint64) (err error) {
+	var replicas []*salvagedReplica
+	for _, source := range slices.Backward(s.config.SalvageCopies) {
+		found, findError := s.findReplicas(source)
+		replicas, err = append(replicas, found...), errors.Join(err, findError)
+	}
+	slices.SortStableFunc(replicas, func(left, right *salvagedReplica) int {
+		return cmp.Compare(right.checkpointIndex, left.checkpointIndex)
+	})
+	for _, read := range [...]func(*salvagedReplica) error{s.limitKeys, s.readRecords} {
+		replicas = slices.DeleteFunc(replicas, func(replica *salvagedReplica) bool {
+			readError := read(replica)
+			err = errors.Join(err, readError)
+			return readError != nil
+		})
+	}
+	s.complete = s.addCompleteRanges(replicas, kv.Ranges{s.keys}, minIndex)
+	for _, replica := range replicas {
+		s.addRecords(replica, s.counted.Subtract(s.complete...).Contains)
+	}
+	return err
+}
+
+// findReplicas returns the shard's generations in source whose entries are a prefix of those that the replica has applied.
+func (s *salvageStep) findReplicas(source storage.SalvageReader) (replicas []*salvagedReplica, err error) {
+	lost, err := storage.LoadLostRanges(exactReader{source})
+	if err = errors.Join(err, CheckOwner(exactReader{source}, s.config.Node, s.world)); err != nil {
+		return nil, err
+	}
+	for unread := (kv.Range{Lower: getPrefix(s.shard, 1), Upper: getPrefix(s.shard, math.MaxUint16)}); ; {
+		replica := &salvagedReplica{source: source, lost: lost}
+		_, scanError := source.ScanIntact(unread, func(key, _ []byte) bool {
+			replica.prefix = slices.Clone(key[:prefixSizeBytes])
+			return false
+		})
+		if scanError != nil || replica.prefix == nil {
+			return replicas, errors.Join(err, scanError)
+		}
+		unread.Lower = kv.GetPrefixEnd(replica.prefix)
+		reader := &prefixReader{source: exactReader{source}, prefix: replica.prefix}
+		metadata, metadataError := loadCheckpointMetadata(reader)
+		missing, missingError := loadMissingHistory(reader)
+		switch loadError := errors.Join(metadataError, missingError); {
+		case errors.Is(loadError, ErrNoReplica):
+		case loadError != nil:
+			err = errors.Join(err, loadError)
+		case s.isAppliedPrefix(metadata):
+			replica.checkpointIndex, replica.missing = metadata.applied.index, *cmp.Or(missing, &missingHistory{})
+			replicas = append(replicas, replica)
+		}
+	}
+}
+
+// isAppliedPrefix excludes an earlier replica of this node if a membership may have been
+// forced since its checkpoint, because the shard may then have lost some of its entries.
+func (s *salvageStep) isAppliedPrefix(checkpoint checkpointMetadata) bool {
+	return checkpoint.applied.index <= s.applied.index && checkpoint.applied.term <= s.applied.term &&
+		(checkpoint.configuration.isMember(s.replica) || s.applied.term-checkpoint.applied.term < ForcedTermStep/2)
+}
+
+// limitKeys bounds what the step reads from replica, without dividing a unit.
+func (s *salvageStep) limitKeys(replica *salvagedReplica) error {
+	remainingBytes := salvageStepMultiple * s.config.Tuning.SnapshotChunkBytes
+	_, err := replica.source.ScanIntact(replica.addPrefix(s.keys), func(key, value []byte) bool {
+		if remainingBytes > 0 {
+			remainingBytes -= len(key) + len(value)
+			return true
+		}
+		limited := extendToUnits(s.config.History, kv.Range{Upper: slices.Clone(key[prefixSizeBytes:])})
+		s.keys.Upper = slices.MinFunc([][]byte{s.keys.Upper, limited.Upper}, bytes.Compare)
+		return false
+	})
+	return err
+}
+
+func (s *salvageStep) readRecords(replica *salvagedReplica) error {
+	keys := replica.addPrefix(s.keys)
+	gaps, err := replica.source.ScanIntact(keys, func(key, value []byte) bool {
+		replica.records = wire.AppendBytes(wire.AppendBytes(replica.records, key[prefixSizeBytes:]), value)
+		return true
+	})
+	for _, gap := range gaps.Add(replica.lost...).Intersect(keys) {
+		replica.gaps = append(replica.gaps, extendToUnits(s.config.History, kv.Range{Lower: gap.Lower[prefixSizeBytes:], Upper: gap.Upper[prefixSizeBytes:]}))
+	}
+	replica.missing.restartUnits(s.config.History)
+	s.sourceIndex = max(s.sourceIndex, replica.checkpointIndex, replica.missing.sourceIndex)
+	return err
+}
+
+// addCompleteRanges returns the part of keys in which replicas, ordered from the newest, have all records of the entries
+// up to minIndex. Where one was itself missing history, it has the later records, and an older copy must have the rest.
+func (s *salvageStep) addCompleteRanges(replicas []*salvagedReplica, keys kv.Ranges, minIndex uint64) (complete kv.Ranges) {
+	for index, replica := range replicas {
+		if len(keys) == 0 || replica.checkpointIndex < minIndex {
+			break
+		}
+		intact := keys.Subtract(replica.gaps...)
+		whole := intact.Subtract(replica.missing.ranges...)
+		inherited := s.addCompleteRanges(replicas[index+1:], intact.Subtract(whole...), replica.missing.index)
+		s.addRecords(replica, func(key []byte) bool {
+			return whole.Contains(key) || inherited.Contains(key) && s.config.History.GetUnitPrefix(key) == nil
+		})
+		complete, keys = complete.Add(whole...).Add(inherited...), keys.Subtract(intact...)
+	}
+	return complete
+}
+
+func (s *salvageStep) addRecords(replica *salvagedReplica, isIncluded func(key []byte) bool) {
+	for decoder := wire.NewDecoder(replica.records); decoder.Len() > 0; {
+		if key, value := decoder.ReadBytes(), decoder.ReadBytes(); isIncluded(key) {
+			s.records = wire.AppendBytes(wire.AppendBytes(s.records, key), value)
+		}
+	}
+}
