@@ -114,8 +114,8 @@ func TestReplicasRecoverUncountedHistoryAroundDifferentBlocks(t *testing.T) {
 	// The second copies have later checkpoints than the first, and lack the pages.
 	c.runFor(1500 * time.Millisecond)
 	c.restartAllWith(func(index int, n *node) {
-		gap := formatUnitRange(index+1, index+2)
-		gap.Lower = append(gap.Lower, rowsPerUnit/2)
+		unit := slices.Clip(formatUnitPrefix(uint64(index+1) * rowsPerUnit))
+		gap := kv.Range{Lower: append(unit, rowsPerUnit/4), Upper: append(unit, rowsPerUnit/2)}
 		n.damageTable(formatUnitRange(1, 5), gap, isAnyKey)
 	})
 	c.requireRecoveredHistory()
