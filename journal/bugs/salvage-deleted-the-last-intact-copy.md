@@ -45,6 +45,7 @@ On three real nodes:
 | Damage on each node | Result |
 | --- | --- |
 | The original reproduction | Healthy; retries, new keys and a backup succeed |
-| 18 tables of keys, ledger and provenance, flipped or deleted, with up to five kills during the repair (3 runs) | Healthy; the audit passes, and no retry of 2,300 changed |
+| 18 tables of keys, ledger and provenance, flipped or deleted, with up to five kills during the repair (6 runs, 3 with a ledger retention of 30 s) | Healthy; the audit passes, and no retry of 2,300 changed |
 | Different blocks of six compacted tables, in version 2 with one node on 7db0073 | The same |
+| The 18 tables in version 2, with one node on 7db0073 | Shards without counts answer `unavailable`; no retry of 200 changed |
 | Three tables of a shard's keys deleted, of about the same checkpoints | The shard answers `unavailable`, and `status` says why |
