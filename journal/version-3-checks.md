@@ -32,8 +32,7 @@ Every fix after 0accfe8, up to 590ab2f. No second reader has seen the test of `b
 
 ## Leads
 
-- `status` is ok, with only a notice of a slow node, while a node refuses buys because it cannot date them (one run).
-- `status` misses retired token keys on a node of 7db0073, and reports a node that missed two key files as silent.
+- `status` reports a node that missed two key files as silent.
 - In a fuzzer of drop controls, two auctions with a bid and three reschedules closed about 2.7 s late. Under load, three closed about 1.4 s late, once.
 - With a wrong clock, one recovery after the loss of two disks took 17 s. A wrong clock seems to block shard moves.
 - A simulated cell with links of 25 to 30 kB/s lost its leaders under 500 writes/s, and had unfinished writes 30 s later.

@@ -34,11 +34,13 @@ func (c *backupCommand) Run(ctx context.Context) (err error) {
 	created, err := backup.Create(ctx, adminClient, world, c.Output, base, func(file backup.ShardFile) {
 		fmt.Fprintf(os.Stderr, "shard %s: %d records, %d bytes\n", world.Regions.FormatShard(file.Shard), file.RecordCount, file.SizeBytes)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		fmt.Printf("Wrote %s to %s.\n", describeBackup(created), c.Output)
 	}
-	fmt.Printf("Wrote %s to %s.\n", describeBackup(created), c.Output)
-	return nil
+	if halted := adminClient.GetBriefStatus(ctx, world).ListHaltedShards(); len(halted) > 0 {
+		return errors.Join(err, fmt.Errorf("the shards %v have halted, and stay halted in a world that is restored from this backup; keep the earlier backups", halted))
+	}
+	return err
 }
 
 func describeBackup(described *backup.Backup) string {

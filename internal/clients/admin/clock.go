@@ -69,6 +69,11 @@ func (s *WorldStatus) checkClocks() {
 	if report.ShardTimeLead > hlc.MaxGap {
 		s.addProblem("a shard's time is %v ahead of its cell's, so its deadlines wait; if the clocks are right now, run `sunreach clock accept`", report.ShardTimeLead)
 	}
+	for _, node := range s.Nodes {
+		if node.Status.GetTimeUncertain() {
+			s.Notices = append(s.Notices, fmt.Sprintf("node %s refuses buy_drop, because it does not know its cell's time within 100 ms; check the cell's clocks and links", node.Name))
+		}
+	}
 	if report.TimestampLead > maxQuietLead {
 		s.Notices = append(s.Notices, fmt.Sprintf("timestamps are up to %v ahead of a cell's time, because another cell's clocks are or were fast", report.TimestampLead))
 	}

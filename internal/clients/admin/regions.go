@@ -77,8 +77,14 @@ func (c *Client) probeRegions(ctx context.Context, world *topology.World, addres
 	for index, region := range world.Regions {
 		id, regionAddresses := topology.RegionID(index), addresses
 		if len(addresses) == 0 {
-			for _, node := range world.ListRegionNodes(id) {
+			for _, node := range world.FindShardCell(world.GetShardMap().GetPlayerShard(topology.PlayerID{Region: id})).Nodes {
 				regionAddresses = append(regionAddresses, node.GRPCAddress)
+			}
+			// During a move, the shard's voters may still be in another cell.
+			for _, node := range world.ListRegionNodes(id) {
+				if !slices.Contains(regionAddresses, node.GRPCAddress) {
+					regionAddresses = append(regionAddresses, node.GRPCAddress)
+				}
 			}
 		}
 		candidate := Decider{Region: region.Name, Player: world.Regions.FormatPlayer(topology.PlayerID{Region: id})}

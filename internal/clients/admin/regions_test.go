@@ -1,12 +1,21 @@
 package admin
 
 import (
+	"context"
+	"errors"
+	"net"
+	"slices"
 	"testing"
+	"time"
 
+	"google.golang.org/grpc"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -37,5 +46,42 @@ func TestEveryVersionRecordsAKeyAsARejection(t *testing.T) {
 		if result, isRecorded := state.FindResult(encoded, nil); !isRecorded || result.GetOutcome() != command.OutcomeRejected {
 			t.Errorf("version=%d: is_recorded=%t code=%s, expected a recorded rejection", version, isRecorded, result.Code)
 		}
+	}
+}
+
+// recordedKeyService has every key.
+type recordedKeyService struct {
+	sunreachv1.UnimplementedEconomyServiceServer
+}
+
+func (recordedKeyService) GetRequestStatus(context.Context, *sunreachv1.GetRequestStatusRequest) (*sunreachv1.WriteResponse, error) {
+	return &sunreachv1.WriteResponse{}, nil
+}
+
+func TestRegionDecidesWhileItsFirstCellOfFiveIsStopped(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	defer server.Stop()
+	sunreachv1.RegisterEconomyServiceServer(server, recordedKeyService{})
+	go func() { _ = server.Serve(listener) }()
+	withoutService := topology.Node{GRPCAddress: serveStatus(t, scriptedStatusService{})}
+	world := &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 1}}, Cells: []topology.Cell{
+		{Nodes: slices.Repeat([]topology.Node{withoutService}, 5)},
+		{Nodes: []topology.Node{{GRPCAddress: listener.Addr().String()}}, Shards: []topology.ShardID{0}},
+	}}
+	client := NewClient(&profile.Profile{})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := PollUntil(ctx, func() error {
+		if len(client.ListDeciders(ctx, world, nil, "key")) == 0 {
+			return errors.New("the region is no decider")
+		}
+		return nil
+	}); err != nil {
+		t.Error(err)
 	}
 }

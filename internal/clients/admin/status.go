@@ -233,6 +233,10 @@ func checkReadiness(world *topology.World, reports []NodeReport, region topology
 		if _, cell := world.FindNode(report.ID); report.Status != nil && cell.Name != destination {
 			report.Status.DiskNearlyFull = false
 		}
+		// Until the last change is settled, a restarted replica waits for the removed ones.
+		for _, replica := range report.Status.GetReplicas() {
+			replica.Placed = replica.Placed && !replica.ChangingMembership
+		}
 	}
 	summary := SummarizeRegion(world, reports, region)
 	return cmp.Or(summary.CheckHealth(), summary.checkIndexes())

@@ -59,14 +59,21 @@ func (s *WorldStatus) addRetiredTokenKeys() {
 			isOldest[id] = isOldest[id] || index == 0 || slices.Contains(node.Status.GetIssuerOldestKeyIds(), id)
 		}
 	}
+	var unreportedNames []string
 	for _, node := range s.Nodes {
 		ids := node.Status.GetTokenKeyIds()
+		if node.Status != nil && len(ids) == 0 {
+			unreportedNames = append(unreportedNames, node.Name)
+		}
 		for index, id := range slices.Backward(ids) {
 			if index > 0 && isOldest[id] {
 				s.addProblem("node %s still accepts tokens of the retired keys %v; copy the current token-keys.toml to it", node.Name, ids[:index])
 				break
 			}
 		}
+	}
+	if len(unreportedNames) > 0 {
+		s.Notices = append(s.Notices, fmt.Sprintf("the binaries of the nodes %v do not report their token keys, so a retired key there is not shown", unreportedNames))
 	}
 }
 
@@ -104,6 +111,17 @@ func (s *WorldStatus) addProblem(format string, arguments ...any) {
 	if s.Health == HealthOK {
 		s.Health = HealthDegraded
 	}
+}
+
+// ListHaltedShards returns the names of the shards that a node reports as halted.
+func (s *WorldStatus) ListHaltedShards() (names []string) {
+	replicas := groupReplicasByShard(s.Nodes)
+	for _, shard := range s.Shards {
+		if slices.ContainsFunc(replicas[shard.ID], func(replica replicaReport) bool { return replica.HaltReason != "" }) {
+			names = append(names, shard.Name)
+		}
+	}
+	return names
 }
 
 // FindLink returns one direction between two regions, or nil if no node reported it.

@@ -34,7 +34,7 @@ func createHealthyReports(t *testing.T) (*topology.World, []NodeReport) {
 			}
 			reports = append(reports, NodeReport{Node: node, Status: &sunreachv1.NodeStatus{
 				Region: world.Regions[cell.Region].Name, TopologyVersion: 1, MaxClusterVersion: uint32(format.Latest), Replicas: []*sunreachv1.ReplicaStatus{replica},
-				Links: []*sunreachv1.LinkStatus{{Region: otherRegion, Reachable: true}},
+				Links: []*sunreachv1.LinkStatus{{Region: otherRegion, Reachable: true}}, TokenKeyIds: []string{"current"},
 			}})
 		}
 	}
@@ -112,5 +112,26 @@ func TestKeyThatAnotherNodeHasRetiredIsAProblem(t *testing.T) {
 	}
 	if problems := SummarizeStatus(world, reports).Problems; len(problems) != 1 || !strings.Contains(problems[0], reports[1].Name+" still accepts tokens of the retired keys [old]") {
 		t.Errorf("problems = %q, expected one about the key old of node %s", problems, reports[1].Name)
+	}
+}
+
+func TestStatusNamesNodesWithUncertainTimeOrUnreportedKeys(t *testing.T) {
+	world, reports := createHealthyReports(t)
+	reports[0].Status.TokenKeyIds, reports[1].Status.TimeUncertain = nil, true
+	notices := SummarizeStatus(world, reports).Notices
+	if len(notices) != 2 || !strings.Contains(notices[0], "node east-1-b refuses buy_drop") || !strings.Contains(notices[1], "[east-1-a] do not report their token keys") {
+		t.Errorf("notices = %q, expected one about the time of east-1-b and one about the keys of east-1-a", notices)
+	}
+}
+
+// Until a quorum knows that the last change is committed, a restarted replica waits for the removed ones.
+func TestRegionIsNotReadyUntilItsMembershipIsSettled(t *testing.T) {
+	world, reports := createHealthyReports(t)
+	if err := checkReadiness(world, reports[:3], 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	reports[0].Status.Replicas[0].ChangingMembership = true
+	if checkReadiness(world, reports[:3], 0, "") == nil {
+		t.Error("the region is ready although its leader has changing_membership=true")
 	}
 }

@@ -93,6 +93,7 @@ func (e *Engine) GetStatus() *sunreachv1.NodeStatus {
 		TimestampLeadMs:     toMilliseconds(e.hybridClock.Now().Sub(e.GetCellTime())),
 		ClockSkewed:         hostStatus.IsClockSkewed,
 		ClockTied:           e.host.IsClockTied(),
+		TimeUncertain:       e.host.MayCellTimeLag(),
 		DiskStalled:         hostStatus.IsDiskStalled,
 		Slow:                hostStatus.IsSlow,
 		Condition:           e.host.Comparison().GetCondition().String(),
