@@ -16,7 +16,7 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep
+// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag
 // and the receipts apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
@@ -31,6 +31,7 @@ const (
 	partEntropy
 	partMark
 	partClockStep
+	partMaxTimeLag
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -73,14 +74,17 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 	b.parts = binary.AppendUvarint(b.parts, sequence)
 }
 
-// AddCellTime adds the cell time, continuity and step of the entry whose timestamp
-// Finish gets next. An entry of format.Version1 has none, and one of format.Version2 no step.
+// AddCellTime adds the cell time, continuity, step and lag of the entry whose timestamp
+// Finish gets next. An entry of format.Version1 has none, and one of format.Version2 no step or lag.
 func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	if b.Version != format.Version1 && (entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous) {
 		b.parts = binary.AppendUvarint(append(b.parts, partCellTime, byte(entryTime.Continuity)), uint64(entryTime.CellTime))
 	}
 	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.Step > 0 {
 		b.parts = binary.AppendUvarint(append(b.parts, partClockStep), uint64(entryTime.Step))
+	}
+	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.MaxLag > 0 {
+		b.parts = binary.AppendUvarint(append(b.parts, partMaxTimeLag), uint64(entryTime.MaxLag))
 	}
 }
 
@@ -128,6 +132,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		transition.Entropy = findEntropy(entry[entryHeaderSizeBytes:])
 	}
 	s.context.EpochClock.Advance(checked.time.CellTime)
+	s.context.LatestTime = max(s.context.Clock.Now, checked.time.CellTime.Add(checked.time.MaxLag))
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
@@ -182,6 +187,7 @@ type entryPart struct {
 	receipt    outbox.Receipt
 	entropy    []byte
 	clockStep  time.Duration
+	maxTimeLag time.Duration
 }
 
 func (p *entryPart) decode(decoder *wire.Decoder) {
@@ -207,6 +213,8 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.destination = topology.ShardID(decoder.ReadUvarint())
 	case partClockStep:
 		p.clockStep = time.Duration(decoder.ReadUvarint())
+	case partMaxTimeLag:
+		p.maxTimeLag = time.Duration(decoder.ReadUvarint())
 	default:
 		decoder.Fail()
 	}

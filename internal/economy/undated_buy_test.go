@@ -1,14 +1,13 @@
 package economy_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -80,16 +79,7 @@ func TestBuyFromAfterTheOpeningIsNotRejectedByLaggingBucket(t *testing.T) {
 	}
 }
 
-// checkCode returns an error unless the result of key has expectedCode.
-func (w *world) checkCode(key command.KeyID, expectedCode string) error {
-	if code := w.results[key].Code.String(); code != expectedCode {
-		return fmt.Errorf("code=%s; expected %s", code, expectedCode)
-	}
-	return nil
-}
-
 func TestBuyOfVersion1DropIsNotRejectedByLaggingBucket(t *testing.T) {
-	var failure error
 	for shardIndex := range 3 {
 		w, shard := newCheckedWorld(t), topology.NewShardID(0, shardIndex)
 		w.setVersion(format.Version1)
@@ -103,27 +93,49 @@ func TestBuyOfVersion1DropIsNotRejectedByLaggingBucket(t *testing.T) {
 		w.now = opensAt.Add(-450 * time.Millisecond)
 		w.runUntilIdle()
 		w.advanceTime(time.Second)
-		failure = errors.Join(failure, w.checkCode(key, "ok"))
+		w.requireCode(key, "ok")
 	}
-	expectedfailure.Require(t, "drop-not-open-for-version-1-drop", failure)
 }
 
-// The shard has the true time. clockOffset is that of the other region, whose node dates the buy.
-func TestOpeningDoesNotDependOnClocksOfReceivingRegion(t *testing.T) {
-	for _, test := range []struct {
-		bugID, expectedCode       string
-		clockOffset, sinceOpening time.Duration
-	}{
-		{"early-buy-unavailable-through-fast-region", "drop_not_open", 450 * time.Millisecond, -350 * time.Millisecond},
-		{"drop-not-open-through-slow-region", "ok", -450 * time.Millisecond, 250 * time.Millisecond},
-	} {
+// commitEntryWithLag commits an entry of a leader whose time may be early by maxLag.
+func (w *world) commitEntryWithLag(shard *testShard, maxLag time.Duration) {
+	shard.builder.AddCellTime(hlc.EntryTime{Timestamp: w.now, CellTime: w.now, MaxLag: maxLag})
+	w.commitEntry(shard)
+}
+
+func TestRequestIsRejectedOnlyIfOpeningIsAfterLatestTime(t *testing.T) {
+	w := newCheckedWorld(t)
+	player, opensAt := w.addPlayer(0, 1000), w.now.Add(time.Second)
+	opening := fmt.Sprintf(" opens_at: %d", opensAt)
+	auctionID := w.getDrop(w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000" + opening)).AuctionListingIds[0]
+	drawID, saleID := w.createDrop("stock_count: 1 "+drawTerms+opening), w.createDrop("stock_count: 1"+opening)
+	untilOpening := opensAt.Sub(w.now)
+	for _, text := range []string{fmt.Sprintf(bidFormat, auctionID, 10), fmt.Sprintf(enterDrawFormat, drawID), fmt.Sprintf(buyDropFormat, saleID)} {
+		request, _ := w.translateWrite(player, w.newKey(), text)
+		w.commitEntryWithLag(w.queueCommand(request), untilOpening)
+		w.requireCode(request.Key, "unavailable")
+		w.commitEntryWithLag(w.queueCommand(request), untilOpening-time.Microsecond)
+		w.requireCode(request.Key, "drop_not_open")
+	}
+}
+
+// With a lower maxLag, the auction's cell has not reached the opening, and the bidder's is fast.
+func TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening(t *testing.T) {
+	const lag = 450 * time.Millisecond
+	for maxLag, expectedCode := range map[time.Duration]string{0: "drop_not_open", lag / 2: "drop_not_open", lag: "ok"} {
 		w := newCheckedWorld(t)
-		buyer, opensAt := w.addPlayer(0, 1000), w.now.Add(time.Second)
-		id := w.createDrop(fmt.Sprintf("stock_count: 30 opens_at: %d", opensAt))
-		w.advanceTime(opensAt.Sub(w.now) + test.sinceOpening)
-		key := w.queuePurchase(buyer, "forwarded", id, w.now.Add(test.clockOffset))
+		opensAt := w.now.Add(600 * time.Millisecond)
+		id := w.createDrop(fmt.Sprintf("auction_count: 1 auction {starting_bid: 10 buyout_price: 20} auction_duration_ms: 60000 opens_at: %d announces_at: %d", opensAt, opensAt))
+		auctionID := w.getDrop(id).AuctionListingIds[0]
+		owner := w.byID[w.layout.GetShardMap().GetObjectShard(auctionID)]
+		request, _ := w.translateWrite(w.addPlayer(topology.NewShardID(1, 0), 1000), w.newKey(), fmt.Sprintf(bidFormat, auctionID, 20))
+		w.runUntilIdle()
+		w.now = opensAt
+		w.commitEntry(w.queueCommand(request))
+		w.now = opensAt.Add(-lag)
+		owner.builder.AddCellTime(hlc.EntryTime{MaxLag: maxLag})
 		w.runUntilIdle()
 		w.advanceTime(time.Second)
-		expectedfailure.Require(t, test.bugID, w.checkCode(key, test.expectedCode))
+		w.requireCode(request.Key, expectedCode)
 	}
 }

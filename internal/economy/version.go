@@ -54,6 +54,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		if part.tag == partClockStep {
 			checked.time.Step = part.clockStep
 		}
+		if part.tag == partMaxTimeLag {
+			checked.time.MaxLag = part.maxTimeLag
+		}
 		if part.tag == partReceipt {
 			checked.receipts = append(checked.receipts, part.receipt)
 		}

@@ -1,4 +1,4 @@
-# drop-not-open-after-opening: a node that starts with a very slow clock and a delayed link rejects buys after an opening (open)
+# drop-not-open-after-opening: a node that starts with a very slow clock and a delayed link rejects buys after an opening (rejections fixed; the early time is open)
 
 **Found by** a model testing the [limit on increases of the time](auctions-close-early-with-fast-clock-and-dead-node.md) on real processes. The second release has it.
 The [bounds of a node's time](time-stays-early-after-start-during-delay.md) had fixed it, and that limit reintroduced it. Promises TM-2, DR-10.
@@ -21,7 +21,14 @@ Its measurements are the same in both cases. The limit stays, because a time tha
 A bucket admits such a buy, because the buyer's shard has reached the opening too. Only a node with a measured time dates a buy.
 The cost is that the retry of a refused buy arrives anew. See `TestBuyFromAfterTheOpeningIsNotRejectedByLaggingShard` and `TestBuyFromAfterTheOpeningIsNotRejectedByLaggingBucket`.
 
-**Still open.** The time is still early. By reading, bids and draw entries, which have no date, still get `drop_not_open`, and a drop whose announcement the shard has not reached is `drop_not_found`.
-A leader could log its `GetMaxCellTimeLag` with each entry, so that apply refuses these too. That has not been tried.
+**Fix for bids, draw entries and reads.** From cluster version 3, a leader that has not measured its time logs `GetMaxCellTimeLag` with each entry. `drop_not_open`, and `drop_not_found` for a hidden drop, are final only if the latest possible time precedes the opening or the announcement.
+Otherwise the player's shard refuses the write, and a read is `unavailable` too. An auction's shard cannot refuse, so it admits a bid if the bidder's shard has reached the opening and its own cell may have. A bucket holds such a buy until its own opening.
+On real processes, 2 of 48 bids and entries were rejected before, and 37 with the fault of [drop-not-open-outlasts-delay](drop-not-open-outlasts-delay.md). Now all succeed, at once or on a retry.
 
-**Test.** `TestNodeThatStartsWithSlowClockAndDelayedLinkHasTrueTime`, an expected failure. It checks the time, not a buy.
+**Cost.** A new part in such a leader's entries, and the bidder's time in each bid on a drop's auction. Such a leader refuses for up to 10 s before an opening or an announcement, which shows a player who has guessed a hidden drop's ID that it exists.
+An admitted bid's `timestamp` minus `timestamp_lead` can precede the opening.
+
+**No fix for the time.** It is still early, so this node's shards open and close late. The first failed attempt has two executions with the same measurements and true times 450 ms apart, so no rule is within 100 ms in both.
+
+**Tests.** `TestLaggingLeaderRejectsNothingAfterOpening`, `TestRequestIsRejectedOnlyIfOpeningIsAfterLatestTime`, `TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening`.
+`TestMaxLagIncludesTrueTimeAfterStartWithSlowClock` and `TestMaxLagIncludesTrueTimeUnderRandomFaults` check the bound. `TestNodeThatStartsWithSlowClockAndDelayedLinkHasTrueTime` checks the time, and is an expected failure.

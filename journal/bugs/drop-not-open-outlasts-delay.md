@@ -1,4 +1,4 @@
-# drop-not-open-outlasts-delay: a node that starts with a slow clock and a delayed link rejects buys after an opening, also after the delay (open)
+# drop-not-open-outlasts-delay: a node that starts with a slow clock and a delayed link rejects buys after an opening, also after the delay (rejections fixed; the early time is open)
 
 **Found by** a model testing the [limit on increases of the time](auctions-close-early-with-fast-clock-and-dead-node.md) on real processes. The second release has it.
 The [bounds of a node's time](time-stays-early-after-start-during-delay.md) had fixed it, and that limit's tolerance of 600 ms reintroduced it. Promises TM-2, DR-10.
@@ -14,6 +14,6 @@ so the two bounds come from different majorities. Once B is dead it votes for th
 **Failed attempt.** A tolerance of 100 ms for both bounds gives the right time here. But a delayed peer then confirms a clock that is 2 s fast after the third has stepped back by 300 ms:
 `TestDelayedPeerDoesNotConfirmFastClockAfterSmallStep`. That is worse, because it closes auctions early. The node cannot tell this bug's clocks from a step back of C's by 450 ms while A's is 450 ms fast.
 
-**Fix for `buy_drop`.** [drop-not-open-after-opening](drop-not-open-after-opening.md) has the fix, and what is still open.
+**Fix for the rejections.** [drop-not-open-after-opening](drop-not-open-after-opening.md) has it, for buys, bids and draw entries, with its tests. The time has no fix, because the two executions above look the same.
 
 **Test.** `TestNodeWithSlowClockHasTrueTimeAfterDelayedPeerStops`, an expected failure. It checks the time, not a buy.

@@ -28,6 +28,8 @@ type EntryTime struct {
 	Continuity Continuity
 	// Step is the part of the advance since the previous entry that is a step of the cell's clocks.
 	Step time.Duration
+	// MaxLag is how early CellTime may be. It is zero if the leader has measured its time.
+	MaxLag time.Duration
 }
 
 // LogClock is a shard's replicated time: a function of the entries that it has applied.

@@ -56,6 +56,8 @@ type Context struct {
 	// The remaining fields do not outlive an entry.
 
 	Unreachable topology.RegionSet
+	// LatestTime is the upper bound of the cell's time. It exceeds Clock.Now only while the leader has not measured its time.
+	LatestTime hlc.Timestamp
 	// Caller and Evidence are the current command's, and nil while a message is applied.
 	Caller, Evidence []byte
 	// SettingDecidedAt is the timestamp at which the current message.KindSetting was first sent, or zero if it has none.

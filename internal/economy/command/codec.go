@@ -73,10 +73,11 @@ func ReplaceKey(encoded []byte, key KeyID) []byte {
 
 // The tags of the optional fields that follow the fingerprinted part.
 const (
-	tagPartialCatalog = 45
-	tagNotAfter       = 46
-	tagDrawSeed       = 47
-	tagReceivedAt     = 48
+	tagPartialCatalog   = 45
+	tagNotAfter         = 46
+	tagDrawSeed         = 47
+	tagReceivedAt       = 48
+	tagDatedByOtherCell = 49
 )
 
 func (c *Command) hasDrawSeed() bool {
@@ -174,7 +175,10 @@ func (c *Command) Append(buffer []byte) []byte {
 		buffer = wire.AppendBytes(append(buffer, tagPartialCatalog), c.PartialCatalog)
 	}
 	buffer = wire.AppendOptional(buffer, tagNotAfter, uint64(c.NotAfter))
-	return wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt))
+	if buffer = wire.AppendOptional(buffer, tagReceivedAt, uint64(c.ReceivedAt)); c.IsDatedByOtherCell {
+		buffer = append(buffer, tagDatedByOtherCell)
+	}
+	return buffer
 }
 
 // appendPayload appends the fingerprinted part.
@@ -325,7 +329,8 @@ func (c *Command) Decode(encoded []byte) error {
 		}
 	}
 	c.NotAfter = hlc.Timestamp(decoder.ReadOptional(tagNotAfter))
-	if c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt)); decoder.Len() != 0 {
+	c.ReceivedAt = hlc.Timestamp(decoder.ReadOptional(tagReceivedAt))
+	if c.IsDatedByOtherCell = c.ReceivedAt != 0 && decoder.SkipTag(tagDatedByOtherCell); decoder.Len() != 0 {
 		decoder.Fail()
 	}
 	return decoder.Err()

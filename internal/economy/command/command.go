@@ -120,6 +120,8 @@ type Command struct {
 	// ReceivedAt is the cell time at which this attempt of a buy_drop reached a node, or zero.
 	// It is outside the fingerprint too.
 	ReceivedAt hlc.Timestamp
+	// IsDatedByOtherCell says that ReceivedAt has not been compared with the time of the player's cell.
+	IsDatedByOtherCell bool
 	// NotAfter is zero, or the last timestamp at which this attempt may execute. It is outside the fingerprint.
 	NotAfter hlc.Timestamp
 	// DrawSeed is the node's random choice for this attempt to create a draw, and outside the fingerprint.

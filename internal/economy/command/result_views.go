@@ -156,4 +156,17 @@ func (r *Result) HasPlayerWrite() bool {
 func NewHeldStepResult() Result { return Result{Code: CodeUnavailable, Reference: 1} }
 
 // HasHeldStep reverses NewHeldStepResult.
-func (r *Result) HasHeldStep() bool { return r.Code == CodeUnavailable && r.Reference != 0 }
+func (r *Result) HasHeldStep() bool { return r.Code == CodeUnavailable && r.Reference == 1 }
+
+// NewDateCheckResult returns CodeUnavailable for a buy_drop that another cell has dated before opensAt. That cell must compare its time with shardTime.
+func NewDateCheckResult(shardTime, opensAt hlc.Timestamp) Result {
+	return Result{Code: CodeUnavailable, Reference: 2, Timestamp: shardTime, Value: int64(opensAt)}
+}
+
+// NeedsDateCheck reports whether NewDateCheckResult has made r.
+func (r *Result) NeedsDateCheck() bool { return r.Code == CodeUnavailable && r.Reference == 2 }
+
+// GetDateCheckTimes reverses NewDateCheckResult.
+func (r *Result) GetDateCheckTimes() (shardTime, opensAt hlc.Timestamp) {
+	return r.Timestamp, hlc.Timestamp(r.Value)
+}

@@ -8,7 +8,7 @@ import (
 // GetMinVersion returns the first cluster version that has the command's
 // operation and all the optional fields that it sets.
 func (c *Command) GetMinVersion() format.Version {
-	if c.NotAfter != 0 || c.IsVariantKnown || len(c.PartialCatalog) > 0 {
+	if c.NotAfter != 0 || c.IsVariantKnown || c.IsDatedByOtherCell || len(c.PartialCatalog) > 0 {
 		return format.Version3
 	}
 	hasOptionalDebits := c.Operation.GetDescriptor().fields.contains(fieldOptionalDebits) && len(c.Debits) > 0

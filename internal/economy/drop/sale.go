@@ -30,6 +30,15 @@ func (s *Set) checkDropOpen(target *Drop) command.Result {
 	return command.Passed
 }
 
+// checkOpenForPlayer is checkDropOpen on the player's shard. It refuses, which leaves the key unused, if the opening may have passed.
+func (s *Set) checkOpenForPlayer(target *Drop) command.Result {
+	result := s.checkDropOpen(target)
+	if result.Code == command.CodeDropNotOpen && target.Terms.OpensAt <= s.LatestTime {
+		return command.NewResult(command.CodeUnavailable)
+	}
+	return result
+}
+
 // isRejectedByClockLag reports whether result is drop_not_open although the buy's receivedAt is not before the opening.
 // The node that dated the buy had measured its time, which this shard's leader may not have.
 func (s *Set) isRejectedByClockLag(result command.Result, receivedAt hlc.Timestamp) bool {
@@ -61,7 +70,7 @@ func (s *Set) CheckBid(listingID uint64, bidder *holdings.Player) command.Result
 	if target == nil || !s.IsAnnounced(target) {
 		return s.RejectUnknown(listingID, command.CodeListingNotFound)
 	}
-	result := s.checkDropOpen(target)
+	result := s.checkOpenForPlayer(target)
 	if result.Code == 0 {
 		result = s.checkEligibility(target, bidder)
 	}
@@ -79,7 +88,7 @@ func (s *Set) findOpenDrop(id uint64, needsDraw bool) (*Drop, command.Result) {
 	case target.Options.IsDraw() != needsDraw:
 		return nil, command.NewResult(command.CodeWrongDropMode)
 	default:
-		return target, s.checkDropOpen(target)
+		return target, s.checkOpenForPlayer(target)
 	}
 }
 
@@ -97,7 +106,7 @@ func (s *Set) checkBuyer(target *Drop, request *command.Command, buyer *holdings
 // reserveBuy ends nearly all requests of a drop, without a hold or a message.
 func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) command.Result {
 	target, result := s.findOpenDrop(request.Target, false)
-	if s.isRejectedByClockLag(result, request.ReceivedAt) {
+	if !request.IsDatedByOtherCell && s.isRejectedByClockLag(result, request.ReceivedAt) {
 		return command.NewResult(command.CodeUnavailable)
 	}
 	if result.Code != 0 {
@@ -109,6 +118,9 @@ func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) comma
 	}
 	// A slow path must not turn a request from before a scheduled opening into the first one.
 	if opensAt := target.Terms.OpensAt; receivedAt != 0 && receivedAt < opensAt && opensAt > target.createdAt {
+		if request.IsDatedByOtherCell {
+			return command.NewDateCheckResult(s.Clock.Now, opensAt)
+		}
 		return command.Result{Code: command.CodeDropNotOpen, Value: int64(opensAt)}
 	}
 	if result := s.checkBuyer(target, request, buyer); result.Code != 0 {
@@ -125,6 +137,9 @@ func (s *Set) reserveBuy(request *command.Command, buyer *holdings.Player) comma
 		return result
 	}
 	s.countRequest(target)
+	if target.IsOfVersion1() && s.Version >= format.Version3 {
+		receivedAt = s.Clock.Now // The bucket of such a drop uses the date only for isRejectedByClockLag.
+	}
 	result = s.Holds.SendRequest(request, buyer, decider, message.Arguments{Signed: int64(receivedAt)})
 	s.ChangeClaimCount(buyer, request.Target, 1)
 	return result
@@ -148,6 +163,8 @@ func (s *Set) decideBuy(request *message.Request) command.Result {
 	if result := s.checkDropOpen(target); result.Code != 0 && !s.isRejectedByClockLag(result, hlc.Timestamp(request.Arguments.Signed)) {
 		return result
 	}
+	// An early bucket waits, so that the sale is not dated before the opening.
+	queued.servedFrom = max(queued.servedFrom, min(target.Terms.OpensAt, s.LatestTime))
 	// A copy that passes through on its way to other waiters does not reopen the bucket.
 	isSoldOut := target.sentHint.isSoldOut || target.wasSoldOut || target.Stock.IsSoldOut()
 	if isSoldOut && queued.receivedAt >= target.queue.getLastArrival() {

@@ -47,7 +47,7 @@ func (s *Set) IsAnnouncementUnapplied(id uint64, deadline hlc.Timestamp) bool {
 // RejectUnknown ends a command on a drop or a drop's auction that this shard
 // does not have or has not announced. It returns notFound only if id is known not to exist.
 func (s *Set) RejectUnknown(id uint64, notFound command.Code) command.Result {
-	if s.IsVisibilityUnknown(id) {
+	if s.IsVisibilityUnknown(id) || s.LatestTime > s.Clock.Now && s.IsAnnouncementUnapplied(id, s.LatestTime) {
 		return command.NewResult(command.CodeUnavailable)
 	}
 	creator, isUnknown := s.FindUnknownCreator(id)

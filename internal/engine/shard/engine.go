@@ -192,6 +192,7 @@ func (e *Engine) startCall(call *Call) {
 	case !e.checkCommandVersion(call):
 		e.completeCall(call)
 	default:
+		e.markBuyForOtherCell(call)
 		e.routeCall(call)
 	}
 }
@@ -213,6 +214,10 @@ func (e *Engine) completeCall(call *Call) {
 	if call.Result.Code == command.CodeKeyRedirect {
 		call.Command, call.Result = command.ReplaceKey(call.Command, call.Result.GetRedirectKey()), command.Result{}
 		e.repeatCall(call)
+		return
+	}
+	if call.Result.NeedsDateCheck() && call.origin == 0 {
+		e.checkBuyDate(call)
 		return
 	}
 	e.callCount--

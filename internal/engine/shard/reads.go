@@ -181,7 +181,7 @@ func (e *Engine) serveReads() {
 // executeReads changes nothing of the Engine, so shards may run it concurrently.
 func (l *leader) executeReads() {
 	reads := &l.reads
-	l.replica.reader.CellTime = l.engine.GetCellTime()
+	l.replica.reader.CellTime, l.replica.reader.MaxTimeLag = l.engine.GetCellTime(), l.engine.host.GetMaxCellTimeLag()
 	l.replica.reader.TimestampLead = l.engine.hybridClock.GetObserved().Sub(l.replica.reader.CellTime)
 	l.replica.reader.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
 	for _, call := range reads.arrived {

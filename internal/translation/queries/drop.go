@@ -77,6 +77,9 @@ func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
 // checkUnappliedChange refuses a read of id while other shards may have applied a change that this one has not.
 func (r *Reader) checkUnappliedChange(id uint64, isDueBy func(hlc.Timestamp) bool) *sunreachv1.ReadResponse {
 	if r.CellTime == 0 || !isDueBy(r.CellTime.Add(maxAnnouncementLead+min(max(r.TimestampLead, 0), maxAwaitedTimestampLead))) {
+		if r.MaxTimeLag > 0 && isDueBy(r.CellTime.Add(r.MaxTimeLag)) {
+			return r.buildCatchUpError(id)
+		}
 		return nil
 	}
 	r.IsEntryImminent = !isDueBy(r.CellTime.Add(-maxAnnouncementLag))

@@ -23,6 +23,8 @@ type Reader struct {
 	economy.View
 	// CellTime is the current time, or zero. The state's is that of its last entry, which may precede a downtime.
 	CellTime hlc.Timestamp
+	// MaxTimeLag is how early CellTime may be.
+	MaxTimeLag time.Duration
 	// TimestampLead is how far the latest timestamp of any cell is ahead of CellTime.
 	TimestampLead time.Duration
 	// IsEntryImminent is set by a refusal that the shard's next entries should end. The caller clears it, and may repeat the query.

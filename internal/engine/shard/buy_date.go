@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+// A drop opens by the time of the buyer's cell, but the receiving node dates a buy by that of its own.
+// So the shard does not reject a buy for another cell's date. It returns its time, and the receiving node repeats the buy.
+
+// markBuyForOtherCell sets IsDatedByOtherCell in a dated buy that this node has received for a shard of another cell.
+func (e *Engine) markBuyForOtherCell(call *Call) {
+	if call.origin != 0 || call.Command == nil || e.getRoute(call.Shard).replica != nil || e.world.GetClusterVersion() < format.Version3 ||
+		command.Peek(call.Command).Operation != command.OperationBuyDrop {
+		return
+	}
+	if buy := &e.decodedCommand; buy.Decode(call.Command) == nil && buy.ReceivedAt != 0 {
+		buy.IsDatedByOtherCell = true
+		call.Command = buy.Append(make([]byte, 0, len(call.Command)+1))
+	}
+}
+
+// checkBuyDate repeats a buy that is dated before an opening and reached its shard after it.
+// A delay only lowers minOffset, so with right clocks the date stays the same.
+func (e *Engine) checkBuyDate(call *Call) {
+	buy := &e.decodedCommand
+	shardTime, opensAt := call.Result.GetDateCheckTimes()
+	if buy.Decode(call.Command) != nil {
+		e.failCall(call, command.CodeUnavailable)
+		return
+	}
+	// The second term applies if this cell's time has stepped back since it dated the buy.
+	now := max(e.GetCellTime(), buy.ReceivedAt.Add(e.now-call.submittedAt))
+	minOffset := max(0, shardTime.Sub(now))
+	buy.ReceivedAt, buy.IsDatedByOtherCell = buy.ReceivedAt.Add(minOffset), false
+	if buy.ReceivedAt < opensAt && minOffset > maxSharedLead {
+		// The cells' clocks differ, and the opening was within the round trip.
+		e.failCall(call, command.CodeUnavailable)
+		return
+	}
+	call.Command, call.Result = buy.Append(nil), command.Result{}
+	e.repeatCall(call)
+}

@@ -1,0 +1,122 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/lab/history"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+// executeDatedWrite returns the code of one attempt at entry, which dates a buy by its cell's time.
+func (s *script) executeDatedWrite(entry *machine, request *sunreachv1.WriteRequest) (code string) {
+	owner, encoded := s.encodeWrite(request)
+	invoked := s.getWallTime()
+	var decoded command.Command
+	if s.requireNoError(decoded.Decode(encoded)); decoded.ReceivedAt != 0 {
+		decoded.ReceivedAt = decoded.ReceivedAt.Add(entry.clockOffset)
+	}
+	s.sendCall(entry, &shard.Call{Shard: owner, Command: decoded.Append(nil), Wait: 2 * time.Second}, func(call *shard.Call) {
+		code = call.Result.Code.String()
+		s.writer.RecordWrite(request, protocol.BuildWriteResponse(&call.Result, s.world.Regions, s.catalog), history.Call{Invoked: invoked, Completed: s.getWallTime()})
+	})
+	s.runUntil(s.now+recoveryTimeout, func() bool { return code != "" })
+	return code
+}
+
+// The buyer's cell has the true time, and is 40 to 140 ms from the receiving node.
+func TestOpeningDoesNotDependOnClocksOfReceivingRegion(t *testing.T) {
+	for _, test := range []struct {
+		clockOffset, sinceOpening time.Duration
+		expectedCode              string
+	}{
+		{450 * time.Millisecond, -350 * time.Millisecond, "drop_not_open"},
+		{450 * time.Millisecond, 10 * time.Millisecond, "ok"},
+		{0, -20 * time.Millisecond, "drop_not_open"},
+		{0, time.Millisecond, "ok"},
+		{-450 * time.Millisecond, -350 * time.Millisecond, "drop_not_open"},
+		{-450 * time.Millisecond, 10 * time.Millisecond, "unavailable"},
+		{-450 * time.Millisecond, 250 * time.Millisecond, "ok"},
+	} {
+		t.Run(fmt.Sprintf("clock_offset=%v/since_opening=%v", test.clockOffset, test.sinceOpening), func(t *testing.T) {
+			runCase(t, func(s *script) {
+				var entry *machine
+				for _, member := range s.machines {
+					if member.region == 1 {
+						entry, member.clockOffset = member, test.clockOffset
+					}
+				}
+				s.cellClockLead = max(s.cellClockLead, test.clockOffset)
+				opensAt := s.getWallTime().Add(5 * time.Second)
+				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:10 opens_at:%d}`, opensAt).Id
+				s.runFor(opensAt.Sub(s.getWallTime()) + test.sinceOpening)
+				if code := s.executeDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id)); code != test.expectedCode {
+					s.failRun("the buy has code=%s, expected %s", code, test.expectedCode)
+				}
+			})
+		})
+	}
+}
+
+// startLaggingNode leaves the first cell with two nodes, one of which is early by lag and cannot measure its time.
+func (s *script) startLaggingNode(lag time.Duration) (accurate, lagging *machine) {
+	cell := s.getCell()
+	for _, member := range cell {
+		member.clockOffset = 0
+	}
+	accurate, lagging = cell[2], cell[0]
+	lagging.killProcess()
+	s.runFor(2 * time.Second)
+	s.network.getLink(cell[1], lagging).latency += lag
+	lagging.clockOffset = -2 * lag
+	lagging.startProcess()
+	s.runFor(20 * time.Second)
+	cell[1].killProcess()
+	s.network.getLink(cell[1], lagging).latency -= lag
+	s.runFor(25 * time.Second)
+	s.scheduleAfter(20*time.Second, func() {
+		lagging.clockOffset = 0
+		cell[1].startProcess()
+	})
+	return accurate, lagging
+}
+
+func TestLaggingLeaderRejectsNothingAfterOpening(t *testing.T) {
+	for _, announcementLead := range []time.Duration{0, 2 * time.Second} {
+		reportFailures(t, runCaseVariant(0, func(s *script) {
+			accurate, lagging := s.startLaggingNode(450 * time.Millisecond)
+			players := []string{s.sender, s.createPlayer(1, 2000), s.createPlayer(topology.NewShardID(1, 0), 2000)}
+			opensAt := s.getWallTime().Add(5 * time.Second)
+			terms := fmt.Sprintf(`item:"mount" currency:"gold" price:10 stock_count:10 player_limit:20 opens_at:%d announces_at:%d`, opensAt, opensAt.Add(-announcementLead))
+			drawID := s.requireWrite(s.sender, `create_drop{%s mode:DROP_MODE_DRAW entry_duration_ms:5000}`, terms).Id
+			saleID := s.requireWrite(s.sender, `create_drop{%s auction_count:12 auction{starting_bid:10} auction_duration_ms:5000}`, terms).Id
+			_, response := s.executeRead(s.world.GetShardMap().GetObjectShard(saleID), newDropQuery(saleID))
+			s.runFor(opensAt.Sub(s.getWallTime()) + 50*time.Millisecond)
+			if s.findLeader(s.shard) != lagging {
+				s.failRun("node=%d does not lead shard=%s", lagging.id, s.shard)
+			}
+			for _, player := range players {
+				requests := []*sunreachv1.WriteRequest{s.newRequest(player, `enter_draw{drop_id:%d}`, drawID), s.newRequest(player, buyDropFormat, saleID)}
+				for _, auctionID := range response.GetDrop().GetAuctionListingIds() {
+					requests = append(requests, s.newRequest(player, dropBidFormat, auctionID))
+				}
+				for _, request := range requests {
+					s.startWrite(write{request: request, entry: accurate, done: func(final *sunreachv1.WriteResponse) {
+						if final.Outcome != outcomeOK && final.GetError().GetCode() != "bid_too_low" {
+							s.failRun("request {%v} has response {%v}, expected ok or bid_too_low", request, final)
+						}
+					}})
+				}
+			}
+			code, _ := s.executeRead(s.shard, newDropQuery(saleID))
+			if s.runFor(20 * time.Second); code != "unavailable" {
+				s.failRun("get_drop on shard=%s has code=%s, expected unavailable", s.shard, code)
+			}
+		}))
+	}
+}
