@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type dropReader struct {
 	readShard   func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
 	getShardMap func() topology.ShardMap
 	getCellTime func() time.Time
+	// isTimeConfirmed, if set, reports whether a later getCellTime is reliable.
+	isTimeConfirmed func() bool
 
 	// announcedIDs has the drops that players have read.
 	announcedIDs sync.Map
@@ -57,15 +60,16 @@ func (s *Server) readShard(ctx context.Context, id topology.ShardID, request *su
 }
 
 func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	for startedAt := time.Now(); ; time.Sleep(reportPollInterval) {
+	startTime := r.getConfirmedTime()
+	for deadline := time.Now().Add(bucketTimeout); ; time.Sleep(reportPollInterval) {
 		response, bucketResponses, err := r.readFixedPriceSales(ctx, request)
 		drop := response.GetDrop()
 		if drop == nil {
 			return response, err
 		}
 		isBehind, isUnconfirmed := r.checkAuctionEnds(ctx, request, response)
-		if isSelling := markSellingBuckets(drop, bucketResponses); !isBehind && !isSelling || time.Since(startedAt) > bucketTimeout {
-			drop.Stale = drop.GetStale() || isBehind || isUnconfirmed || r.isScheduleBehind(drop, startedAt) ||
+		if isSelling := markSellingBuckets(drop, bucketResponses); !isBehind && !isSelling || time.Now().After(deadline) {
+			drop.Stale = drop.GetStale() || isBehind || isUnconfirmed || isScheduleBehind(drop, startTime) ||
 				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
 			drop.ShardEndedAuctionCount = 0
 			r.recordProgress(drop)
@@ -78,11 +82,11 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 func (r *dropReader) readDropForPlayer(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	id := request.GetGetDrop().GetDropId()
 	if _, isAnnounced := r.announcedIDs.Load(id); !isAnnounced {
-		startedAt := time.Now()
+		startTime := r.getConfirmedTime()
 		response, err := r.readShard(ctx, topology.GetObjectCreator(id), request)
 		switch drop := response.GetDrop(); {
-		case drop.GetUnannounced() && r.isScheduleBehind(drop, startedAt):
-			return protocol.BuildReadError(command.CodeUnavailable, "the creator of drop_id=%d has not announced it yet, because its clocks are behind this region's", id), nil
+		case drop.GetUnannounced() && isScheduleBehind(drop, startTime):
+			return buildLateAnnouncementError(id), nil
 		case drop == nil || drop.GetUnannounced():
 			return response, err
 		}
@@ -91,15 +95,39 @@ func (r *dropReader) readDropForPlayer(ctx context.Context, request *sunreachv1.
 	return r.readDrop(ctx, request)
 }
 
-// isScheduleBehind reports whether drop, the creator's view, lacks an announcement or opening that was due in this node's cell at startedAt.
-func (r *dropReader) isScheduleBehind(drop *sunreachv1.Drop, startedAt time.Time) bool {
-	wasDue := func(scheduledAt int64) bool {
-		return scheduledAt <= r.getCellTime().Add(-time.Since(startedAt)).UnixMicro()
+// readFirstEntryPage answers a list_draw_entries without a page token.
+func (r *dropReader) readFirstEntryPage(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	id, startTime := request.GetListDrawEntries().GetDropId(), r.getConfirmedTime()
+	creator := topology.GetObjectCreator(id)
+	response, err := r.readShard(ctx, creator, request)
+	if protocol.FindCode(response.GetError().GetCode()) == command.CodeDropNotFound {
+		query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}
+		view, _ := r.readShard(ctx, creator, &sunreachv1.ReadRequest{Query: query}) // After an error, view is nil.
+		if isScheduleBehind(view.GetDrop(), startTime) {
+			return buildLateAnnouncementError(id), nil
+		}
 	}
+	return response, err
+}
+
+func buildLateAnnouncementError(id uint64) *sunreachv1.ReadResponse {
+	return protocol.BuildReadError(command.CodeUnavailable, "the creator of drop_id=%d has not announced it yet, because its clocks are behind this region's", id)
+}
+
+// getConfirmedTime returns the cell's time in microseconds, or math.MinInt64 while that may be one wrong clock's.
+func (r *dropReader) getConfirmedTime() int64 {
+	if r.isTimeConfirmed == nil || !r.isTimeConfirmed() {
+		return math.MinInt64
+	}
+	return r.getCellTime().UnixMicro()
+}
+
+// isScheduleBehind reports whether drop, the creator's view, lacks an announcement or opening that was due at startTime.
+func isScheduleBehind(drop *sunreachv1.Drop, startTime int64) bool {
 	if drop.GetUnannounced() {
-		return (drop.GetState() == "scheduled" || drop.GetState() == "paused") && wasDue(drop.GetTerms().GetAnnouncesAt())
+		return (drop.GetState() == "scheduled" || drop.GetState() == "paused") && drop.GetTerms().GetAnnouncesAt() <= startTime
 	}
-	return drop.GetState() == "scheduled" && wasDue(drop.GetTerms().GetOpensAt())
+	return drop.GetState() == "scheduled" && drop.GetTerms().GetOpensAt() <= startTime
 }
 
 // checkAuctionEnds reports whether response, the creator's view, lacks the end of an auction, and whether a shard did not answer.

@@ -97,9 +97,27 @@ func TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing(t *testing.T) {
 	})
 }
 
+func TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue(t *testing.T) {
+	hidden := &sunreachv1.Drop{State: "scheduled", Unannounced: true, Terms: &sunreachv1.CreateDrop{AnnouncesAt: 1}}
+	readShard := func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		if request.GetGetDrop() == nil {
+			return &sunreachv1.ReadResponse{Error: &sunreachv1.Error{Code: "drop_not_found"}}, nil
+		}
+		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: hidden}}, nil
+	}
+	for isConfirmed, expected := range map[bool][2]string{true: {"unavailable", "unavailable"}, false: {"", "drop_not_found"}} {
+		reader := dropReader{getCellTime: time.Now, isTimeConfirmed: func() bool { return isConfirmed }, readShard: readShard}
+		drop, dropErr := reader.readDropForPlayer(t.Context(), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{}}})
+		entries, entriesErr := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{})
+		if actual := [2]string{drop.GetError().GetCode(), entries.GetError().GetCode()}; actual != expected || dropErr != nil || entriesErr != nil {
+			t.Errorf("is_confirmed=%t: got codes %q and errors %v, expected %q", isConfirmed, actual, errors.Join(dropErr, entriesErr), expected)
+		}
+	}
+}
+
 // readDropAsPlayer reads a drop whose creator answers with creatorView after 100 ms.
 func readDropAsPlayer(t *testing.T, creatorView *sunreachv1.Drop) *sunreachv1.ReadResponse {
-	reader := dropReader{getCellTime: time.Now, readShard: func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	reader := dropReader{getCellTime: time.Now, isTimeConfirmed: func() bool { return true }, readShard: func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		time.Sleep(100 * time.Millisecond)
 		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: proto.CloneOf(creatorView)}}, nil
 	}}

@@ -31,6 +31,7 @@ var tooManySharedCallsResponse = protocol.BuildReadError(command.CodeOverloaded,
 func (s *Server) registerSharedReads() {
 	getShardMap := func() topology.ShardMap { return s.config.Backend.GetWorld().GetShardMap() }
 	drops := &dropReader{readShard: s.readShard, getCellTime: s.getCellTime, getShardMap: getShardMap}
+	drops.isTimeConfirmed = func() bool { return s.config.Verifier.IsTimeConfirmed() }
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
 		Start:         s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead,
 		playerHandler: &ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.readDropForPlayer).startRead},
@@ -40,6 +41,10 @@ func (s *Server) registerSharedReads() {
 		Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 			return s.readDropPage(ctx, drops, request)
 		},
+	})
+	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrawEntries)(nil), ReadHandler{
+		Accepts: func(request *sunreachv1.ReadRequest) bool { return request.GetListDrawEntries().GetPageToken() == "" },
+		Read:    drops.readFirstEntryPage,
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.readWinnerPage})
 
