@@ -135,7 +135,9 @@ func (s *State) applySettingNotice(notice *message.Notice) error {
 	if s.context.SettingDecidedAt = 0; err != nil {
 		return err
 	}
-	if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
+	if s.drops.EndsRetractedDrop(notice.Payload) {
+		s.holds.AcknowledgeLateSetting(notice)
+	} else if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
 		s.holds.AcknowledgeSetting(notice)
 	}
 	return nil

@@ -20,7 +20,7 @@ Dating actions by their age, as for the trading switch: that would extend [outag
 
 **Discarded attempt.** An active drop waited for the response of the pause's own region. It passed the tests of that time, but by reading refused bids for 10 s if that region was down.
 
-**Cost.** About 12 bytes per action in the definition of a drop with auctions or a draw, and about 60 more lines. After concurrent actions a shard may send a request without any downtime,
+**Cost.** About 12 bytes per action in the definition of a drop with auctions or a draw, and 67 more lines. After concurrent actions a shard may send a request without any downtime,
 which defers its closes by a round trip, or by up to 10 s if a region does not answer.
 
 **Limits**, by reading. A resumption that arrives after its pause became final does not shorten a deadline, as in [outage-ended-twice](outage-ended-twice.md).
