@@ -306,3 +306,26 @@ func TestPauseOfVersion2CountsUntilConcurrentResumption(t *testing.T) {
 	w.healNetwork()
 	requireEqual(t, "extension", w.getExtension(auction, closesAt), 10*time.Second)
 }
+
+// The west has heard of no pause, and resumes while the south is down again.
+func TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, auction, _ := w.createSouthAuction(operator)
+	w.isolateRegion(1, true)
+	restart := w.stopRegion(2)
+	w.advanceWithEntries(50 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+	w.advanceWithEntries(20 * time.Second)
+	restart()
+	w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
+	w.reconnectAllButWest()
+	w.advanceWithEntries(12 * time.Second)
+	restart = w.stopRegion(2)
+	w.advanceWithEntries(4 * time.Second)
+	w.requireWrite("ok", "west:0", controlDropFormat, id, "RESUME")
+	restart()
+	w.getDelay = func(source, _ topology.ShardID) time.Duration { return time.Duration(source.Region()/2) * time.Second }
+	w.healNetwork()
+	w.advanceWithEntries(4 * time.Second)
+	requireEqual(t, "remaining time", w.getExtension(auction, w.now), 6*time.Second)
+}

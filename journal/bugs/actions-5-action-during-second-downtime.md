@@ -9,4 +9,4 @@ The test shows the bug with a second downtime of 4 s, and not with one of 20 s.
 
 **Fix**, from version 3: the history of [resume-before-pause](resume-before-pause.md), which has the cost. `IsCloseDeferred` also includes the pauses that are not final yet.
 
-**Test.** `TestActionDuringSecondDowntimeCountsSupersededPause` fails without the fix. Both real-process cases pass.
+**Test.** `TestActionDuringSecondDowntimeCountsSupersededPause` and `TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen` fail without the fix. Both real-process cases pass.
