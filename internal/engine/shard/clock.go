@@ -38,7 +38,8 @@ type stepMeasurement struct {
 // measureRecentStep returns the sum of the steps forward of the cell's time since it last had none for recentStepPeriod.
 func (e *Engine) measureRecentStep() time.Duration {
 	recent, origin := &e.recentStep, e.GetCellTime().Add(-e.now)
-	if recent.origin == 0 && (!e.host.HasMajorityTime() || e.date.isUnchecked || e.date.logTime == 0) {
+	if !e.host.HasMajorityTime() || recent.origin == 0 && (e.date.isUnchecked || e.date.logTime == 0) {
+		*recent = stepMeasurement{}
 		return 0 // A started node's change from its own clock to its cell's time is no step of the cell.
 	}
 	if e.now >= recent.expiresAt {

@@ -14,7 +14,7 @@ type timeConfirmation struct {
 // Until isConfirmed, now may be that of one wrong clock, but is not before the log's time plus the time since it was applied.
 func (e *Engine) EstimateCellTime() (now hlc.Timestamp, isConfirmed bool) {
 	confirmation, logTime := &e.timeConfirmation, e.date.logTime
-	if confirmation.isFinal || e.host.HasMajorityTime() && !e.date.isUnchecked {
+	if e.host.HasMajorityTime() && (confirmation.isFinal || !e.date.isUnchecked) {
 		confirmation.isFinal = confirmation.isFinal || logTime != 0
 		return e.GetCellTime(), true
 	}

@@ -9,6 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 const clockError = 30 * 24 * time.Hour
@@ -327,4 +328,38 @@ func TestCellWhoseClocksDisagreeRecordsTheirCorrection(t *testing.T) {
 		s.awaitRecovery()
 		s.requireClockSteps(20 * time.Second)
 	}))
+}
+
+// The first node has a majority's time, then only a tie with the slow clock, and then a majority's again.
+func TestMajorityThatIsLostDuringTheStartRecordsNoClockStep(t *testing.T) {
+	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 5, 5)} }
+	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
+		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}
+		cell := s.getCell()
+		for _, member := range cell {
+			member.killProcess()
+		}
+		s.runFor(8 * time.Second)
+		cell[2].clockOffset = -20 * time.Second
+		for _, member := range cell[:3] {
+			member.startProcess()
+		}
+		s.runFor(2 * time.Second)
+		if _, isConfirmed := cell[0].process.engine.EstimateCellTime(); !isConfirmed {
+			t.Error("the median of three of five clocks is not confirmed")
+		}
+		cell[1].killProcess()
+		s.runFor(2 * time.Second)
+		if _, isConfirmed := cell[0].process.engine.EstimateCellTime(); isConfirmed {
+			t.Error("the time of a node that hears only the slow clock is confirmed")
+		}
+		for _, member := range []*machine{cell[1], cell[3], cell[4]} {
+			member.startProcess()
+		}
+		s.awaitRecovery()
+		for _, shard := range s.world.Regions.ListShards() {
+			s.sender = s.createPlayer(shard, 0)
+			s.requireClockSteps()
+		}
+	}).Failures)
 }
