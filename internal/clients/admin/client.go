@@ -103,13 +103,13 @@ func callNodes[Response any](ctx context.Context, c *Client, addresses []string,
 // GetWorld returns the highest version of the topology among the profile's nodes.
 // A version that may be unpublished counts only if no other node answers.
 func (c *Client) GetWorld(ctx context.Context) (*topology.World, error) {
-	world, _, err := c.queryWorld(ctx)
+	world, _, err := c.queryWorld(ctx, c.profile.Addresses)
 	return world, err
 }
 
 // GetPublishedWorld is GetWorld that returns an error instead of a version that may be unpublished.
 func (c *Client) GetPublishedWorld(ctx context.Context) (*topology.World, error) {
-	world, isPublished, err := c.queryWorld(ctx)
+	world, isPublished, err := c.queryWorld(ctx, c.profile.Addresses)
 	if err == nil && !isPublished {
 		return nil, fmt.Errorf("topology version %d may be unpublished: only node %s answered, which has joined no shard; start another node",
 			world.Version, world.FindLatestSuccessor().Name)
@@ -128,11 +128,11 @@ func (c *Client) isPublicationProven(ctx context.Context, world *topology.World,
 	return slices.ContainsFunc(replicas, func(replica *sunreachv1.ReplicaStatus) bool { return replica.AppliedIndex > 0 })
 }
 
-func (c *Client) queryWorld(ctx context.Context) (newest *topology.World, isPublished bool, err error) {
+func (c *Client) queryWorld(ctx context.Context, addresses []string) (newest *topology.World, isPublished bool, err error) {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startLateAnswerTimeout := sync.OnceFunc(func() { time.AfterFunc(lateAnswerTimeout, cancel) })
-	documents, errs := callNodes(callContext, c, c.profile.Addresses,
+	documents, errs := callNodes(callContext, c, addresses,
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (string, error) {
 			document, err := service.GetWorld(ctx, &sunreachv1.GetWorldRequest{})
 			if err == nil {
@@ -152,7 +152,7 @@ func (c *Client) queryWorld(ctx context.Context) (newest *topology.World, isPubl
 			continue
 		}
 		clusterVersion = max(clusterVersion, world.ClusterVersion)
-		if !slices.Contains(documents[index+1:], document) && !c.isPublicationProven(ctx, world, c.profile.Addresses[index]) {
+		if !slices.Contains(documents[index+1:], document) && !c.isPublicationProven(ctx, world, addresses[index]) {
 			unpublished = world
 		} else if newest == nil || world.GetRank() > newest.GetRank() {
 			newest = world
@@ -163,9 +163,9 @@ func (c *Client) queryWorld(ctx context.Context) (newest *topology.World, isPubl
 	}
 	if newest == nil {
 		if index := slices.IndexFunc(errs, isTokenDenied); index >= 0 {
-			return nil, false, fmt.Errorf("%s denied the token: %w", c.profile.Addresses[index], errs[index])
+			return nil, false, fmt.Errorf("%s denied the token: %w", addresses[index], errs[index])
 		}
-		return nil, false, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), c.profile.Addresses[0], errs[0])
+		return nil, false, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), addresses[0], errs[0])
 	}
 	return newest.WithClusterVersion(clusterVersion), true, nil
 }

@@ -22,14 +22,15 @@ type RollingRestart struct {
 // ever has two replicas down, and returns once the last has left quarantine.
 // It follows changes of the topology, and also restarts the nodes that they add to an unfinished region.
 func (r RollingRestart) Run(ctx context.Context, client *Client, world *topology.World) error {
-	refreshWorld := func() *topology.World {
-		if current, err := client.GetPublishedWorld(ctx); err == nil && current.GetRank() > world.GetRank() {
-			world = current
-		}
-		return world
-	}
 	isRestarted := map[topology.NodeID]bool{}
 	for region := range topology.RegionID(len(world.Regions)) {
+		refreshWorld := func() *topology.World {
+			// After an error, isPublished is false, and the next poll asks again.
+			if current, isPublished, _ := client.queryWorld(ctx, listGRPCAddresses(listRegionPeers(world, region))); isPublished && current.GetRank() > world.GetRank() {
+				world = current
+			}
+			return world
+		}
 		for {
 			if err := pollWithProgress(ctx, r.ReportProgress, func() error {
 				err := client.checkRegionReadiness(ctx, world, region)
@@ -67,7 +68,7 @@ func (r RollingRestart) restartNode(ctx context.Context, client *Client, node to
 		return err
 	}
 	// RestartNode may return while the old process still answers.
-	return PollUntil(ctx, func() error {
+	return pollWithProgress(ctx, r.ReportProgress, func() error {
 		after := client.collectReports(ctx, []topology.Node{node}, withTotals)[0]
 		if after.Status == nil {
 			if current, _ := refreshWorld().FindNode(node.ID); current == nil {

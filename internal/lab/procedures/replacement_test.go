@@ -19,6 +19,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
+	"github.com/sulvane/sunreach/internal/clients/profile"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 	"github.com/sulvane/sunreach/internal/operator/provision"
@@ -215,19 +216,60 @@ func TestRemovalThatMayHaveTakenEffectIsNotWithdrawn(t *testing.T) {
 			}
 			w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
 			w.waitForError("may have taken effect", func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
-			w.waitUntil(func() error {
-				options := provision.Options{Replacement: provision.Replacement{Mode: provision.RemovalUnchecked}}
-				editor, err := w.GetDirectory().OpenEditor(w.ctx, options, func(message string) { t.Log(message) })
-				if err != nil {
-					return err
-				}
-				w.world = editor.GetWorld()
-				return editor.Close()
-			})
+			for _, node := range w.nodes[testCase.stoppedCount:2] {
+				w.requireNoError(w.Kill(node.ID))
+			}
+			w.waitForError("may have taken effect", func() error { return w.acceptLossOfNode(w.nodes[2]) })
+			w.waitUntil(func() error { return w.acceptLossOfNode(w.nodes[0]) })
 			if w.world.Version != recorded.Version {
 				t.Errorf("got topology version=%d with RemovalUnchecked, expected the recorded version=%d", w.world.Version, recorded.Version)
 			}
 		})
+	}
+}
+
+// acceptLossOfNode reconciles the directory as `replace-node --accept-data-loss` does.
+func (w *editedWorld) acceptLossOfNode(lost topology.Node) error {
+	options := provision.Options{Replacement: provision.Replacement{NodeName: lost.Name, Mode: provision.RemovalUnchecked}}
+	editor, err := w.GetDirectory().OpenEditor(w.ctx, options, func(message string) { w.t.Log(message) })
+	if err != nil {
+		return err
+	}
+	w.world = editor.GetWorld()
+	return editor.Close()
+}
+
+func TestUnpublishedRemovalOfTheOnlySurvivorIsWithdrawn(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	survivor, machine := w.nodes[0], w.allocateMachines(1)[0]
+	w.waitForError("no node accepted", func() error {
+		return w.editTopology(func(editor *provision.Editor) error {
+			w.requireNoError(errors.Join(w.Kill(survivor.ID), w.Kill(w.nodes[1].ID), w.Kill(w.nodes[2].ID)))
+			_, err := editor.ReplaceNodeInMode(w.ctx, survivor.Name, machine, provision.RemovalUnchecked)
+			return err
+		})
+	})
+	w.requireNoError(w.Restart(survivor.ID))
+	w.waitUntil(func() error { return w.acceptLossOfNode(w.nodes[1]) })
+	if !slices.Equal(w.world.ListNodes(), w.nodes) {
+		t.Errorf("got nodes %v, expected the initial nodes %v", w.world.ListNodes(), w.nodes)
+	}
+}
+
+// The removed node starts again, and another has its first copy of the topology.
+func TestPublishedRemovalIsNeverWithdrawn(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	initial := w.world
+	w.requireNoError(w.Kill(w.nodes[0].ID))
+	w.requireReplacement(w.nodes[0].Name, provision.RemovalImmediate)
+	expectedVersion := w.world.Version
+	w.requireNoError(errors.Join(w.Kill(w.nodes[1].ID), w.Kill(w.nodes[2].ID)))
+	w.requireNoError(topology.SaveWorld(w.GetDirectory().GetNodePath(w.nodes[1].Name)+"/world.toml", initial))
+	w.requireNoError(errors.Join(w.Restart(w.nodes[0].ID), w.Restart(w.nodes[1].ID)))
+	w.requireNoError(w.GetAdmin().WaitForNodes(w.ctx, w.nodes[:2], func(string) {}))
+	w.waitUntil(func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
+	if w.world.Version != expectedVersion {
+		t.Errorf("got topology version=%d, expected %d", w.world.Version, expectedVersion)
 	}
 }
 
@@ -243,6 +285,7 @@ func TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns(t *testing.T) {
 		})
 		return errors.Join(w.Kill(w.nodes[1].ID), w.Kill(w.nodes[2].ID))
 	}))
+	w.requireNoError(os.Remove(string(w.GetDirectory()) + "/published-version"))
 	reconcileWorld := func() error { return w.editTopology(func(*provision.Editor) error { return nil }) }
 	w.waitForError("may be unpublished", reconcileWorld)
 	for _, node := range w.nodes[1:] {
@@ -440,7 +483,12 @@ func TestRollingRestartFollowsAReplacement(t *testing.T) {
 		w.startAddedNodes()
 		return nil
 	}}
-	w.requireNoError(restart.Run(w.ctx, w.GetAdmin(), w.world))
+	clientProfile, err := profile.Load(w.GetDirectory().GetProfilePath())
+	w.requireNoError(err)
+	clientProfile.Addresses = []string{w.nodes[0].GRPCAddress}
+	client := admin.NewClient(clientProfile)
+	defer client.Close()
+	w.requireNoError(restart.Run(w.ctx, client, w.world))
 	if slices.Sort(restartedIDs); !slices.Equal(restartedIDs, []topology.NodeID{1, 2, 3, w.world.LastNodeID}) {
 		t.Errorf("restarted the nodes %v, expected each of both topologies once", restartedIDs)
 	}

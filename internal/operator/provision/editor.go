@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -89,11 +90,10 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 	case running.Version < e.world.Version:
 		e.world = e.world.WithClusterVersion(running.GetClusterVersion())
 		return e.resolveRecordedWorld(ctx, running)
-	case running.GetRank() != e.world.GetRank():
-		// Another copy of the directory has published a later version, or another topology of this one.
-		if err := e.directory.updateWorld(running); err != nil {
-			return err
-		}
+	}
+	// Another copy of the directory may have published a later version, or another topology of this one.
+	if err := e.directory.recordPublication(running); err != nil {
+		return err
 	}
 	e.world = running
 	e.updateOutdatedNodes(ctx)
@@ -106,23 +106,34 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 // replacement whose successor runs is checked again instead.
 func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.World) error {
 	removed := running.ListRemovedPeers(e.world)
-	if len(removed) == 0 {
-		return e.client.PublishWorld(ctx, e.world, running.ListPeers())
+	isPublished, err := e.directory.isPublicationRecorded(e.world.Version)
+	if err != nil {
+		return err
 	}
 	reports := e.client.GetBriefStatus(ctx, running).Nodes
-	isPublished := slices.ContainsFunc(reports, func(node admin.NodeReport) bool { return node.Status.GetTopologyVersion() >= e.world.Version })
-	switch err := e.checkUnpublished(running, removed[0].ID, reports); {
-	case isPublished, err != nil && e.options.Replacement.Mode == RemovalUnchecked:
-		return e.client.PublishWorld(ctx, e.world, running.ListPeers())
-	case err != nil:
-		return fmt.Errorf("topology version %d lacks node %s and may have taken effect, but %w; start more nodes, "+
-			"or if they are lost run `sunreach topology replace-node --accept-data-loss`", e.world.Version, removed[0].Name, err)
+	hasVersion := func(report admin.NodeReport) bool { return report.Status.GetTopologyVersion() >= e.world.Version }
+	if len(removed) == 0 || isPublished || slices.ContainsFunc(reports, hasVersion) {
+		return e.publishWorld(ctx, running)
+	}
+	if err := e.checkUnpublished(running, removed[0].ID, reports); err != nil {
+		// With RemovalUnchecked, the operator says that the silent nodes are lost.
+		isUnchecked := e.options.Replacement.Mode == RemovalUnchecked
+		isRunning := slices.ContainsFunc(reports, func(report admin.NodeReport) bool {
+			return report.Status != nil && slices.Contains(removed, report.Node)
+		})
+		if isUnchecked && !isRunning && removed[0].Name == e.options.Replacement.NodeName {
+			return e.publishWorld(ctx, running)
+		}
+		if !isUnchecked || !isRunning || running.Version+1 < e.world.Version {
+			return fmt.Errorf("topology version %d lacks node %s and may have taken effect, but %w; start more nodes, or run "+
+				"`sunreach topology replace-node --accept-data-loss` for the lost ones, beginning with %[2]s if it is one", e.world.Version, removed[0].Name, err)
+		}
 	}
 	if successor := e.world.FindLatestSuccessor(); successor != nil && successor.ID > running.LastNodeID && e.client.GetBriefStatus(ctx, e.world).IsRunning(successor.ID) {
 		if repeated := e.options.Replacement; removed[0].Name == repeated.NodeName && successor.PeerAddress == repeated.Machine.GetPeerAddress() {
 			previous := Editor{client: e.client, world: running}
 			if isRunning, err := previous.checkRemoval(ctx, &removed[0], repeated.Mode); err == nil && (!isRunning || repeated.Mode == RemovalImmediate) {
-				return e.client.PublishWorld(ctx, e.world, running.ListPeers())
+				return e.publishWorld(ctx, running)
 			}
 		}
 		e.reportProgress(fmt.Sprintf("stop node %s: it runs, but will not be in the topology", successor.Name))
@@ -145,12 +156,14 @@ func (e *Editor) checkUnpublished(running *topology.World, removedID topology.No
 	}
 	answerCount := 0
 	for _, report := range reports {
-		if report.Status != nil && slices.Contains(cell.Nodes, report.Node) {
+		// A node with a new disk may have forgotten the version.
+		hasData := slices.ContainsFunc(report.Status.GetReplicas(), func(replica *sunreachv1.ReplicaStatus) bool { return replica.AppliedIndex > 0 })
+		if hasData && slices.Contains(cell.Nodes, report.Node) {
 			answerCount++
 		}
 	}
 	if 2*answerCount <= len(cell.Nodes) {
-		return fmt.Errorf("only %d of the %d nodes of cell %s answer", answerCount, len(cell.Nodes), cell.Name)
+		return fmt.Errorf("only %d of the %d nodes of cell %s answer and have data", answerCount, len(cell.Nodes), cell.Name)
 	}
 	return nil
 }
@@ -191,13 +204,22 @@ func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if err := e.directory.updateWorld(next); err != nil {
+	// The profile keeps a removed node until the publication, because a withdrawal may have to reach it.
+	if err := e.directory.updateWorld(next, listSeedAddresses(e.world)...); err != nil {
 		return err
 	}
 	previous := e.world
 	e.world = next
 	// An interrupt must not leave the version recorded and unpublished.
-	return e.client.PublishWorld(context.WithoutCancel(ctx), next, previous.ListPeers())
+	return e.publishWorld(context.WithoutCancel(ctx), previous)
+}
+
+// publishWorld sends the recorded topology to the nodes of previous.
+func (e *Editor) publishWorld(ctx context.Context, previous *topology.World) error {
+	if err := e.client.PublishWorld(ctx, e.world, previous.ListPeers()); err != nil {
+		return err
+	}
+	return e.directory.recordPublication(e.world)
 }
 
 func (e *Editor) findMachine(machine topology.Machine) (*topology.Node, *topology.Cell) {

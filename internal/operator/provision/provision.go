@@ -2,6 +2,7 @@
 // node, and a client profile.
 //
 //	world.toml            the topology as of the last command run on this directory
+//	published-version     the latest version of the topology that a node is known to have accepted
 //	client.toml           the operator's client profile
 //	authority/            the certificate authority and the token keys
 //	nodes/NAME/node.toml  with the node's topology, credentials and data directory
@@ -14,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -111,17 +113,22 @@ func (d Directory) writeWorld(world *topology.World, options Options) error {
 }
 
 // updateWorld records a new version of the topology, and its addresses in the profile.
-func (d Directory) updateWorld(world *topology.World) error {
+func (d Directory) updateWorld(world *topology.World, extraAddresses ...string) error {
 	clientProfile, err := profile.Load(d.GetProfilePath())
 	if err != nil {
 		return err
 	}
-	return d.saveWorld(world, clientProfile)
+	return d.saveWorld(world, clientProfile, extraAddresses...)
 }
 
 // saveWorld writes the topology file last, so its presence marks a complete directory.
-func (d Directory) saveWorld(world *topology.World, clientProfile *profile.Profile) error {
+func (d Directory) saveWorld(world *topology.World, clientProfile *profile.Profile, extraAddresses ...string) error {
 	clientProfile.Addresses = listSeedAddresses(world)
+	for _, address := range extraAddresses {
+		if !slices.Contains(clientProfile.Addresses, address) {
+			clientProfile.Addresses = append(clientProfile.Addresses, address)
+		}
+	}
 	if err := clientProfile.Save(d.GetProfilePath()); err != nil {
 		return err
 	}
