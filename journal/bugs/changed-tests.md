@@ -50,6 +50,8 @@
 | `TestExportWaitsForACellWhoseTimeIsBehind` | Timestamps at half speed | Stricter, but it had lost the node's name in the error; **restored** |
 | The console's "a setting that is done is in force" | The other operator's request has no `not_after` | As strict |
 | "Repetition in time", and the console's test of `confirmation_deadline` | A repetition without a deadline confirms no region | As strict: they expected the wrong answer of sales-3 |
+| `TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt` | Its expected failure is enforced, and accepts `stale` | Stricter at 450 ms. At 3 s the condition is weaker but enforced, and the remaining expected failure uses a scripted shard |
+| `TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer`, `TestRepeatedReplacementKeepsItsRunningSuccessor` | One more assertion; two more modes | Stricter |
 | `TestSmallStepsForwardDoNotPreventMeasurement` | An expected failure in fa162be; 8898aa9 did not change it | As strict: the same steps, limits and final condition, which each subtest had to fail. It is an ordinary test again, with its earlier text |
 | `TestSmallStepsBackDuringDelayDoNotMoveTime`, `TestMaxLagIncludesTrueTimeWhileClocksAreTied` | Ordinary tests | No second reader yet. They check throughout instead of once, and the second has two more clock offsets |
 | `TestOpeningDoesNotDependOnClocksOfReceivingRegion` | Moved from the economy's tests to the simulator, because [the receiving node takes part](drop-not-open-through-slow-region.md) | No second reader yet. The same two cases and codes, and five more |
