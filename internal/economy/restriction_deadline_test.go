@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -113,6 +114,58 @@ func TestRestrictionDuringDowntimeCountsFromItsDecision(t *testing.T) {
 			a.requireCloseResult(a.id, isImposed == (second < 60))
 		})
 	}
+}
+
+// changeDuringDowntime changes the restriction at second, while the south is down until 70 s.
+func (a *restrictedAuction) changeDuringDowntime(second int, isImposed bool) {
+	restart := a.stopRegion(2)
+	a.advanceToSecond(second)
+	a.setRestricted(isImposed)
+	a.advanceToSecond(70)
+	restart()
+	a.healNetwork()
+}
+
+func TestRestrictionTimeDoesNotDependOnClocksOfThirdRegion(t *testing.T) {
+	for _, second := range []int{59, 61} {
+		runRestrictedAuctions(t, remoteRestrictionSubjects, func(a *restrictedAuction, isImposed bool) {
+			a.cellTimeOffsets[1] = time.Minute
+			a.changeDuringDowntime(second, isImposed)
+			a.requireCloseResult(a.id, isImposed == (second < 60))
+		})
+	}
+}
+
+func TestRestrictionTimeDoesNotDependOnClocksOfDecidingRegion(t *testing.T) {
+	for _, test := range []struct {
+		second      int
+		clockOffset time.Duration
+	}{{59, 3 * time.Second}, {61, -3 * time.Second}} {
+		runRestrictedAuctions(t, []string{"remote_bidder"}, func(a *restrictedAuction, isImposed bool) {
+			a.cellTimeOffsets[0] = test.clockOffset
+			a.changeDuringDowntime(test.second, isImposed)
+			var failure error
+			if state := a.getListing(a.id).GetState().String(); (state == "LISTING_STATE_CANCELLED") != (isImposed == (test.second < 60)) {
+				failure = fmt.Errorf("state = %s after frozen=%t at second=%d with clockOffset=%s", state, isImposed, test.second, test.clockOffset)
+			}
+			expectedfailure.Require(a.t, "restriction-dated-by-deciding-region", failure)
+		})
+	}
+}
+
+func TestRestoreKeepsRestrictionHistory(t *testing.T) {
+	runRestrictedAuctions(t, restrictionSubjects, func(a *restrictedAuction, isImposed bool) {
+		a.advanceToSecond(55)
+		a.startDeferral()
+		a.advanceToSecond(61)
+		a.setRestricted(isImposed)
+		requireEqual(a.t, "state", a.getListing(a.id).GetState().String(), "LISTING_STATE_OPEN")
+		restoreAt := a.backUpForRestoreAt()
+		a.now = a.now.Add(time.Minute)
+		restoreAt(a.now)
+		a.advanceToSecond(150)
+		a.requireCloseResult(a.id, !isImposed)
+	})
 }
 
 func TestRelayedBindingCountsFromItsDecision(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,6 +94,8 @@ type world struct {
 	isNodeOutdated bool
 	// eastClockOffset is how fast the clocks of region 0 are. The timestamps of all regions follow them.
 	eastClockOffset time.Duration
+	// cellTimeOffsets is added to each region's cell time. Timestamps follow the fastest region.
+	cellTimeOffsets [topology.MaxRegionCount]time.Duration
 	// hasFollowers is false in benchmarks.
 	hasFollowers bool
 	getDelay     func(source, destination topology.ShardID) time.Duration
@@ -217,9 +220,9 @@ func (w *world) commitEntry(shard *testShard) {
 			unreachable = unreachable.With(region)
 		}
 	}
-	timestamp := w.now.Add(w.eastClockOffset)
-	if w.eastClockOffset != 0 && shard.id.Region() != 0 {
-		shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: w.now})
+	timestamp := w.now.Add(w.eastClockOffset + slices.Max(w.cellTimeOffsets[:]))
+	if cellTime := w.getCellTime(shard.id); cellTime != timestamp {
+		shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: cellTime})
 	}
 	shard.builder.AddEntropy(shard.leader.state, w.random)
 	entry, output := shard.builder.Finish(timestamp, unreachable), &shard.leader.output
@@ -347,7 +350,7 @@ func (w *world) healNetwork() {
 
 func (w *world) getCellTime(shard topology.ShardID) hlc.Timestamp {
 	if shard.Region() == 0 {
-		return w.now.Add(w.eastClockOffset)
+		return w.now.Add(w.eastClockOffset + w.cellTimeOffsets[0])
 	}
-	return w.now
+	return w.now.Add(w.cellTimeOffsets[shard.Region()])
 }

@@ -15,4 +15,6 @@
   an outage during the wait also moves that of an overdue auction; `computeDueTime` takes such periods out. Using the time of arrival would ignore a freeze that was decided in time.
 - **Cost.** One more record per shard, a timestamp in each setting's message, and a visit of every open listing per 256 changes, to prune the record.
   For a change from another region that arrives between the deadline and the settlement, the order is only as exact as the two regions' clocks.
+- **Regressions.** [restriction-dated-by-timestamp](restriction-dated-by-timestamp.md), after which the message has a cell time, and [restriction-history-scan](restriction-history-scan.md).
+- **EC-10.** An auction that was won before a binding is delivered after it, like the paid goods of economy-4. Cancelling it instead is this bug, which breaks G5-1.
 - **Tests.** `internal/economy/restriction_deadline_test.go`, starting with `TestRestrictionAfterDeadlineDoesNotAffectDeferredClose`. The four real-process variants pass.

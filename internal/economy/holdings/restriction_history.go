@@ -32,11 +32,20 @@ type restrictionChange struct {
 	isRestricted         bool
 }
 
+// restrictionChanges is in ascending order of appliedAt.
+type restrictionChanges []restrictionChange
+
+func (c restrictionChanges) listAppliedSince(start hlc.Timestamp) restrictionChanges {
+	index, _ := slices.BinarySearchFunc(c, start, func(change restrictionChange, start hlc.Timestamp) int { return cmp.Compare(change.appliedAt, start) })
+	return c[index:]
+}
+
 // RestrictionHistory is the records.Set of the shard's latest changes, from format.Version3.
 // A listing that closes after its deadline needs the restrictions as of that deadline.
 type RestrictionHistory struct {
-	// changes is in ascending order of appliedAt.
-	changes []restrictionChange
+	changes restrictionChanges
+	// bySubject is an index of changes, and is not stored.
+	bySubject map[restrictionSubject]restrictionChanges
 	// retainedCount is the number of changes after the last Prune.
 	retainedCount     int
 	isStored, isDirty bool
@@ -57,7 +66,7 @@ func (h *Holdings) RecordBindingChange(asset catalog.AssetID, decidedAt hlc.Time
 // recordRestrictionChange omits a change whose decidedAt is zero, which therefore applies to every open listing.
 func (h *Holdings) recordRestrictionChange(subject restrictionSubject, isRestricted bool, decidedAt hlc.Timestamp) {
 	if history, now := &h.Restrictions, h.context.Clock.Now; h.context.Version >= format.Version3 && decidedAt != 0 {
-		history.changes = append(history.changes, restrictionChange{min(decidedAt, now), now, subject, isRestricted})
+		history.addChange(restrictionChange{min(decidedAt, now), now, subject, isRestricted})
 		history.isStored, history.isDirty = true, true
 	}
 }
@@ -73,17 +82,30 @@ func (h *Holdings) WasSoulbound(asset catalog.AssetID, deadline hlc.Timestamp) b
 }
 
 func (r *RestrictionHistory) wasRestricted(subject restrictionSubject, isRestrictedNow bool, deadline hlc.Timestamp) bool {
-	for _, change := range r.listAppliedSince(deadline) {
-		if change.subject == subject && change.decidedAt >= deadline {
+	for _, change := range r.listSubjectChanges(subject, deadline) {
+		if change.decidedAt >= deadline {
 			return !change.isRestricted
 		}
 	}
 	return isRestrictedNow
 }
 
-func (r *RestrictionHistory) listAppliedSince(start hlc.Timestamp) []restrictionChange {
-	index, _ := slices.BinarySearchFunc(r.changes, start, func(change restrictionChange, start hlc.Timestamp) int { return cmp.Compare(change.appliedAt, start) })
-	return r.changes[index:]
+func (r *RestrictionHistory) listSubjectChanges(subject restrictionSubject, start hlc.Timestamp) restrictionChanges {
+	return r.bySubject[subject].listAppliedSince(start)
+}
+
+func (r *RestrictionHistory) addChange(change restrictionChange) {
+	if r.bySubject == nil {
+		r.bySubject = map[restrictionSubject]restrictionChanges{}
+	}
+	r.changes, r.bySubject[change.subject] = append(r.changes, change), append(r.bySubject[change.subject], change)
+}
+
+func (r *RestrictionHistory) replaceChanges(changes restrictionChanges) {
+	r.changes, r.bySubject = nil, nil
+	for _, change := range changes {
+		r.addChange(change)
+	}
 }
 
 // Len returns the number of changes.
@@ -96,16 +118,23 @@ func (r *RestrictionHistory) NeedsPruning() bool {
 
 // Prune deletes the changes that the shard applied before earliestDeadline.
 func (r *RestrictionHistory) Prune(earliestDeadline hlc.Timestamp) {
-	r.changes = slices.Clone(r.listAppliedSince(earliestDeadline))
+	if retained := r.changes.listAppliedSince(earliestDeadline); len(retained) < len(r.changes) {
+		r.replaceChanges(retained)
+	}
 	r.retainedCount, r.isDirty = len(r.changes), true
 }
 
 // ClampTimes limits the times of the changes to now, which is lower after the correction of a wrong date.
 func (r *RestrictionHistory) ClampTimes(now hlc.Timestamp) {
-	for index := len(r.changes) - 1; index >= 0 && r.changes[index].appliedAt > now; index-- {
-		change := &r.changes[index]
-		change.decidedAt, change.appliedAt, r.isDirty = min(change.decidedAt, now), now, true
+	future := r.changes.listAppliedSince(now + 1)
+	if len(future) == 0 {
+		return
 	}
+	for index, change := range future {
+		future[index].decidedAt, future[index].appliedAt = min(change.decidedAt, now), now
+	}
+	r.replaceChanges(r.changes)
+	r.isDirty = true
 }
 
 // BeginCheckpoint implements records.Set.
@@ -138,6 +167,6 @@ func (r *RestrictionHistory) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		records.ReadInteger(decoder, &change.decidedAt)
 		records.ReadInteger(decoder, &change.appliedAt)
 		change.subject.isAsset, change.isRestricted = decoder.ReadBool(), decoder.ReadBool()
-		r.changes = append(r.changes, change)
+		r.addChange(change)
 	}
 }

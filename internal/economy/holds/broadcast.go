@@ -65,8 +65,8 @@ func (t *Table) sendSetting(hold *Hold, setting []byte) {
 	for _, shard := range t.context.Layout.ListShards() {
 		notice := message.Notice{Kind: message.KindSetting, Player: t.context.GetPlayerID(hold.Value.Account), Payload: setting}
 		if t.context.Version >= format.Version3 {
-			// Unlike the cell time, the timestamp follows the other regions if this one's clocks are slow.
-			notice.Arguments.Signed = int64(t.context.Clock.Timestamp)
+			// The receiver compares it with deadlines, which are in cell time. A timestamp includes any region's lead.
+			notice.Arguments.Signed = int64(t.context.Clock.Now)
 		}
 		if t.context.IsReachable(shard.Region()) {
 			notice.HoldID = hold.Key
