@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -117,6 +118,23 @@ func TestRequestIsRejectedOnlyIfOpeningIsAfterLatestTime(t *testing.T) {
 		w.commitEntryWithLag(w.queueCommand(request), untilOpening-time.Microsecond)
 		w.requireCode(request.Key, "drop_not_open")
 	}
+}
+
+func TestLeaderWithUncertainTimeDoesNotRevealHiddenDrop(t *testing.T) {
+	w := newCheckedWorld(t)
+	player, announcesAt := w.addPlayer(0, 1000), w.now.Add(5*time.Second)
+	hiddenID := w.createDrop(fmt.Sprintf("stock_count: 1 opens_at: %d announces_at: %[1]d", announcesAt))
+	getCode := func(id uint64) command.Code {
+		request, _ := w.translateWrite(player, w.newKey(), fmt.Sprintf(buyDropFormat, id))
+		w.commitEntryWithLag(w.queueCommand(request), 10*time.Second)
+		w.runUntilIdle()
+		return w.results[request.Key].Code
+	}
+	var failure error
+	if hiddenCode, unusedCode := getCode(hiddenID), getCode(hiddenID+1000); hiddenCode != unusedCode {
+		failure = fmt.Errorf("the hidden drop has code=%s, and an unused ID has code=%s", hiddenCode, unusedCode)
+	}
+	expectedfailure.Require(t, "hidden-drop-revealed-by-uncertain-time", failure)
 }
 
 // With a lower maxLag, the auction's cell has not reached the opening, and the bidder's is fast.

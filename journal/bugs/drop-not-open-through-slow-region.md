@@ -9,4 +9,4 @@
 - **Cost.** A second round trip for a buy through another cell that is dated before an opening and arrives after it. Right clocks get the same answers as before.
 - **Limit.** The bound is short by the time that the answer takes. If the region is slow by less than that plus 100 ms, a buy that follows the opening by less than the answer's time can still be rejected.
   An offset within the answer's time gives the same measurements as right clocks, an early buy and an asymmetric path; 100 ms is the tolerance of a cell's time.
-- **Test.** `TestOpeningDoesNotDependOnClocksOfReceivingRegion`, in the simulator.
+- **Test.** `TestOpeningDoesNotDependOnClocksOfReceivingRegion`, in the simulator. `TestBuyThroughSlightlySlowRegionIsNotRejectedAfterOpening` has the expected failure.

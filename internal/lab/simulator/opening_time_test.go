@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/shard"
@@ -45,22 +46,37 @@ func TestOpeningDoesNotDependOnClocksOfReceivingRegion(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("clock_offset=%v/since_opening=%v", test.clockOffset, test.sinceOpening), func(t *testing.T) {
 			runCase(t, func(s *script) {
-				var entry *machine
-				for _, member := range s.machines {
-					if member.region == 1 {
-						entry, member.clockOffset = member, test.clockOffset
-					}
-				}
-				s.cellClockLead = max(s.cellClockLead, test.clockOffset)
-				opensAt := s.getWallTime().Add(5 * time.Second)
-				id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:10 opens_at:%d}`, opensAt).Id
-				s.runFor(opensAt.Sub(s.getWallTime()) + test.sinceOpening)
-				if code := s.executeDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id)); code != test.expectedCode {
+				if code := s.buyThroughOtherRegion(test.clockOffset, test.sinceOpening); code != test.expectedCode {
 					s.failRun("the buy has code=%s, expected %s", code, test.expectedCode)
 				}
 			})
 		})
 	}
+}
+
+func TestBuyThroughSlightlySlowRegionIsNotRejectedAfterOpening(t *testing.T) {
+	var failure error
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		if code := s.buyThroughOtherRegion(-110*time.Millisecond, time.Millisecond); code == "drop_not_open" {
+			failure = fmt.Errorf("a buy after the opening has code=%s", code)
+		}
+	}))
+	expectedfailure.Require(t, "drop-not-open-through-slow-region", failure)
+}
+
+// buyThroughOtherRegion returns the code of a buy that a node of a region with clockOffset receives.
+func (s *script) buyThroughOtherRegion(clockOffset, sinceOpening time.Duration) string {
+	var entry *machine
+	for _, member := range s.machines {
+		if member.region == 1 {
+			entry, member.clockOffset = member, clockOffset
+		}
+	}
+	s.cellClockLead = max(s.cellClockLead, clockOffset)
+	opensAt := s.getWallTime().Add(5 * time.Second)
+	id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:10 opens_at:%d}`, opensAt).Id
+	s.runFor(opensAt.Sub(s.getWallTime()) + sinceOpening)
+	return s.executeDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id))
 }
 
 // startLaggingNode leaves the first cell with two nodes, one of which is early by lag and cannot measure its time.
