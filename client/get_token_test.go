@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
@@ -39,6 +42,31 @@ func TestGetTokenErrorIsRetried(t *testing.T) {
 	for index := range 2 {
 		if _, err := connected.Write(t.Context(), &sunreachv1.WriteRequest{Player: "europe:1"}); err != nil {
 			t.Errorf("write %d with failure_count=%d: %v", index, failureCount, err)
+		}
+	}
+}
+
+func TestStreamRenewsTokenOnceBeforeFirstBatch(t *testing.T) {
+	for _, failureCount := range []int64{1, 2} {
+		var callCount atomic.Int64
+		connected := connectToMock(t, &mockNode{
+			history: mockHistory{
+				nextBatches: map[string]*sunreachv1.LedgerBatch{"": {Cursor: "1", IsLast: new(true)}},
+				checkExport: func() error {
+					if callCount.Add(1) <= failureCount {
+						return status.Error(codes.Unauthenticated, "the token expired")
+					}
+					return nil
+				},
+			},
+			configure: func(options *client.Options) {
+				options.Timeout = time.Minute
+				options.GetToken = func(context.Context) (string, error) { return "token", nil }
+			},
+		})
+		err := connected.ExportLedger(t.Context(), &sunreachv1.ExportLedgerRequest{}, func(*sunreachv1.LedgerBatch) error { return nil })
+		if (err == nil) != (failureCount == 1) {
+			t.Errorf("export with failure_count=%d: %v; expected success only after one failure", failureCount, err)
 		}
 	}
 }

@@ -79,6 +79,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isE
 	defer context.AfterFunc(c.lifetime, cancel)()
 	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, isEndless: isEndless, isExport: isExport, missingTimeout: minMissingTimeout}
 	deadline := c.getTime() + c.options.Timeout
+	wasUnauthenticated := false
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
 		nodes := c.routes.Load().localNodes
 		follower.mayMove = len(nodes) > 1
@@ -96,7 +97,11 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isE
 		detail := describeStreamError(err)
 		outcome := getReadOutcome(detail)
 		// A node ends a stream whose token has expired; the next one has a fresh token.
-		isFinal := outcome == sunreachv1.Outcome_OUTCOME_ERROR && (detail.GetCode() != codeUnauthenticated || !hasReceived)
+		// A token can also expire before the first batch, so GetToken gets a second call then.
+		isUnauthenticated := detail.GetCode() == codeUnauthenticated
+		mayRenewToken := hasReceived || (c.options.GetToken != nil && !wasUnauthenticated)
+		wasUnauthenticated = isUnauthenticated && !hasReceived
+		isFinal := outcome == sunreachv1.Outcome_OUTCOME_ERROR && (!isUnauthenticated || !mayRenewToken)
 		if ctx.Err() == nil && (isFinal || c.getTime() >= deadline) {
 			return newError(ctx, outcome, detail, "")
 		}

@@ -16,9 +16,16 @@ import (
 type mockHistory struct {
 	sunreachv1.UnimplementedHistoryServiceServer
 	nextBatches map[string]*sunreachv1.LedgerBatch
+	// checkExport is nil, or returns the error with which an export ends before its batch.
+	checkExport func() error
 }
 
 func (h mockHistory) ExportLedger(request *sunreachv1.ExportLedgerRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
+	if h.checkExport != nil {
+		if err := h.checkExport(); err != nil {
+			return err
+		}
+	}
 	return rpc.Send(h.nextBatches[request.GetCursor()])
 }
 
