@@ -54,8 +54,10 @@ func TestSelectNameMatchesAsPlayersExpect(t *testing.T) {
 		"سَيْف":                 {"سيف"},
 		"तलवार":                 {"वार"},
 		"Kiếm Đỏ":               {"kiem do"},
-		"???":                   {"??"},
-		"Shield +7 ★":           {"+7", "★"},
+		"ดาบแห่งเปลวไฟ": {"ดาบแ", "ห่งเปลวไ", "เปลว"},
+		"ດາບແຫ່ງໄຟ":     {"ດາບແ", "ຫ່ງໄຟ"},
+		"???":           {"??"},
+		"Shield +7 ★":   {"+7", "★"},
 	}
 	var names []string
 	for name := range queriesByName {

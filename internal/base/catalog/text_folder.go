@@ -59,8 +59,22 @@ var getASCIIWeights = sync.OnceValue(func() *[utf8.RuneSelf][]uint32 {
 })
 
 func (f *textFolder) collateText(text string) []uint32 {
-	f.buffer.Reset()
 	f.weights = f.weights[:0]
+	// The collator swaps a leading vowel of Thai or Lao with the next consonant, which a substring may lack.
+	start := 0
+	for offset, character := range text {
+		if unicode.Is(unicode.Logical_Order_Exception, character) {
+			end := offset + utf8.RuneLen(character)
+			f.appendWeights(text[start:end])
+			start = end
+		}
+	}
+	f.appendWeights(text[start:])
+	return f.weights
+}
+
+func (f *textFolder) appendWeights(text string) {
+	f.buffer.Reset()
 	// A loose key has only primary weights: two bytes each, or three if the first bit is set.
 	for key := f.collator.KeyFromString(&f.buffer, text); len(key) > 0; {
 		weight, sizeBytes := uint32(key[0])<<8|uint32(key[1]), 2
@@ -69,7 +83,6 @@ func (f *textFolder) collateText(text string) []uint32 {
 		}
 		f.weights, key = append(f.weights, weight), key[sizeBytes:]
 	}
-	return f.weights
 }
 
 // splitWords splits normalized text at spaces, and at punctuation unless it has nothing else.
