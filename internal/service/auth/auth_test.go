@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,6 +118,28 @@ func TestKeyRotation(t *testing.T) {
 		checkNoError(t, ring.Save(verifier.path))
 		time.Sleep(2 * reloadInterval)
 		checkValidity("after removing the old key", false)
+	})
+}
+
+func TestNewKeyIsAcceptedByConcurrentCallsAfterUnknownKey(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		ring, verifier := newVerifier(t)
+		initialRing := verifier.ring.Load()
+		if _, err := verifier.Verify(issueToken(t, NewKeyRing())); err == nil || verifier.ring.Load() != initialRing {
+			t.Errorf("Verify with an unknown key = %v; expected an error and no reload of the unchanged file", err)
+		}
+		checkNoError(t, ring.Activate(ring.Add()))
+		checkNoError(t, ring.Save(verifier.path))
+		token := issueToken(t, ring)
+		var calls sync.WaitGroup
+		for range 8 {
+			calls.Go(func() {
+				if _, err := verifier.Verify(token); err != nil {
+					t.Errorf("Verify with the new key = %v", err)
+				}
+			})
+		}
+		calls.Wait()
 	})
 }
 

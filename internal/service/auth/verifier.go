@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
@@ -21,8 +21,6 @@ const (
 	maxTokenSizeBytes = 2048
 	cachedTokenCount  = 1 << 16
 	reloadInterval    = time.Second
-	// maxEarlyReloadsPerSecond limits the reloads that tokens of unknown keys cause.
-	maxEarlyReloadsPerSecond = 10
 )
 
 // ErrTimeUnconfirmed marks a failure that depends on a time that may be wrong, so another node or a retry may succeed.
@@ -42,8 +40,9 @@ type Verifier struct {
 	ring   atomic.Pointer[KeyRing]
 	cache  *lru.Cache[string, *Principal]
 	// reloadMutex keeps a slow reload from replacing a newer ring.
-	reloadMutex  sync.Mutex
-	earlyReloads *rate.Limiter
+	reloadMutex sync.Mutex
+	// loadedFile describes the file at path just before the last completed reload.
+	loadedFile atomic.Pointer[os.FileInfo]
 	// oldestKeyIDs has the keys of the ring that a valid token has named as its issuer's oldest.
 	oldestKeyIDs sync.Map
 }
@@ -56,7 +55,7 @@ func NewVerifier(path string) (*Verifier, error) {
 	}
 	verifier := &Verifier{
 		GetTime: time.Now, IsTimeConfirmed: func() bool { return true }, GetMaxTimeLag: func() time.Duration { return 0 },
-		path: path, cache: cache, earlyReloads: rate.NewLimiter(maxEarlyReloadsPerSecond, 1),
+		path: path, cache: cache,
 	}
 	verifier.parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithAudience(audience),
 		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return verifier.GetTime() }))
@@ -69,11 +68,36 @@ func NewVerifier(path string) (*Verifier, error) {
 func (v *Verifier) reload() error {
 	v.reloadMutex.Lock()
 	defer v.reloadMutex.Unlock()
+	return v.loadFile()
+}
+
+// loadFile requires reloadMutex.
+func (v *Verifier) loadFile() error {
+	info, _ := os.Stat(v.path) // After an error, info is nil and equals no file.
 	ring, err := LoadKeyRing(v.path)
 	if err == nil {
 		v.ring.Store(ring)
 	}
+	v.loadedFile.Store(&info)
 	return err
+}
+
+func (v *Verifier) hasFileChanged() bool {
+	loaded := *v.loadedFile.Load()
+	info, err := os.Stat(v.path)
+	return err == nil && (!os.SameFile(info, loaded) || info.Size() != loaded.Size() || !info.ModTime().Equal(loaded.ModTime()))
+}
+
+// reloadChangedFile returns once the current file has been read. Any number of calls read it once per change.
+func (v *Verifier) reloadChangedFile() {
+	if !v.hasFileChanged() {
+		return
+	}
+	v.reloadMutex.Lock()
+	defer v.reloadMutex.Unlock()
+	if v.hasFileChanged() {
+		_ = v.loadFile() // WatchFile reports a failure.
+	}
 }
 
 // WatchFile rereads the key ring every second until ctx ends. While the file is
@@ -120,9 +144,8 @@ func (v *Verifier) parseToken(token string) (*Principal, error) {
 	isTimeConfirmed := v.IsTimeConfirmed()
 	_, err := v.parser.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
 		id, _ := parsed.Header["kid"].(string)
-		if v.ring.Load().findKey(id) == nil && v.earlyReloads.Allow() {
-			// The key may have been added just now. WatchFile reports a failure.
-			_ = v.reload()
+		if v.ring.Load().findKey(id) == nil {
+			v.reloadChangedFile() // The key may have been added just now.
 		}
 		key := v.ring.Load().findKey(id)
 		if key == nil {
