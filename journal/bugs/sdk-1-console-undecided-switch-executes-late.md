@@ -25,4 +25,4 @@ An earlier write that cannot be shown to expire within 15 s stays in the record,
 
 - "an undecided switch or pause cannot execute after a later one that another region decides"
 - "an undecided switch without not_after stays in flight until its own region fences it"
-- "a switch fences a write that was stored while it listed its deciders"
+- "a switch fences a write that was stored while it listed its deciders", since [replaced](connectors-5-console-delayed-switch-undoes-later.md)

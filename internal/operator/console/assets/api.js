@@ -37,6 +37,7 @@ export async function callApi(path, body, signal) {
     method: body === undefined ? "GET" : "POST",
     headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
+    cache: "no-store", // Otherwise Chromium holds a GET behind an unanswered one with the same URL.
     signal,
   });
   if (!response.ok) {
@@ -134,12 +135,12 @@ async function fetchClock(region) {
 }
 
 /**
- * Waits until the clock of region is past the notAfter of record.earlierWrites, and removes those. It keeps those that
- * would take more than MAX_EXPIRY_DELAY_MS. Returns the last successful result of fetchClock, or undefined.
+ * Waits until the clock of region is past the notAfter of record.earlierWrites, and sets record.expiredKeys. It omits
+ * those that would take more than maxDelayMs. Returns the last successful result of fetchClock, or undefined.
  */
-async function waitForExpiry(record, region) {
+async function waitForExpiry(record, region, maxDelayMs) {
   let estimateTimestamp;
-  for (let remainingMs = MAX_EXPIRY_DELAY_MS; ;) {
+  for (let remainingMs = maxDelayMs; ;) {
     // Only a new reading proves an expiry, because timestamps advance at half speed after fast clocks are corrected.
     const latestEstimate = await fetchClock(region);
     if (!latestEstimate) {
@@ -148,8 +149,8 @@ async function waitForExpiry(record, region) {
     estimateTimestamp = latestEstimate;
     const timestamp = estimateTimestamp();
     const getDelayMs = ({ notAfter }) => (notAfter - timestamp) / 1000 + EXPIRY_MARGIN_MS;
-    record.earlierWrites = record.earlierWrites.filter((write) => getDelayMs(write) > 0);
-    const delaysMs = record.earlierWrites.map(getDelayMs).filter((delayMs) => delayMs <= remainingMs);
+    record.expiredKeys = record.earlierWrites.filter((write) => getDelayMs(write) <= 0).map(({ key }) => key);
+    const delaysMs = record.earlierWrites.map(getDelayMs).filter((delayMs) => delayMs > 0 && delayMs <= remainingMs);
     if (delaysMs.length === 0) {
       return estimateTimestamp;
     }
@@ -166,13 +167,32 @@ function checkNotSuperseded(record) {
   }
 }
 
+/** Takes over the record of setting before it calls listDeciders, so that a later submission supersedes this one during that call. */
+async function listDecidersForSetting(setting, request, description) {
+  const previous = findOpenWrite(setting);
+  const submission = { subject: setting, request, description, startedAt: Date.now(), submissionId: crypto.randomUUID() };
+  saveOpenWrite({ sentRequests: [], ...previous, ...submission, earlierWrites: listUndecidedWrites(previous), isDecided: true });
+  try {
+    return { deciders: await listDeciders(request), submission };
+  } catch (error) {
+    checkNotSuperseded(submission);
+    if (previous) {
+      saveOpenWrite({ ...previous, submissionId: submission.submissionId });
+    } else {
+      removeOpenWrite(setting);
+    }
+    throw error;
+  }
+}
+
 /** Stores record, and sends its request until the response is final for its key, or says that the request is invalid. */
-async function sendRecord(record) {
+async function sendRecord(record, maxExpiryDelayMs = MAX_EXPIRY_DELAY_MS) {
   const { decider, key } = record;
   const request = decider ? { ...record.request, player: decider.player } : record.request;
   const path = `write?region=${encodeURIComponent(getHomeRegion(request.player))}`;
   saveOpenWrite(record);
-  const estimateTimestamp = (request.set_switch || request.control_drop) && (await waitForExpiry(record, getKeyRegion(decider)));
+  const estimateTimestamp =
+    (request.set_switch || request.control_drop) && (await waitForExpiry(record, getKeyRegion(decider), maxExpiryDelayMs));
   for (let attempt = 1; ; attempt++) {
     checkNotSuperseded(record);
     const notAfter = estimateTimestamp && isOrderedByTimestamp(request) ? estimateTimestamp() + WRITE_TIMEOUT_MS * 1000 : undefined;
@@ -194,9 +214,12 @@ async function sendRecord(record) {
       return response;
     }
     if (attempt === MAX_WRITE_ATTEMPT_COUNT || response.outcome === "OUTCOME_ERROR") {
+      if (findOpenWrite(record.subject)?.key !== key) {
+        throw new Error(`A retry has its result, or it was forgotten: ${record.description}. Submitting it again would repeat it.`);
+      }
       const detail = response.error ? formatError(response.error) : "pending";
       const message = `No final result yet (${detail}). The write may take effect; retry it from the list at the top.`;
-      throw Object.assign(new UndecidedError(message), { code: response.error?.code });
+      throw Object.assign(new UndecidedError(message), { code: response.error?.code, outcome: response.outcome });
     }
     await sleep(RETRY_DELAY_MS);
   }
@@ -215,10 +238,14 @@ async function sendRecord(record) {
  */
 export async function executeWrite(request, description = Object.keys(request).join(" "), remainingDeciders = undefined) {
   const [identity, setting] = [JSON.stringify(request), getSetting(request)];
-  const initialRecord = findOpenWrite(setting ?? identity);
-  const deciders = remainingDeciders ?? (await listDeciders(request));
-  // No await separates this read from the first saveOpenWrite, because another tab could store a record meanwhile.
-  const storedRecord = findOpenWrite(setting ?? identity) ?? initialRecord;
+  const storedRecord = findOpenWrite(setting ?? identity);
+  let deciders = remainingDeciders ?? [];
+  if (setting && !remainingDeciders) {
+    const listed = await listDecidersForSetting(setting, request, description);
+    // No await separates this check from the next saveOpenWrite, because another tab could store a record meanwhile.
+    checkNotSuperseded(listed.submission);
+    deciders = listed.deciders;
+  }
   const undecidedWrites = listUndecidedWrites(storedRecord);
   const findUndecidedWrite = (decider) => undecidedWrites.find((write) => getKeyRegion(write.decider) === getKeyRegion(decider));
   // The region whose open write expires last comes first, because its key fences that write.
@@ -245,7 +272,8 @@ export async function executeWrite(request, description = Object.keys(request).j
   try {
     response = await sendRecord(createRecord(earlier));
   } catch (error) {
-    if (error.code !== "region_unreachable" || deciders.length < 2) {
+    const isWaitingForCreator = error.code === "region_unreachable" || (error.outcome === "OUTCOME_PENDING" && isIrreversible(request));
+    if (!isWaitingForCreator || deciders.length < 2) {
       throw error;
     }
     // This region lacks the drop. Its write stays stored, so it is an earlier write for the next region.
@@ -257,26 +285,41 @@ export async function executeWrite(request, description = Object.keys(request).j
   }
   // One region's drop_closed says nothing of the others, which may still be selling.
   const isStopped = ({ error }) => error?.code === "drop_closed" && request.control_drop?.action !== "DROP_ACTION_RESUME";
+  // An expiry by one region's clock orders an earlier write only before a write that this region has executed.
+  const removeExpiredWrites = ({ error }) => {
+    record.earlierWrites = record.earlierWrites.filter(({ key }) => error || !record.expiredKeys?.includes(key));
+  };
+  removeExpiredWrites(response);
+  const results = [{ region: deciders[0]?.region, result: response }];
+  const isConfirmed = (candidate) =>
+    results.some(
+      ({ region, result }) =>
+        !isRepetitionLate(response.confirmation_deadline, result) &&
+        (result.error ? isStopped(result) && candidate === region : !result.unconfirmed_regions?.includes(candidate)),
+    );
+  const listUnconfirmedRegions = () => (response.unconfirmed_regions ?? []).filter((region) => !isConfirmed(region));
+  const undecidedRepetitions = [];
+  let undecidedError;
   for (const decider of deciders.slice(1)) {
-    if (isStopped(response)) {
-      response = await sendRecord(createRecord(undefined, decider));
-    } else if (response.unconfirmed_regions?.includes(decider.region)) {
-      const repeated = await sendRecord(createRecord(undefined, decider)).catch((error) => {
-        if (!(error instanceof UndecidedError)) {
-          throw error;
-        }
-      });
-      if (!repeated) {
-        return { ...response, earlierWrites: record.earlierWrites }; // The region stays unconfirmed, and the repetition stays in flight.
+    if (!isStopped(response) && !listUnconfirmedRegions().includes(decider.region)) {
+      continue;
+    }
+    try {
+      // It waits for no expiry, because an undecided repetition in another region has the same effect.
+      const result = await sendRecord(createRecord(undefined, decider), 0);
+      removeExpiredWrites(result);
+      results.push({ region: decider.region, result });
+      response = response.error && !result.error ? result : response;
+    } catch (error) {
+      if (!(error instanceof UndecidedError)) {
+        throw error;
       }
-      const isUnconfirmed = (region) =>
-        repeated.error ? !isStopped(repeated) || region !== decider.region : repeated.unconfirmed_regions?.includes(region);
-      if (!isRepetitionLate(response.confirmation_deadline, repeated)) {
-        response.unconfirmed_regions = response.unconfirmed_regions.filter(isUnconfirmed);
-      }
+      record = { ...record, earlierWrites: listUndecidedWrites(record) };
+      undecidedRepetitions.push(record.earlierWrites.at(-1));
+      undecidedError = error;
     }
   }
-  if (response.error && storedRecord && !earlier) {
+  if (response.error && undecidedWrites.length > 0 && !earlier && !undecidedError) {
     saveOpenWrite({ ...storedRecord, submissionId: record.submissionId }); // A failed action replaces no write of another region.
   } else if (record.earlierWrites.length > 0) {
     saveOpenWrite({ ...record, isDecided: true });
@@ -284,9 +327,14 @@ export async function executeWrite(request, description = Object.keys(request).j
     removeOpenWrite(record.subject);
   }
   if (response.error) {
-    throw new Error(formatError(response.error));
+    throw undecidedError ?? new Error(formatError((results.find(({ result }) => !isStopped(result))?.result ?? response).error));
   }
-  return { ...response, earlierWrites: record.earlierWrites };
+  // An undecided repetition stays in flight. It needs no report of its own while its region is unconfirmed.
+  const regions = listUnconfirmedRegions();
+  const earlierWrites = record.earlierWrites.filter(
+    (write) => !undecidedRepetitions.includes(write) || !regions.includes(write.decider.region),
+  );
+  return { ...response, unconfirmed_regions: regions, earlierWrites };
 }
 
 /**

@@ -2,7 +2,8 @@
 // sent, so that it outlives a reload or a closed tab, and other tabs see it.
 // A record is { subject, decider, key, request, description, startedAt, submissionId, sentRequests, notAfter, earlierWrites, isDecided }.
 // notAfter is the latest deadline of an attempt with key. earlierWrites has the subject's replaced records that have
-// another key and may still execute. They keep a record stored after its own result, which sets isDecided.
+// another key and may still execute. They keep a record stored after its own result, which sets isDecided. A record that has
+// not chosen its decider yet sets it too. expiredKeys names the earlierWrites that have expired by the decider's clock.
 
 const CHANGE_EVENT = "open-writes-change";
 let storagePrefix;

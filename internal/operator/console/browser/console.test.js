@@ -329,21 +329,28 @@ test("a region that lacks a drop does not block its later controls", async (cont
   assert.deepEqual(executedActions, actions);
 });
 
-test("a switch fences a write that was stored while it listed its deciders", async () => {
-  const held = new Promise((resolve) => page.route(DECIDERS_ROUTE, resolve, { times: 1 }));
-  let delayed;
-  await page.route(WRITE_ROUTE, (route) => {
-    const request = route.request().postDataJSON();
-    delayed ??= request;
-    return request.set_switch.enabled ? route.continue() : route.abort();
-  });
-  const enabled = executeWrite({ set_switch: { feature: "FEATURE_TRANSFERS", enabled: true } });
-  const decidersRoute = await held;
-  await submitAndWait("No final result", ...createTransfersForm("Disable"));
-  await decidersRoute.continue();
-  await enabled;
-  await page.unroute(WRITE_ROUTE);
-  assert.equal((await sendDirectly(delayed)).error?.code, "key_conflict");
+test("a switch that is listing its deciders is superseded, and keeps the later write's record", async () => {
+  const player = "europe:24";
+  await openView("Controls");
+  await mintGold(player);
+  for (const isLaterDecided of [true, false]) {
+    let requestCount = 0; // The handler stays installed, because removing a page's last handler releases its held requests.
+    const held = new Promise((resolve) =>
+      page.route(DECIDERS_ROUTE, (route) => (requestCount++ === 0 ? resolve(route) : route.continue())),
+    );
+    const enabled = executeWrite({ set_switch: { feature: "FEATURE_TRANSFERS", enabled: true } }).catch((error) => error);
+    const decidersRoute = await held;
+    const form = createTransfersForm("Disable");
+    const delayed = await (isLaterDecided ? submitAndWait("Done: Disable", ...form) : submitWithoutResponse(false, ...form));
+    await decidersRoute.continue();
+    assert.match(String(await enabled), /A later action has replaced this one/);
+    await page.unroute(DECIDERS_ROUTE);
+    await assert.rejects(transferGold(player), /feature_disabled/);
+    if (delayed) {
+      await submitAndWait("Done: Enable", ...createTransfersForm("Enable"));
+      assert.equal((await sendDirectly(delayed)).error?.code, "key_conflict");
+    }
+  }
 });
 
 test("a switch is repeated in a region that has not confirmed it, and names the region if it still has not", async () => {

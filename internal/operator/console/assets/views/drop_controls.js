@@ -50,12 +50,23 @@ async function renderDrops(pageToken, selectDrop) {
   return { content: [warning, createTable(columns, page.drops, placeholder)], nextPageToken: page.next_page_token };
 }
 
-/** Reads a drop's terms from the list if possible, because that needs no link to the drop's region. */
+/** Reads a drop's terms from the first region that has them. The list comes first, because it needs no link to the drop's region. */
 async function findDrop(dropId) {
-  const region = (await callApi(`deciders?drop_id=${dropId}`))?.[0].region;
-  const listed = await executeRead({ list_drops: { page_size: 1, page_token: dropId } }, region).catch(() => undefined);
-  const drop = listed?.drop_page.drops?.[0];
-  return drop?.drop_id === dropId ? drop : (await executeRead({ get_drop: { drop_id: dropId } }, region)).drop;
+  const regions = (await callApi(`deciders?drop_id=${dropId}`))?.map(({ region }) => region) ?? [""];
+  const errors = [];
+  for (const region of regions) {
+    const listed = await executeRead({ list_drops: { page_size: 1, page_token: dropId } }, region).catch(() => undefined);
+    const drop = listed?.drop_page.drops?.[0];
+    if (drop && BigInt(drop.drop_id) === BigInt(dropId)) {
+      return drop;
+    }
+    try {
+      return (await executeRead({ get_drop: { drop_id: dropId } }, region)).drop;
+    } catch (error) {
+      errors.push(error);
+    }
+  }
+  throw errors[0];
 }
 
 async function controlDrop({ dropId, action, opens_at: opening }) {

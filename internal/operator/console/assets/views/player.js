@@ -16,6 +16,8 @@ import { createElement } from "../dom.js";
 import { formatInteger, formatTimestamp, parseAssetName, parseSerial } from "../format.js";
 
 const PAGE_SIZE = 20;
+// Player.held includes the escrow of these locations.
+const HELD_LOCATIONS = ["bid", "draw"];
 
 function createSerialLink(serial) {
   return serial && [" ", createElement("a", { class: "identifier", href: `#player/${serial}` }, `#${serial}`)];
@@ -53,7 +55,7 @@ function describeInventory(state, assets) {
   const rows = [
     ...listRows("held", "info", state.held),
     ...(state.escrow ?? [])
-      .filter(({ location }) => location !== "bid")
+      .filter(({ location }) => !HELD_LOCATIONS.includes(location))
       .flatMap(({ location, amounts }) => listRows(location, "info", amounts)),
     ...listRows("claimable", "warning", state.claimable),
     ...listRows("available", "muted", state.available),
