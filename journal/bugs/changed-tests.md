@@ -55,3 +55,4 @@
 | `TestSmallStepsForwardDoNotPreventMeasurement` | An expected failure in fa162be; 8898aa9 did not change it | As strict: the same steps, limits and final condition, which each subtest had to fail. It is an ordinary test again, with its earlier text |
 | `TestSmallStepsBackDuringDelayDoNotMoveTime`, `TestMaxLagIncludesTrueTimeWhileClocksAreTied` | Ordinary tests | No second reader yet. They check throughout instead of once, and the second has two more clock offsets |
 | `TestOpeningDoesNotDependOnClocksOfReceivingRegion` | Moved from the economy's tests to the simulator, because [the receiving node takes part](drop-not-open-through-slow-region.md) | No second reader yet. The same two cases and codes, and five more |
+| The console's "a switch fences a write that was stored while it listed its deciders" | [Replaced](connectors-5-console-delayed-switch-undoes-later.md): it required an earlier action to undo a later one | No second reader yet. The new test still requires that the undecided write is fenced |
