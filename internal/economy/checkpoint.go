@@ -31,6 +31,7 @@ const (
 	headerTagHaltCause
 	headerTagPrecedingVersion
 	headerTagEpochClock
+	headerTagSkippedIDs
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -106,6 +107,9 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	}
 	buffer = wire.AppendOptional(buffer, headerTagHaltCause, s.haltCause)
 	buffer = wire.AppendOptional(buffer, headerTagPrecedingVersion, uint64(s.precedingVersion))
+	for _, skipped := range s.skippedIDs {
+		buffer = records.AppendIntegers(append(buffer, headerTagSkippedIDs), skipped.first, skipped.end)
+	}
 	return s.context.EpochClock.Append(buffer, headerTagEpochClock)
 }
 
@@ -139,6 +143,9 @@ func (s *State) loadHeader(header []byte) error {
 	s.context.Clock.UnconfirmedGap = time.Duration(decoder.ReadOptional(headerTagUnconfirmedGap))
 	s.isRestored, s.haltCause = decoder.ReadOptional(headerTagRestored) != 0, decoder.ReadOptional(headerTagHaltCause)
 	s.precedingVersion = format.Version(decoder.ReadOptional(headerTagPrecedingVersion))
+	for decoder.SkipTag(headerTagSkippedIDs) {
+		s.skippedIDs = append(s.skippedIDs, idRange{decoder.ReadUvarint(), decoder.ReadUvarint()})
+	}
 	s.context.EpochClock = apply.ReadEpochClock(&decoder, headerTagEpochClock)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)

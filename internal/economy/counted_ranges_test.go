@@ -13,13 +13,20 @@ import (
 	"github.com/sulvane/sunreach/internal/economy"
 )
 
-func TestCountedRangeIsCompleteOnlyWithEveryRecord(t *testing.T) {
+func TestCountedRangeIsCompleteOnlyWithEveryRecord(t *testing.T) { checkCountedRanges(t) }
+
+func TestCountedRangeExcludesIDsThatRestoresSkipped(t *testing.T) { checkCountedRanges(t, 0, 1, 6) }
+
+func checkCountedRanges(t *testing.T, restoreDays ...int) {
 	w := newWorld(t, topology.Layout{{Name: "east", ShardCount: 1}}, 1)
 	shard, layout := w.shards[0], economy.HistoryLayout{}
 	seller, buyer := w.addPlayer(0, 1000), w.addPlayer(0, 100_000)
 	checkedKinds := map[byte]bool{}
 	// Every kind that expires is pruned within these days.
-	for range 10 {
+	for day := range 10 {
+		if slices.Contains(restoreDays, day) {
+			w.backUp()()
+		}
 		w.advanceTime(24 * time.Hour)
 		for range 400 {
 			w.mintAsset(seller, "ore", 1)

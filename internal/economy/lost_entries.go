@@ -44,7 +44,9 @@ func BuildFreezeRecord(shard topology.ShardID, key, value []byte) (freezeKey, fr
 func (s *State) IsInitial() bool { return s.isRestored || s.context.Clock.Timestamp == 0 }
 
 func (s *State) startEpoch(cellTime hlc.Timestamp) {
+	previousIDs := s.context.IDs
 	ledgerSequence, holdID := s.context.StartEpoch(cellTime)
+	s.recordSkippedIDs(previousIDs)
 	s.holdings.Ledger.SkipTo(ledgerSequence)
 	s.holds.LastID, s.isRestored = max(s.holds.LastID, holdID), false
 }

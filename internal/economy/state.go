@@ -58,6 +58,8 @@ type State struct {
 
 	// archiveMarks is in ascending order.
 	archiveMarks []archiveMark
+	// skippedIDs has the IDs of listings and trades that restores have skipped, from format.Version3.
+	skippedIDs []idRange
 	// isRestored is set from a restore until the next entry.
 	isRestored bool
 	// haltCause is zero, or 1 more than the shard whose receipt halted this one.

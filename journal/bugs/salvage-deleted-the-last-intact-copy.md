@@ -23,7 +23,7 @@ merges its peers' partial records, and accepts a merged range only if that match
 | The copy is of a discarded replica, from before an `override` | It is ignored, by its term |
 | A crash, or a full disk | Records are stored atomically with the missing ranges. Nothing is excised before the copy is durable |
 
-**Cost.** One link per file and a copy of 16 MiB during a salvage. Until the repair ends, deleted files free no space. Without hard links the whole directory is set aside.
+**Cost.** One link per file and a copy of 16 MiB during a salvage. Until the repair ends, deleted files free no space, which [filled a disk](disks-1-salvage-copy-fills-the-disk.md). Without hard links the whole directory is set aside.
 Two messages of cluster version 3. A count reads the shard's records of that kind, and that of closed listings loads the shard a second time. Neither was measured on a large store.
 After a rollback to 7db0073, the log reuses the linked segments.
 
@@ -34,7 +34,8 @@ Cluster version 2 counts keys too, but a shard does not record whether it ran ve
 
 - The damaged blocks themselves overlap on all replicas, and the range has no count. That is all history of a shard that has run a version before 3, and otherwise
   one generation of UUIDv7 keys, a drop's closed auctions, and the closed listings and trades that are pruned next. A missing file counts as one block.
-- [The live state is damaged on every replica.](live-state-damaged-on-every-replica.md)
+- [The live state is damaged on every replica.](live-state-damaged-on-every-replica.md) That includes [the UUIDv7 keys in memory](disks-4-recent-keys-damaged-on-every-replica.md).
+- [Uncounted history is intact only in a discarded replica with the oldest checkpoint.](disks-2-history-only-in-a-discarded-replica.md)
 
 **Tests.** `TestSalvageKeepsIntactRecordsAcrossAPowerLossAtAnySync`, `TestSalvageExcisesNothingWithoutACopy` and `TestSalvageCopyKeepsTheLogWhileItsSegmentsAreRecycled` fail without the first fix.
 `TestReplicasRecoverUncountedHistoryAroundDifferentBlocks`, `TestReplicasMergeCountedHistoryAcrossPowerLosses` and `TestDiscardedReplicaSuppliesTheLastCopyOfCountedHistory` fail without the second.

@@ -62,12 +62,14 @@ type historyReceiver struct {
 	writeCount             int
 	isFinishing            bool
 	salvage                salvageSchedule
+	// nextCopyReadAt has, for each peer, the earliest time at which its request may read the salvage copies.
+	nextCopyReadAt map[topology.NodeID]time.Duration
 }
 
 // setMissingHistory takes what loadMissingHistory has returned.
 func (d *replicaData) setMissingHistory(missing *missingHistory) {
 	if missing != nil {
-		d.historyReceiver = &historyReceiver{missingHistory: *missing}
+		d.historyReceiver = &historyReceiver{missingHistory: *missing, nextCopyReadAt: map[topology.NodeID]time.Duration{}}
 	}
 }
 
@@ -125,7 +127,10 @@ func (g *group) selectNextSource() {
 
 func (c *historyChunk) deliver(host *Host, from *peer) {
 	g := host.groupsByShard[c.shard]
-	if g == nil || !g.lacksHistory() {
+	if g != nil && c.index != 0 && bytes.Equal(c.keys.Lower, confirmationKeys.Lower) {
+		g.peerHistoryConfirmedUntil = host.now + historyConfirmationLifetime
+		return
+	} else if g == nil || !g.lacksHistory() {
 		return
 	}
 	switch receiver := g.data.historyReceiver; {

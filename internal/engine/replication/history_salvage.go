@@ -142,7 +142,7 @@ func (g *group) beginSalvage() {
 func (g *group) readSalvageCopies(salvage *historySalvage) {
 	step := &salvageStep{
 		config: &g.host.config, world: g.host.world, shard: g.shard, replica: g.replica, applied: g.data.applied,
-		keys: salvage.unread[0], counted: salvage.counted,
+		keys: salvage.unread[0], counted: salvage.counted, limitBytes: salvageStepMultiple * g.host.config.Tuning.SnapshotChunkBytes,
 	}
 	minIndex := g.data.historyReceiver.index
 	var err error

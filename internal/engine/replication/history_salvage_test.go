@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
 // countedPrefix has countedRecordCount records in a cluster from newCountedCluster.
@@ -107,18 +108,23 @@ func formatUnitRange(first, end int) kv.Range {
 
 func TestReplicasRecoverUncountedHistoryAroundDifferentBlocks(t *testing.T) {
 	t.Parallel()
-	c := newCountedCluster(t)
-	c.restartAllWith(func(index int, n *node) {
-		n.damageTable(kv.NewPrefixRange(agedPagePrefix...), kv.NewPrefixRange(kv.SpaceHistory, 'P', 0, 0, byte(index)), isAnyKey)
-	})
-	// The second copies have later checkpoints than the first, and lack the pages.
-	c.runFor(1500 * time.Millisecond)
-	c.restartAllWith(func(index int, n *node) {
-		unit := slices.Clip(formatUnitPrefix(uint64(index+1) * rowsPerUnit))
-		gap := kv.Range{Lower: append(unit, rowsPerUnit/4), Upper: append(unit, rowsPerUnit/2)}
-		n.damageTable(formatUnitRange(1, 5), gap, isAnyKey)
-	})
-	c.requireRecoveredHistory()
+	for _, endsAtUnitBoundary := range []bool{false, true} {
+		c := newCountedCluster(t)
+		c.restartAllWith(func(index int, n *node) {
+			n.damageTable(kv.NewPrefixRange(agedPagePrefix...), kv.NewPrefixRange(kv.SpaceHistory, 'P', 0, 0, byte(index)), isAnyKey)
+		})
+		// The second copies have later checkpoints than the first, and lack the pages.
+		c.runFor(1500 * time.Millisecond)
+		c.restartAllWith(func(index int, n *node) {
+			unit := slices.Clip(formatUnitPrefix(uint64(index+1) * rowsPerUnit))
+			gap := kv.Range{Lower: append(unit, rowsPerUnit/4), Upper: append(unit, rowsPerUnit/2)}
+			if endsAtUnitBoundary {
+				gap = kv.Range{Lower: gap.Upper, Upper: kv.GetPrefixEnd(unit)}
+			}
+			n.damageTable(formatUnitRange(1, 5), gap, isAnyKey)
+		})
+		c.requireRecoveredHistory()
+	}
 }
 
 func TestBlockThatEveryCopyLacksStaysMissing(t *testing.T) {
@@ -198,4 +204,156 @@ func TestReplicasMergeUncountedHistory(t *testing.T) {
 		failure = errors.New("no replica has its history, although each page is intact on two disks")
 	}
 	expectedfailure.Require(t, "salvage-deleted-the-last-intact-copy", failure)
+}
+
+// pollPeerHistory reports whether ConfirmPeerHistory succeeds within duration, while the replica is not ready.
+func (n *node) pollPeerHistory(duration time.Duration) (isConfirmed bool) {
+	for deadline := n.cluster.now + duration; !isConfirmed && n.cluster.now < deadline; n.cluster.runFor(100 * time.Millisecond) {
+		n.process.runCycle(func() { isConfirmed = n.process.host.ConfirmPeerHistory() && !n.getReplicaStatus().IsReady })
+	}
+	return isConfirmed
+}
+
+func TestPeerHistoryIsConfirmedOnlyByACompleteReplica(t *testing.T) {
+	t.Parallel()
+	state, pages := kv.NewPrefixRange(kv.SpaceState, 0), kv.NewPrefixRange(agedPagePrefix...)
+	for name, test := range map[string]struct {
+		lostByNode []kv.Range
+		expected   bool
+	}{
+		"state of one":                   {[]kv.Range{state}, true},
+		"history of two":                 {[]kv.Range{pages, pages}, true},
+		"history of all":                 {[]kv.Range{pages, pages, pages}, false},
+		"state of one, history of two":   {[]kv.Range{state, pages, pages}, false},
+		"state of two, and so no leader": {[]kv.Range{state, state}, false},
+	} {
+		c := newCountedCluster(t)
+		c.restartAllWith(func(index int, n *node) {
+			if index < len(test.lostByNode) {
+				n.loseKeys(c.shards[0], test.lostByNode[index])
+			}
+		})
+		if actual := c.nodes[0].pollPeerHistory(5 * time.Second); actual != test.expected {
+			t.Errorf("%s: ConfirmPeerHistory=%t; expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+type excisingStore struct {
+	storage.Store
+	excised *kv.Ranges
+}
+
+func (s excisingStore) ExciseRange(keys kv.Range) error {
+	*s.excised = s.excised.Add(keys)
+	var batch kv.Batch
+	batch.DeleteRange(keys.Lower, keys.Upper)
+	return s.Write(nil, &batch)
+}
+
+func TestOnlyADiscardedReplicaIsExcisedAtStart(t *testing.T) {
+	t.Parallel()
+	for isDiscarded, lost := range map[bool]kv.Range{true: kv.NewPrefixRange(kv.SpaceState, 0), false: kv.NewPrefixRange(countedPrefix...)} {
+		c := newCountedCluster(t)
+		var excised kv.Ranges
+		c.wrapStore = func(n *node) storage.Store { return excisingStore{n.disk.store, &excised} }
+		c.restartAllWith(func(index int, n *node) {
+			if index == 0 {
+				n.loseKeys(c.shards[0], lost)
+			}
+		})
+		if actual := excised.Contains(formatBootstrapKey(c.shards[0], agedPagePrefix)); actual != isDiscarded {
+			t.Errorf("is_excised=%t; expected %t", actual, isDiscarded)
+		}
+		c.requireRecoveredHistory()
+	}
+}
+
+// damageStateAndPeerHistory damages the live state of nodes[0] and lost on the others. Those at earlyIndexes stop first.
+func (c *cluster) damageStateAndPeerHistory(lost, stateGap kv.Range, earlyIndexes ...int) {
+	for _, index := range earlyIndexes {
+		c.nodes[index].kill()
+	}
+	c.runFor(3 * time.Second)
+	c.restartAllWith(func(index int, n *node) {
+		if index == 0 {
+			n.damageTable(kv.NewPrefixRange(kv.SpaceState, 0), stateGap, isAnyKey)
+		} else {
+			n.damageTable(lost, lost, isAnyKey)
+		}
+	})
+}
+
+func TestDiscardedReplicaSuppliesUncountedHistoryToAPeer(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []kv.Range{kv.NewPrefixRange(agedPagePrefix...), formatUnitRange(1, 5)} {
+		c := newCountedCluster(t)
+		c.damageStateAndPeerHistory(lost, kv.NewPrefixRange(kv.SpaceState, 0), 1, 2)
+		c.requireRecoveredHistory()
+	}
+}
+
+func TestGapOfDiscardedReplicaStaysMissing(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.damageStateAndPeerHistory(kv.NewPrefixRange(agedPagePrefix...), kv.NewPrefixRange(kv.SpaceHistory, 'P', 0, 0, 3), 1, 2)
+	if c.runFor(20 * time.Second); c.countFullCopies() != 0 {
+		c.failf("the shard has %d full copies; expected 0", c.countFullCopies())
+	}
+}
+
+func TestDiscardedReplicaWithOldestCheckpointSuppliesUncountedHistory(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.damageStateAndPeerHistory(kv.NewPrefixRange(agedPagePrefix...), kv.NewPrefixRange(kv.SpaceState, 0), 0)
+	var failure error
+	if c.runFor(20 * time.Second); c.countFullCopies() == 0 {
+		failure = errors.New("no replica has its history, although one salvage copy has every page")
+	}
+	expectedfailure.Require(t, "disks-2-history-only-in-a-discarded-replica", failure)
+}
+
+func TestReplicasRestoreIntactUnsealedHistoryOfADamagedTable(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.restartAllWith(func(index int, n *node) {
+		n.damageTable(kv.NewPrefixRange(rowPrefix...), formatUnitRange(index+1, index+2), isAnyKey)
+	})
+	// The restored records are not durable yet.
+	c.restartAllWith(func(int, *node) {})
+	c.requireRecoveredHistory()
+}
+
+// damageUnsealedPages makes the stopped node lose those pages of its unsealed unit that satisfy isLost.
+func (n *node) damageUnsealedPages(isLost func(key []byte) bool) {
+	value, err := n.disk.store.Get(formatBootstrapKey(n.cluster.shards[0], rowRangeKey))
+	n.cluster.requireNoError(err)
+	unsealed := kv.NewPrefixRange(formatUnitPrefix(binary.BigEndian.Uint64(value[8:]))...)
+	n.damageTable(unsealed, unsealed, isLost)
+}
+
+func TestGapInUnsealedHistoryRebuildsTheReplica(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.restartAllWith(func(index int, n *node) {
+		if index == 0 {
+			n.damageUnsealedPages(isAnyKey)
+		}
+	})
+	if c.requireRecoveredHistory(); c.nodes[0].process.host.GetStatus().SnapshotCount == 0 {
+		c.failf("snapshot_count=0; expected the replica to be rebuilt")
+	}
+}
+
+func TestReplicasWithDifferentDamageToUnsealedHistoryRecover(t *testing.T) {
+	t.Parallel()
+	c := newCountedCluster(t)
+	c.restartAllWith(func(index int, n *node) {
+		n.damageUnsealedPages(func(key []byte) bool { return int(key[len(key)-1])/rowsPerPage == 2*index })
+	})
+	var failure error
+	if c.runFor(20 * time.Second); c.findLeader(c.shards[0]) == nil {
+		failure = errors.New("the shard has no leader, although each row is intact on two disks")
+	}
+	expectedfailure.Require(t, "disks-4-recent-keys-damaged-on-every-replica", failure)
 }

@@ -59,6 +59,9 @@ func (h *Host) serveHistoryRequest(request *historyRequest) {
 	chunk, g := &historyChunk{shard: request.shard, isPartial: request.isPartial}, h.groupsByShard[request.shard]
 	minIndex := request.minIndex
 	if g != nil && g.lacksHistory() {
+		if g.serveFromSalvageCopies(request) {
+			return
+		}
 		minIndex = max(minIndex, g.data.historyReceiver.sourceIndex)
 	}
 	if g == nil || g.isEmpty() || !request.isPartial && g.lacksHistory() && g.data.historyReceiver.ranges.Contains(request.keys.Lower) || !g.ensureCheckpoint(minIndex) {

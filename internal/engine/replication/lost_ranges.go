@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
 // repairableKeys are those that a replica can lose and keep its identity.
@@ -53,8 +54,15 @@ func (h *Host) markLostRanges(data *replicaData, storeRanges kv.Ranges) (isRepai
 		return true, nil
 	}
 	sealed, err := h.config.History.ListSealedRanges(data.reader)
-	if err != nil || len(lost.Subtract(sealed...)) > 0 {
+	if err != nil {
 		return false, err
+	}
+	if unsealed := lost.Subtract(sealed...); len(unsealed) > 0 {
+		if isRestored, err := h.restoreUnsealedHistory(data, unsealed); !isRestored || err != nil {
+			return false, err
+		} else if lost = lost.Subtract(unsealed...); len(lost) == 0 {
+			return true, nil
+		}
 	}
 	missing, err := loadMissingHistory(data.reader)
 	if err != nil {
@@ -71,6 +79,30 @@ func (h *Host) markLostRanges(data *replicaData, storeRanges kv.Ranges) (isRepai
 		batch.DeleteRange(keys.Lower, keys.Upper)
 	}
 	return true, h.config.Store.Write(prefix, batch)
+}
+
+// restoreUnsealedHistory reports whether a salvage copy of the same checkpoint had all of unsealed intact.
+// A table's bounds can include such history although its damaged block has only sealed records.
+func (h *Host) restoreUnsealedHistory(data *replicaData, unsealed kv.Ranges) (bool, error) {
+	prefix := data.reader.prefix
+	for _, source := range slices.Backward(h.config.SalvageCopies) {
+		reader, batch := &prefixReader{source: exactReader{source}, prefix: prefix}, &kv.Batch{}
+		metadata, metadataError := loadCheckpointMetadata(reader)
+		excised, err := storage.LoadLostRanges(exactReader{source})
+		isIntact := metadataError == nil && err == nil && metadata.applied == data.applied && CheckOwner(exactReader{source}, h.config.Node, h.world) == nil
+		for _, keys := range unsealed {
+			batch.DeleteRange(keys.Lower, keys.Upper)
+			storeKeys := kv.Range{Lower: slices.Concat(prefix, keys.Lower), Upper: slices.Concat(prefix, keys.Upper)}
+			isIntact = isIntact && !slices.ContainsFunc(excised, storeKeys.Overlaps) && reader.Scan(keys.Lower, keys.Upper, func(key, value []byte) bool {
+				batch.Set(key, value)
+				return true
+			}) == nil
+		}
+		if isIntact {
+			return true, h.config.Store.Write(prefix, batch)
+		}
+	}
+	return false, nil
 }
 
 func extendToUnits(layout HistoryLayout, keys kv.Range) kv.Range {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -84,7 +85,11 @@ func (h *Host) recoverGroups() error {
 			return fmt.Errorf("recover shard=%s: %w", shard, err)
 		}
 	}
-	if err := h.deleteUnusedGenerations(); err != nil {
+	deleteKeys := deleteRange
+	if len(lost) > 0 {
+		deleteKeys = exciseRange
+	}
+	if err := h.deleteUnusedGenerations(deleteKeys); err != nil {
 		return err
 	}
 	// A crash loses a suffix of the store's writes, so the record outlives what it has caused.
@@ -152,13 +157,21 @@ func (h *Host) recoverGroup(log *recoveredLog, lost kv.Ranges) error {
 	return nil
 }
 
-func (h *Host) deleteUnusedGenerations() error {
+func (h *Host) deleteUnusedGenerations(deleteKeys func(store storage.Store, lower, upper []byte) error) error {
 	lower := kv.GetPrefixEnd(identityPrefix)
 	for _, group := range h.groups {
-		if err := deleteRange(h.config.Store, lower, group.data.reader.prefix); err != nil {
+		if err := deleteKeys(h.config.Store, lower, group.data.reader.prefix); err != nil {
 			return err
 		}
 		lower = kv.GetPrefixEnd(group.data.reader.prefix)
 	}
-	return deleteRange(h.config.Store, lower, getPrefix(math.MaxUint16, math.MaxUint16))
+	return deleteKeys(h.config.Store, lower, getPrefix(math.MaxUint16, math.MaxUint16))
+}
+
+// exciseRange frees a discarded replica's disk space before its replacement needs it.
+func exciseRange(store storage.Store, lower, upper []byte) error {
+	if exciser, canExcise := store.(storage.Exciser); canExcise && bytes.Compare(lower, upper) < 0 {
+		return exciser.ExciseRange(kv.Range{Lower: lower, Upper: upper})
+	}
+	return deleteRange(store, lower, upper)
 }

@@ -67,6 +67,10 @@ type salvageStep struct {
 	replica replicaID
 	applied position
 	counted kv.Ranges
+	// limitBytes is exceeded only to finish a unit.
+	limitBytes int
+	// isDiscardedOnly excludes the copies of the current replica.
+	isDiscardedOnly bool
 	// readCopies reduces keys to the part that it has read.
 	keys kv.Range
 
@@ -77,8 +81,17 @@ type salvageStep struct {
 }
 
 // readCopies finds the records of the entries up to minIndex. Its results are valid despite an error, which only excludes a copy.
-func (s *salvageStep) readCopies(minIndex uint64) (err error) {
-	var replicas []*salvagedReplica
+func (s *salvageStep) readCopies(minIndex uint64) error {
+	replicas, err := s.readReplicas()
+	s.complete = s.addCompleteRanges(replicas, kv.Ranges{s.keys}, minIndex)
+	for _, replica := range replicas {
+		s.addRecords(replica, s.counted.Subtract(s.complete...).Contains)
+	}
+	return err
+}
+
+// readReplicas returns the copies' replicas with their records, from the newest.
+func (s *salvageStep) readReplicas() (replicas []*salvagedReplica, err error) {
 	for _, source := range slices.Backward(s.config.SalvageCopies) {
 		found, findError := s.findReplicas(source)
 		replicas, err = append(replicas, found...), errors.Join(err, findError)
@@ -93,11 +106,7 @@ func (s *salvageStep) readCopies(minIndex uint64) (err error) {
 			return readError != nil
 		})
 	}
-	s.complete = s.addCompleteRanges(replicas, kv.Ranges{s.keys}, minIndex)
-	for _, replica := range replicas {
-		s.addRecords(replica, s.counted.Subtract(s.complete...).Contains)
-	}
-	return err
+	return replicas, err
 }
 
 // findReplicas returns the shard's generations in source whose entries are a prefix of those that the replica has applied.
@@ -123,6 +132,7 @@ func (s *salvageStep) findReplicas(source storage.SalvageReader) (replicas []*sa
 		case errors.Is(loadError, ErrNoReplica):
 		case loadError != nil:
 			err = errors.Join(err, loadError)
+		case s.isDiscardedOnly && metadata.configuration.isMember(s.replica):
 		case s.isAppliedPrefix(metadata):
 			replica.checkpointIndex, replica.missing = metadata.applied.index, *cmp.Or(missing, &missingHistory{})
 			replicas = append(replicas, replica)
@@ -139,7 +149,7 @@ func (s *salvageStep) isAppliedPrefix(checkpoint checkpointMetadata) bool {
 
 // limitKeys bounds what the step reads from replica, without dividing a unit.
 func (s *salvageStep) limitKeys(replica *salvagedReplica) error {
-	remainingBytes := salvageStepMultiple * s.config.Tuning.SnapshotChunkBytes
+	remainingBytes := s.limitBytes
 	_, err := replica.source.ScanIntact(replica.addPrefix(s.keys), func(key, value []byte) bool {
 		if remainingBytes > 0 {
 			remainingBytes -= len(key) + len(value)

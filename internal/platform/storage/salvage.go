@@ -146,10 +146,21 @@ func (d *Disk) exciseDamagedFiles(store *pebbleStore, report damageReport) error
 	err = store.Flush()
 	for _, keys := range damaged {
 		if err == nil {
-			err = store.database.Excise(context.Background(), pebble.KeyRange{Start: keys.Lower, End: keys.Upper})
+			err = store.ExciseRange(keys)
 		}
 	}
 	return err
+}
+
+// Exciser is a Store that can free the disk space of a range without waiting for a compaction.
+type Exciser interface {
+	// ExciseRange durably deletes keys, possibly before earlier writes are durable. It requires format.Version2.
+	ExciseRange(keys kv.Range) error
+}
+
+// ExciseRange implements Exciser.
+func (s *pebbleStore) ExciseRange(keys kv.Range) error {
+	return s.checkError(s.database.Excise(context.Background(), pebble.KeyRange{Start: keys.Lower, End: keys.Upper}))
 }
 
 // tableDescription is a table of the manifest. After an excision, several may share one file.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -127,8 +128,38 @@ func (d *Disk) closeSalvageReaders() (err error) {
 	return err
 }
 
+// ListSalvagedFileSizes returns the sizes of the copies' tables and blob files, by name.
+func (d *Disk) ListSalvagedFileSizes() map[string]uint64 {
+	fileSystem, sizes := d.options.FileSystem, map[string]uint64{}
+	for _, reader := range d.salvageReaders {
+		names, _ := fileSystem.List(reader.directory) // What a damaged copy cannot list has no known size.
+		for _, name := range names {
+			if info, err := fileSystem.Stat(fileSystem.PathJoin(reader.directory, name)); err == nil && (damageReport{FileName: name}).isOfDataFile() {
+				sizes[name] = uint64(info.Size())
+			}
+		}
+	}
+	return sizes
+}
+
+// SumObsoleteBytes returns the total of those sizes whose files the store has deleted.
+func (d *Disk) SumObsoleteBytes(sizes map[string]uint64) (totalBytes uint64, err error) {
+	obsolete := maps.Clone(sizes)
+	names, err := d.options.FileSystem.List(d.getPath(storeName))
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range names {
+		delete(obsolete, name)
+	}
+	for _, sizeBytes := range obsolete {
+		totalBytes += sizeBytes
+	}
+	return totalBytes, nil
+}
+
 // RemoveSalvageCopies makes the store's writes durable, and then deletes the copies.
-// The caller must have restored every range that LostRangesKey has listed.
+// Every range that LostRangesKey has listed must be restored, or complete on a peer.
 func (d *Disk) RemoveSalvageCopies() error {
 	names, err := d.ListSalvageCopies()
 	if err = errors.Join(err, d.Store.Flush(), d.closeSalvageReaders()); err != nil {

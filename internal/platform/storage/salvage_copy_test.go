@@ -108,17 +108,44 @@ func TestSalvageExcisesNothingWithoutACopy(t *testing.T) {
 	}
 }
 
+// Package replication checks that the open stores then serve them, in TestOpenStoresServeEveryRecordAfterLosingDifferentTables.
 func TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord(t *testing.T) {
 	served, missing := map[string]string{}, map[string]string{}
 	for missingIndex := range overlappingTableCount {
 		store := newOverlappingStore(t, missingIndex)
 		written, err := readAll(store.records)
 		requireNoError(t, err)
-		remaining, _ := readFirstSalvageCopy(t, reopenAfterScrub(t, store.fileSystem))
+		disk := reopenAfterScrub(t, store.fileSystem)
+		remaining, gaps := readFirstSalvageCopy(t, disk)
+		stored, storedError := readAll(disk.Store)
+		lost, lostError := storage.LoadLostRanges(disk.Store)
+		requireNoError(t, errors.Join(storedError, lostError))
+		for key, value := range written {
+			if isDamaged := int(key[len(key)-1]) == missingIndex; isDamaged && !gaps.Contains([]byte(key)) || !isDamaged && remaining[key] != value {
+				t.Errorf("the copy has value=%x for key=%x and gaps=%x; expected value=%x, or a gap if its table is missing", remaining[key], key, gaps, value)
+			}
+			if stored[key] != value && !lost.Contains([]byte(key)) {
+				t.Errorf("the open store lacks key=%x outside lost_ranges=%x", key, lost)
+			}
+		}
 		maps.Copy(missing, written)
 		maps.Copy(served, remaining)
 	}
 	if maps.DeleteFunc(missing, func(key, value string) bool { return served[key] == value }); len(missing) > 0 {
 		t.Errorf("no store serves record_count=%d, although each record had two intact copies", len(missing))
+	}
+}
+
+func TestExcisedFilesRemainOnlyInTheSalvageCopy(t *testing.T) {
+	store := newOverlappingStore(t, 1)
+	disk := openDisk(t, store.fileSystem)
+	requireNoError(t, errors.Join(disk.Store.(storage.Exciser).ExciseRange(replicaKeys), disk.Close()))
+	disk = reopenAfterScrub(t, store.fileSystem)
+	sizes, expected := disk.ListSalvagedFileSizes(), uint64(0)
+	for _, sizeBytes := range sizes {
+		expected += sizeBytes
+	}
+	if actual, err := disk.SumObsoleteBytes(sizes); err != nil || actual != expected || len(sizes) != overlappingTableCount-1 {
+		t.Errorf("obsolete_bytes=%d, sizes=%v and error=%v; expected %d bytes in the intact tables", actual, sizes, err, expected)
 	}
 }

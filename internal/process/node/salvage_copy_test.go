@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 )
 
@@ -19,6 +21,15 @@ func TestRepairIsCompleteOnlyWhenEveryReplicaIsReady(t *testing.T) {
 	} {
 		if actual := isRepairComplete(&sunreachv1.NodeStatus{TopologyVersion: test.topologyVersion, Replicas: test.replicas}); actual != test.expected {
 			t.Errorf("%s: isRepairComplete=%t; expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestRepairNeedsSpaceForObsoleteFilesAndTheReserve(t *testing.T) {
+	usage := vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 30 << 30}
+	for obsoleteBytes, expected := range map[uint64]bool{0: false, 29 << 30: false, 29<<30 + 1: true, 35 << 30: true} {
+		if actual := lacksRepairSpace(usage, obsoleteBytes); actual != expected {
+			t.Errorf("lacksRepairSpace=%t with obsolete_bytes=%d; expected %t", actual, obsoleteBytes, expected)
 		}
 	}
 }

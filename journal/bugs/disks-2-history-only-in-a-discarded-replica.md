@@ -1,0 +1,19 @@
+# History that only a discarded replica had was not repaired (disks-2, partly open)
+
+**Found by** a model testing disk faults on an upgraded world. It damaged a shard's live state on one node, and deleted a different table of its keys on each of the others.
+
+**Symptom.** The shard answered `unavailable` to retries, although the first node's salvage copy had the deleted keys.
+
+**Cause.** Only the replacement of the discarded replica read that copy. It needs the history up to its snapshot, which is later than the copy's checkpoint, and an upgraded shard has no counts to verify a merge.
+
+**Fix.** The copy answers its peers' ordinary requests, as the discarded replica would have: outside its gaps, and if its checkpoint is late enough. The repaired peer then supplies the rest. No format changes.
+
+**Cost.** While a node lacks history and has a copy, each peer's refused requests read the copy once in 2 s.
+
+**Still open.** If the copy's checkpoint is older than those of both peers, nothing shows that their missing tables had no record of the entries in between.
+The copy's log has those entries, but applying them needs the live state. The reproduction recovered in 2 of 4 runs; the checkpoints of the other two were not compared.
+
+**Rejected, by reading the code.** Adding the peers' later records to the copy's in the replacement has the same limit, and would bring back what the snapshot has pruned.
+
+**Tests.** `TestDiscardedReplicaSuppliesUncountedHistoryToAPeer` fails without the fix, and `TestGapOfDiscardedReplicaStaysMissing` checks that no gap is served.
+`TestDiscardedReplicaWithOldestCheckpointSuppliesUncountedHistory` is expected to fail.

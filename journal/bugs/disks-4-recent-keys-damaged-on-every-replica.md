@@ -1,0 +1,19 @@
+# Damage to recent UUIDv7 keys on every node discards every replica (disks-4, partly open)
+
+**Found by** a model testing disk faults on three real nodes. It flipped a bit in a different table of a shard's recent UUIDv7 keys on each.
+
+**Symptom.** All replicas stayed in `joining`, and the shard had no leader. The docs called these pages history, which repairs itself.
+
+**Cause.** Loading a shard reads the generations of keys that it holds in memory. `markLostRanges` discarded a replica if a damaged table's bounds reached them, wherever the damaged block was.
+
+**Fix.** The node takes those generations back from a salvage copy of the same checkpoint, if that has no gap in them. A crash repeats this, because the lost ranges are deleted afterwards.
+The docs now call them live state.
+
+**Cost.** Such a start reads and writes those generations once more.
+
+**Still open.** The reproduction damages the loaded generations themselves, and still fails. That is a case of [damaged live state on every replica](live-state-damaged-on-every-replica.md).
+Copying the generation from a peer was rejected by reading the code: each peer's is damaged too, is divided into other pages, and has the keys of another checkpoint.
+A merge of rows would need a replica that exchanges history before it has loaded, and a way to exclude the rows of later entries.
+
+**Tests.** `TestReplicasRestoreIntactUnsealedHistoryOfADamagedTable` fails without the fix, and `TestGapInUnsealedHistoryRebuildsTheReplica` checks that no gap is accepted.
+`TestReplicasWithDifferentDamageToUnsealedHistoryRecover` is expected to fail.
