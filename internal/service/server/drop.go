@@ -85,6 +85,8 @@ func (r *dropReader) readDropForPlayer(ctx context.Context, request *sunreachv1.
 		startTime := r.getConfirmedTime()
 		response, err := r.readShard(ctx, topology.GetObjectCreator(id), request)
 		switch drop := response.GetDrop(); {
+		case startTime == unconfirmedTime && (drop.GetUnannounced() || isDropNotFound(response)):
+			return buildUnconfirmedTimeError(id), nil
 		case drop.GetUnannounced() && isScheduleBehind(drop, startTime):
 			return buildLateAnnouncementError(id), nil
 		case drop == nil || drop.GetUnannounced():
@@ -100,24 +102,48 @@ func (r *dropReader) readFirstEntryPage(ctx context.Context, request *sunreachv1
 	id, startTime := request.GetListDrawEntries().GetDropId(), r.getConfirmedTime()
 	creator := topology.GetObjectCreator(id)
 	response, err := r.readShard(ctx, creator, request)
-	if protocol.FindCode(response.GetError().GetCode()) == command.CodeDropNotFound {
-		query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}
-		view, _ := r.readShard(ctx, creator, &sunreachv1.ReadRequest{Query: query}) // After an error, view is nil.
-		if isScheduleBehind(view.GetDrop(), startTime) {
-			return buildLateAnnouncementError(id), nil
-		}
+	if !isDropNotFound(response) {
+		return response, err
 	}
-	return response, err
+	if startTime == unconfirmedTime {
+		return buildUnconfirmedTimeError(id), nil
+	}
+	query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}
+	view, err := r.readShard(ctx, creator, &sunreachv1.ReadRequest{Query: query})
+	switch drop := view.GetDrop(); {
+	case drop == nil:
+		return view, err
+	case !drop.GetUnannounced(): // The creator has announced it since the first read.
+		return r.readShard(ctx, creator, request)
+	case isScheduleBehind(drop, startTime):
+		return buildLateAnnouncementError(id), nil
+	}
+	return response, nil
+}
+
+func isDropNotFound(response *sunreachv1.ReadResponse) bool {
+	return protocol.FindCode(response.GetError().GetCode()) == command.CodeDropNotFound
+}
+
+// buildUnconfirmedTimeError is the same for a hidden drop and an unused ID.
+func buildUnconfirmedTimeError(id uint64) *sunreachv1.ReadResponse {
+	return protocol.BuildReadError(command.CodeUnavailable, "this node has not confirmed its time, and cannot answer for drop_id=%d yet", id)
 }
 
 func buildLateAnnouncementError(id uint64) *sunreachv1.ReadResponse {
 	return protocol.BuildReadError(command.CodeUnavailable, "the creator of drop_id=%d has not announced it yet, because its clocks are behind this region's", id)
 }
 
-// getConfirmedTime returns the cell's time in microseconds, or math.MinInt64 while that may be one wrong clock's.
+// unconfirmedTime replaces a time that may be one wrong clock's. Any announcement or opening may be due then.
+const unconfirmedTime = math.MaxInt64
+
+// getConfirmedTime returns the cell's time in microseconds, or unconfirmedTime. Without isTimeConfirmed, nothing is due.
 func (r *dropReader) getConfirmedTime() int64 {
-	if r.isTimeConfirmed == nil || !r.isTimeConfirmed() {
+	if r.isTimeConfirmed == nil {
 		return math.MinInt64
+	}
+	if !r.isTimeConfirmed() {
+		return unconfirmedTime
 	}
 	return r.getCellTime().UnixMicro()
 }

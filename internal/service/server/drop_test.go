@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -98,21 +99,59 @@ func TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing(t *testing.T) {
 }
 
 func TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue(t *testing.T) {
-	hidden := &sunreachv1.Drop{State: "scheduled", Unannounced: true, Terms: &sunreachv1.CreateDrop{AnnouncesAt: 1}}
-	readShard := func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-		if request.GetGetDrop() == nil {
-			return &sunreachv1.ReadResponse{Error: &sunreachv1.Error{Code: "drop_not_found"}}, nil
+	for name, testCase := range map[string]struct {
+		view           *sunreachv1.ReadResponse
+		confirmedCodes [2]string
+	}{
+		"due":       {newHiddenDropResponse("scheduled", 1), [2]string{"unavailable", "unavailable"}},
+		"not due":   {newHiddenDropResponse("scheduled", math.MaxInt64), [2]string{"", "drop_not_found"}},
+		"cancelled": {newHiddenDropResponse("cancelled", 1), [2]string{"", "drop_not_found"}},
+		"unused":    {newErrorResponse("drop_not_found"), [2]string{"drop_not_found", "drop_not_found"}},
+	} {
+		readShard := func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+			if request.GetGetDrop() == nil {
+				return newErrorResponse("drop_not_found"), nil
+			}
+			return testCase.view, nil
 		}
-		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: hidden}}, nil
-	}
-	for isConfirmed, expected := range map[bool][2]string{true: {"unavailable", "unavailable"}, false: {"", "drop_not_found"}} {
-		reader := dropReader{getCellTime: time.Now, isTimeConfirmed: func() bool { return isConfirmed }, readShard: readShard}
-		drop, dropErr := reader.readDropForPlayer(t.Context(), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{}}})
-		entries, entriesErr := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{})
-		if actual := [2]string{drop.GetError().GetCode(), entries.GetError().GetCode()}; actual != expected || dropErr != nil || entriesErr != nil {
-			t.Errorf("is_confirmed=%t: got codes %q and errors %v, expected %q", isConfirmed, actual, errors.Join(dropErr, entriesErr), expected)
+		for isConfirmed, expected := range map[bool][2]string{true: testCase.confirmedCodes, false: {"unavailable", "unavailable"}} {
+			reader := dropReader{getCellTime: time.Now, isTimeConfirmed: func() bool { return isConfirmed }, readShard: readShard}
+			drop, dropErr := reader.readDropForPlayer(t.Context(), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{}}})
+			entries, entriesErr := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{})
+			if actual := [2]string{drop.GetError().GetCode(), entries.GetError().GetCode()}; actual != expected || dropErr != nil || entriesErr != nil {
+				t.Errorf("%s, is_confirmed=%t: got codes %q and errors %v, expected %q", name, isConfirmed, actual, errors.Join(dropErr, entriesErr), expected)
+			}
+			const expectedMessage = "this node has not confirmed its time, and cannot answer for drop_id=0 yet"
+			if !isConfirmed && (drop.GetError().GetMessage() != expectedMessage || !proto.Equal(drop, entries)) {
+				t.Errorf("%s: got {%v} and {%v}, expected message=%q", name, drop, entries, expectedMessage)
+			}
 		}
 	}
+}
+
+func TestEntryPageIsNotReportedMissingAfterConcurrentAnnouncement(t *testing.T) {
+	for expectedCode, view := range map[string]*sunreachv1.ReadResponse{
+		"draw_not_decided":   {Result: &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{State: "open"}}},
+		"region_unreachable": newErrorResponse("region_unreachable"),
+	} {
+		responses := []*sunreachv1.ReadResponse{newErrorResponse("drop_not_found"), view, newErrorResponse("draw_not_decided")}
+		reader := dropReader{readShard: func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (next *sunreachv1.ReadResponse, _ error) {
+			next, responses = responses[0], responses[1:]
+			return next, nil
+		}}
+		if response, err := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || response.GetError().GetCode() != expectedCode {
+			t.Errorf("got response {%v} and error %v, expected code=%s", response, err, expectedCode)
+		}
+	}
+}
+
+func newErrorResponse(code string) *sunreachv1.ReadResponse {
+	return &sunreachv1.ReadResponse{Error: &sunreachv1.Error{Code: code}}
+}
+
+func newHiddenDropResponse(state string, announcesAt int64) *sunreachv1.ReadResponse {
+	hidden := &sunreachv1.Drop{State: state, Unannounced: true, Terms: &sunreachv1.CreateDrop{AnnouncesAt: announcesAt}}
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: hidden}}
 }
 
 // readDropAsPlayer reads a drop whose creator answers with creatorView after 100 ms.
