@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -130,17 +129,15 @@ func TestLeaderWithUncertainTimeDoesNotRevealHiddenDrop(t *testing.T) {
 		w.runUntilIdle()
 		return w.results[request.Key].Code
 	}
-	var failure error
 	if hiddenCode, unusedCode := getCode(hiddenID), getCode(hiddenID+1000); hiddenCode != unusedCode {
-		failure = fmt.Errorf("the hidden drop has code=%s, and an unused ID has code=%s", hiddenCode, unusedCode)
+		t.Errorf("the hidden drop has code=%s, and an unused ID has code=%s", hiddenCode, unusedCode)
 	}
-	expectedfailure.Require(t, "hidden-drop-revealed-by-uncertain-time", failure)
 }
 
-// With a lower maxLag, the auction's cell has not reached the opening, and the bidder's is fast.
-func TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening(t *testing.T) {
+// The bidder's cell has reached the opening, but its clocks may be fast.
+func TestAuctionAdmitsNoBidBeforeItsOwnOpening(t *testing.T) {
 	const lag = 450 * time.Millisecond
-	for maxLag, expectedCode := range map[time.Duration]string{0: "drop_not_open", lag / 2: "drop_not_open", lag: "ok"} {
+	for _, maxLag := range []time.Duration{0, lag / 2, lag, 10 * time.Second} {
 		w := newCheckedWorld(t)
 		opensAt := w.now.Add(600 * time.Millisecond)
 		id := w.createDrop(fmt.Sprintf("auction_count: 1 auction {starting_bid: 10 buyout_price: 20} auction_duration_ms: 60000 opens_at: %d announces_at: %d", opensAt, opensAt))
@@ -154,6 +151,6 @@ func TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening(t *testing.T) {
 		owner.builder.AddCellTime(hlc.EntryTime{MaxLag: maxLag})
 		w.runUntilIdle()
 		w.advanceTime(time.Second)
-		w.requireCode(request.Key, expectedCode)
+		w.requireCode(request.Key, "drop_not_open")
 	}
 }

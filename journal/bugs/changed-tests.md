@@ -53,6 +53,12 @@
 | `TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt` | Its expected failure is enforced, and accepts `stale` | Stricter at 450 ms. At 3 s the condition is weaker but enforced, and the remaining expected failure uses a scripted shard |
 | `TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer`, `TestRepeatedReplacementKeepsItsRunningSuccessor` | One more assertion; two more modes | Stricter |
 | `TestSmallStepsForwardDoNotPreventMeasurement` | An expected failure in fa162be; 8898aa9 did not change it | As strict: the same steps, limits and final condition, which each subtest had to fail. It is an ordinary test again, with its earlier text |
-| `TestSmallStepsBackDuringDelayDoNotMoveTime`, `TestMaxLagIncludesTrueTimeWhileClocksAreTied` | Ordinary tests | No second reader yet. They check throughout instead of once, and the second has two more clock offsets |
-| `TestOpeningDoesNotDependOnClocksOfReceivingRegion` | Moved from the economy's tests to the simulator, because [the receiving node takes part](drop-not-open-through-slow-region.md) | No second reader yet. The same two cases and codes, and five more |
 | The console's "a switch fences a write that was stored while it listed its deciders" | [Replaced](connectors-5-console-delayed-switch-undoes-later.md): it required an earlier action to undo a later one | No second reader yet. The new test still requires that the undecided write is fenced |
+| `TestSmallStepsBackDuringDelayDoNotMoveTime`, `TestMaxLagIncludesTrueTimeWhileClocksAreTied` | Ordinary tests | Stricter: they check throughout instead of once, the first on all nodes. The second requires a tie and has two more clock offsets, but does not cover `EstimateCellTime` |
+| `TestOpeningDoesNotDependOnClocksOfReceivingRegion` | Moved from the economy's tests to the simulator, because [the receiving node takes part](drop-not-open-through-slow-region.md) | Stricter: the same two cases, times and codes, and five more, through the engine |
+| `TestSmallStepsForwardDoNotPreventMeasurement`, in a679552 | No longer an expected failure | Stricter: the same condition |
+| `TestBuyOfVersion1DropIsNotRejectedByLaggingBucket` | An ordinary test | Stricter: each shard must answer `ok` |
+| `readDropAsPlayer`, in `TestDropReadDoesNotPrecedeTheTimeOfItsRegion` and `TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing` | Assumes a confirmed time | **Narrower,** with the same assertions. The excluded case was [a bug](restarted-node-hides-purchased-drop.md), which now has a test |
+| `TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue` | An unconfirmed time expects `unavailable`, with one message for hidden and unused IDs. It had expected that bug | No second reader yet |
+| `TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening` | Replaced by `TestAuctionAdmitsNoBidBeforeItsOwnOpening`. It had expected [an early sale](auctions-sold-before-opening-after-clock-step.md) | No second reader yet |
+| `TestLeaderWithUncertainTimeDoesNotRevealHiddenDrop` | An ordinary test, with the same condition | No second reader yet |

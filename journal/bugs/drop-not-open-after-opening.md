@@ -22,13 +22,12 @@ A bucket admits such a buy, because the buyer's shard has reached the opening to
 The cost is that the retry of a refused buy arrives anew. See `TestBuyFromAfterTheOpeningIsNotRejectedByLaggingShard` and `TestBuyFromAfterTheOpeningIsNotRejectedByLaggingBucket`.
 
 **Fix for bids, draw entries and reads.** From cluster version 3, a leader that has not measured its time logs `GetMaxCellTimeLag` with each entry. `drop_not_open`, and `drop_not_found` for a hidden drop, are final only if the latest possible time precedes the opening or the announcement.
-Otherwise the player's shard refuses the write, and a read is `unavailable` too. An auction's shard cannot refuse, so it admits a bid if the bidder's shard has reached the opening and its own cell may have. A bucket holds such a buy until its own opening.
+Otherwise the player's shard refuses the write, and a read is `unavailable` too. An auction's shard cannot refuse, so its leader [delays the bid](auctions-sold-before-opening-after-clock-step.md). A bucket holds such a buy until its own opening.
 On real processes, 2 of 48 bids and entries were rejected before, and 37 with the fault of [drop-not-open-outlasts-delay](drop-not-open-outlasts-delay.md). Now all succeed, at once or on a retry.
 
-**Cost.** A new part in such a leader's entries, and the bidder's time in each bid on a drop's auction. Such a leader refuses for up to 10 s before an opening or an announcement, which shows a player who has guessed a hidden drop's ID that it exists.
-An admitted bid's `timestamp` minus `timestamp_lead` can precede the opening.
+**Cost.** A new part in such a leader's entries. Such a leader refuses for up to 10 s before an opening or an announcement, [also for unused IDs](hidden-drop-revealed-by-uncertain-time.md).
 
 **No fix for the time.** It is still early, so this node's shards open and close late. The first failed attempt has two executions with the same measurements and true times 450 ms apart, so no rule is within 100 ms in both.
 
-**Tests.** `TestLaggingLeaderRejectsNothingAfterOpening`, `TestRequestIsRejectedOnlyIfOpeningIsAfterLatestTime`, `TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening`.
+**Tests.** `TestLaggingLeaderRejectsNothingAfterOpening`, `TestRequestIsRejectedOnlyIfOpeningIsAfterLatestTime`, `TestAuctionAdmitsNoBidBeforeItsOwnOpening`.
 `TestMaxLagIncludesTrueTimeAfterStartWithSlowClock` and `TestMaxLagIncludesTrueTimeUnderRandomFaults` check the bound. `TestNodeThatStartsWithSlowClockAndDelayedLinkHasTrueTime` checks the time, and is an expected failure.

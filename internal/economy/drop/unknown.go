@@ -44,10 +44,24 @@ func (s *Set) IsAnnouncementUnapplied(id uint64, deadline hlc.Timestamp) bool {
 	return target != nil && !s.IsAnnounced(target) && (target.isAnnouncedBy(deadline) || target.hasRecordedAnnouncement(deadline))
 }
 
+// MayNameDueDrop reports whether id is hidden or unused while the announcement of any drop is unapplied and due by deadline.
+// A refusal of only that drop's IDs would reveal them.
+func (s *Set) MayNameDueDrop(id uint64, deadline hlc.Timestamp) bool {
+	if target := s.findByTarget(id); target != nil && s.IsAnnounced(target) {
+		return false
+	}
+	for dropID := range s.byID {
+		if s.IsAnnouncementUnapplied(dropID, deadline) {
+			return true
+		}
+	}
+	return false
+}
+
 // RejectUnknown ends a command on a drop or a drop's auction that this shard
 // does not have or has not announced. It returns notFound only if id is known not to exist.
 func (s *Set) RejectUnknown(id uint64, notFound command.Code) command.Result {
-	if s.IsVisibilityUnknown(id) || s.LatestTime > s.Clock.Now && s.IsAnnouncementUnapplied(id, s.LatestTime) {
+	if s.IsVisibilityUnknown(id) || s.LatestTime > s.Clock.Now && s.MayNameDueDrop(id, s.LatestTime) {
 		return command.NewResult(command.CodeUnavailable)
 	}
 	creator, isUnknown := s.FindUnknownCreator(id)

@@ -2,7 +2,6 @@ package market
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"time"
 
@@ -32,11 +31,7 @@ func (l *Listings) reserveBid(request *command.Command, bidder *holdings.Player)
 	if result := l.Drops.CheckBid(request.Target, bidder); result.Code != 0 {
 		return result
 	}
-	arguments := raised.encode()
-	if l.Version >= format.Version3 {
-		arguments.Details = binary.AppendUvarint(nil, uint64(l.Clock.Now))
-	}
-	result = l.sendListingRequest(request, bidder, arguments)
+	result = l.sendListingRequest(request, bidder, raised.encode())
 	if result.Code.Outcome() != command.OutcomeRefused {
 		l.Drops.CountBid(request.Target)
 	}
@@ -59,20 +54,13 @@ func (l *Listing) getMinimumBid() uint64 {
 	return minimum
 }
 
-// isRejectedByClockLag reports whether result is drop_not_open although the bidder's shard has reached the opening, and this
-// shard's cell may have. The listing's shard cannot refuse, because the bidder's records any result as final.
-func (l *Listings) isRejectedByClockLag(result command.Result, request *message.Request) bool {
-	sentAt, _ := binary.Uvarint(request.Arguments.Details)
-	return result.Code == command.CodeDropNotOpen && hlc.Timestamp(result.Value) <= min(hlc.Timestamp(sentAt), l.LatestTime)
-}
-
 func (l *Listings) decideBid(request *message.Request) command.Result {
 	target, result := l.findListingForRequest(request, true)
 	if target == nil {
 		return result
 	}
 	if target.Value.DropID != 0 {
-		if result := l.Drops.CheckOpen(target.Key); result.Code != 0 && !l.isRejectedByClockLag(result, request) {
+		if result := l.Drops.CheckOpen(target.Key); result.Code != 0 {
 			return result
 		}
 		if closesAt := target.Value.ClosesAt; l.Clock.Now >= closesAt && l.Drops.IsCloseDeferred(target.Key, closesAt) {

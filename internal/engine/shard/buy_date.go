@@ -32,7 +32,8 @@ func (e *Engine) checkBuyDate(call *Call) {
 	// The second term applies if this cell's time has stepped back since it dated the buy.
 	now := max(e.GetCellTime(), buy.ReceivedAt.Add(e.now-call.submittedAt))
 	minOffset := max(0, shardTime.Sub(now))
-	buy.ReceivedAt, buy.IsDatedByOtherCell = buy.ReceivedAt.Add(minOffset), false
+	// This node's later buys keep their dates from opensAt on, so a date above opensAt would follow theirs.
+	buy.ReceivedAt, buy.IsDatedByOtherCell = min(buy.ReceivedAt.Add(minOffset), opensAt), false
 	if buy.ReceivedAt < opensAt && minOffset > maxSharedLead {
 		// The cells' clocks differ, and the opening was within the round trip.
 		e.failCall(call, command.CodeUnavailable)

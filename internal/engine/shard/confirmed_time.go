@@ -19,8 +19,5 @@ func (e *Engine) EstimateCellTime() (now hlc.Timestamp, isConfirmed bool) {
 		return e.GetCellTime(), true
 	}
 	confirmation.earliestBase = max(confirmation.earliestBase, logTime.Add(-e.now))
-	if now = e.GetCellTime(); !e.host.HasMajorityTime() {
-		now = max(now, e.host.GetSteadyClock().Now()) // In a tie, the cell's time is the lower clock's.
-	}
-	return max(now, confirmation.earliestBase.Add(e.now)), false
+	return max(e.GetCellTime(), confirmation.earliestBase.Add(e.now)), false
 }

@@ -69,7 +69,7 @@ func (e *Engine) routeSegment(segment unroutedSegment) {
 		leader.observeTimestamp(segment.Timestamp)
 		switch {
 		case leader.replica.IsHalted():
-		case segment.Count > 0 && !leader.mayExchangeMessages(segment.Source):
+		case segment.Count > 0 && !leader.mayExchangeMessages(segment.Source), leader.hasUndecidableBid(segment.Batch):
 			e.deferSegment(segment)
 		case !leader.checkSettlements(&segment.Segment):
 		default:
@@ -92,6 +92,13 @@ func (e *Engine) routeSegment(segment unroutedSegment) {
 		e.scheduleFrame(to, e.now)
 		to.live = segment.Append(appendChecksumKind(to.live, recordSegment, recordChecksumSegment, segment.StartChecksum))
 	}
+}
+
+// hasUndecidableBid reports whether batch has a bid whose auction opens within the uncertainty of this node's time.
+// The bidder's shard records any result as final, so the bid must wait for the opening or for a measured time.
+func (l *leader) hasUndecidableBid(batch outbox.Batch) bool {
+	maxLag := l.engine.host.GetMaxCellTimeLag()
+	return maxLag > 0 && l.replica.HasBidBeforeOpening(batch, l.engine.GetCellTime().Add(maxLag))
 }
 
 // appendChecksumKind starts a record of withChecksum, or of plain if checksum is zero.

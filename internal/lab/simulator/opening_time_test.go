@@ -15,7 +15,15 @@ import (
 )
 
 // executeDatedWrite returns the code of one attempt at entry, which dates a buy by its cell's time.
-func (s *script) executeDatedWrite(entry *machine, request *sunreachv1.WriteRequest) (code string) {
+func (s *script) executeDatedWrite(entry *machine, request *sunreachv1.WriteRequest) string {
+	code := s.startDatedWrite(entry, request)
+	s.runUntil(s.now+recoveryTimeout, func() bool { return *code != "" })
+	return *code
+}
+
+// startDatedWrite is executeDatedWrite without the wait. The code is empty until the attempt completes.
+func (s *script) startDatedWrite(entry *machine, request *sunreachv1.WriteRequest) *string {
+	var code string
 	owner, encoded := s.encodeWrite(request)
 	invoked := s.getWallTime()
 	var decoded command.Command
@@ -26,8 +34,7 @@ func (s *script) executeDatedWrite(entry *machine, request *sunreachv1.WriteRequ
 		code = call.Result.Code.String()
 		s.writer.RecordWrite(request, protocol.BuildWriteResponse(&call.Result, s.world.Regions, s.catalog), history.Call{Invoked: invoked, Completed: s.getWallTime()})
 	})
-	s.runUntil(s.now+recoveryTimeout, func() bool { return code != "" })
-	return code
+	return &code
 }
 
 // The buyer's cell has the true time, and is 40 to 140 ms from the receiving node.
@@ -135,4 +142,95 @@ func TestLaggingLeaderRejectsNothingAfterOpening(t *testing.T) {
 			}
 		}))
 	}
+}
+
+func TestLaggingLeaderAnswersAlikeForHiddenAndUnusedIDs(t *testing.T) {
+	reportFailures(t, runCaseVariant(0, func(s *script) {
+		s.startLaggingNode(450 * time.Millisecond)
+		announcesAt := s.getWallTime().Add(5 * time.Second)
+		var reads []*sunreachv1.ReadRequest
+		for _, delay := range []time.Duration{0, 5 * time.Second} {
+			id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 auction_count:1 auction{starting_bid:10} auction_duration_ms:5000 opens_at:%d announces_at:%[1]d}`,
+				announcesAt.Add(delay)).Id
+			_, response := s.executeRead(s.shard, newDropQuery(id))
+			for _, idOffset := range []uint64{0, 100} {
+				reads = append(reads, newDropQuery(id+idOffset),
+					&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrawEntries{ListDrawEntries: &sunreachv1.ListDrawEntriesRequest{DropId: id + idOffset}}},
+					&sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: response.GetDrop().GetAuctionListingIds()[0] + idOffset}}})
+			}
+		}
+		s.runFor(announcesAt.Sub(s.getWallTime()) - 2*time.Second)
+		if code, _ := s.executeRead(s.shard, reads[1]); code != "drop_not_found" {
+			s.failRun("read {%v} has code=%s while no announcement can be due, expected drop_not_found", reads[1], code)
+		}
+		s.runFor(announcesAt.Sub(s.getWallTime()) + 50*time.Millisecond)
+		for _, read := range reads {
+			if code, _ := s.executeRead(s.shard, read); code != "unavailable" {
+				s.failRun("read {%v} has code=%s, expected unavailable", read, code)
+			}
+		}
+		s.runFor(20 * time.Second)
+	}))
+}
+
+func TestTiedNodeDoesNotExpireTokensByItsFastClock(t *testing.T) {
+	getRegions := func(source) []topology.RegionSpecification { return []topology.RegionSpecification{newRegion(0, 3, 1)} }
+	reportFailures(t, runScript(Options{}, getRegions, func(world *simulation) {
+		s := &script{faultInjector: newFaultInjector(world), requests: &workload{simulation: world}}
+		cell := s.getCell()
+		cell[1].killProcess()
+		cell[2].killProcess()
+		cell[2].clockOffset = 400 * 24 * time.Hour
+		cell[2].startProcess()
+		s.runFor(10 * time.Second)
+		engine := cell[2].process.engine
+		now, _ := engine.EstimateCellTime()
+		if offset := now.Sub(s.getWallTime()); !engine.Host().IsClockTied() || offset.Abs() > time.Second {
+			t.Errorf("is_tied=%t and offset=%v, expected a tie and at most 1s", engine.Host().IsClockTied(), offset)
+		}
+		cell[2].clockOffset = 0
+		cell[1].startProcess()
+		s.awaitRecovery()
+	}).Failures)
+}
+
+// buyTwiceThroughSlowRegion returns an error unless the first of two buys gets the only copy.
+// The receiving node dates the first before the opening, and the second 10 ms after it.
+func (s *script) buyTwiceThroughSlowRegion(interval time.Duration) error {
+	const lag = 450 * time.Millisecond
+	var entry *machine
+	for _, member := range s.machines {
+		if member.region == 1 {
+			entry, member.clockOffset = member, -lag
+		}
+	}
+	secondBuyer, opensAt := s.createPlayer(0, 2000), s.getWallTime().Add(5*time.Second)
+	id := s.requireWrite(s.sender, `create_drop{item:"mount" currency:"gold" price:10 stock_count:1 buckets_per_region:1 regions:%q opens_at:%d}`, s.world.Regions[0].Name, opensAt).Id
+	s.runFor(opensAt.Sub(s.getWallTime()) + lag + 10*time.Millisecond - interval)
+	firstCode := s.startDatedWrite(entry, s.newRequest(s.sender, buyDropFormat, id))
+	s.runFor(interval)
+	secondCode := s.startDatedWrite(entry, s.newRequest(secondBuyer, buyDropFormat, id))
+	if s.runFor(5 * time.Second); *firstCode != "ok" || *secondCode != "sold_out" {
+		return fmt.Errorf("the buys have codes %s and %s, expected ok and sold_out", *firstCode, *secondCode)
+	}
+	return nil
+}
+
+func TestDateCheckKeepsOrderOfBuysThroughSlowRegion(t *testing.T) {
+	runCase(t, func(s *script) { s.requireNoError(s.buyTwiceThroughSlowRegion(200 * time.Millisecond)) })
+}
+
+func TestDateCheckKeepsOrderOfBuysWithinOneRoundTrip(t *testing.T) {
+	var failure error
+	reportFailures(t, runCaseVariant(2, func(s *script) {
+		for _, from := range s.machines {
+			for _, to := range s.machines {
+				if from.region != to.region {
+					s.network.getLink(from, to).latency = 125 * time.Millisecond
+				}
+			}
+		}
+		failure = s.buyTwiceThroughSlowRegion(20 * time.Millisecond)
+	}))
+	expectedfailure.Require(t, "later-buy-wins-through-slow-region", failure)
 }

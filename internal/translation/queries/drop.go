@@ -68,7 +68,7 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 
 // checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.
 func (r *Reader) checkVisibility(id uint64) *sunreachv1.ReadResponse {
-	if r.Drops.IsVisibilityUnknown(id) {
+	if r.Drops.IsVisibilityUnknown(id) || r.MaxTimeLag > 0 && r.Drops.MayNameDueDrop(id, r.CellTime.Add(r.MaxTimeLag)) {
 		return r.buildCatchUpError(id)
 	}
 	return r.checkUnappliedChange(id, func(deadline hlc.Timestamp) bool { return r.Drops.IsAnnouncementUnapplied(id, deadline) })
@@ -121,7 +121,7 @@ func (r *Reader) ListDrops() (drops []*sunreachv1.Drop) {
 func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	source := r.Drops.Find(id)
 	if source == nil {
-		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(id).BuildDetail()}
+		return cmp.Or(r.checkVisibility(id), &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(id).BuildDetail()})
 	}
 	if refusal := r.checkSchedule(source); refusal != nil {
 		return refusal

@@ -67,6 +67,11 @@ func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 	if objectid.IsDropAuction(id) && r.Drops.IsHidden(id) {
 		return r.queryHiddenAuction(id)
 	}
+	if objectid.IsDropAuction(id) && !r.Drops.HasAuction(id) {
+		if refusal := r.checkVisibility(id); refusal != nil {
+			return refusal, nil
+		}
+	}
 	formatter, consistencyToken := r.getFormatter(), r.formatToken()
 	if report := r.Listings.EncodeReport(id); report != nil {
 		return formatter.buildListingResponse(id, report, consistencyToken), nil
