@@ -52,6 +52,9 @@
 | "Repetition in time", and the console's test of `confirmation_deadline` | A repetition without a deadline confirms no region | As strict: they expected the wrong answer of sales-3 |
 | `TestDropIsNotScheduledOnceARegionWithFastClocksHasOpenedIt` | Its expected failure is enforced, and accepts `stale` | Stricter at 450 ms. At 3 s the condition is weaker but enforced, and the remaining expected failure uses a scripted shard |
 | `TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer`, `TestRepeatedReplacementKeepsItsRunningSuccessor` | One more assertion; two more modes | Stricter |
+| `TestCellOnItsInitialDirectoriesAgainHalts`, `TestRollingRestartFollowsAReplacement` | A backup; a profile of one address | Stricter |
+| `TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns`, `createHealthyReports` | Deletes `published-version`; has a key ID | As strict |
+| `TestRemovalThatMayHaveTakenEffectIsNotWithdrawn` | Stops the removed nodes before `--accept-data-loss` | Narrower; a refusal while they answer was then **added** |
 | `TestSmallStepsForwardDoNotPreventMeasurement` | An expected failure in fa162be; 8898aa9 did not change it | As strict: the same steps, limits and final condition, which each subtest had to fail. It is an ordinary test again, with its earlier text |
 | The console's "a switch fences a write that was stored while it listed its deciders" | [Replaced](connectors-5-console-delayed-switch-undoes-later.md): it required an earlier action to undo a later one | No second reader yet. The new test still requires that the undecided write is fenced |
 | `TestSmallStepsBackDuringDelayDoNotMoveTime`, `TestMaxLagIncludesTrueTimeWhileClocksAreTied` | Ordinary tests | Stricter: they check throughout instead of once, the first on all nodes. The second requires a tie and has two more clock offsets, but does not cover `EstimateCellTime` |

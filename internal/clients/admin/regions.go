@@ -75,21 +75,13 @@ func (c *Client) probeRegions(ctx context.Context, world *topology.World, addres
 	answers := make([]*Decider, len(world.Regions))
 	var probes sync.WaitGroup
 	for index, region := range world.Regions {
-		id, regionAddresses := topology.RegionID(index), addresses
+		id, regionAddresses := topology.RegionID(index), addresses[:min(len(addresses), maxProbedNodeCount)]
 		if len(addresses) == 0 {
-			for _, node := range world.FindShardCell(world.GetShardMap().GetPlayerShard(topology.PlayerID{Region: id})).Nodes {
-				regionAddresses = append(regionAddresses, node.GRPCAddress)
-			}
-			// During a move, the shard's voters may still be in another cell.
-			for _, node := range world.ListRegionNodes(id) {
-				if !slices.Contains(regionAddresses, node.GRPCAddress) {
-					regionAddresses = append(regionAddresses, node.GRPCAddress)
-				}
-			}
+			regionAddresses = listDeciderAddresses(world, id)
 		}
 		candidate := Decider{Region: region.Name, Player: world.Regions.FormatPlayer(topology.PlayerID{Region: id})}
 		probes.Go(func() {
-			answers[index] = c.probeDecider(ctx, candidate, regionAddresses[:min(len(regionAddresses), maxProbedNodeCount)], probe)
+			answers[index] = c.probeDecider(ctx, candidate, regionAddresses, probe)
 		})
 	}
 	probes.Wait()
@@ -99,6 +91,13 @@ func (c *Client) probeRegions(ctx context.Context, world *topology.World, addres
 		}
 	}
 	return deciders
+}
+
+// listDeciderAddresses returns the nodes of the cell of the region's account 0, and some others, because that cell may be the stopped destination of a move.
+func listDeciderAddresses(world *topology.World, region topology.RegionID) []string {
+	cell := world.FindShardCell(world.GetShardMap().GetPlayerShard(topology.PlayerID{Region: region}))
+	others := slices.DeleteFunc(world.ListRegionNodes(region), func(node topology.Node) bool { return slices.Contains(cell.Nodes, node) })
+	return listGRPCAddresses(slices.Concat(cell.Nodes, others[:min(len(others), maxProbedNodeCount)]))
 }
 
 // probeDecider returns nil unless one of addresses gets an answer.

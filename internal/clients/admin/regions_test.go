@@ -58,7 +58,11 @@ func (recordedKeyService) GetRequestStatus(context.Context, *sunreachv1.GetReque
 	return &sunreachv1.WriteResponse{}, nil
 }
 
-func TestRegionDecidesWhileItsFirstCellOfFiveIsStopped(t *testing.T) {
+func TestRegionDecidesWhileItsFirstCellOfFiveIsStopped(t *testing.T) { testRegionDecides(t, false) }
+
+func TestRegionDecidesDuringAMoveToAStoppedCellOfFive(t *testing.T) { testRegionDecides(t, true) }
+
+func testRegionDecides(t *testing.T, isDestinationStopped bool) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -72,6 +76,9 @@ func TestRegionDecidesWhileItsFirstCellOfFiveIsStopped(t *testing.T) {
 		{Nodes: slices.Repeat([]topology.Node{withoutService}, 5)},
 		{Nodes: []topology.Node{{GRPCAddress: listener.Addr().String()}}, Shards: []topology.ShardID{0}},
 	}}
+	if isDestinationStopped {
+		world.Cells[0].Nodes, world.Cells[1].Nodes = world.Cells[1].Nodes, world.Cells[0].Nodes
+	}
 	client := NewClient(&profile.Profile{})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -25,15 +25,19 @@ func (r RollingRestart) Run(ctx context.Context, client *Client, world *topology
 	isRestarted := map[topology.NodeID]bool{}
 	for region := range topology.RegionID(len(world.Regions)) {
 		refreshWorld := func() *topology.World {
+			addresses := slices.Concat(client.profile.Addresses, listGRPCAddresses(listRegionPeers(world, region)))
+			slices.Sort(addresses)
 			// After an error, isPublished is false, and the next poll asks again.
-			if current, isPublished, _ := client.queryWorld(ctx, listGRPCAddresses(listRegionPeers(world, region))); isPublished && current.GetRank() > world.GetRank() {
+			if current, isPublished, _ := client.queryWorld(ctx, slices.Compact(addresses)); isPublished && current.GetRank() > world.GetRank() {
 				world = current
 			}
 			return world
 		}
 		for {
+			var reports []NodeReport
 			if err := pollWithProgress(ctx, r.ReportProgress, func() error {
-				err := client.checkRegionReadiness(ctx, world, region)
+				reports = client.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals)
+				err := checkReadiness(world, reports, region, "")
 				if err != nil {
 					refreshWorld()
 				}
@@ -41,7 +45,7 @@ func (r RollingRestart) Run(ctx context.Context, client *Client, world *topology
 			}); err != nil {
 				return err
 			}
-			remaining := slices.DeleteFunc(listRegionPeers(world, region), func(node topology.Node) bool { return isRestarted[node.ID] || world.IsDeparting(node.ID) })
+			remaining := slices.DeleteFunc(reports, func(node NodeReport) bool { return isRestarted[node.ID] || world.IsDeparting(node.ID) })
 			if len(remaining) == 0 {
 				break
 			}
@@ -54,11 +58,8 @@ func (r RollingRestart) Run(ctx context.Context, client *Client, world *topology
 	return nil
 }
 
-func (r RollingRestart) restartNode(ctx context.Context, client *Client, node topology.Node, refreshWorld func() *topology.World) error {
-	before := client.collectReports(ctx, []topology.Node{node}, withTotals)[0]
-	if before.Status == nil {
-		return fmt.Errorf("no status: %s", before.Error)
-	}
+func (r RollingRestart) restartNode(ctx context.Context, client *Client, before NodeReport, refreshWorld func() *topology.World) error {
+	node := before.Node
 	if r.SkipVersion != "" && before.Status.Version == r.SkipVersion {
 		r.ReportProgress(fmt.Sprintf("%s runs version %s already", node.Name, r.SkipVersion))
 		return nil

@@ -192,11 +192,9 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, world *topology.World) er
 // WaitForRegion polls until a region has no problem, and no node is still loading
 // its search index. While it waits, it passes the problems to reportProgress at intervals.
 func (c *Client) WaitForRegion(ctx context.Context, world *topology.World, region topology.RegionID, reportProgress func(string)) error {
-	return pollWithProgress(ctx, reportProgress, func() error { return c.checkRegionReadiness(ctx, world, region) })
-}
-
-func (c *Client) checkRegionReadiness(ctx context.Context, world *topology.World, region topology.RegionID) error {
-	return checkReadiness(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region, "")
+	return pollWithProgress(ctx, reportProgress, func() error {
+		return checkReadiness(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region, "")
+	})
 }
 
 // WaitForUsedCells is WaitForRegion that ignores the silent nodes of the cells without shards, except for the cell named destination.

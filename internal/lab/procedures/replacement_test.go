@@ -217,6 +217,7 @@ func TestRemovalThatMayHaveTakenEffectIsNotWithdrawn(t *testing.T) {
 			w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
 			w.waitForError("may have taken effect", func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
 			for _, node := range w.nodes[testCase.stoppedCount:2] {
+				w.waitForError("may have taken effect", func() error { return w.acceptLossOfNode(*recorded.FindLatestSuccessor()) })
 				w.requireNoError(w.Kill(node.ID))
 			}
 			w.waitForError("may have taken effect", func() error { return w.acceptLossOfNode(w.nodes[2]) })
@@ -250,9 +251,31 @@ func TestUnpublishedRemovalOfTheOnlySurvivorIsWithdrawn(t *testing.T) {
 		})
 	})
 	w.requireNoError(w.Restart(survivor.ID))
-	w.waitUntil(func() error { return w.acceptLossOfNode(w.nodes[1]) })
+	w.requireNoError(w.GetAdmin().WaitForNodes(w.ctx, w.nodes[:1], func(string) {}))
+	// The silent successor may have the only current disk.
+	successor := *w.world.FindLatestSuccessor()
+	w.waitForError("may have taken effect", func() error { return w.acceptLossOfNode(w.nodes[1]) })
+	w.waitUntil(func() error {
+		err := w.acceptLossOfNode(successor)
+		if err != nil && strings.Contains(err.Error(), "no node accepted topology version 3; "+successor.Name) {
+			t.Fatalf("the withdrawal was not sent to the survivor: %v", err)
+		}
+		return err
+	})
 	if !slices.Equal(w.world.ListNodes(), w.nodes) {
 		t.Errorf("got nodes %v, expected the initial nodes %v", w.world.ListNodes(), w.nodes)
+	}
+}
+
+func TestCellRecoversFromItsDepartingNode(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	w.requireReplacement(w.nodes[0].Name, provision.RemovalDeferred)
+	w.requireNoError(errors.Join(w.Kill(w.nodes[1].ID), w.Kill(w.nodes[2].ID)))
+	for _, lost := range w.nodes[1:] {
+		w.requireReplacement(lost.Name, provision.RemovalUnchecked)
+	}
+	if !w.world.IsDeparting(w.nodes[0].ID) {
+		t.Errorf("topology version=%d lacks the survivor", w.world.Version)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/durable"
@@ -23,6 +25,9 @@ import (
 
 // defaultStartTimeout is the default of Options.StartTimeout.
 const defaultStartTimeout = time.Minute
+
+// maxQueryAttemptCount bounds the requests for the topology of an overloaded world.
+const maxQueryAttemptCount = 3
 
 // Editor changes the topology of a running world. Every method may be
 // interrupted and repeated.
@@ -82,6 +87,9 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 		return err
 	}
 	running, err := e.client.GetPublishedWorld(ctx)
+	for attemptCount := 1; attemptCount < maxQueryAttemptCount && status.Code(err) == codes.DeadlineExceeded; attemptCount++ {
+		running, err = e.client.GetPublishedWorld(ctx)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -90,9 +98,13 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 	case running.Version < e.world.Version:
 		e.world = e.world.WithClusterVersion(running.GetClusterVersion())
 		return e.resolveRecordedWorld(ctx, running)
+	case running.GetRank() != e.world.GetRank():
+		// Another copy of the directory has published a later version, or another topology of this one.
+		if err := e.directory.updateWorld(running); err != nil {
+			return err
+		}
 	}
-	// Another copy of the directory may have published a later version, or another topology of this one.
-	if err := e.directory.recordPublication(running); err != nil {
+	if err := e.directory.recordPublication(running.Version); err != nil {
 		return err
 	}
 	e.world = running
@@ -115,21 +127,27 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	if len(removed) == 0 || isPublished || slices.ContainsFunc(reports, hasVersion) {
 		return e.publishWorld(ctx, running)
 	}
+	successor := e.world.FindLatestSuccessor()
+	hasSuccessor := successor != nil && successor.ID > running.LastNodeID
+	isSuccessorRunning := hasSuccessor && e.client.GetBriefStatus(ctx, e.world).IsRunning(successor.ID)
 	if err := e.checkUnpublished(running, removed[0].ID, reports); err != nil {
-		// With RemovalUnchecked, the operator says that the silent nodes are lost.
-		isUnchecked := e.options.Replacement.Mode == RemovalUnchecked
+		// Either the removed node or its successor may have the only current disk, so the operator must name a silent one as lost.
+		isUnchecked, lostName := e.options.Replacement.Mode == RemovalUnchecked, e.options.Replacement.NodeName
 		isRunning := slices.ContainsFunc(reports, func(report admin.NodeReport) bool {
 			return report.Status != nil && slices.Contains(removed, report.Node)
 		})
-		if isUnchecked && !isRunning && removed[0].Name == e.options.Replacement.NodeName {
+		switch {
+		case isUnchecked && !isRunning && lostName == removed[0].Name:
 			return e.publishWorld(ctx, running)
-		}
-		if !isUnchecked || !isRunning || running.Version+1 < e.world.Version {
+		case !isUnchecked || !isRunning || running.Version+1 < e.world.Version:
 			return fmt.Errorf("topology version %d lacks node %s and may have taken effect, but %w; start more nodes, or run "+
 				"`sunreach topology replace-node --accept-data-loss` for the lost ones, beginning with %[2]s if it is one", e.world.Version, removed[0].Name, err)
+		case hasSuccessor && !isSuccessorRunning && lostName != successor.Name:
+			return fmt.Errorf("topology version %d may have taken effect, and then node %s has later data than node %s; start %[2]s, "+
+				"or if it is lost or has never run, withdraw it by naming it in this command", e.world.Version, successor.Name, removed[0].Name)
 		}
 	}
-	if successor := e.world.FindLatestSuccessor(); successor != nil && successor.ID > running.LastNodeID && e.client.GetBriefStatus(ctx, e.world).IsRunning(successor.ID) {
+	if isSuccessorRunning {
 		if repeated := e.options.Replacement; removed[0].Name == repeated.NodeName && successor.PeerAddress == repeated.Machine.GetPeerAddress() {
 			previous := Editor{client: e.client, world: running}
 			if isRunning, err := previous.checkRemoval(ctx, &removed[0], repeated.Mode); err == nil && (!isRunning || repeated.Mode == RemovalImmediate) {
@@ -214,12 +232,13 @@ func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
 	return e.publishWorld(context.WithoutCancel(ctx), previous)
 }
 
-// publishWorld sends the recorded topology to the nodes of previous.
+// publishWorld sends the recorded topology to the nodes of previous, and to those whose removal it withdraws.
 func (e *Editor) publishWorld(ctx context.Context, previous *topology.World) error {
-	if err := e.client.PublishWorld(ctx, e.world, previous.ListPeers()); err != nil {
+	restored := slices.DeleteFunc(e.world.ListRemovedPeers(previous), func(node topology.Node) bool { return node.ID > previous.LastNodeID })
+	if err := e.client.PublishWorld(ctx, e.world, append(restored, previous.ListPeers()...)); err != nil {
 		return err
 	}
-	return e.directory.recordPublication(e.world)
+	return errors.Join(e.directory.recordPublication(e.world.Version), e.directory.updateWorld(e.world))
 }
 
 func (e *Editor) findMachine(machine topology.Machine) (*topology.Node, *topology.Cell) {

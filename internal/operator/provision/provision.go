@@ -143,7 +143,7 @@ func listSeedAddresses(world *topology.World) (addresses []string) {
 		if cellCounts[cell.Region]++; cellCounts[cell.Region] > maxSeedCellCount {
 			continue
 		}
-		for _, member := range cell.Nodes {
+		for _, member := range cell.ListPeers() {
 			addresses = append(addresses, member.GRPCAddress)
 		}
 	}

@@ -8,19 +8,15 @@ import (
 	"strconv"
 
 	"github.com/sulvane/sunreach/internal/base/durable"
-	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
 func (d Directory) getPublishedVersionPath() string {
 	return filepath.Join(string(d), "published-version")
 }
 
-// recordPublication records that a node has accepted world, and updates the profile's addresses.
-func (d Directory) recordPublication(world *topology.World) error {
-	if err := d.updateWorld(world); err != nil {
-		return err
-	}
-	return durable.WriteFile(d.getPublishedVersionPath(), strconv.AppendUint(nil, world.Version, 10), 0o600)
+// recordPublication records that a node has accepted version.
+func (d Directory) recordPublication(version uint64) error {
+	return durable.WriteFile(d.getPublishedVersionPath(), strconv.AppendUint(nil, version, 10), 0o600)
 }
 
 // isPublicationRecorded reports whether the last recordPublication was of version.
