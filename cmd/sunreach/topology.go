@@ -136,6 +136,10 @@ func (c *replaceNodeCommand) Run(ctx context.Context) error {
 	}
 	options := provision.Options{Replacement: provision.Replacement{NodeName: c.Node, Machine: c.Machine, Mode: mode}}
 	return c.editTopologyWithOptions(ctx, options, func(editor *provision.Editor) error {
+		if c.Node != "" && c.Node == editor.GetWithdrawnNodeName() {
+			fmt.Printf("Node %s is withdrawn, and the node that it replaced stays. No node was added.\n", c.Node)
+			return nil
+		}
 		replacement, err := editor.ReplaceNodeInMode(ctx, c.Node, c.Machine, mode)
 		if err != nil {
 			return err

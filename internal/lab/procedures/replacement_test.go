@@ -237,6 +237,9 @@ func (w *editedWorld) acceptLossOfNode(lost topology.Node) error {
 		return err
 	}
 	w.world = editor.GetWorld()
+	if current, _ := w.world.FindNode(lost.ID); current == nil && !slices.Contains(w.nodes, lost) && editor.GetWithdrawnNodeName() != lost.Name {
+		w.t.Errorf("the withdrawn node is %q, expected %q", editor.GetWithdrawnNodeName(), lost.Name)
+	}
 	return editor.Close()
 }
 

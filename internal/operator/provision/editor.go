@@ -43,6 +43,8 @@ type Editor struct {
 	lock           io.Closer
 	client         *admin.Client
 	world          *topology.World
+	// withdrawnNodeName is the successor of a replacement that OpenEditor has withdrawn.
+	withdrawnNodeName string
 }
 
 // OpenEditor locks the directory and reconciles it with the running world.
@@ -81,6 +83,9 @@ func (e *Editor) Close() error {
 
 // GetWorld returns the current topology.
 func (e *Editor) GetWorld() *topology.World { return e.world }
+
+// GetWithdrawnNodeName returns the successor of a replacement that OpenEditor has withdrawn, or "".
+func (e *Editor) GetWithdrawnNodeName() string { return e.withdrawnNodeName }
 
 func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 	if e.world, err = topology.LoadWorld(e.directory.GetWorldPath()); err != nil {
@@ -158,6 +163,9 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	}
 	e.reportProgress(fmt.Sprintf("withdrawing topology version %d: an interrupted command recorded the removal of node %s, which has not taken effect",
 		e.world.Version, removed[0].Name))
+	if hasSuccessor {
+		e.withdrawnNodeName = successor.Name
+	}
 	next := running.Clone()
 	next.Version, next.LastNodeID = e.world.Version+1, e.world.LastNodeID
 	return e.commitWorld(ctx, next)
