@@ -56,7 +56,10 @@
 | `TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns`, `createHealthyReports` | Deletes `published-version`; has a key ID | As strict |
 | `TestRemovalThatMayHaveTakenEffectIsNotWithdrawn` | Stops the removed nodes before `--accept-data-loss` | Narrower; a refusal while they answer was then **added** |
 | `TestSmallStepsForwardDoNotPreventMeasurement` | An expected failure in fa162be; 8898aa9 did not change it | As strict: the same steps, limits and final condition, which each subtest had to fail. It is an ordinary test again, with its earlier text |
-| The console's "a switch fences a write that was stored while it listed its deciders" | [Replaced](connectors-5-console-delayed-switch-undoes-later.md): it required an earlier action to undo a later one | No second reader yet. The new test still requires that the undecided write is fenced |
+| The console's "a switch fences a write that was stored while it listed its deciders" | [Replaced](connectors-5-console-delayed-switch-undoes-later.md): it required an earlier action to undo a later one | At least as strict: it keeps the check of `key_conflict`, and adds the supersession and the switch's state |
+| The economy's test world, and the mock of `client/history_test.go` | `cellTimeOffsets`, and an optional hook | As strict: with zero offsets the entries are the same as before |
+| `TestSelectNameMatchesAsPlayersExpect` | Two more names | Stricter |
+| `auth_test.go`, `get_token_test.go`, `restriction_deadline_test.go` | Only additions | As strict |
 | `TestSmallStepsBackDuringDelayDoNotMoveTime`, `TestMaxLagIncludesTrueTimeWhileClocksAreTied` | Ordinary tests | Stricter: they check throughout instead of once, the first on all nodes. The second requires a tie and has two more clock offsets, but does not cover `EstimateCellTime` |
 | `TestOpeningDoesNotDependOnClocksOfReceivingRegion` | Moved from the economy's tests to the simulator, because [the receiving node takes part](drop-not-open-through-slow-region.md) | Stricter: the same two cases, times and codes, and five more, through the engine |
 | `TestSmallStepsForwardDoNotPreventMeasurement`, in a679552 | No longer an expected failure | Stricter: the same condition |
