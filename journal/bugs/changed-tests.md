@@ -54,7 +54,8 @@
 | `TestOverrideOnOldDiskRespectsLongerLogOfAnsweringPeer`, `TestRepeatedReplacementKeepsItsRunningSuccessor` | One more assertion; two more modes | Stricter |
 | `TestCellOnItsInitialDirectoriesAgainHalts`, `TestRollingRestartFollowsAReplacement` | A backup; a profile of one address | Stricter |
 | `TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns`, `createHealthyReports` | Deletes `published-version`; has a key ID | As strict |
-| `TestRemovalThatMayHaveTakenEffectIsNotWithdrawn` | Stops the removed nodes before `--accept-data-loss` | Narrower; a refusal while they answer was then **added** |
+| `TestRemovalThatMayHaveTakenEffectIsNotWithdrawn` | Stops the removed nodes before `--accept-data-loss` | Narrower; a refusal while they answer was then **added**, and another reader found that stricter |
+| `TestUnpublishedRemovalOfTheOnlySurvivorIsWithdrawn`, `TestRegionDecidesWhileItsFirstCellOfFiveIsStopped` | The successor must be named; a shared body | Stricter; as strict |
 | `TestSmallStepsForwardDoNotPreventMeasurement` | An expected failure in fa162be; 8898aa9 did not change it | As strict: the same steps, limits and final condition, which each subtest had to fail. It is an ordinary test again, with its earlier text |
 | The console's "a switch fences a write that was stored while it listed its deciders" | [Replaced](connectors-5-console-delayed-switch-undoes-later.md): it required an earlier action to undo a later one | At least as strict: it keeps the check of `key_conflict`, and adds the supersession and the switch's state |
 | The economy's test world, and the mock of `client/history_test.go` | `cellTimeOffsets`, and an optional hook | As strict: with zero offsets the entries are the same as before |

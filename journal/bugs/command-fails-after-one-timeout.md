@@ -4,4 +4,4 @@
 - **Cause.** A node took over 5 s to answer. `restart` read a node's status once more after it had found the region ready, and a topology command asked for the topology once.
 - **Fix.** `restart` uses the status from its wait. A topology command repeats its first request twice if that times out.
 - **Cost.** A topology command can take 15 s to fail if no node answers.
-- **Tests.** Those two, unchanged. No test forces the timeout.
+- **Tests.** Those two, unchanged. No test forces the repetition. A model testing it saw a dead first node hide the others' timeouts: `TestTopologyQueryReportsATimeoutOfAnyNode`.

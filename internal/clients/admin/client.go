@@ -124,8 +124,12 @@ func (c *Client) isPublicationProven(ctx context.Context, world *topology.World,
 	if successor == nil || successor.GRPCAddress != address {
 		return true
 	}
-	replicas := c.collectReports(ctx, []topology.Node{*successor}, withoutTotals)[0].Status.GetReplicas()
-	return slices.ContainsFunc(replicas, func(replica *sunreachv1.ReplicaStatus) bool { return replica.AppliedIndex > 0 })
+	return c.collectReports(ctx, []topology.Node{*successor}, withoutTotals)[0].HasData()
+}
+
+// HasData reports whether the node has answered, and has applied an entry of a shard.
+func (r *NodeReport) HasData() bool {
+	return slices.ContainsFunc(r.Status.GetReplicas(), func(replica *sunreachv1.ReplicaStatus) bool { return replica.AppliedIndex > 0 })
 }
 
 func (c *Client) queryWorld(ctx context.Context, addresses []string) (newest *topology.World, isPublished bool, err error) {
@@ -165,7 +169,9 @@ func (c *Client) queryWorld(ctx context.Context, addresses []string) (newest *to
 		if index := slices.IndexFunc(errs, isTokenDenied); index >= 0 {
 			return nil, false, fmt.Errorf("%s denied the token: %w", addresses[index], errs[index])
 		}
-		return nil, false, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), addresses[0], errs[0])
+		// A timeout takes precedence, because a repetition may succeed.
+		index := max(0, slices.IndexFunc(errs, func(err error) bool { return status.Code(err) == codes.DeadlineExceeded }))
+		return nil, false, fmt.Errorf("none of the %d addresses answered; %s: %w", len(errs), addresses[index], errs[index])
 	}
 	return newest.WithClusterVersion(clusterVersion), true, nil
 }
@@ -176,13 +182,23 @@ func isTokenDenied(err error) bool {
 
 // PublishWorld sends world to nodes. One node is enough for all that know it, because nodes spread the highest version.
 func (c *Client) PublishWorld(ctx context.Context, world *topology.World, nodes []topology.Node) error {
+	return c.PublishWorldWithCallback(ctx, world, nodes, func() {})
+}
+
+// PublishWorldWithCallback is PublishWorld that calls onAccepted once, as soon as a node has accepted world.
+func (c *Client) PublishWorldWithCallback(ctx context.Context, world *topology.World, nodes []topology.Node, onAccepted func()) error {
+	onAccepted = sync.OnceFunc(onAccepted)
 	encoded, err := topology.EncodeWorld(world)
 	if err != nil {
 		return err
 	}
 	_, errs := callNodes(ctx, c, listGRPCAddresses(nodes),
 		func(ctx context.Context, service sunreachv1.AdminServiceClient) (*sunreachv1.WorldDocument, error) {
-			return service.UpdateWorld(ctx, &sunreachv1.WorldDocument{WorldToml: string(encoded)})
+			document, err := service.UpdateWorld(ctx, &sunreachv1.WorldDocument{WorldToml: string(encoded)})
+			if err == nil {
+				onAccepted()
+			}
+			return document, err
 		})
 	if !slices.Contains(errs, nil) {
 		return fmt.Errorf("no node accepted topology version %d; %s: %w", world.Version, nodes[0].Name, errs[0])

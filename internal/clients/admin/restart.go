@@ -36,12 +36,13 @@ func (r RollingRestart) Run(ctx context.Context, client *Client, world *topology
 		for {
 			var reports []NodeReport
 			if err := pollWithProgress(ctx, r.ReportProgress, func() error {
-				reports = client.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals)
-				err := checkReadiness(world, reports, region, "")
-				if err != nil {
+				if err := checkReadiness(world, client.GetRegionStatus(ctx, world, region).Nodes, region, ""); err != nil {
 					refreshWorld()
+					return err
 				}
-				return err
+				// The totals, or a node that hangs, can take so long that another has failed since.
+				reports = client.GetFreshRegionStatus(ctx, world, region).Nodes
+				return checkReadiness(world, reports, region, "")
 			}); err != nil {
 				return err
 			}

@@ -328,10 +328,39 @@ func TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns(t *testing.T) {
 type startedSuccessor struct {
 	sunreachv1.UnimplementedAdminServiceServer
 	nodeID atomic.Uint32
+	// replicas, if set, make it a node that has joined, and that answers GetWorld too late.
+	replicas []*sunreachv1.ReplicaStatus
 }
 
 func (n *startedSuccessor) GetNodeStatus(context.Context, *sunreachv1.GetNodeStatusRequest) (*sunreachv1.NodeStatus, error) {
-	return &sunreachv1.NodeStatus{NodeId: n.nodeID.Load()}, nil
+	return &sunreachv1.NodeStatus{NodeId: n.nodeID.Load(), Replicas: n.replicas}, nil
+}
+
+// serveAdminService serves service with the certificate of a node.
+func (w *editedWorld) serveAdminService(service sunreachv1.AdminServiceServer) (address string) {
+	listener, err := new(net.ListenConfig).Listen(w.ctx, "tcp", "127.0.0.1:0")
+	w.requireNoError(err)
+	config, err := node.LoadConfig(w.GetDirectory().GetConfigPath(w.nodes[0].Name))
+	w.requireNoError(err)
+	apiTLS, err := config.TLS.LoadAPIConfig()
+	w.requireNoError(err)
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(apiTLS)))
+	w.t.Cleanup(server.Stop)
+	sunreachv1.RegisterAdminServiceServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	return listener.Addr().String()
+}
+
+func TestSuccessorThatAnswersLateWithDataIsNotWithdrawn(t *testing.T) {
+	w := startEditedWorld(t, 3, format.Latest)
+	recorded, err := w.world.ReplaceNode(w.nodes[0].Name, w.allocateMachines(1)[0])
+	w.requireNoError(err)
+	recorded.FindLatestSuccessor().GRPCAddress = w.serveAdminService(&startedSuccessor{replicas: []*sunreachv1.ReplicaStatus{{AppliedIndex: 1}}})
+	w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
+	w.waitUntil(func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
+	if w.world.Version != recorded.Version {
+		t.Errorf("got topology version=%d, expected %d", w.world.Version, recorded.Version)
+	}
 }
 
 func TestRepeatedReplacementKeepsItsRunningSuccessor(t *testing.T) {
@@ -344,24 +373,15 @@ func TestRepeatedReplacementKeepsItsRunningSuccessor(t *testing.T) {
 func testRepeatedReplacement(t *testing.T, mode provision.RemovalMode, stoppedCount int) {
 	w := startEditedWorld(t, 3, format.Latest)
 	replaced, machine, successor := w.nodes[0], w.allocateMachines(1)[0], new(startedSuccessor)
-	listener, err := new(net.ListenConfig).Listen(w.ctx, "tcp", "127.0.0.1:0")
-	w.requireNoError(err)
 	for _, stopped := range w.nodes[:stoppedCount] {
 		w.requireNoError(w.Kill(stopped.ID))
 	}
-	config, err := node.LoadConfig(w.GetDirectory().GetConfigPath(replaced.Name))
-	w.requireNoError(err)
-	apiTLS, err := config.TLS.LoadAPIConfig()
-	w.requireNoError(err)
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(apiTLS)))
-	defer server.Stop()
-	sunreachv1.RegisterAdminServiceServer(server, successor)
-	go func() { _ = server.Serve(listener) }()
+	address := w.serveAdminService(successor)
 	// An election can fail the check of the removal, which is then withdrawn.
 	w.waitUntil(func() error {
 		recorded, err := w.world.ReplaceNode(replaced.Name, machine)
 		w.requireNoError(err)
-		recorded.FindLatestSuccessor().GRPCAddress = listener.Addr().String()
+		recorded.FindLatestSuccessor().GRPCAddress = address
 		successor.nodeID.Store(uint32(recorded.LastNodeID))
 		w.requireNoError(topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded))
 		options := provision.Options{Replacement: provision.Replacement{NodeName: replaced.Name, Machine: machine, Mode: mode}}

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -134,7 +133,15 @@ func (e *Editor) resolveRecordedWorld(ctx context.Context, running *topology.Wor
 	}
 	successor := e.world.FindLatestSuccessor()
 	hasSuccessor := successor != nil && successor.ID > running.LastNodeID
-	isSuccessorRunning := hasSuccessor && e.client.GetBriefStatus(ctx, e.world).IsRunning(successor.ID)
+	isSuccessorRunning := false
+	if hasSuccessor {
+		for _, report := range e.client.GetBriefStatus(ctx, e.world).Nodes {
+			if report.ID == successor.ID && report.HasData() {
+				return e.publishWorld(ctx, running)
+			}
+			isSuccessorRunning = isSuccessorRunning || report.ID == successor.ID && report.Status != nil
+		}
+	}
 	if err := e.checkUnpublished(running, removed[0].ID, reports); err != nil {
 		// Either the removed node or its successor may have the only current disk, so the operator must name a silent one as lost.
 		isUnchecked, lostName := e.options.Replacement.Mode == RemovalUnchecked, e.options.Replacement.NodeName
@@ -183,8 +190,7 @@ func (e *Editor) checkUnpublished(running *topology.World, removedID topology.No
 	answerCount := 0
 	for _, report := range reports {
 		// A node with a new disk may have forgotten the version.
-		hasData := slices.ContainsFunc(report.Status.GetReplicas(), func(replica *sunreachv1.ReplicaStatus) bool { return replica.AppliedIndex > 0 })
-		if hasData && slices.Contains(cell.Nodes, report.Node) {
+		if report.HasData() && slices.Contains(cell.Nodes, report.Node) {
 			answerCount++
 		}
 	}
@@ -243,10 +249,13 @@ func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
 // publishWorld sends the recorded topology to the nodes of previous, and to those whose removal it withdraws.
 func (e *Editor) publishWorld(ctx context.Context, previous *topology.World) error {
 	restored := slices.DeleteFunc(e.world.ListRemovedPeers(previous), func(node topology.Node) bool { return node.ID > previous.LastNodeID })
-	if err := e.client.PublishWorld(ctx, e.world, append(restored, previous.ListPeers()...)); err != nil {
+	var recordErr error
+	// The command may be killed while it waits for a node that hangs.
+	onAccepted := func() { recordErr = e.directory.recordPublication(e.world.Version) }
+	if err := e.client.PublishWorldWithCallback(ctx, e.world, append(restored, previous.ListPeers()...), onAccepted); err != nil {
 		return err
 	}
-	return errors.Join(e.directory.recordPublication(e.world.Version), e.directory.updateWorld(e.world))
+	return errors.Join(recordErr, e.directory.updateWorld(e.world))
 }
 
 func (e *Editor) findMachine(machine topology.Machine) (*topology.Node, *topology.Cell) {
