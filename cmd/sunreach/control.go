@@ -103,10 +103,11 @@ func executeInRegions(request *sunreachv1.WriteRequest, regions []string, decide
 }
 
 // isRepetitionLate reports whether the regions that response confirms may have got the action after deadline, which is zero
-// if there is none. A success with a deadline of its own confirms only regions that have never announced the drop, whatever its timestamp.
+// if there is none. A response with the same deadline confirms only regions that have met it, whatever its timestamp.
 // A success without a deadline may be from a region that has missed a postponement and announced the drop.
 func isRepetitionLate(deadline int64, response *sunreachv1.WriteResponse) bool {
-	return deadline != 0 && response.GetConfirmationDeadline() == 0 && (response.GetError() == nil || response.GetTimestamp()-response.GetTimestampLead() >= deadline)
+	mayBeAnnounced := response.GetError() == nil && response.GetConfirmationDeadline() == 0
+	return deadline != 0 && response.GetConfirmationDeadline() != deadline && (mayBeAnnounced || response.GetTimestamp()-response.GetTimestampLead() >= deadline)
 }
 
 func warnOfUnconfirmedRegions(response *sunreachv1.WriteResponse) {

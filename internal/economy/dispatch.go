@@ -135,9 +135,7 @@ func (s *State) applySettingNotice(notice *message.Notice) error {
 	if s.context.SettingDecidedAt = 0; err != nil {
 		return err
 	}
-	if s.drops.EndsRetractedDrop(notice.Payload) {
-		s.holds.AcknowledgeLateSetting(notice)
-	} else if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
+	if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
 		s.holds.AcknowledgeSetting(notice)
 	}
 	return nil

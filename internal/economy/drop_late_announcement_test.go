@@ -140,29 +140,6 @@ func TestControlThatArrivesAfterAnnouncementIsUnconfirmed(t *testing.T) {
 	}
 }
 
-// The south misses a postponement for cutDuration, and gets it before the action or together with it.
-func TestActionNamesRegionThatRetractedAnnouncement(t *testing.T) {
-	for _, action := range []string{"CLOSE", "CANCEL"} {
-		for cutDuration, expected := range map[time.Duration]string{time.Second: "[]", 3 * time.Second: "[south]"} {
-			for _, isDelivered := range []bool{false, true} {
-				t.Run(fmt.Sprintf("%s/cut_duration=%v/is_delivered=%t", action, cutDuration, isDelivered), func(t *testing.T) {
-					w := newCheckedWorld(t)
-					id, opensAt := w.createUnannouncedDrop()
-					w.isolateRegion(2, true)
-					w.requireWrite("ok", operator, rescheduleFormat, id, opensAt.Add(time.Hour))
-					w.advanceWithEntries(cutDuration)
-					if w.restoreLinks(); isDelivered {
-						w.runUntilIdle()
-					}
-					w.requireReload()
-					result := w.requireWrite("ok", "west:0", controlDropFormat, id, action)
-					requireEqual(t, "unconfirmed_regions", fmt.Sprint(protocol.BuildWriteResponse(&result, w.layout, nil).GetUnconfirmedRegions()), expected)
-				})
-			}
-		}
-	}
-}
-
 func TestControlResultHasConfirmationDeadline(t *testing.T) {
 	for _, test := range []struct {
 		version           format.Version

@@ -1,4 +1,4 @@
-# sales-4: `drop cancel` names regions that executed it long before their `announces_at`
+# sales-4 (open): `drop cancel` names regions that executed it long before their `announces_at`
 
 **Found by** a model testing drops, on real processes.
 
@@ -8,14 +8,8 @@
 
 **Failed attempt.** A repetition with a later deadline confirmed its regions. That removed the warning, but failed the case "repetition under a later one" of `TestRepetitionAfterAnnouncementStaysUnconfirmed`.
 A region that announced the drop, sold copies and then received the postponement returns the same response as one that received it in time, so the attempt could hide a real announcement. It was discarded.
+A fix needs each shard to store that it has retracted an announcement, and to report that in its acknowledgement.
 
-**Fix**, from version 3. A shard stores that it has retracted an announcement, and its acknowledgement of a close or cancellation then leaves its region unconfirmed.
-So the command and the console accept any successful repetition that has a deadline.
+**Test.** `TestRepetitionConfirmsRegionThatReceivedPostponementInTime`, an expected failure.
 
-**Cost.** One byte in the record of such a drop.
-
-**Limit**, by reading. A repetition that gets `drop_closed` is still judged by its time alone. If the first region knows of the postponement, the command
-therefore omits a region that has retracted its announcement, as it did before. The postponement's result names that region.
-
-**Tests.** `TestActionNamesRegionThatRetractedAnnouncement` and `TestRepetitionConfirmsRegionThatReceivedPostponementInTime` fail without the fix. The real-process case passes.
-Two cases of `TestRepetitionAfterAnnouncementStaysUnconfirmed` and one of the console's test expected the bug. New cases, whose response names its own region, keep their check.
+**Reverted attempt.** d57bece did that, and caused the worse [pauses-2](pauses-2-close-omits-announcing-region.md): a region that announced the drop and retracted nothing was confirmed.

@@ -37,8 +37,7 @@ const (
 
 // The tags of a drop record's optional fields.
 const (
-	tagHidden    = 1
-	tagRetracted = 2
+	tagHidden = 1
 	// tagFirstCount and the following tags are those of listOptionalCounts.
 	tagFirstCount = 16
 	// tagFirstTime and the following tags are those of listOptionalTimes.
@@ -80,8 +79,6 @@ type Drop struct {
 	announcementTimer flat.Handle
 	sync              market.PendingSync
 	blocked           blockedTime
-	// wasRetracted says that the shard has hidden the drop after announcing it.
-	wasRetracted bool
 	// Draw is nil unless the drop is a draw.
 	Draw *Draw
 	// RequestCount is the demand of this shard's players. soldSerials has the keys of their sales, in order.
@@ -295,9 +292,6 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	if d.isHidden {
 		buffer = append(buffer, tagHidden)
 	}
-	if d.wasRetracted {
-		buffer = append(buffer, tagRetracted)
-	}
 	for index, count := range d.listOptionalCounts() {
 		buffer = wire.AppendOptional(buffer, tagFirstCount+uint8(index), uint64(*count))
 	}
@@ -348,7 +342,7 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 		s.loadDraw(loaded, decoder)
 	}
 	loaded.visitWaitlist(s.Holdings.LoadEscrow)
-	loaded.isHidden, loaded.wasRetracted = decoder.SkipTag(tagHidden), decoder.SkipTag(tagRetracted)
+	loaded.isHidden = decoder.SkipTag(tagHidden)
 	for index, count := range loaded.listOptionalCounts() {
 		*count = uint32(decoder.ReadOptional(tagFirstCount + uint8(index)))
 	}

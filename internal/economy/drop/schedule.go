@@ -5,11 +5,9 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
-	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
-	"github.com/sulvane/sunreach/internal/economy/message"
 )
 
 // maxTimeAge is how far in the past a time may be and still mean "now".
@@ -109,19 +107,9 @@ func (s *Set) announceIfDue(target *Drop) {
 func (s *Set) retractAnnouncement(target *Drop, previous *Definition) {
 	isPostponed := target.Options.AnnouncesAt > max(previous.Options.AnnouncesAt, s.Clock.Now)
 	if s.Version >= format.Version3 && !target.isHidden && !target.hasRecordedAnnouncement(s.Clock.Now) && (isPostponed || target.announcementVersion > 0) {
-		target.isHidden, target.wasRetracted = true, true
+		target.isHidden = true
 		target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.HideDropAuction(id) })
 	}
-}
-
-// EndsRetractedDrop reports whether setting, which the shard has applied, closes or cancels a drop whose announcement it has retracted.
-func (s *Set) EndsRetractedDrop(setting []byte) bool {
-	decoder := wire.NewDecoder(setting)
-	if message.SettingKind(decoder.ReadUint8()) != message.SettingDrop {
-		return false
-	}
-	definition := readDefinition(&decoder, s.Layout)
-	return definition.Phase >= PhaseClosed && s.byID[definition.ID].wasRetracted
 }
 
 // moveAnnouncement returns the announcement time of target, which is unannounced, after a reschedule to opensAt.

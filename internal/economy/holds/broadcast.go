@@ -26,7 +26,7 @@ const broadcastTagConfirmationDeadline = 1
 // keyed by the ID of its hold, and outlives the hold until the last one has arrived.
 type broadcast struct {
 	outstandingCounts [topology.MaxRegionCount]uint32
-	// unreachable has the regions from which no acknowledgement was requested, and those of AcknowledgeLateSetting.
+	// unreachable has the regions from which no acknowledgement was requested.
 	unreachable topology.RegionSet
 	// deadline is zero after the timeout.
 	deadline hlc.Timestamp
@@ -95,15 +95,6 @@ func (t *Table) AcknowledgeSetting(notice *message.Notice) {
 	}
 }
 
-// AcknowledgeLateSetting is AcknowledgeSetting, but leaves the shard's region unconfirmed if the broadcast has a confirmationDeadline.
-func (t *Table) AcknowledgeLateSetting(notice *message.Notice) {
-	if notice.HoldID != 0 {
-		settlement := message.Settlement{Player: notice.Player, HoldID: notice.HoldID, Result: command.Succeeded}
-		settlement.Result.SetUnconfirmedRegions(topology.RegionSet(0).With(t.context.Shard.Region()))
-		t.messages.SendSettlement(&settlement)
-	}
-}
-
 // SettleBroadcast broadcasts the settlement's Setting if it has one, and otherwise counts
 // an acknowledgement. It settles hold once none is outstanding, or after the timeout.
 func (t *Table) SettleBroadcast(hold *Hold, settlement *message.Settlement) {
@@ -148,9 +139,6 @@ func (t *Table) countAcknowledgement(settlement *message.Settlement) (remaining 
 		return remaining, false
 	}
 	t.broadcasts.Edit(target).outstandingCounts[settlement.Result.Region]--
-	if target.Value.confirmationDeadline != 0 {
-		t.broadcasts.Edit(target).unreachable |= settlement.Result.GetUnconfirmedRegions()
-	}
 	if remaining = target.Value; remaining.getOutstandingRegions() == 0 {
 		t.context.Timers.Remove(remaining.timer)
 		t.broadcasts.Remove(target)

@@ -338,10 +338,11 @@ export async function executeWrite(request, description = Object.keys(request).j
 }
 
 /**
- * Reports whether repeated may have taken effect after deadline. A success with a deadline of its own confirms only regions that have never announced the drop.
+ * Reports whether repeated may have taken effect after deadline. A response with the same deadline confirms only regions that have met it.
  * A success without a deadline may be from a region that has missed a postponement and announced the drop.
  */
 function isRepetitionLate(deadline, repeated) {
   const decidedAt = Number(repeated.timestamp) - Number(repeated.timestamp_lead ?? 0);
-  return Number(deadline) > 0 && !Number(repeated.confirmation_deadline) && (!repeated.error || decidedAt >= Number(deadline));
+  const mayBeAnnounced = !repeated.error && !Number(repeated.confirmation_deadline);
+  return Number(deadline) > 0 && repeated.confirmation_deadline !== deadline && (mayBeAnnounced || decidedAt >= Number(deadline));
 }

@@ -365,17 +365,16 @@ test("a switch is repeated in a region that has not confirmed it, and names the 
   assert.equal(await page.locator("#notifications").getByText("Done").count(), 0);
 });
 
-test("a repetition confirms a region only if it has a confirmation_deadline and does not name that region", async () => {
+test("a repetition confirms a region only by the confirmation_deadline of the first response", async () => {
   await openView("Controls");
-  for (const [timestamp, repeatedDeadline, expected, regions = []] of [
+  for (const [timestamp, repeatedDeadline, expected] of [
     ["299", "400", "Done: Enable trading"],
     ["299", undefined, "Not confirmed in oceania by its deadline: Enable trading"],
-    ["300", "400", "Done: Enable trading"],
-    ["300", "400", "Not confirmed in oceania by its deadline: Enable trading", ["oceania"]],
+    ["300", "400", "Not confirmed in oceania by its deadline: Enable trading"],
   ]) {
     const overrides = {
       "europe:0": { unconfirmed_regions: ["oceania"], confirmation_deadline: "200" },
-      "oceania:0": { unconfirmed_regions: regions, timestamp, timestamp_lead: "100", confirmation_deadline: repeatedDeadline },
+      "oceania:0": { unconfirmed_regions: [], timestamp, timestamp_lead: "100", confirmation_deadline: repeatedDeadline },
     };
     await page.route(WRITE_ROUTE, async (route) => {
       await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...overrides[route.request().postDataJSON().player] } });
