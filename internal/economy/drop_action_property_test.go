@@ -235,3 +235,78 @@ func TestRandomActionsAndFaultsExtendDeadlinesByThePauses(t *testing.T) {
 		})
 	}
 }
+
+// runRestartModel stops the south, which has an auction of a minute. The west misses the east's last actions. The south
+// decides actions at its restart, and every region answers within market.SyncTimeout, so the deadline is exact.
+func runRestartModel(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 10))
+	w := newWorld(t, testLayout, seed)
+	id, auction, _ := w.createSouthAuction(operator)
+	initialDeadline, restart := w.now.Add(time.Minute), w.stopRegion(2)
+	expectedDeadline, isPaused := initialDeadline, false
+	advanceTime := func(duration time.Duration) {
+		if isPaused && w.now < expectedDeadline {
+			expectedDeadline = expectedDeadline.Add(duration)
+		}
+		w.advanceWithEntries(duration)
+	}
+	chooseDuration := func(maxSeconds int) time.Duration { return time.Duration(1+random.IntN(maxSeconds)) * time.Second }
+	decideAction := func(shard, action string, count int) {
+		t.Logf("time=%v shard=%s action=%s count=%d", w.now.Sub(initialDeadline)+time.Minute, shard, action, count)
+		for range count {
+			w.requireWrite("ok", shard, controlDropFormat, id, action)
+		}
+		isPaused = action == "PAUSE"
+	}
+	advanceTime(39500*time.Millisecond + chooseDuration(20))
+	decideAction(operator, "PAUSE", 1)
+	actionCount := random.IntN(5)
+	cutIndex := random.IntN(actionCount + 1)
+	isPausedInWest := true
+	for index := range actionCount {
+		if advanceTime(chooseDuration(4)); index == cutIndex {
+			w.isolateRegion(0, true)
+		}
+		decideAction(operator, choose(random, "PAUSE", "RESUME", "RESUME"), choose(random, 1, 1, 1, 2))
+		if !isPaused && random.IntN(4) == 0 {
+			decideAction(operator, "RESUME", 130)
+		}
+		if index < cutIndex {
+			isPausedInWest = isPaused
+		}
+	}
+	absentRegion := choose[topology.RegionID](random, 0, 0, 1)
+	hasPendingPause := absentRegion == 0 && isPausedInWest || absentRegion == 1 && isPaused
+	advanceTime(chooseDuration(20))
+	restart()
+	decideAction("south:0", "RESUME", 1)
+	w.restoreLinks()
+	w.isolateRegion(absentRegion, true)
+	w.runUntilIdle()
+	refusedSince := max(w.now, hlc.Timestamp(w.getListing(auction).GetClosesAt()))
+	for range 2 {
+		advanceTime(chooseDuration(4))
+		if w.requireReload(); random.IntN(3) == 0 {
+			decideAction("south:0", "RESUME", 1)
+		}
+	}
+	if w.healNetwork(); hasPendingPause && expectedDeadline > refusedSince {
+		expectedDeadline += max(0, w.now-refusedSince)
+	}
+	if w.advanceWithEntries(100 * time.Millisecond); expectedDeadline.Sub(w.now) < 0 {
+		requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_SOLD"))
+	} else {
+		requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_OPEN"))
+		requireEqual(t, "error of closes_at", w.getExtension(auction, expectedDeadline).Round(10*time.Millisecond), 0)
+	}
+	w.checkInvariants()
+}
+
+func TestRandomActionsAroundRestartExtendDeadlineExactly(t *testing.T) {
+	for seed := range getSeedCount() * 5 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runRestartModel(t, seed)
+		})
+	}
+}

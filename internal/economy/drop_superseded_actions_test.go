@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/market"
 )
 
 // missActions stops the south for 70 s. The east decides missedActions from 50 s, a second
@@ -263,8 +264,11 @@ func TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion(t *testing.
 			w.requireWrite("ok", "south:0", controlDropFormat, drawID, "RESUME")
 			w.restoreLinks()
 			w.isolateRegion(absentRegion, true)
-			w.advanceWithEntries(time.Second)
+			w.runUntilIdle()
+			w.advanceWithEntries(market.SyncTimeout + time.Second)
 			requireEqual(t, "remaining time", w.getExtension(auction, w.now), 3*time.Second)
+			entriesCloseAt := hlc.Timestamp(w.getShardView(southShard, drawID).GetDraw().GetClosesAt())
+			requireEqual(t, "remaining entry time", entriesCloseAt.Sub(w.now).Round(time.Millisecond), 3*time.Second)
 			w.requireWrite("ok", player, bidFormat, auction, 900)
 			w.requireWrite("ok", player, enterDrawFormat, drawID)
 		})
@@ -327,5 +331,138 @@ func TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen(t *testing
 	w.getDelay = func(source, _ topology.ShardID) time.Duration { return time.Duration(source.Region()/2) * time.Second }
 	w.healNetwork()
 	w.advanceWithEntries(4 * time.Second)
-	requireEqual(t, "remaining time", w.getExtension(auction, w.now), 6*time.Second)
+	requireEqual(t, "remaining time", w.getExtension(auction, w.now), 7*time.Second) // Bids were refused for 1 s while the pause was pending.
+}
+
+// The east pauses for 2 s, and the west misses the resumption. The south restarts after the extended
+// deadline, decides earlyActions, reaches the west, decides lateActions, and reaches the east.
+func TestPauseEndsAtResumptionInLastResponse(t *testing.T) {
+	for _, test := range []struct{ earlyActions, lateActions []string }{
+		{[]string{"RESUME"}, nil},
+		{[]string{"RESUME"}, []string{"RESUME"}},
+		{[]string{"RESUME"}, []string{"CANCEL"}},
+		{[]string{"PAUSE"}, []string{"RESUME"}},
+		{nil, []string{"RESUME"}},
+	} {
+		t.Run(fmt.Sprint(test.earlyActions, test.lateActions), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			decideActions := func(shard string, actions ...string) {
+				for _, action := range actions {
+					w.requireWrite("ok", shard, controlDropFormat, id, action)
+				}
+				w.advanceWithEntries(2 * time.Second)
+			}
+			restart := w.stopRegion(2)
+			w.advanceWithEntries(50 * time.Second)
+			decideActions(operator, "PAUSE")
+			w.isolateRegion(0, true)
+			decideActions(operator, "RESUME")
+			w.advanceWithEntries(16 * time.Second)
+			restart()
+			decideActions("south:0", test.earlyActions...)
+			w.restoreLinks()
+			w.isolateRegion(0, true)
+			w.advanceWithEntries(time.Second)
+			decideActions("south:0", test.lateActions...)
+			w.healNetwork()
+			w.advanceWithEntries(time.Second)
+			if err := w.checkAuctionState(auction, "LISTING_STATE_SOLD"); test.earlyActions == nil {
+				expectedfailure.Require(t, "pause-ended-twice", err)
+			} else {
+				requireNoError(t, err)
+			}
+		})
+	}
+}
+
+// The east pauses with 4 s left. The south resumes at its restart, and refuses bids for 6 s while it awaits the east.
+func TestActionWhilePauseIsPendingKeepsRemainingTime(t *testing.T) {
+	for _, action := range []string{"PAUSE", "CANCEL"} {
+		t.Run(action, func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			restart := w.stopRegion(2)
+			w.advanceWithEntries(56 * time.Second)
+			w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+			w.advanceWithEntries(14 * time.Second)
+			restart()
+			w.requireWrite("ok", "south:0", controlDropFormat, id, "RESUME")
+			w.restoreLinks()
+			w.isolateRegion(0, true)
+			w.runUntilIdle()
+			w.advanceWithEntries(6 * time.Second)
+			w.requireWrite("ok", "south:0", controlDropFormat, id, action)
+			w.advanceWithEntries(market.SyncTimeout)
+			if w.healNetwork(); action == "CANCEL" {
+				requireNoError(t, w.checkAuctionState(auction, "LISTING_STATE_CANCELLED"))
+				return
+			}
+			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+			requireEqual(t, "remaining time", w.getExtension(auction, w.now), 4*time.Second)
+		})
+	}
+}
+
+func (w *world) checkAuctionExtension(id uint64, initialDeadline hlc.Timestamp, expected time.Duration) error {
+	if extension := w.getExtension(id, initialDeadline); extension != expected {
+		return fmt.Errorf("extension = %v, expected %v", extension, expected)
+	}
+	return nil
+}
+
+// The south misses a pause of 8 s, and hears from the west before the east's queue arrives.
+func TestRepeatedActionsEvictNoMissedPause(t *testing.T) {
+	for _, action := range []string{"RESUME", "PAUSE"} {
+		t.Run(action, func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			closesAt, restart := w.now.Add(time.Minute), w.stopRegion(2)
+			w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+			w.advanceWithEntries(8 * time.Second)
+			for range 130 {
+				w.requireWrite("ok", operator, controlDropFormat, id, action)
+			}
+			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+			restart()
+			w.restoreLinks()
+			w.isolateRegion(0, true)
+			w.advanceWithEntries(2 * time.Second)
+			w.healNetwork()
+			if err := w.checkAuctionExtension(auction, closesAt, 8*time.Second); action == "PAUSE" {
+				expectedfailure.Require(t, "pause-evicted-by-pauses", err)
+			} else {
+				requireNoError(t, err)
+			}
+		})
+	}
+}
+
+// The east's clocks are 20 s fast. The south is down during its pause, or is cut off and repeats both actions.
+func TestPauseOfRegionWithFastClocksCountsOnce(t *testing.T) {
+	for bugID, isDown := range map[string]bool{"pause-in-future": true, "pause-added-twice": false} {
+		t.Run(bugID, func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			closesAt, restart := w.now.Add(time.Minute), func() {}
+			w.eastClockOffset = 20 * time.Second
+			w.advanceWithEntries(time.Second)
+			shards, pausedAt := []string{operator, "south:0"}, w.now
+			if w.isolateRegion(2, true); isDown {
+				restart, shards = w.stopRegion(2), shards[:1]
+			}
+			for index, action := range []string{"PAUSE", "RESUME"} {
+				for shardIndex, shard := range shards {
+					w.advanceWithEntries(pausedAt.Add(time.Duration(12*index+shardIndex) * time.Second).Sub(w.now))
+					w.requireWrite("ok", shard, controlDropFormat, id, action)
+				}
+			}
+			if restart(); !isDown {
+				w.advanceWithEntries(18 * time.Second)
+			}
+			w.healNetwork()
+			w.advanceWithEntries(25 * time.Second)
+			expectedfailure.Require(t, bugID, w.checkAuctionExtension(auction, closesAt, 12*time.Second))
+		})
+	}
 }

@@ -30,7 +30,7 @@ func compareActions(a, b action) int {
 // actionHistory has the latest actions, in order. Copies of a definition share it, so it is immutable.
 type actionHistory []action
 
-// merge returns the latest actions of both. The result does not depend on the order of merges.
+// merge returns the actions of both. Up to maxActionCount, the result does not depend on the order of merges.
 func (h actionHistory) merge(other ...action) actionHistory {
 	if slices.Equal(h, other) {
 		return h
@@ -43,7 +43,23 @@ func (h actionHistory) merge(other ...action) actionHistory {
 			merged = slices.Insert(merged, index, added)
 		}
 	}
-	return merged[max(0, len(merged)-maxActionCount):]
+	for len(merged) > maxActionCount {
+		index := merged.findEvictionIndex()
+		merged = slices.Delete(merged, index, index+1)
+	}
+	return merged
+}
+
+// findEvictionIndex returns the index of a repeated resumption, or else of the oldest action. Such a resumption
+// may end a pause that has yet to arrive, so it selects the one that the next action follows soonest.
+func (h actionHistory) findEvictionIndex() (selected int) {
+	for index := 1; index+1 < len(h); index++ {
+		isRepeated := h[index].phase == PhaseActive && h[index-1].phase != PhasePaused
+		if isRepeated && (selected == 0 || h[index+1].timestamp-h[index].timestamp < h[selected+1].timestamp-h[selected].timestamp) {
+			selected = index
+		}
+	}
+	return selected
 }
 
 // findAction returns the history's copy of target, or the zero action.

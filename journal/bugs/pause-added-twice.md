@@ -1,0 +1,11 @@
+# pause-added-twice (open): with fast clocks and a cut, a part of a pause is added twice
+
+**Found by** a model testing 9c229ca on real processes. Its parent has it too. Promise DR-4.
+
+**How it showed.** The clocks of one region were 20 s fast. A pause of 12.2 s was executed on both sides of a cut, and the extension grew to 16.6 s at the heal.
+
+**Cause.** The local pause is in cell time and the history in timestamps, which follow the fastest region, so the periods do not overlap.
+
+**Not attempted**, for lack of time. It needs the same fix as [pause-in-future](pause-in-future.md).
+
+**Test.** `TestPauseOfRegionWithFastClocksCountsOnce`, an expected failure.
