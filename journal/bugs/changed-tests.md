@@ -72,3 +72,8 @@
 | `TestRepairDamagedSegment`, `TestSummaryNamesEachProblem`, replication's test node | `salvage-1` must be gone, two more cases, and the salvage copies | Stricter, stricter and as strict |
 | `TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord` | An ordinary test that [reads the salvage copies](salvage-deleted-the-last-intact-copy.md) instead of the open stores | **Weaker; restored.** It checks the gaps and lost ranges, and `TestOpenStoresServeEveryRecordAfterLosingDifferentTables` requires every record from each of three real stores |
 | `TestReplicasRecoverUncountedHistoryAroundDifferentBlocks` | Both ends of the gap inside a unit | **Weaker; restored:** the gap that ends at a unit's boundary runs too |
+| The four expected failures that [the history of actions](resume-before-pause.md) fixed, and `TestBuyOfVersion1DropIsNotRejectedByLaggingBucket` | Ordinary tests | Stricter: the same steps and conditions must hold |
+| The users of `readDropAsPlayer` | It sets `isTimeConfirmed` | As strict: a new test has the other value |
+| `TestRepetitionAfterAnnouncementStaysUnconfirmed`, and the console's test of `confirmation_deadline` | d57bece expected a confirmation in three cases | **Weaker; restored** by [its revert](pauses-2-close-omits-announcing-region.md) |
+| `TestRepetitionConfirmsRegionThatReceivedPostponementInTime` | An ordinary test in d57bece | Stricter then. The revert makes it an expected failure again, and removes `TestActionNamesRegionThatRetractedAnnouncement` |
+| `TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion`, `TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen` | [A pending pause awaits every response](pause-final-at-first-response.md), and the refused time is returned | No second reader yet. The first has the same results 10 s later, and checks the draw's deadline too. The second expects 7 s instead of 6 s |
