@@ -13,3 +13,4 @@
 **Limits.** The time before the shard hears of the pause is not returned. By reading, a second missed pause that overlaps the wait can add the overlap twice. See also [pause-ended-twice](pause-ended-twice.md).
 
 **Tests.** `TestPauseEndsAtResumptionInLastResponse`, `TestActionWhilePauseIsPendingKeepsRemainingTime` and `TestRandomActionsAroundRestartExtendDeadlineExactly`. The earlier property test allowed any pause whose resumption arrived late.
+The new property test passes 2,000 seeds. Of 2,000 seeds of `TestRandomActionsAndFaultsExtendDeadlinesByThePauses`, which runs 120, seeds 1177, 1515 and 1980 fail, because its model lacks the returned time. All pass in an uncommitted copy that allows the steps in which a running shard kept an overdue auction open. That allowance is too wide to commit.
