@@ -66,9 +66,9 @@
 | `TestSmallStepsForwardDoNotPreventMeasurement`, in a679552 | No longer an expected failure | Stricter: the same condition |
 | `TestBuyOfVersion1DropIsNotRejectedByLaggingBucket` | An ordinary test | Stricter: each shard must answer `ok` |
 | `readDropAsPlayer`, in `TestDropReadDoesNotPrecedeTheTimeOfItsRegion` and `TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing` | Assumes a confirmed time | **Narrower,** with the same assertions. The excluded case was [a bug](restarted-node-hides-purchased-drop.md), which now has a test |
-| `TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue` | An unconfirmed time expects `unavailable`, with one message for hidden and unused IDs. It had expected that bug | No second reader yet |
-| `TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening` | Replaced by `TestAuctionAdmitsNoBidBeforeItsOwnOpening`. It had expected [an early sale](auctions-sold-before-opening-after-clock-step.md) | No second reader yet |
-| `TestLeaderWithUncertainTimeDoesNotRevealHiddenDrop` | An ordinary test, with the same condition | No second reader yet |
+| `TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue` | An unconfirmed time expects `unavailable`, with one message for hidden and unused IDs. It had expected that bug | Stricter |
+| `TestAuctionAdmitsBidOnlyIfItsCellMayHaveReachedOpening` | Replaced by `TestAuctionAdmitsNoBidBeforeItsOwnOpening`. It had expected [an early sale](auctions-sold-before-opening-after-clock-step.md) | Stricter on early sales. `TestLaggingLeaderRejectsNothingAfterOpening` has to cover timely bids |
+| `TestLeaderWithUncertainTimeDoesNotRevealHiddenDrop` | An ordinary test, with the same condition | Stricter |
 | `TestRepairDamagedSegment`, `TestSummaryNamesEachProblem`, replication's test node | `salvage-1` must be gone, two more cases, and the salvage copies | Stricter, stricter and as strict |
 | `TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord` | An ordinary test that [reads the salvage copies](salvage-deleted-the-last-intact-copy.md) instead of the open stores | **Weaker; restored.** It checks the gaps and lost ranges, and `TestOpenStoresServeEveryRecordAfterLosingDifferentTables` requires every record from each of three real stores |
 | `TestReplicasRecoverUncountedHistoryAroundDifferentBlocks` | Both ends of the gap inside a unit | **Weaker; restored:** the gap that ends at a unit's boundary runs too |

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
@@ -32,8 +35,7 @@ func (e *Engine) checkBuyDate(call *Call) {
 	// The second term applies if this cell's time has stepped back since it dated the buy.
 	now := max(e.GetCellTime(), buy.ReceivedAt.Add(e.now-call.submittedAt))
 	minOffset := max(0, shardTime.Sub(now))
-	// This node's later buys keep their dates from opensAt on, so a date above opensAt would follow theirs.
-	buy.ReceivedAt, buy.IsDatedByOtherCell = min(buy.ReceivedAt.Add(minOffset), opensAt), false
+	buy.ReceivedAt, buy.IsDatedByOtherCell = correctBuyDate(buy.ReceivedAt, opensAt, minOffset), false
 	if buy.ReceivedAt < opensAt && minOffset > maxSharedLead {
 		// The cells' clocks differ, and the opening was within the round trip.
 		e.failCall(call, command.CodeUnavailable)
@@ -41,4 +43,14 @@ func (e *Engine) checkBuyDate(call *Call) {
 	}
 	call.Command, call.Result = buy.Append(nil), command.Result{}
 	e.repeatCall(call)
+}
+
+// correctBuyDate adds minOffset to receivedAt, which precedes opensAt. The node's later buys keep their dates
+// from opensAt on, so the dates that reach it are compressed, in their order, into the next millisecond.
+func correctBuyDate(receivedAt, opensAt hlc.Timestamp, minOffset time.Duration) hlc.Timestamp {
+	const compressionFactor = 10_000
+	if corrected := receivedAt.Add(minOffset); corrected < opensAt {
+		return corrected
+	}
+	return opensAt.Add(max(0, time.Millisecond-opensAt.Sub(receivedAt)/compressionFactor))
 }
