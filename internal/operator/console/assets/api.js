@@ -28,6 +28,21 @@ export function setToken(token) {
   }
 }
 
+function readTokenRole() {
+  try {
+    return JSON.parse(atob(getToken().split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).role;
+  } catch {
+    return undefined; // The nodes validate the token.
+  }
+}
+
+/** Throws if the token is read-only. Its tab must not change the stored writes, which another tab may be sending. */
+export function checkWritePermission() {
+  if (readTokenRole() === "read_only") {
+    throw new Error("permission_denied: a token with role=read_only may not write");
+  }
+}
+
 /** Sends body, or a GET without one. */
 export async function callApi(path, body, signal) {
   if (/[^ -~]/.test(getToken())) {
@@ -177,7 +192,7 @@ async function listDecidersForSetting(setting, request, description) {
   } catch (error) {
     checkNotSuperseded(submission);
     if (previous) {
-      saveOpenWrite({ ...previous, submissionId: submission.submissionId });
+      saveOpenWrite(previous); // This submission has sent nothing, so the previous one may continue.
     } else {
       removeOpenWrite(setting);
     }
@@ -186,7 +201,7 @@ async function listDecidersForSetting(setting, request, description) {
 }
 
 /** Stores record, and sends its request until the response is final for its key, or says that the request is invalid. */
-async function sendRecord(record, maxExpiryDelayMs = MAX_EXPIRY_DELAY_MS) {
+async function sendRecord(record, maxExpiryDelayMs = 0) {
   const { decider, key } = record;
   const request = decider ? { ...record.request, player: decider.player } : record.request;
   const path = `write?region=${encodeURIComponent(getHomeRegion(request.player))}`;
@@ -237,6 +252,7 @@ async function sendRecord(record, maxExpiryDelayMs = MAX_EXPIRY_DELAY_MS) {
  * remainingDeciders is for the recursive call after a region has refused the write.
  */
 export async function executeWrite(request, description = Object.keys(request).join(" "), remainingDeciders = undefined) {
+  checkWritePermission();
   const [identity, setting] = [JSON.stringify(request), getSetting(request)];
   const storedRecord = findOpenWrite(setting ?? identity);
   let deciders = remainingDeciders ?? [];
@@ -270,7 +286,12 @@ export async function executeWrite(request, description = Object.keys(request).j
   };
   let response;
   try {
-    response = await sendRecord(createRecord(earlier));
+    // Only an action's first write waits, because the others would wait for the action's own undecided writes.
+    response = await sendRecord(createRecord(earlier), remainingDeciders ? 0 : MAX_EXPIRY_DELAY_MS);
+    const mayBeReplay = earlier?.sentRequests.includes(identity) && !isIrreversible(request);
+    if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
+      response = await sendRecord(createRecord());
+    }
   } catch (error) {
     const isWaitingForCreator = error.code === "region_unreachable" || (error.outcome === "OUTCOME_PENDING" && isIrreversible(request));
     if (!isWaitingForCreator || deciders.length < 2) {
@@ -279,15 +300,17 @@ export async function executeWrite(request, description = Object.keys(request).j
     // This region lacks the drop. Its write stays stored, so it is an earlier write for the next region.
     return executeWrite(request, description, deciders.slice(1));
   }
-  const mayBeReplay = earlier?.sentRequests.includes(identity) && !isIrreversible(request);
-  if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
-    response = await sendRecord(createRecord());
-  }
   // One region's drop_closed says nothing of the others, which may still be selling.
   const isStopped = ({ error }) => error?.code === "drop_closed" && request.control_drop?.action !== "DROP_ACTION_RESUME";
   // An expiry by one region's clock orders an earlier write only before a write that this region has executed.
-  const removeExpiredWrites = ({ error }) => {
-    record.earlierWrites = record.earlierWrites.filter(({ key }) => error || !record.expiredKeys?.includes(key));
+  // The earlier write can still take effect in its own region until that region has the executed one.
+  const precedingKeys = [];
+  const removeExpiredWrites = ({ error, unconfirmed_regions: regions = [] }) => {
+    const keys = error ? [] : (record.expiredKeys ?? []);
+    precedingKeys.push(...keys);
+    record.earlierWrites = record.earlierWrites.filter(
+      ({ key, decider }) => !keys.includes(key) || regions.includes(getKeyRegion(decider)),
+    );
   };
   removeExpiredWrites(response);
   const results = [{ region: deciders[0]?.region, result: response }];
@@ -298,15 +321,13 @@ export async function executeWrite(request, description = Object.keys(request).j
         (result.error ? isStopped(result) && candidate === region : !result.unconfirmed_regions?.includes(candidate)),
     );
   const listUnconfirmedRegions = () => (response.unconfirmed_regions ?? []).filter((region) => !isConfirmed(region));
-  const undecidedRepetitions = [];
   let undecidedError;
   for (const decider of deciders.slice(1)) {
     if (!isStopped(response) && !listUnconfirmedRegions().includes(decider.region)) {
       continue;
     }
     try {
-      // It waits for no expiry, because an undecided repetition in another region has the same effect.
-      const result = await sendRecord(createRecord(undefined, decider), 0);
+      const result = await sendRecord(createRecord(undefined, decider));
       removeExpiredWrites(result);
       results.push({ region: decider.region, result });
       response = response.error && !result.error ? result : response;
@@ -315,7 +336,6 @@ export async function executeWrite(request, description = Object.keys(request).j
         throw error;
       }
       record = { ...record, earlierWrites: listUndecidedWrites(record) };
-      undecidedRepetitions.push(record.earlierWrites.at(-1));
       undecidedError = error;
     }
   }
@@ -323,17 +343,16 @@ export async function executeWrite(request, description = Object.keys(request).j
     saveOpenWrite({ ...storedRecord, submissionId: record.submissionId }); // A failed action replaces no write of another region.
   } else if (record.earlierWrites.length > 0) {
     saveOpenWrite({ ...record, isDecided: true });
-  } else {
-    removeOpenWrite(record.subject);
+  } else if (findOpenWrite(record.subject)?.key === record.key) {
+    removeOpenWrite(record.subject); // A record with another key belongs to a later submission of the same values.
   }
   if (response.error) {
     throw undecidedError ?? new Error(formatError((results.find(({ result }) => !isStopped(result))?.result ?? response).error));
   }
-  // An undecided repetition stays in flight. It needs no report of its own while its region is unconfirmed.
+  // A write that cannot undo this action stays in flight, but needs no report of its own while its region is unconfirmed.
+  const mayUndoAction = ({ key, sentRequests }) => !precedingKeys.includes(key) && sentRequests.some((sent) => sent !== identity);
   const regions = listUnconfirmedRegions();
-  const earlierWrites = record.earlierWrites.filter(
-    (write) => !undecidedRepetitions.includes(write) || !regions.includes(write.decider.region),
-  );
+  const earlierWrites = record.earlierWrites.filter((write) => mayUndoAction(write) || !regions.includes(getKeyRegion(write.decider)));
   return { ...response, unconfirmed_regions: regions, earlierWrites };
 }
 

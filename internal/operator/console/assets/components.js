@@ -107,7 +107,7 @@ async function runWhileDisabled(button, action) {
 }
 
 export function createButton(text, action, isPrimary = false) {
-  const click = (event) => runWhileDisabled(event.currentTarget, action);
+  const click = (event) => runWhileDisabled(event.currentTarget, () => action(event));
   return createElement("button", { type: "button", class: isPrimary && "primary", click }, text);
 }
 

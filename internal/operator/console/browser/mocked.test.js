@@ -11,6 +11,9 @@ const UNKNOWN = { outcome: "OUTCOME_UNKNOWN" };
 const UNREACHABLE = { outcome: "OUTCOME_REFUSED", error: { code: "region_unreachable", message: "region=europe" } };
 const CLOSED = { outcome: "OUTCOME_REJECTED", error: { code: "drop_closed", message: "drop_id=1" } };
 const createControl = (action) => ({ control_drop: { drop_id: "1", action: `DROP_ACTION_${action}` } });
+const createSwitch = (enabled) => ({ set_switch: { feature: "FEATURE_TRADING", enabled } });
+const createIsolatedResponse = (region) => ({ ...OK, unconfirmed_regions: REGIONS.filter((other) => other !== region) });
+const listRegions = (writes) => writes.map(({ decider }) => decider.region);
 
 let world;
 before(async () => {
@@ -32,6 +35,8 @@ async function openMockedPage(context, handlers) {
   }
   await page.goto(world.consoleUrl);
   await findPanel(page, "Money supply").waitFor();
+  // A held request must not time out on a slow machine.
+  await page.evaluate(() => Object.assign(AbortSignal, { timeout: () => undefined }));
   const callModule = (...call) => page.evaluate(async ([path, name, body]) => (await import(path))[name](body), call);
   return {
     page,
@@ -114,4 +119,120 @@ test("the inventory shows the funds of a draw's entry once", async (context) => 
   const rows = findPanel(page, "Inventory").getByRole("row", { name: "400" });
   await rows.first().waitFor();
   assert.equal(await rows.count(), 1);
+});
+
+test("an undecided repetition does not expire by the clock of a region that is cut off from it", async (context) => {
+  const keys = [];
+  const { executeWrite, listOpenWrites } = await openMockedPage(context, {
+    write: (region, { set_switch: change, idempotency_key: key }) => {
+      keys.push({ region, key });
+      return region === "asia" && change.enabled ? UNKNOWN : createIsolatedResponse(region);
+    },
+    clock: (region) => TIMESTAMP + (region === "oceania" ? 3_600_000_000 : 0),
+  });
+  const response = await executeWrite(createSwitch(true));
+  assert.deepEqual([response.unconfirmed_regions, response.earlierWrites], [["asia"], []]);
+  const undecided = keys.splice(0).find(({ region }) => region === "asia");
+  await executeWrite(createSwitch(false));
+  assert.deepEqual(keys[0], undecided);
+  assert.deepEqual(await listOpenWrites(), []);
+});
+
+test("an earlier action does not expire by the clock of a region that is cut off from it", async (context) => {
+  const { executeWrite } = await openMockedPage(context, {
+    write: (region, request) => (region !== "europe" && request.set_switch.enabled ? UNKNOWN : createIsolatedResponse(region)),
+    clock: (region) => TIMESTAMP + (region === "oceania" ? 3_600_000_000 : 0),
+  });
+  await executeWrite(createSwitch(true));
+  assert.deepEqual(listRegions((await executeWrite(createSwitch(false))).earlierWrites), ["asia"]);
+});
+
+test("a control does not wait for the expiry of its own refused writes", async (context) => {
+  const clockRegions = [];
+  const { executeWrite, listOpenWrites } = await openMockedPage(context, {
+    write: (region) => (region === "oceania" ? createIsolatedResponse(region) : UNREACHABLE),
+    clock: (region) => {
+      clockRegions.push(region);
+      return TIMESTAMP;
+    },
+  });
+  const response = await executeWrite(createControl("PAUSE"));
+  assert.deepEqual(clockRegions, REGIONS); // Each wait ends with another clock read.
+  assert.deepEqual([response.unconfirmed_regions, response.earlierWrites], [["europe", "asia"], []]);
+  assert.deepEqual(listRegions((await listOpenWrites())[0].earlierWrites), ["europe", "asia"]);
+  // The refused pauses can undo a resumption until they expire.
+  assert.deepEqual(listRegions((await executeWrite(createControl("RESUME"))).earlierWrites).sort(), ["asia", "europe"]);
+});
+
+test("a cancellation that is pending after a key_conflict is sent to the next region", async (context) => {
+  const responses = [{ outcome: "OUTCOME_ERROR", error: { code: "key_conflict", message: "the key is used" } }];
+  const { executeWrite } = await openMockedPage(context, {
+    write: (region) => (region === "europe" ? (responses.shift() ?? { outcome: "OUTCOME_PENDING" }) : OK),
+  });
+  assert.deepEqual(listRegions((await executeWrite(createControl("CANCEL"))).earlierWrites), ["europe"]);
+});
+
+test("a late response keeps the key of a later submission with the same values", async (context) => {
+  const request = { create_drop: { item: "sunblade" } };
+  const keys = [];
+  const write = async (_, { idempotency_key: key }) => {
+    if (keys.push(key) === 1) {
+      await executeWrite(request);
+      await assert.rejects(executeWrite(request), /No final result/);
+    }
+    return key === keys[0] ? OK : UNKNOWN;
+  };
+  const { executeWrite, listOpenWrites } = await openMockedPage(context, { write });
+  await executeWrite(request);
+  assert.notEqual(keys.at(-1), keys[0]);
+  assert.equal((await listOpenWrites())[0]?.key, keys.at(-1));
+});
+
+test("the second click of a double click retries no write", async (context) => {
+  const { page, executeWrite, listOpenWrites } = await openMockedPage(context, { write: () => UNKNOWN });
+  await assert.rejects(executeWrite({ create_drop: { item: "sunblade" } }), /No final result/);
+  await page.getByRole("button", { name: "Retry" }).hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  assert.equal((await listOpenWrites())[0].sentRequests.length, 1);
+  await clickButton(page, "Retry");
+  assert.equal((await listOpenWrites())[0].sentRequests.length, 2);
+});
+
+/** Calls interruptSwitch with the mocked page before the first response to a switch, which must still reach every region. */
+async function checkSwitchCompletes(context, interruptSwitch) {
+  let interruption;
+  const write = async (region) => {
+    if (!interruption) {
+      interruption = interruptSwitch(mocked);
+      await interruption;
+    }
+    return createIsolatedResponse(region);
+  };
+  const mocked = await openMockedPage(context, { write });
+  assert.deepEqual((await mocked.executeWrite(createSwitch(false))).unconfirmed_regions, []);
+}
+
+test("a read-only token cannot abort a running switch", async (context) => {
+  const token = `header.${Buffer.from(JSON.stringify({ role: "read_only" })).toString("base64url")}.signature`;
+  for (const name of ["Retry", "Forget"]) {
+    await checkSwitchCompletes(context, async ({ page }) => {
+      // The token is restored synchronously, so that no poll sends it.
+      const clickWithToken = async (button, [path, readOnlyToken]) => {
+        const { getToken, setToken } = await import(path);
+        const operatorToken = getToken();
+        setToken(readOnlyToken);
+        button.click();
+        setToken(operatorToken);
+      };
+      await page.getByRole("button", { name }).evaluate(clickWithToken, ["./api.js", token]);
+    });
+  }
+});
+
+test("a submission that cannot list its deciders does not abort a running switch", async (context) => {
+  await checkSwitchCompletes(context, async ({ page, executeWrite }) => {
+    await page.route("**/api/deciders?*", (route) => route.fulfill({ status: 503, body: "no node answers" }));
+    await assert.rejects(executeWrite(createSwitch(false)), /no node answers/);
+  });
 });

@@ -1,3 +1,4 @@
+import { checkWritePermission } from "../api.js";
 import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
 import { createElement } from "../dom.js";
 import { formatTimestamp } from "../format.js";
@@ -5,8 +6,10 @@ import { describeEarlierWrites, listOpenWrites, removeOpenWrite } from "../open_
 import { executeAndReport } from "./control_forms.js";
 
 function createActions({ subject, request, description }) {
-  const retry = () => executeAndReport(request, description);
+  // A retry moves or removes its row, so the second click of a double click may be on another row.
+  const retry = ({ detail: clickCount }) => (clickCount > 1 ? undefined : executeAndReport(request, description));
   const forget = () => {
+    checkWritePermission();
     if (confirm(`Forget "${description}"? It may have taken effect, or still do so, and submitting it again would then repeat it.`)) {
       removeOpenWrite(subject);
     }
