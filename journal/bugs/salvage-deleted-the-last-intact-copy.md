@@ -10,7 +10,7 @@ No disk had the keys any more. No key executed twice.
 **Fix, for the deletion.** Before it changes anything, the salvage links the store's files into `salvage-N`, with a copy of the manifest. The directory gets its name by a rename, after it is durable.
 The node deletes the copies once its topology is confirmed and all its replicas are ready, so a restart or a partition keeps them. No clock or format is involved. A released binary ignores the directory.
 
-The copy has the log too. Its last segment is copied and the others are linked, and the log then deletes those instead of reusing them.
+The copy has the log too. Its segments are linked ([at first all but the last](repairs-2-salvage-copies-fill-the-disk.md)), and the log then deletes those instead of reusing them.
 
 **Fix, for the recovery.** A replica whose peers have refused it for 2 s [salvages its history](../../docs/replication.md#salvage-copies). It reads its own copies around the damaged blocks,
 merges its peers' partial records, and accepts a merged range only if that matches a count in its checkpoint. The counts already existed. Any ordinary chunk cancels the salvage.

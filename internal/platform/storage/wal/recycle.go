@@ -25,8 +25,8 @@ func (l *Log) Recycle(firstNeededSegment uint64) error {
 	return nil
 }
 
-// LinkSegments durably copies the closed log in directory to targetDirectory. All segments but the last
-// are hard links, so each later Open of directory must be followed by PreventSegmentReuse.
+// LinkSegments durably copies the closed log in directory to targetDirectory. The segments are hard links,
+// so each later Open of directory must be followed by PreventSegmentReuse.
 func LinkSegments(fileSystem vfs.FS, directory, targetDirectory string) error {
 	names, err := fileSystem.List(directory)
 	if err = errors.Join(err, CreateDirectory(fileSystem, targetDirectory)); err != nil {
@@ -34,21 +34,20 @@ func LinkSegments(fileSystem vfs.FS, directory, targetDirectory string) error {
 	}
 	source, target := Log{fileSystem: fileSystem, directory: directory}, Log{fileSystem: fileSystem, directory: targetDirectory}
 	segments := parseFileNumbers(names, segmentSuffix)
-	for index, number := range segments {
-		copyFile := vfs.LinkOrCopy
-		if index == len(segments)-1 {
-			copyFile = vfs.Copy
-		}
-		if err := copyFile(fileSystem, source.getPath(number, segmentSuffix), target.getPath(number, segmentSuffix)); err != nil {
+	for _, number := range segments {
+		if err := vfs.LinkOrCopy(fileSystem, source.getPath(number, segmentSuffix), target.getPath(number, segmentSuffix)); err != nil {
 			return err
 		}
 	}
 	return SyncDirectory(fileSystem, targetDirectory)
 }
 
-// PreventSegmentReuse makes Recycle delete the segments before the current one instead of
-// overwriting them. It must precede the first Append and Recycle.
-func (l *Log) PreventSegmentReuse() { l.firstReusableSegment = l.header.number }
+// PreventSegmentReuse makes Recycle delete the segments up to the current one instead of
+// overwriting them, and the next Append start a new segment. It must precede the first Append and Recycle.
+func (l *Log) PreventSegmentReuse() { l.firstReusableSegment = l.header.number + 1 }
+
+// isSegmentShared reports whether the current segment may have a hard link from LinkSegments.
+func (l *Log) isSegmentShared() bool { return l.header.number < l.firstReusableSegment }
 
 // recycleSegment syncs the directory for each segment, so that a crash cannot
 // leave a gap in the segment numbers.

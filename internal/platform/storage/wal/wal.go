@@ -68,8 +68,10 @@ type Log struct {
 	buffer      []byte
 	appendError error
 
-	// Recycle owns these fields.
-	firstSegment, firstReusableSegment uint64
+	// Recycle owns firstSegment.
+	firstSegment uint64
+	// firstReusableSegment is constant from the first Append or Recycle.
+	firstReusableSegment uint64
 
 	spareMutex      sync.Mutex
 	spares          []uint64
@@ -190,7 +192,7 @@ func (l *Log) Append(payload []byte) (segment uint64, err error) {
 	if l.appendError != nil {
 		return 0, l.appendError
 	}
-	if l.length > segmentHeaderSizeBytes && l.length+batchHeaderSizeBytes+len(payload) > l.segmentSizeBytes {
+	if l.isSegmentShared() || l.length > segmentHeaderSizeBytes && l.length+batchHeaderSizeBytes+len(payload) > l.segmentSizeBytes {
 		err = l.startSegment(l.header.version)
 	}
 	if err == nil {
@@ -254,7 +256,12 @@ func (l *Log) startSegment(version format.Version) error {
 	if _, err := rand.Read(header.salt[:]); err != nil {
 		return err
 	}
-	sparePath := l.getPath(l.takeSpare(), spareSuffix)
+	getSpareNumber := l.takeSpare
+	if l.isSegmentShared() {
+		// Another copy may link the new segment too, so it is not preallocated.
+		getSpareNumber = l.allocateSpareNumber
+	}
+	sparePath := l.getPath(getSpareNumber(), spareSuffix)
 	file, err := l.fileSystem.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
