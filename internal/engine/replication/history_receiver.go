@@ -82,6 +82,9 @@ func (h *Host) requestHistory() {
 		switch receiver := g.data.historyReceiver; {
 		case g.isEmpty() && g.snapshotReceiver != nil && g.snapshotReceiver.data != nil:
 			return
+		case g.isEmpty() && g.leader == 0 && len(h.config.SalvageCopies) > 0 && h.IsDiskNearlyFull():
+			// ConfirmPeerHistory fails without this leader, so the salvage copies keep the space that the history needs.
+			return
 		case receiver == nil || len(receiver.ranges) == 0:
 		case h.now >= receiver.dueAt && receiver.writeCount < maxHistoryWriteCount:
 			due = append(due, g)

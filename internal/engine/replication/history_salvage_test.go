@@ -357,3 +357,32 @@ func TestReplicasWithDifferentDamageToUnsealedHistoryRecover(t *testing.T) {
 	}
 	expectedfailure.Require(t, "disks-4-recent-keys-damaged-on-every-replica", failure)
 }
+
+func TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica(t *testing.T) {
+	t.Parallel()
+	for _, isNearlyFull := range []bool{true, false} {
+		c := newCluster(t, 1, 2, 3)
+		c.waitUntilHealthy()
+		c.addHistoryPages(c.shards[0], agedPageCount)
+		c.runFor(5 * time.Second)
+		damaged, stopped, pages := c.nodes[0], c.nodes[2], kv.NewPrefixRange(agedPagePrefix...)
+		damaged.kill()
+		c.runFor(3 * time.Second)
+		stopped.kill()
+		damaged.damageTable(pages, pages, isAnyKey)
+		damaged.loseKeys(c.shards[1], kv.NewPrefixRange(kv.SpaceState, 0))
+		damaged.isDiskNearlyFull = isNearlyFull
+		damaged.start()
+		c.runFor(20 * time.Second)
+		isDeferred, prefix := true, formatBootstrapKey(c.shards[0], agedPagePrefix)
+		c.requireNoError(damaged.disk.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, _ []byte) bool {
+			isDeferred = false
+			return false
+		}))
+		if isDeferred != isNearlyFull {
+			t.Errorf("is_deferred=%t; expected %t", isDeferred, isNearlyFull)
+		}
+		stopped.start()
+		c.waitUntil("every replica has its history", func() bool { return c.countFullCopies() == len(c.nodes) })
+	}
+}
