@@ -417,3 +417,35 @@ func TestClockStepOfAnotherRegionShortensNoMissedOutage(t *testing.T) {
 	w.healNetwork()
 	expectedfailure.Require(t, "outage-misdated-by-clock-step", w.checkExtension(auction, closesAt, 10*time.Second))
 }
+
+// The west's clocks are fast and it is down, so the other regions' timestamps advance at half speed.
+func TestDecayingTimestampLeadDelaysNoMissedOutage(t *testing.T) {
+	checkAuction := func(decayPerSecond time.Duration) error {
+		w := newCheckedWorld(t)
+		w.cellTimeOffsets[1] = time.Minute
+		auction, _ := w.createSouthPlayerAuction()
+		w.advanceWithEntries(50 * time.Second)
+		defer w.healNetwork()
+		defer w.stopRegion(1)()
+		restart := w.stopRegion(2)
+		for second := range 24 {
+			if second == 5 {
+				w.requireWrite("ok", operator, switchFormat, false)
+			}
+			w.cellTimeOffsets[1] -= decayPerSecond
+			w.advanceWithEntries(time.Second)
+		}
+		restart()
+		w.restoreLinks()
+		w.isolateRegion(1, true)
+		w.advanceWithEntries(11 * time.Second)
+		if state := w.getListing(auction).GetState().String(); state != "LISTING_STATE_OPEN" {
+			return fmt.Errorf("state=%s, although trading was switched off 5 s before closes_at", state)
+		}
+		return nil
+	}
+	if err := checkAuction(0); err != nil {
+		t.Error(err)
+	}
+	expectedfailure.Require(t, "outage-misdated-by-timestamp-lead", checkAuction(499*time.Millisecond))
+}

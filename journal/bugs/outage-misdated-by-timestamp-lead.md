@@ -1,0 +1,7 @@
+# An auction sold despite a missed pause, because a cut-off region had fast clocks (open)
+
+- **Found by** a model testing late closes on real processes. One region was 60 s fast and cut off, and the auction's was stopped. The third paused the drop, or switched trading off, 5.7 s before `closes_at`. The auction sold. Promise DR-4. 7db0073 sells it too.
+- **Cause.** By reading, a shard dates a missed action by the age of its timestamp. Without the fast region, timestamps advance at half speed, so an action of 18 s ago seems 9 s old.
+- **Not attempted**, for lack of time.
+- **Left to try.** Send an action's age, measured by the sending cell's time, with each response to a sync. Unlike [a step](outage-misdated-by-clock-step.md), a constant offset does not change that age. It may also fix [pause-in-future](pause-in-future.md).
+- **Test.** `TestDecayingTimestampLeadDelaysNoMissedOutage` has the expected failure.
