@@ -236,3 +236,46 @@ test("a submission that cannot list its deciders does not abort a running switch
     await assert.rejects(executeWrite(createSwitch(false)), /no node answers/);
   });
 });
+
+// Follows expectedfailure.Require in internal/base/expectedfailure: the test fails once the bug no longer shows.
+test("expected failure, bug panels-2: a switch completes if its response arrives during a failing api/deciders", async (context) => {
+  let laterSubmission;
+  const write = async (region) => {
+    if (!laterSubmission) {
+      laterSubmission = executeWrite(createSwitch(false)).catch((error) => error);
+      await decidersRoute;
+    }
+    return createIsolatedResponse(region);
+  };
+  const { page, executeWrite, listOpenWrites } = await openMockedPage(context, { write });
+  let resolveDecidersRoute;
+  const decidersRoute = new Promise((resolve) => {
+    resolveDecidersRoute = resolve;
+  });
+  await page.route("**/api/deciders?*", (route) => (laterSubmission ? resolveDecidersRoute(route) : route.fallback()));
+  // The timer sets isWriteResponseHandled after the microtasks in which the switch handles its response.
+  await page.evaluate(() => {
+    const parseJson = Response.prototype.json;
+    Response.prototype.json = async function () {
+      const body = await parseJson.call(this);
+      if (this.url.includes("/api/write?")) {
+        setTimeout(() => Object.assign(globalThis, { isWriteResponseHandled: true }));
+      }
+      return body;
+    };
+  });
+
+  const runningSwitch = executeWrite(createSwitch(false)).catch((error) => error);
+  await page.waitForFunction(() => globalThis.isWriteResponseHandled);
+  await (await decidersRoute).fulfill({ status: 503, body: "no node answers" });
+  assert.match((await laterSubmission).message, /no node answers/);
+
+  const result = await runningSwitch;
+  if (!(result instanceof Error)) {
+    assert.deepEqual(result.unconfirmed_regions, []);
+    assert.fail("bug panels-2 does not show: make this an ordinary test, and remove the bug from the known issues in README.md");
+  }
+  assert.match(result.message, /A later action has replaced this one/);
+  assert.deepEqual(listRegions(await listOpenWrites()), ["europe"]);
+  context.diagnostic(`expected failure, bug panels-2: ${result.message.split("\n")[0]}`);
+});
