@@ -76,7 +76,7 @@
 | The users of `readDropAsPlayer` | It sets `isTimeConfirmed` | As strict: a new test has the other value |
 | `TestRepetitionAfterAnnouncementStaysUnconfirmed`, and the console's test of `confirmation_deadline` | d57bece expected a confirmation in three cases | **Weaker; restored** by [its revert](pauses-2-close-omits-announcing-region.md) |
 | `TestRepetitionConfirmsRegionThatReceivedPostponementInTime` | An ordinary test in d57bece | Stricter then. The revert makes it an expected failure again, and removes `TestActionNamesRegionThatRetractedAnnouncement` |
-| `TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion`, `TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen` | [A pending pause awaits every response](pause-final-at-first-response.md), and the refused time is returned | No second reader yet. The first has the same results 10 s later, and checks the draw's deadline too. The second expects 7 s instead of 6 s |
+| `TestResumptionBeforePauseArrivesAcceptsRequestsWithoutOneRegion`, `TestResumptionWithoutPausesDuringSecondDowntimeLeavesAuctionOpen` | [A pending pause awaits every response](pause-final-at-first-response.md), and the refused time is returned | The first was **weaker**, which hid a regression. The revert **restored** both |
 | `TestCountedRangeIsCompleteOnlyWithEveryRecord` | Its body moved to a function, which it calls without restores | As strict |
 | `TestReplicasRecoverUncountedHistoryAroundDifferentBlocks`, as restored | Adds the gap that ends at a unit's boundary | Stricter than before the restoration. ea48765's gap of a whole unit, which also starts at a boundary, is **still absent** |
 | `TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord`, as restored | Adds values, gaps and lost ranges | Stricter than before the restoration. `TestOpenStoresServeEveryRecordAfterLosingDifferentTables` checks serving, for counted records only |

@@ -12,4 +12,4 @@
 
 **Cost.** A concurrent pause that arrives after the eviction counts until the next remaining action.
 
-**Tests.** `TestRepeatedActionsEvictNoMissedPause/RESUME` and `TestRandomActionsAroundRestartExtendDeadlineExactly`.
+**Test.** `TestRepeatedActionsEvictNoMissedPause/RESUME`.

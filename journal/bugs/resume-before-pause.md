@@ -11,10 +11,9 @@ The root is shared with actions-1 to actions-5: six fields each kept a fragment 
 **Fix**, from version 3. A definition has one history of its latest 128 actions, merged as a set, and a pause lasts until the next action in it. The six fields are gone.
 An extension cannot be undone, so a pause is added only once it is marked final, and keeps auctions and draws open until then. It becomes final:
 
-- by the action that ends it, or by any resumption whose shard knows of it and has no pending request;
-- otherwise when the shard's request to every region ends, unless the drop is paused. The shard starts a request if none is pending.
-
-A third rule caused [pause-final-at-first-response](pause-final-at-first-response.md), and is gone.
+- by the action that ends it, or by any resumption whose shard knows of it;
+- otherwise when the shard's request to every region ends, unless the drop is paused. The shard starts a request if none is pending;
+- in an active drop, by the first response of another region that has it, because late bids are refused meanwhile.
 
 **Rejected on paper.** Adding a pause at its arrival: a queued pause arrives just before its own resumption, and would count until a later local action.
 Dating actions by their age, as for the trading switch: that would extend [outage-misdated-by-clock-step](outage-misdated-by-clock-step.md) to pauses.

@@ -60,7 +60,7 @@ func (s *Set) applyPhaseToAuctions(target *Drop) {
 	}
 	stoppedAt := target.getStopTime()
 	elapsed := s.listCountedPeriods(target).GetUncoveredDuration(market.Period{Start: stoppedAt, End: s.Clock.Now})
-	pending := s.getPendingOutageDuration(target, stoppedAt) + s.getPendingPauseExtension(target)
+	pending := s.getPendingOutageDuration(target, stoppedAt) + s.getPendingPauseDuration(target)
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) {
 		s.listings.UpdateBlock(id)
 		switch remaining, isDeferred := s.listings.GetRemainingDuration(id); {

@@ -314,7 +314,7 @@ func (d *Drop) listOptionalTimes() []*hlc.Timestamp {
 	if d.Draw != nil {
 		times = append(times, &d.Draw.closedBlockedDuration)
 	}
-	return append(times, &d.blocked.pendingSince)
+	return times
 }
 
 func (d *Drop) listOptionalCounts() []*uint32 {

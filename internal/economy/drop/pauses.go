@@ -17,8 +17,6 @@ type blockedTime struct {
 	learnedAt hlc.Timestamp
 	// pausedAt is when the shard heard of the current pause.
 	pausedAt hlc.Timestamp
-	// pendingSince is when the shard began to wait for a pause to become final, plus its downtime since. It is reset once no pause or request is pending.
-	pendingSince hlc.Timestamp
 	// counted has the periods that the deadlines include, except the shard's own outages and the current pause.
 	counted market.Periods
 }
@@ -33,12 +31,12 @@ func (s *Set) listActions(definition *Definition) actionHistory {
 }
 
 // recordAction adds to controlled the change of the phase of target that this shard has decided. The pause that it ends
-// is final. After a resumption every known pause is, unless a response may still have an earlier end of it.
+// is final. After a resumption every known pause is, because players need the remaining time at once.
 func (s *Set) recordAction(controlled *Definition, target *Drop) {
 	if controlled.hasDeadlines() {
 		decided := action{timestamp: controlled.phaseChangedAt, phase: controlled.Phase}
 		controlled.actions = target.actions.merge(decided).markFinal(func(pause action) bool {
-			return decided.phase == PhaseActive && target.sync.Deadline == 0 || pause.timestamp == target.phaseChangedAt
+			return decided.phase == PhaseActive || pause.timestamp == target.phaseChangedAt
 		})
 	}
 }
@@ -54,51 +52,16 @@ func (s *Set) hasPendingPause(target *Drop) bool {
 func (s *Set) syncPendingPauses(target *Drop) {
 	if target.sync.Deadline == 0 && s.hasPendingPause(target) {
 		s.startSync(target, s.Clock.Now)
+		s.finalizePauses(target, nil) // There may be no shard to ask.
 	}
-	s.finalizePauses(target) // There may be no shard to ask.
 }
 
-// finalizePauses adds the pending pauses to the deadlines of target, unless a request is pending: any region may have an earlier resumption.
-func (s *Set) finalizePauses(target *Drop) {
+// finalizePauses adds the pending pauses to the deadlines of target: those in confirmed, or all if no request is pending.
+func (s *Set) finalizePauses(target *Drop, confirmed actionHistory) {
 	if previous := target.actions; s.hasPendingPause(target) {
-		if target.blocked.pendingSince = cmp.Or(target.blocked.pendingSince, s.Clock.Now); target.sync.Deadline == 0 {
-			target.actions = previous.markFinal(func(action) bool { return true })
-			s.addMissedOutages(target, target.actions.listFinalPauses(previous))
-		}
+		target.actions = previous.markFinal(func(pause action) bool { return target.sync.Deadline == 0 || confirmed.findAction(pause) != action{} })
+		s.addMissedOutages(target, target.actions.listFinalPauses(previous))
 	}
-	if target.sync.Deadline == 0 && len(target.actions.listPendingPauses()) == 0 {
-		target.blocked.pendingSince = 0
-	}
-}
-
-// getWaitDuration returns the time after start for which a pause of target has been pending and the deadlines have run.
-func (s *Set) getWaitDuration(target *Drop, start hlc.Timestamp) hlc.Timestamp {
-	if target.blocked.pendingSince == 0 {
-		return 0
-	}
-	return s.listCountedPeriods(target).GetUncoveredDuration(market.Period{Start: max(start, target.blocked.pendingSince), End: s.Clock.Now})
-}
-
-// getRefusedDuration returns the part of the wait in which a deadline that is remaining away had passed, so that
-// requests were refused. It is zero if the deadline precedes the wait even after its extension by added.
-func (s *Set) getRefusedDuration(target *Drop, remaining, added hlc.Timestamp) hlc.Timestamp {
-	waitDuration := s.getWaitDuration(target, 0)
-	if remaining+added+waitDuration <= 0 {
-		return 0
-	}
-	refused := min(waitDuration, -remaining)
-	if target.Phase == PhasePaused || target.Phase == PhaseCancelled {
-		refused -= s.getWaitDuration(target, target.getStopTime())
-	}
-	return max(0, refused)
-}
-
-// getPendingPauseExtension is getPendingPauseDuration with the most that getRefusedDuration can add.
-func (s *Set) getPendingPauseExtension(target *Drop) hlc.Timestamp {
-	if duration := s.getPendingPauseDuration(target); duration > 0 {
-		return duration + s.getWaitDuration(target, 0)
-	}
-	return 0
 }
 
 // getPendingPauseDuration returns the most time that the pending pauses of target can add to its deadlines.
@@ -147,7 +110,7 @@ func (s *Set) getPauseDelay(target *Drop) hlc.Timestamp {
 
 // getPendingBlockedDuration returns the most missed time that the ends of the current pause and outage can add to the deadlines of target.
 func (s *Set) getPendingBlockedDuration(target *Drop) hlc.Timestamp {
-	return s.getPauseDelay(target) + s.getPendingPauseExtension(target) + s.getPendingOutageDuration(target, s.Clock.Now)
+	return s.getPauseDelay(target) + s.getPendingPauseDuration(target) + s.getPendingOutageDuration(target, s.Clock.Now)
 }
 
 // recordPhase precedes the change of the definition of target to merged.
@@ -218,15 +181,8 @@ func (s *Set) addMissedTime(target *Drop, period market.Period) {
 	target.blocked.counted = target.blocked.counted.Add(period)
 	s.markDirty(target)
 	// An earlier period may still arrive, so a deadline before this one moves too. Without such a period it stays in the past.
-	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) {
-		s.listings.UpdateBlock(id)
-		remaining, _ := s.listings.GetRemainingDuration(id)
-		s.listings.ExtendAuction(id, added+s.getRefusedDuration(target, remaining, added))
-	})
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendAuction(id, added) })
 	if state := target.Draw; state != nil {
-		if target.Phase < PhaseClosed {
-			added += s.getRefusedDuration(target, state.ClosesAt+state.closedBlockedDuration+s.getUncountedBlockedTime(target)-s.Clock.Now, added)
-		}
 		if state.addBlockedTime(added); state.IsOpen() {
 			s.countDrawChange(target)
 		}

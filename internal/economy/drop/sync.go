@@ -67,10 +67,6 @@ func (s *Set) mayBeOutdated(target *Drop) bool {
 func (s *Set) startSyncs(downSince hlc.Timestamp) {
 	for _, id := range s.ListIDs() {
 		target := s.byID[id]
-		if target.blocked.pendingSince != 0 && target.Phase != PhasePaused { // Downtime extends no deadline.
-			target.blocked.pendingSince += s.Clock.Now - downSince
-			s.markDirty(target)
-		}
 		if sync := target.sync; sync.Deadline != 0 {
 			sync.ExtendDeadline(s.Clock.Now.Sub(downSince))
 			s.setSync(target, sync)
@@ -91,7 +87,7 @@ func (s *Set) finishSync(target *Drop) {
 	} else {
 		s.setSync(target, sync.GetFinished())
 	}
-	s.finalizePauses(target)
+	s.finalizePauses(target, nil)
 	s.applyPhaseToAuctions(target)
 	s.finishRound(target)
 }
@@ -128,6 +124,10 @@ func (s *Set) applySync(notice *message.Notice) error {
 	}
 	isFinished := target.sync.RecordResponse(notice.Source, requestedAt, periods)
 	s.addMissedOutages(target, s.listings.TakeMissedOutages(&target.sync, false))
+	// Late bids are refused meanwhile, so an active drop does not wait for every region. A shard of the same one may have been down too.
+	if target.Phase == PhaseActive && notice.Source.Region() != s.Shard.Region() {
+		s.finalizePauses(target, definition.actions)
+	}
 	if s.markDirty(target); isFinished {
 		s.finishSync(target)
 	}
