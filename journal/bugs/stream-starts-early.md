@@ -4,5 +4,5 @@
 - **Cause.** The start moves back by the lag that is measured after the heal. But timestamps follow the other cells until the cut, and only then fall behind, so their lag at the opening may have been less.
 - **Open.** The ledger does not say how far behind each entry was. Without the correction, the expected failure passes and `TestStreamThatOpensDuringACutAllowsForTheRemoteClock` skips an event.
   No record can decide it in general: a cell whose clocks slew back just before the opening, and one whose clocks do so just after it, can give the same timestamp to an event on either side of it. So the stream errs towards delivering.
-- **Without wrong clocks.** The recorded check saw events from 1.3 to 3.1 s before the opening, in four of six runs. The two streams that were examined opened during stalled disks or pauses. By reading, `getStartPosition` takes the oldest timestamp of the shards that answer, and a stalled one's is old. No fix was attempted, and no test has this case.
+- **With right clocks.** By reading, answers that stay delayed by over 0.5 s count as a lag too. One direction's delay cannot be told from a lag, and ignoring a real lag would skip events. A [stalled disk](stream-starts-early-during-a-stall.md) no longer counts.
 - **Test.** `TestStreamThatOpensDuringACutOmitsOlderEventsOfACellThatIsBehind` is an expected failure.

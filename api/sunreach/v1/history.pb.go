@@ -957,8 +957,10 @@ type ShardLedger struct {
 	ClockStepBounds []int64 `protobuf:"varint,14,rep,packed,name=clock_step_bounds,json=clockStepBounds,proto3" json:"clock_step_bounds,omitempty"`
 	// From cluster version 3: the revision of the shard's catalog.
 	CatalogRevision uint64 `protobuf:"varint,350,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 3: the microseconds from the last applied log entry to the read, without steps of the cell's time.
+	EntryAge      int64 `protobuf:"varint,15,opt,name=entry_age,json=entryAge,proto3" json:"entry_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLedger) Reset() {
@@ -1096,6 +1098,13 @@ func (x *ShardLedger) GetCatalogRevision() uint64 {
 	return 0
 }
 
+func (x *ShardLedger) GetEntryAge() int64 {
+	if x != nil {
+		return x.EntryAge
+	}
+	return 0
+}
+
 var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
@@ -1172,7 +1181,7 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x16ReadShardLedgerRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\xfe\x04\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"\x9b\x05\n" +
 	"\vShardLedger\x12%\n" +
 	"\x0efirst_retained\x18\x01 \x01(\x04R\rfirstRetained\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x12\x1c\n" +
@@ -1191,7 +1200,8 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"gap_bounds\x18\r \x03(\x04R\tgapBounds\x12*\n" +
 	"\x11clock_step_bounds\x18\x0e \x03(\x03R\x0fclockStepBounds\x12*\n" +
-	"\x10catalog_revision\x18\xde\x02 \x01(\x04R\x0fcatalogRevision2\xd6\x02\n" +
+	"\x10catalog_revision\x18\xde\x02 \x01(\x04R\x0fcatalogRevision\x12\x1b\n" +
+	"\tentry_age\x18\x0f \x01(\x03R\bentryAge2\xd6\x02\n" +
 	"\x0eHistoryService\x12X\n" +
 	"\x11ListLedgerEntries\x12%.sunreach.v1.ListLedgerEntriesRequest\x1a\x1c.sunreach.v1.LedgerEntryPage\x12N\n" +
 	"\x0eGetItemHistory\x12\".sunreach.v1.GetItemHistoryRequest\x1a\x18.sunreach.v1.ItemHistory\x12L\n" +

@@ -816,6 +816,11 @@ func (m *ShardLedger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.EntryAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryAge))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.ClockStepBounds) > 0 {
 		var pksize2 int
 		for _, num := range m.ClockStepBounds {
@@ -1333,6 +1338,9 @@ func (m *ShardLedger) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EntryAge != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryAge))
 	}
 	if m.CatalogRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogRevision))
@@ -3887,6 +3895,25 @@ func (m *ShardLedger) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockStepBounds", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryAge", wireType)
+			}
+			m.EntryAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 350:
 			if wireType != 0 {
@@ -6575,6 +6602,25 @@ func (m *ShardLedger) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockStepBounds", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryAge", wireType)
+			}
+			m.EntryAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 350:
 			if wireType != 0 {

@@ -183,6 +183,7 @@ func (l *leader) executeReads() {
 	reads := &l.reads
 	l.replica.reader.CellTime, l.replica.reader.MaxTimeLag = l.engine.GetCellTime(), l.engine.host.GetMaxCellTimeLag()
 	l.replica.reader.TimestampLead = l.engine.hybridClock.GetObserved().Sub(l.replica.reader.CellTime)
+	l.replica.reader.RecentStep = l.engine.recentStep.size
 	l.replica.reader.PrefetchQueries(min(len(reads.arrived), maxReadCostPerCycle), func(index int) *sunreachv1.ReadRequest { return reads.arrived[index].Query })
 	for _, call := range reads.arrived {
 		reads.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, l.engine.now)

@@ -31,10 +31,15 @@ func getStartPosition(openedAt time.Time, ends map[topology.ShardID]*chunk) uint
 	start := hlc.FromTime(openedAt)
 	for _, end := range ends {
 		if end.GetTimestamp() > 0 {
-			start = min(start, hlc.Timestamp(end.GetTimestamp()))
+			start = min(start, end.getReadTimestamp())
 		}
 	}
 	return startTimeFlag | uint64(max(0, start.Add(-startTimeMargin)))
+}
+
+// getReadTimestamp returns the shard's timestamp as of the read. Its last entry's is old while a disk stalls.
+func (c *chunk) getReadTimestamp() hlc.Timestamp {
+	return hlc.Timestamp(c.GetTimestamp() + c.GetEntryAge())
 }
 
 // measureClockLag returns how far the shard's clock is behind this cell's, or behind the
@@ -44,9 +49,9 @@ func (r *shardReader) measureClockLag(ctx context.Context, shard topology.ShardI
 	for first.err == nil && !r.backend.IsCellTimeConfirmed() {
 		first = r.pollPages(ctx, shard, math.MaxUint64)
 	}
-	// The first answer may have the time of an entry from before a downtime, so a lag counts only in a later entry.
+	// The first answer may be delayed, or have the time of an entry from before a downtime, so a lag counts only in a later entry.
 	for last, deadline := first, time.Now().Add(entryTimeout); ; last = r.pollPages(ctx, shard, math.MaxUint64) {
-		timestamp := hlc.Timestamp(last.GetTimestamp())
+		timestamp := last.getReadTimestamp()
 		lag := max(hlc.FromTime(r.backend.GetCellTime()), timestamp).Sub(timestamp - hlc.Timestamp(last.GetTimestampLead()))
 		if last.err != nil || lag < minClockLag {
 			return 0, last

@@ -171,6 +171,56 @@ func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {
 	})
 }
 
+// A shard whose leader's disk stalls applies no entry, but still answers reads.
+func TestStallOfAnotherShardDoesNotMoveTheStartOfAStream(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		w.advanceTime(time.Second)
+		w.mintAsset("oceania:1", "gold", 1)
+		w.setUnreachable(oceaniaOnly)
+		time.Sleep(3 * time.Second)
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
+		w.advanceTime(0)
+		w.mintAsset("oceania:1", "gold", 2)
+		w.setUnreachable(0)
+		checkQuantities(t, events.receiveEntries(2*time.Second), 2)
+	})
+}
+
+func TestStallOfAShardAfterTheHealDoesNotMoveTheStartOfAStream(t *testing.T) {
+	for _, lag := range []time.Duration{0, time.Minute} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			w := newFinalizedWorld(t)
+			w.clockLags[1] = lag
+			w.setUnreachable(oceaniaOnly)
+			w.advanceTime(2 * time.Minute)
+			w.mintAsset("oceania:1", "gold", 1)
+			w.advanceTime(2 * time.Second)
+			events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
+			w.mintAsset("oceania:1", "gold", 2)
+			time.Sleep(5 * time.Second)
+			w.setUnreachable(0)
+			checkQuantities(t, events.receiveEntries(2*time.Second), 2)
+		})
+	}
+}
+
+func TestStreamAllowsForAClockStepThatAStalledShardHasNotRecorded(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		w := newFinalizedWorld(t)
+		w.clockLags[1] = time.Minute
+		w.setUnreachable(oceaniaOnly)
+		w.advanceTime(2 * time.Minute)
+		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
+		w.mintAsset("oceania:1", "gold", 1)
+		w.mutex.Lock()
+		w.clockLags[1], w.recentStep = 0, time.Minute
+		w.mutex.Unlock()
+		w.setUnreachable(0)
+		checkQuantities(t, events.receiveEntries(2*time.Second), 1)
+	})
+}
+
 func TestEntriesPrunedFromBeforeTheOpeningDoNotExpireAStream(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		w := newFinalizedWorld(t)

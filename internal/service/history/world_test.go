@@ -37,6 +37,7 @@ type testWorld struct {
 	unreachable topology.RegionSet
 	// clockLags has how far each region's clocks are behind now.
 	clockLags  [topology.MaxRegionCount]time.Duration
+	recentStep time.Duration
 	writeCount int
 	readCount  int
 
@@ -77,6 +78,12 @@ func (w *testWorld) GetCellTime() time.Time { return time.Now().Add(-w.clockLags
 
 func (w *testWorld) IsCellTimeConfirmed() bool { return !w.isTimeUnconfirmed.Load() }
 
+func (w *testWorld) newReader(id topology.ShardID) *queries.Reader {
+	reader := queries.NewReader(w.states[id])
+	reader.CellTime, reader.RecentStep = hlc.FromTime(time.Now().Add(-w.clockLags[id.Region()])), w.recentStep
+	return reader
+}
+
 func (w *testWorld) Submit(calls []*shard.Call) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -84,7 +91,7 @@ func (w *testWorld) Submit(calls []*shard.Call) {
 		w.readCount++
 		if w.unreachable.Contains(call.Shard.Region()) {
 			call.Result = command.Result{Code: command.CodeRegionUnreachable, Region: call.Shard.Region()}
-		} else if response, readStore := queries.NewReader(w.states[call.Shard]).Query(call.Query); readStore == nil {
+		} else if response, readStore := w.newReader(call.Shard).Query(call.Query); readStore == nil {
 			call.Response = response
 		} else if response, err := readStore(w.stores[call.Shard]); err == nil {
 			call.Response = response

@@ -109,6 +109,7 @@ func (r *Reader) queryShardLedger(request *sunreachv1.ReadShardLedgerRequest) (*
 		result.TimestampLead, result.PrunedTimestamp = int64(r.Clock.Timestamp-r.Clock.Now), int64(r.Holdings.Ledger.GetPrunedTimestamp())
 		result.GapBounds, result.CatalogRevision = query.view.ListGapBounds(), r.Catalog.GetRevision()
 		result.ClockStepBounds = r.Holdings.Ledger.ListClockStepBounds()
+		result.EntryAge = int64(max(0, r.CellTime.Add(-r.RecentStep)-r.Clock.Now))
 	}
 	response := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_ShardLedger{ShardLedger: result}}
 	if request.GetSerial() != 0 {

@@ -23,6 +23,8 @@ type Reader struct {
 	economy.View
 	// CellTime is the current time, or zero. The state's is that of its last entry, which may precede a downtime.
 	CellTime hlc.Timestamp
+	// RecentStep is the part of CellTime that is from steps forward, which the state may not have recorded yet.
+	RecentStep time.Duration
 	// MaxTimeLag is how early CellTime may be.
 	MaxTimeLag time.Duration
 	// TimestampLead is how far the latest timestamp of any cell is ahead of CellTime.
