@@ -397,11 +397,34 @@ func TestRepeatedActionsEvictNoMissedPause(t *testing.T) {
 			w.isolateRegion(0, true)
 			w.advanceWithEntries(2 * time.Second)
 			w.healNetwork()
-			if err := w.checkAuctionExtension(auction, closesAt, 8*time.Second); action == "PAUSE" {
-				expectedfailure.Require(t, "pause-evicted-by-pauses", err)
-			} else {
-				requireNoError(t, err)
+			requireNoError(t, w.checkAuctionExtension(auction, closesAt, 8*time.Second))
+		})
+	}
+}
+
+// The east pauses 200 times in 20 s. The south stops after receivedCount of them, and hears from the west first.
+func TestRepeatedPausesAroundDowntimeCountInFull(t *testing.T) {
+	for _, receivedCount := range []int{0, 2, 100, 150} {
+		t.Run(fmt.Sprint("received_count=", receivedCount), func(t *testing.T) {
+			w := newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			closesAt, restart := w.now.Add(time.Minute), func() {}
+			for index := range 200 {
+				if index == receivedCount {
+					restart = w.stopRegion(2)
+				}
+				w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+				w.advanceWithEntries(100 * time.Millisecond)
 			}
+			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+			restart()
+			w.restoreLinks()
+			w.isolateRegion(0, true)
+			w.runUntilIdle()
+			w.advanceWithEntries(2 * time.Second)
+			w.requireReload()
+			w.healNetwork()
+			requireEqual(t, "extension", w.getExtension(auction, closesAt), 20*time.Second)
 		})
 	}
 }

@@ -50,16 +50,34 @@ func (h actionHistory) merge(other ...action) actionHistory {
 	return merged
 }
 
-// findEvictionIndex returns the index of a repeated resumption, or else of the oldest action. Such a resumption
-// may end a pause that has yet to arrive, so it selects the one that the next action follows soonest.
-func (h actionHistory) findEvictionIndex() (selected int) {
+// findEvictionIndex returns the index of a repeated resumption, or else of a repeated pause, or else of the oldest action.
+// A repeated pause may follow a resumption that has yet to arrive, so such pauses keep half of the history.
+func (h actionHistory) findEvictionIndex() int {
+	if index, count := h.findShortestRepetition(func(previous, current action) bool {
+		return current.phase == PhaseActive && previous.phase != PhasePaused
+	}); count > 0 {
+		return index
+	}
+	if index, count := h.findShortestRepetition(func(previous, current action) bool {
+		return previous.isFinal && current.isFinal // The period of previous then includes that of current.
+	}); count > maxActionCount/2 {
+		return index
+	}
+	return 0
+}
+
+// findShortestRepetition counts the actions for which isRepeated is true, and selects the one that the next action
+// follows soonest. That interval bounds the error if a concurrent action arrives after its eviction.
+func (h actionHistory) findShortestRepetition(isRepeated func(previous, current action) bool) (selected, count int) {
 	for index := 1; index+1 < len(h); index++ {
-		isRepeated := h[index].phase == PhaseActive && h[index-1].phase != PhasePaused
-		if isRepeated && (selected == 0 || h[index+1].timestamp-h[index].timestamp < h[selected+1].timestamp-h[selected].timestamp) {
+		if !isRepeated(h[index-1], h[index]) {
+			continue
+		}
+		if count++; selected == 0 || h[index+1].timestamp-h[index].timestamp < h[selected+1].timestamp-h[selected].timestamp {
 			selected = index
 		}
 	}
-	return selected
+	return selected, count
 }
 
 // findAction returns the history's copy of target, or the zero action.
@@ -100,10 +118,24 @@ func (h actionHistory) markFinal(isIncluded func(pause action) bool) actionHisto
 	return h.merge(marked...)
 }
 
-// listFinalPauses returns the periods of the pauses that are final, and are not so in previous.
-func (h actionHistory) listFinalPauses(previous actionHistory) (periods market.Periods) {
+// listFinalPauses returns the periods of the final pauses, without those of previous. It compares
+// periods and not actions, because the eviction of a repeated pause lengthens the period before it.
+func (h actionHistory) listFinalPauses(previous actionHistory) market.Periods {
+	periods := h.joinFinalPauses()
+	for _, known := range previous.joinFinalPauses() {
+		periods = periods.Subtract(known)
+	}
+	return periods
+}
+
+// joinFinalPauses returns one period for each run of consecutive final pauses.
+func (h actionHistory) joinFinalPauses() (periods market.Periods) {
 	for pause, period := range h.iterateEndedPauses() {
-		if pause.isFinal && !previous.findAction(pause).isFinal {
+		switch last := len(periods) - 1; {
+		case !pause.isFinal:
+		case last >= 0 && periods[last].End == period.Start:
+			periods[last].End = period.End
+		default:
 			periods = append(periods, period)
 		}
 	}
