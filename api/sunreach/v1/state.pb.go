@@ -802,7 +802,7 @@ type Drop struct {
 	// Auctions that have not been reported as ended.
 	OpenAuctionCount uint32 `protobuf:"varint,301,opt,name=open_auction_count,json=openAuctionCount,proto3" json:"open_auction_count,omitempty"`
 	// A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold.
-	// Or a region whose clocks are ahead may have announced or opened the drop.
+	// Or a region whose clocks are ahead may have announced or opened the drop. Or a control may be in force in only some regions.
 	Stale bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Set for DROP_MODE_DRAW.
 	Draw *Draw `protobuf:"bytes,303,opt,name=draw,proto3" json:"draw,omitempty"`
@@ -810,6 +810,8 @@ type Drop struct {
 	SoldAuctionCount uint32 `protobuf:"varint,304,opt,name=sold_auction_count,json=soldAuctionCount,proto3" json:"sold_auction_count,omitempty"`
 	// Between nodes only: the auctions that have ended on the answering shard.
 	ShardEndedAuctionCount uint32 `protobuf:"varint,305,opt,name=shard_ended_auction_count,json=shardEndedAuctionCount,proto3" json:"shard_ended_auction_count,omitempty"`
+	// Between nodes only, from cluster version 3: 1 plus the phase that the operators' controls have set on the answering shard.
+	ShardPhase uint32 `protobuf:"varint,306,opt,name=shard_phase,json=shardPhase,proto3" json:"shard_phase,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,350,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -940,6 +942,13 @@ func (x *Drop) GetSoldAuctionCount() uint32 {
 func (x *Drop) GetShardEndedAuctionCount() uint32 {
 	if x != nil {
 		return x.ShardEndedAuctionCount
+	}
+	return 0
+}
+
+func (x *Drop) GetShardPhase() uint32 {
+	if x != nil {
+		return x.ShardPhase
 	}
 	return 0
 }
@@ -2337,7 +2346,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xcd\x04\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xef\x04\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2353,7 +2362,9 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x05stale\x18\xae\x02 \x01(\bR\x05stale\x12&\n" +
 	"\x04draw\x18\xaf\x02 \x01(\v2\x11.sunreach.v1.DrawR\x04draw\x12-\n" +
 	"\x12sold_auction_count\x18\xb0\x02 \x01(\rR\x10soldAuctionCount\x12:\n" +
-	"\x19shard_ended_auction_count\x18\xb1\x02 \x01(\rR\x16shardEndedAuctionCount\x12,\n" +
+	"\x19shard_ended_auction_count\x18\xb1\x02 \x01(\rR\x16shardEndedAuctionCount\x12 \n" +
+	"\vshard_phase\x18\xb2\x02 \x01(\rR\n" +
+	"shardPhase\x12,\n" +
 	"\x11consistency_token\x18\xde\x02 \x01(\tR\x10consistencyToken\"\x9e\x01\n" +
 	"\x04Draw\x12\x1b\n" +
 	"\tseed_hash\x18\x01 \x01(\fR\bseedHash\x12\x12\n" +

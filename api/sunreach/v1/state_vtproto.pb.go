@@ -688,6 +688,13 @@ func (m *Drop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.ShardPhase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardPhase))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ShardEndedAuctionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardEndedAuctionCount))
 		i--
@@ -2319,6 +2326,9 @@ func (m *Drop) SizeVT() (n int) {
 	}
 	if m.ShardEndedAuctionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardEndedAuctionCount))
+	}
+	if m.ShardPhase != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardPhase))
 	}
 	l = len(m.ConsistencyToken)
 	if l > 0 {
@@ -4893,6 +4903,25 @@ func (m *Drop) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardEndedAuctionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 306:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardPhase", wireType)
+			}
+			m.ShardPhase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardPhase |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10039,6 +10068,25 @@ func (m *Drop) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardEndedAuctionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 306:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardPhase", wireType)
+			}
+			m.ShardPhase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardPhase |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

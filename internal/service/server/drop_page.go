@@ -141,6 +141,6 @@ func (r *dropReader) readRegionView(ctx context.Context, region topology.RegionI
 			break
 		}
 	}
-	listed.Stale, listed.ShardEndedAuctionCount = true, 0
+	listed.Stale, listed.ShardEndedAuctionCount, listed.ShardPhase = true, 0, 0
 	return listed
 }

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/virtualtime"
+)
+
+var shardPhases = map[string]uint32{"open": 1, "sold_out": 1, "paused": 2, "closed": 3, "cancelled": 4}
+
+// readControlledDrop reads a drop whose creator has creatorState for laggingReadCount reads, and then westState, which is empty if the west does not answer.
+func readControlledDrop(t *testing.T, hasBucket bool, creatorState, westState string, laggingReadCount int) *sunreachv1.Drop {
+	reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+		state := westState
+		if id == 0 && laggingReadCount > 0 {
+			laggingReadCount--
+			state = creatorState
+		}
+		if state == "" {
+			return nil
+		}
+		view := &sunreachv1.Drop{DropId: 1, State: state, ShardPhase: shardPhases[state], Terms: &sunreachv1.CreateDrop{StockCount: 1}}
+		if creatorState == "sold_out" {
+			view.SoldCount = 1
+		}
+		if hasBucket {
+			view.Buckets = []*sunreachv1.DropBucket{{Shard: uint32(westShards[1])}}
+		}
+		return view
+	})
+	reader.getLayout = func() topology.Layout { return dropTestLayout }
+	response, err := reader.readDrop(t.Context(), getDropRequest)
+	if err != nil || response.GetDrop().GetShardPhase() != 0 {
+		t.Fatalf("got {%v} and error=%v, expected a drop without shard_phase", response, err)
+	}
+	return response.GetDrop()
+}
+
+func TestGetDropShowsAControlOfAnotherRegionOrIsStale(t *testing.T) {
+	for _, test := range []struct {
+		creatorState, westState string
+		laggingReadCount        int
+		expected                string
+	}{
+		{"open", "open", 1000, "open false"},
+		{"open", "paused", 3, "paused false"},
+		{"open", "paused", 1000, "open true"},
+		{"open", "closed", 1000, "open true"},
+		{"open", "cancelled", 1000, "open true"},
+		{"open", "", 1000, "open true"},
+		{"paused", "open", 1000, "paused true"},
+		{"closed", "cancelled", 1000, "closed true"},
+		{"sold_out", "cancelled", 1000, "sold_out true"},
+		{"sold_out", "", 1000, "sold_out true"},
+	} {
+		for _, hasBucket := range []bool{true, false} {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				drop := readControlledDrop(t, hasBucket, test.creatorState, test.westState, test.laggingReadCount)
+				if actual := fmt.Sprint(drop.GetState(), " ", drop.GetStale()); actual != test.expected {
+					t.Errorf("%+v, has_bucket=%t: state and stale = %q", test, hasBucket, actual)
+				}
+			})
+		}
+	}
+}
+
+// Before format.Version3 a view has no shard_phase.
+func TestGetDropOfVersion2ShowsAControlOfAnotherRegionOrIsStale(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+			view := &sunreachv1.Drop{
+				DropId: 1, State: "cancelled", Terms: &sunreachv1.CreateDrop{StockCount: 1}, Buckets: []*sunreachv1.DropBucket{{Shard: uint32(westShards[0])}},
+			}
+			if id == 0 {
+				view.State = "open"
+			}
+			return view
+		})
+		response, err := reader.readDrop(t.Context(), getDropRequest)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var failure error
+		if drop := response.GetDrop(); drop.GetState() == "open" && !drop.GetStale() {
+			failure = errors.New("the drop is open and has no stale mark, although the west has cancelled it")
+		}
+		expectedfailure.Require(t, "engine-1", failure)
+	})
+}
