@@ -43,6 +43,7 @@ const (
 	// tagFirstTime and the following tags are those of listOptionalTimes.
 	tagFirstTime = 32
 
+	tagConfirmedPause  = 45
 	tagAnsweredPeriod  = 46
 	tagCountedPeriod   = 47
 	tagSyncRegions     = 48
@@ -298,6 +299,9 @@ func (d *Drop) appendState(buffer []byte) []byte {
 	for index, timestamp := range d.listOptionalTimes() {
 		buffer = wire.AppendOptional(buffer, tagFirstTime+uint8(index), uint64(*timestamp))
 	}
+	for _, timestamp := range d.blocked.confirmedPauses {
+		buffer = wire.AppendOptional(buffer, tagConfirmedPause, uint64(timestamp))
+	}
 	buffer = d.sync.Answered.Append(buffer, tagAnsweredPeriod)
 	buffer = d.blocked.counted.Append(buffer, tagCountedPeriod)
 	if buffer = wire.AppendOptional(buffer, tagSyncRegions, uint64(d.sync.AwaitedRegions)); d.Draw == nil {
@@ -348,6 +352,9 @@ func (s *Set) LoadRecord(_ []byte, decoder *wire.Decoder) {
 	}
 	for index, timestamp := range loaded.listOptionalTimes() {
 		*timestamp = hlc.Timestamp(decoder.ReadOptional(tagFirstTime + uint8(index)))
+	}
+	for decoder.SkipTag(tagConfirmedPause) {
+		loaded.blocked.confirmedPauses = append(loaded.blocked.confirmedPauses, hlc.Timestamp(decoder.ReadUvarint()))
 	}
 	loaded.sync.Answered = market.ReadPeriods(decoder, tagAnsweredPeriod)
 	loaded.blocked.counted = market.ReadPeriods(decoder, tagCountedPeriod)

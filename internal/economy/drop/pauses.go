@@ -19,6 +19,8 @@ type blockedTime struct {
 	pausedAt hlc.Timestamp
 	// counted has the periods that the deadlines include, except the shard's own outages and the current pause.
 	counted market.Periods
+	// confirmedPauses has the timestamps of the pauses that were not final after another region's response had them. It is empty unless a request is pending.
+	confirmedPauses []hlc.Timestamp
 }
 
 // listActions returns the actions of definition with its prevailing one, which the rules of format.Version2 do not record.
@@ -52,14 +54,27 @@ func (s *Set) hasPendingPause(target *Drop) bool {
 func (s *Set) syncPendingPauses(target *Drop) {
 	if target.sync.Deadline == 0 && s.hasPendingPause(target) {
 		s.startSync(target, s.Clock.Now)
-		s.finalizePauses(target, nil) // There may be no shard to ask.
+	}
+	s.finalizePauses(target) // There may be no shard to ask, or the action may have ended a confirmed pause.
+}
+
+// confirmPauses records the pauses of response, which is the history in another region's response to the pending request.
+func (d *Drop) confirmPauses(response actionHistory) {
+	for _, known := range d.actions {
+		if known.phase == PhasePaused && !known.isFinal && response.findAction(known) != (action{}) && !slices.Contains(d.blocked.confirmedPauses, known.timestamp) {
+			d.blocked.confirmedPauses = append(d.blocked.confirmedPauses, known.timestamp)
+		}
 	}
 }
 
-// finalizePauses adds the pending pauses to the deadlines of target: those in confirmed, or all if no request is pending.
-func (s *Set) finalizePauses(target *Drop, confirmed actionHistory) {
+// finalizePauses adds the pending pauses to the deadlines of target if no request is pending. Until then any region may have an
+// earlier resumption, so it adds only the confirmed ones, and only in an active drop, which refuses late bids meanwhile.
+func (s *Set) finalizePauses(target *Drop) {
 	if previous := target.actions; s.hasPendingPause(target) {
-		target.actions = previous.markFinal(func(pause action) bool { return target.sync.Deadline == 0 || confirmed.findAction(pause) != action{} })
+		isUrgent := target.Phase == PhaseActive
+		target.actions = previous.markFinal(func(pause action) bool {
+			return target.sync.Deadline == 0 || isUrgent && slices.Contains(target.blocked.confirmedPauses, pause.timestamp)
+		})
 		s.addMissedOutages(target, target.actions.listFinalPauses(previous))
 	}
 }

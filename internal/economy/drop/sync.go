@@ -85,9 +85,10 @@ func (s *Set) finishSync(target *Drop) {
 	if sync := target.sync; sync.IsOutdated() && s.needsSync(target) {
 		s.startSync(target, max(sync.KnownUntil, sync.RequestedAt))
 	} else {
+		target.blocked.confirmedPauses = nil
 		s.setSync(target, sync.GetFinished())
 	}
-	s.finalizePauses(target, nil)
+	s.finalizePauses(target)
 	s.applyPhaseToAuctions(target)
 	s.finishRound(target)
 }
@@ -124,9 +125,9 @@ func (s *Set) applySync(notice *message.Notice) error {
 	}
 	isFinished := target.sync.RecordResponse(notice.Source, requestedAt, periods)
 	s.addMissedOutages(target, s.listings.TakeMissedOutages(&target.sync, false))
-	// Late bids are refused meanwhile, so an active drop does not wait for every region. A shard of the same one may have been down too.
-	if target.Phase == PhaseActive && notice.Source.Region() != s.Shard.Region() {
-		s.finalizePauses(target, definition.actions)
+	if target.sync.Deadline != 0 && notice.Source.Region() != s.Shard.Region() { // A shard of the same region may have been down too.
+		target.confirmPauses(definition.actions)
+		s.finalizePauses(target)
 	}
 	if s.markDirty(target); isFinished {
 		s.finishSync(target)
