@@ -13,7 +13,7 @@ An extension cannot be undone, so a pause is added only once it is marked final,
 
 - by the action that ends it, or by any resumption whose shard knows of it;
 - otherwise when the shard's request to every region ends, unless the drop is paused. The shard starts a request if none is pending;
-- in an active drop, by the first response of another region that has it, because late bids are refused meanwhile.
+- in an active drop [whose deadline is near](pause-final-at-first-response.md), once a response of another region has had it, because late bids are refused meanwhile.
 
 **Rejected on paper.** Adding a pause at its arrival: a queued pause arrives just before its own resumption, and would count until a later local action.
 Dating actions by their age, as for the trading switch: that would extend [outage-misdated-by-clock-step](outage-misdated-by-clock-step.md) to pauses.

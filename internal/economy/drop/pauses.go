@@ -6,6 +6,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/market"
 )
 
@@ -67,11 +68,19 @@ func (d *Drop) confirmPauses(response actionHistory) {
 	}
 }
 
+// hasDeadlineDuringSync reports whether a deadline of target can refuse a request, or be moved by a bid, before the pending request times out.
+func (s *Set) hasDeadlineDuringSync(target *Drop) bool {
+	limit := apply.AddMilliseconds(target.sync.Deadline, target.Auction.ExtensionMilliseconds)
+	isDue := target.Draw != nil && target.Draw.ClosesAt <= limit
+	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { isDue = isDue || s.listings.IsOpenAndDueBy(id, limit) })
+	return isDue
+}
+
 // finalizePauses adds the pending pauses to the deadlines of target if no request is pending. Until then any region may have an
-// earlier resumption, so it adds only the confirmed ones, and only in an active drop, which refuses late bids meanwhile.
+// earlier resumption, so it adds only the confirmed ones, and only if an active drop would otherwise lose time for bids or entries.
 func (s *Set) finalizePauses(target *Drop) {
 	if previous := target.actions; s.hasPendingPause(target) {
-		isUrgent := target.Phase == PhaseActive
+		isUrgent := target.Phase == PhaseActive && s.hasDeadlineDuringSync(target)
 		target.actions = previous.markFinal(func(pause action) bool {
 			return target.sync.Deadline == 0 || isUrgent && slices.Contains(target.blocked.confirmedPauses, pause.timestamp)
 		})

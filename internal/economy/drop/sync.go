@@ -70,6 +70,7 @@ func (s *Set) startSyncs(downSince hlc.Timestamp) {
 		if sync := target.sync; sync.Deadline != 0 {
 			sync.ExtendDeadline(s.Clock.Now.Sub(downSince))
 			s.setSync(target, sync)
+			s.finalizePauses(target)
 		} else if s.needsSync(target) {
 			s.startSync(target, downSince)
 		}
