@@ -19,4 +19,15 @@ It cures one case and worsens another. By reading, it also makes a fast clock wi
 One reboot is between "off" and "on", and the other after both. Either order gives the same clock readings, logs and messages, but the outages differ by 15 s.
 A third region could tell them apart, but it may be unreachable when the auction must continue.
 
-**Test.** `TestClockStepOfAnotherRegionShortensNoMissedOutage`, an expected failure.
+**Narrowed** by the fix of [outage-misdated-by-timestamp-lead](outage-misdated-by-timestamp-lead.md). An action that precedes every possible step of its own cell is now dated exactly, if the two shards were connected before.
+Of 30 cases (five steps, of the deciding or the third region, before, during or after an outage of 10 s), 8 were wrong and 3 are. In all three the deciding region's fast clocks are corrected:
+
+| Correction | Before | Now |
+| --- | --- | --- |
+| By 15 s, before the outage | 5 s | 5 s |
+| By 4 s, during it | 7.5 s | 11.5 s |
+| By 15 s, during it | 7.5 s | 20 s |
+
+The last error is greater than it was: the start is now exact and the end is still late, so the auction gets too much time instead of too little.
+
+**Tests.** `TestClockStepOfAnotherRegionShortensNoMissedOutage` and those three cases of `TestClockStepsOfOtherRegionsChangeNoMissedOutage` are expected failures.

@@ -14,5 +14,6 @@
   | The earlier of the last two | The sender is slow, or a third region's lead has grown |
   | The timestamp if the receiver has no lead, else the cell time | The sender is fast, or a lead ends during the downtime |
 
-- **Left to try.** Measure the offsets between cells, and log them.
+- **Left to try.** Send the `DecisionLead` of [outage-misdated-by-timestamp-lead](outage-misdated-by-timestamp-lead.md) with every setting. By reading, that corrects offsets that both shards have measured.
+  It does not cover this bug's test, whose clocks step as the downtime begins.
 - **Test.** `TestRestrictionTimeDoesNotDependOnClocksOfDecidingRegion`, an expected failure.

@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxSwitchChangeCount = 2 * maxPeriodCount
 	// switchChangeTag precedes each change in a record or a message.
 	switchChangeTag = 5
+	// These precede its optional fields, and follow the tags of recordOutages.
+	switchChangeTagLead, switchChangeTagMeasured = 8, 9
 )
 
 // switchChange is a change of the trading switch that the shard has heard of, even if a later one had superseded it.
@@ -32,8 +35,10 @@ type switchChange struct {
 	// timestamp identifies and orders the change.
 	timestamp hlc.Timestamp
 	isEnabled bool
-	// decidedAt is the time of the change by this cell's clock.
-	decidedAt hlc.Timestamp
+	lead      apply.DecisionLead
+	// decidedAt is the time of the change by this cell's clock. These are results of apply.Context.DateDecision.
+	decidedAt  hlc.Timestamp
+	isMeasured bool
 }
 
 // switchHistory has the latest changes, in order.
@@ -42,32 +47,37 @@ type switchHistory []switchChange
 func (h switchHistory) append(buffer []byte) []byte {
 	for _, change := range h {
 		buffer = records.AppendIntegers(wire.AppendBool(append(buffer, switchChangeTag), change.isEnabled), uint64(change.timestamp), uint64(change.decidedAt))
+		if buffer = change.lead.Append(buffer, switchChangeTagLead); change.isMeasured {
+			buffer = append(buffer, switchChangeTagMeasured)
+		}
 	}
 	return buffer
 }
 
 func readSwitchHistory(decoder *wire.Decoder) (history switchHistory) {
 	for decoder.SkipTag(switchChangeTag) {
-		history = append(history, switchChange{isEnabled: decoder.ReadBool(), timestamp: hlc.Timestamp(decoder.ReadUvarint()), decidedAt: hlc.Timestamp(decoder.ReadUvarint())})
+		change := switchChange{isEnabled: decoder.ReadBool(), timestamp: hlc.Timestamp(decoder.ReadUvarint()), decidedAt: hlc.Timestamp(decoder.ReadUvarint())}
+		change.lead, change.isMeasured = apply.ReadDecisionLead(decoder, switchChangeTagLead), decoder.SkipTag(switchChangeTagMeasured)
+		history = append(history, change)
 	}
 	return history
 }
 
 // recordSwitchChange adds a change of the trading switch to the history.
-func (l *Listings) recordSwitchChange(timestamp hlc.Timestamp, isEnabled bool) {
-	// Timestamps follow the fastest region's clock and cell time does not, so only the change's age carries over.
-	// That is too small until the shard has had a recent message, so the earliest result prevails until the outage ends.
+func (l *Listings) recordSwitchChange(timestamp hlc.Timestamp, isEnabled bool, lead apply.DecisionLead) {
+	// A date that is not measured is too late until the shard has had a recent message, so the earliest one prevails until the outage ends.
 	// Deadlines may then include the outage, and would get it again at another date.
-	decidedAt, history := l.Clock.Now-max(0, l.Clock.Timestamp-timestamp), l.outages.history
+	decidedAt, isMeasured := l.DateDecision(timestamp, lead)
+	decidedAt, history := min(decidedAt, l.Clock.Now), l.outages.history
 	index, isKnown := slices.BinarySearchFunc(history, timestamp, func(change switchChange, target hlc.Timestamp) int { return cmp.Compare(change.timestamp, target) })
 	if isKnown {
-		if !slices.ContainsFunc(history[index:], func(change switchChange) bool { return change.isEnabled }) {
-			history[index].decidedAt = min(decidedAt, history[index].decidedAt)
+		if known := &history[index]; !known.isMeasured && !slices.ContainsFunc(history[index:], func(change switchChange) bool { return change.isEnabled }) {
+			known.decidedAt, known.isMeasured = min(decidedAt, known.decidedAt), isMeasured
 		}
 		history[index].isEnabled = isEnabled || history[index].isEnabled
 		return
 	}
-	l.outages.history = slices.Insert(history, index, switchChange{timestamp, isEnabled, decidedAt}).evictChange()
+	l.outages.history = slices.Insert(history, index, switchChange{timestamp, isEnabled, lead, decidedAt, isMeasured}).evictChange()
 }
 
 // evictChange enforces maxSwitchChangeCount. A change that repeats the previous value matters
@@ -91,6 +101,11 @@ func (h switchHistory) evictChange() switchHistory {
 // AppendSwitchHistory appends the changes that the shard has heard of.
 func (l *Listings) AppendSwitchHistory(buffer []byte) []byte { return l.outages.history.append(buffer) }
 
+// AppendSwitchDecision appends to such a history the change that the current entry decides.
+func (l *Listings) AppendSwitchDecision(buffer []byte, timestamp hlc.Timestamp, isEnabled bool) []byte {
+	return switchHistory{{timestamp: timestamp, isEnabled: isEnabled, lead: l.GetDecisionLead()}}.append(buffer)
+}
+
 // MergeSwitchHistory records the changes that another shard's AppendSwitchHistory wrote,
 // and then the one of timestamp. It reports whether the history has changed.
 func (l *Listings) MergeSwitchHistory(decoder *wire.Decoder, timestamp hlc.Timestamp, isEnabled bool) bool {
@@ -99,9 +114,9 @@ func (l *Listings) MergeSwitchHistory(decoder *wire.Decoder, timestamp hlc.Times
 	}
 	previous := slices.Clone(l.outages.history)
 	for _, change := range readSwitchHistory(decoder) {
-		l.recordSwitchChange(change.timestamp, change.isEnabled)
+		l.recordSwitchChange(change.timestamp, change.isEnabled, change.lead)
 	}
-	l.recordSwitchChange(timestamp, isEnabled)
+	l.recordSwitchChange(timestamp, isEnabled, apply.DecisionLead{})
 	return !slices.Equal(previous, l.outages.history)
 }
 
