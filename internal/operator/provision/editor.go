@@ -218,17 +218,17 @@ func (e *Editor) updateOutdatedNodes(ctx context.Context) {
 	}
 }
 
-// commitWorld writes the directories of next's new nodes, then records and publishes next.
+// commitWorld records and publishes next, and writes the directories of its new nodes. Those get
+// their topology file after the record, because until then a later command may reuse their IDs and the version.
 func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
-	addedNodes := slices.DeleteFunc(next.ListNodes(), func(node topology.Node) bool { return node.ID <= e.world.LastNodeID })
-	for _, node := range addedNodes {
+	for _, node := range listAddedNodes(e.world, next) {
 		// The name may be that of a removed node, whose data must not be reused.
 		if err := os.RemoveAll(e.directory.GetNodePath(node.Name)); err != nil {
 			return err
 		}
-	}
-	if err := e.directory.writeNodes(next, addedNodes, e.options); err != nil {
-		return err
+		if _, err := e.directory.writeNodeIdentity(node, e.options); err != nil {
+			return fmt.Errorf("node %s: %w", node.Name, err)
+		}
 	}
 	if err := e.recordRemovedNodes(e.world.ListRemovedPeers(next)); err != nil {
 		return err
@@ -246,8 +246,12 @@ func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
 	return e.publishWorld(context.WithoutCancel(ctx), previous)
 }
 
-// publishWorld sends the recorded topology to the nodes of previous, and to those whose removal it withdraws.
+// publishWorld completes the directories of the recorded topology's new nodes. It then
+// sends that topology to the nodes of previous, and to those whose removal it withdraws.
 func (e *Editor) publishWorld(ctx context.Context, previous *topology.World) error {
+	if err := e.directory.completeNodes(previous, e.world); err != nil {
+		return err
+	}
 	restored := slices.DeleteFunc(e.world.ListRemovedPeers(previous), func(node topology.Node) bool { return node.ID > previous.LastNodeID })
 	var recordErr error
 	// The command may be killed while it waits for a node that hangs.

@@ -102,7 +102,7 @@ func (d Directory) writeWorld(world *topology.World, options Options) error {
 	if err := auth.NewKeyRing().Save(d.getKeyRingPath()); err != nil {
 		return err
 	}
-	if err := d.writeNodes(world, world.ListNodes(), options); err != nil {
+	if err := d.writeNodes(world, options); err != nil {
 		return err
 	}
 	clientProfile := &profile.Profile{AuthorityCertificate: string(authority.GetCertificatePEM())}
@@ -150,11 +150,11 @@ func listSeedAddresses(world *topology.World) (addresses []string) {
 	return addresses
 }
 
-// writeNodes writes the directories of the given nodes of world.
-func (d Directory) writeNodes(world *topology.World, nodes []topology.Node, options Options) error {
+// writeNodes writes the directories of a new world's nodes.
+func (d Directory) writeNodes(world *topology.World, options Options) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentNodeCount)
-	for _, member := range nodes {
+	for _, member := range world.ListNodes() {
 		group.Go(func() error {
 			if err := d.writeNode(world, member, options); err != nil {
 				return fmt.Errorf("node %s: %w", member.Name, err)
@@ -166,8 +166,20 @@ func (d Directory) writeNodes(world *topology.World, nodes []topology.Node, opti
 }
 
 func (d Directory) writeNode(world *topology.World, member topology.Node, options Options) error {
-	if err := durable.CreateDirectory(d.GetNodePath(member.Name)); err != nil {
+	config, err := d.writeNodeIdentity(member, options)
+	if err != nil {
 		return err
+	}
+	if err := topology.SaveWorld(config.WorldFile, world); err != nil || options.BootstrapNode == nil {
+		return err
+	}
+	return options.BootstrapNode(config)
+}
+
+// writeNodeIdentity writes a node's configuration and credentials. The node cannot start without its topology file.
+func (d Directory) writeNodeIdentity(member topology.Node, options Options) (node.Config, error) {
+	if err := durable.CreateDirectory(d.GetNodePath(member.Name)); err != nil {
+		return node.Config{}, err
 	}
 	config := node.NewConfig(member.ID)
 	config.Listen.MonitoringAddress = net.JoinHostPort("127.0.0.1", strconv.Itoa(member.GetFirstPort()+topology.PortsPerNode-1))
@@ -175,19 +187,36 @@ func (d Directory) writeNode(world *topology.World, member topology.Node, option
 		options.ConfigureNode(member, &config)
 	}
 	if err := tomlfile.Save(d.GetConfigPath(member.Name), config, 0o644); err != nil {
-		return err
+		return node.Config{}, err
 	}
 	config, err := node.LoadConfig(d.GetConfigPath(member.Name))
 	if err != nil {
-		return err
+		return node.Config{}, err
 	}
-	if err := d.writeCredentials(member, config); err != nil {
-		return err
+	return config, d.writeCredentials(member, config)
+}
+
+// completeNodes adds the topology file to the directories of the nodes that recorded adds
+// to previous. It skips a directory that has one, or that was moved to its machine.
+func (d Directory) completeNodes(previous, recorded *topology.World) error {
+	for _, member := range listAddedNodes(previous, recorded) {
+		path := filepath.Join(d.GetNodePath(member.Name), node.NewConfig(member.ID).WorldFile)
+		if isAbsent(path) && !isAbsent(d.GetConfigPath(member.Name)) {
+			if err := topology.SaveWorld(path, recorded); err != nil {
+				return fmt.Errorf("node %s: %w", member.Name, err)
+			}
+		}
 	}
-	if err := topology.SaveWorld(config.WorldFile, world); err != nil || options.BootstrapNode == nil {
-		return err
-	}
-	return options.BootstrapNode(config)
+	return nil
+}
+
+func listAddedNodes(previous, next *topology.World) []topology.Node {
+	return slices.DeleteFunc(next.ListNodes(), func(member topology.Node) bool { return member.ID <= previous.LastNodeID })
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (d Directory) writeCredentials(member topology.Node, config node.Config) error {
