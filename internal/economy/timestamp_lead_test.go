@@ -66,6 +66,10 @@ func switchTradingOff(w *leadWorld, account string, isBlocked bool) {
 	w.requireWrite("ok", account, switchFormat, !isBlocked)
 }
 
+func pauseDrop(w *leadWorld, account string, isBlocked bool) {
+	w.requireWrite("ok", account, controlDropFormat, w.dropID, map[bool]string{true: "PAUSE", false: "RESUME"}[isBlocked])
+}
+
 // runMissedBlock blocks the auction for a part of the south's downtime. The clocks have constant random offsets.
 // The third region is cut off at a random time, or the deciding one after its last action, so leads decay.
 func runMissedBlock(t *testing.T, seed uint64, setBlocked blockFunction) {
@@ -127,6 +131,10 @@ func TestRandomClockOffsetsAndCutsChangeNoMissedOutage(t *testing.T) {
 	runMissedBlocks(t, switchTradingOff)
 }
 
+func TestRandomClockOffsetsAndCutsChangeNoMissedPause(t *testing.T) {
+	runMissedBlocks(t, pauseDrop)
+}
+
 // missBlock has the east block the auction from 20 s to 30 s of the south's 50 s of downtime.
 // changeClocks runs at 10 s, 25 s and 40 s, with an eventIndex of 0 to 2. It takes at most 5 s.
 func (w *leadWorld) missBlock(setBlocked blockFunction, changeClocks func(eventIndex int)) error {
@@ -176,6 +184,34 @@ func TestClockStepsOfOtherRegionsChangeNoMissedOutage(t *testing.T) {
 	runClockSteps(t, switchTradingOff)
 }
 
+func TestClockStepsOfOtherRegionsChangeNoMissedPause(t *testing.T) {
+	runClockSteps(t, pauseDrop)
+}
+
+// The auction closes at 90 s. The west is cut off from the start, and the south is down from 70 s to 110 s.
+func TestMissedActionAffectsOnlyAuctionThatHadTimeLeftUnderClockOffsets(t *testing.T) {
+	for _, offsetSeconds := range [][outageRegionCount]int{{0, 60, 0}, {60, 0, 0}, {0, 0, 60}, {-20, 60, 3}} {
+		for action, expectedState := range map[string]string{"PAUSE": "LISTING_STATE_OPEN", "CANCEL": "LISTING_STATE_CANCELLED"} {
+			for second, expected := range map[time.Duration]string{89: expectedState, 91: "LISTING_STATE_EXPIRED"} {
+				t.Run(fmt.Sprintf("offset_seconds=%v/%s/second=%d", offsetSeconds, action, second), func(t *testing.T) {
+					w := newLeadWorld(t, offsetSeconds)
+					w.isolateRegion(1, true)
+					w.advanceWithEntries(70 * time.Second)
+					restart := w.stopRegion(2)
+					w.advanceWithEntries((second - 70) * time.Second)
+					w.requireWrite("ok", operator, controlDropFormat, w.dropID, action)
+					w.advanceWithEntries((110 - second) * time.Second)
+					restart()
+					w.restoreLinks()
+					w.isolateRegion(1, true)
+					w.advanceWithEntries(11 * time.Second)
+					requireEqual(t, "state", w.getListing(w.auctionID).GetState().String(), expected)
+				})
+			}
+		}
+	}
+}
+
 // The west's clocks are fast and it is cut off. The east restarts before its actions, which its log cannot tell from a step.
 func TestRestartOfDecidingRegionDuringDecayChangesNoMissedOutage(t *testing.T) {
 	w := newLeadWorld(t, [outageRegionCount]int{0, 60, 0})
@@ -187,4 +223,24 @@ func TestRestartOfDecidingRegionDuringDecayChangesNoMissedOutage(t *testing.T) {
 			restart()
 		}
 	}))
+}
+
+// The south is cut off. The east pauses the drop from 5 s to 17 s, and the south a second later. That blocks the auction for 13 s.
+func TestPauseOnBothSidesOfCutCountsOnceUnderClockOffsets(t *testing.T) {
+	for _, offsetSeconds := range [][outageRegionCount]int{{0, 0, 0}, {20, 0, 0}, {0, 20, 0}, {0, 0, 20}, {6, 0, 0}, {0, 6, 0}, {-20, 0, 0}} {
+		t.Run(fmt.Sprint("offset_seconds=", offsetSeconds), func(t *testing.T) {
+			w := newLeadWorld(t, offsetSeconds)
+			w.isolateRegion(2, true)
+			w.advanceWithEntries(5 * time.Second)
+			for _, isBlocked := range []bool{true, false} {
+				pauseDrop(w, operator, isBlocked)
+				w.advanceWithEntries(time.Second)
+				pauseDrop(w, "south:0", isBlocked)
+				w.advanceWithEntries(11 * time.Second)
+			}
+			w.healNetwork()
+			w.advanceWithEntries(11 * time.Second)
+			requireNoError(t, w.checkExtension(w.auctionID, w.closesAt, 13*time.Second))
+		})
+	}
 }

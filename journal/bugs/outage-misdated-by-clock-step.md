@@ -30,4 +30,6 @@ Of 30 cases (five steps, of the deciding or the third region, before, during or 
 
 The last error is greater than it was: the start is now exact and the end is still late, so the auction gets too much time instead of too little.
 
-**Tests.** `TestClockStepOfAnotherRegionShortensNoMissedOutage` and those three cases of `TestClockStepsOfOtherRegionsChangeNoMissedOutage` are expected failures.
+Missed [pauses](pause-in-future.md) are dated in the same way, and have the same three wrong cases.
+
+**Tests.** `TestClockStepOfAnotherRegionShortensNoMissedOutage` and those three cases of `TestClockStepsOfOtherRegionsChangeNoMissedOutage` and `TestClockStepsOfOtherRegionsChangeNoMissedPause` are expected failures.

@@ -6,6 +6,7 @@
 - **Fix**, from version 3. Each shard keeps its last lead while it reached every region, with the timestamps between which it had that lead. A change carries the deciding shard's.
   If the two intervals overlap, the difference of the leads is the offset between the cells, which converts the deciding cell's time. Otherwise the age applies as before. With right clocks all leads are zero, and both give the timestamp.
   A shard sends no lead after a possible step of its own clocks: a gap in its log, a growing lead, or an entry at half speed, which the leader now marks.
+  A drop's actions are dated in the same way; see [pause-in-future](pause-in-future.md).
 - **Designs rejected by reasoning.**
 
   | Design | Wrong if |

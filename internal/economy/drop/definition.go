@@ -32,6 +32,8 @@ const (
 	definitionTagAnnounced
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
+	definitionTagActionLead
+	definitionTagActionTimeOffset
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,

@@ -33,11 +33,27 @@ func (s *Set) listActions(definition *Definition) actionHistory {
 	return definition.actions.merge(prevailing)
 }
 
+// dateActions returns received with this shard's timeOffset instead of its sender's.
+// A merge keeps that of a known action, so a period that the deadlines include does not move.
+func (s *Set) dateActions(received actionHistory) actionHistory {
+	dated := slices.Clone(received)
+	for index, current := range received {
+		decidedAt, _ := s.DateDecision(current.timestamp, current.lead)
+		dated[index].timeOffset = current.timestamp - decidedAt
+	}
+	return dated
+}
+
+// getPhaseChangeTime returns the cell time of the prevailing action.
+func (d *Definition) getPhaseChangeTime() hlc.Timestamp {
+	return d.phaseChangedAt - d.actions.findAction(action{timestamp: d.phaseChangedAt, phase: d.Phase}).timeOffset
+}
+
 // recordAction adds to controlled the change of the phase of target that this shard has decided. The pause that it ends
 // is final. After a resumption every known pause is, because players need the remaining time at once.
 func (s *Set) recordAction(controlled *Definition, target *Drop) {
 	if controlled.hasDeadlines() {
-		decided := action{timestamp: controlled.phaseChangedAt, phase: controlled.Phase}
+		decided := action{timestamp: controlled.phaseChangedAt, phase: controlled.Phase, lead: s.GetDecisionLead()}
 		controlled.actions = target.actions.merge(decided).markFinal(func(pause action) bool {
 			return decided.phase == PhaseActive || pause.timestamp == target.phaseChangedAt
 		})
@@ -102,9 +118,9 @@ func (s *Set) getPendingPauseDuration(target *Drop) (duration hlc.Timestamp) {
 // getStopTime returns the time of the earliest cancellation, or else of the prevailing action.
 func (d *Definition) getStopTime() hlc.Timestamp {
 	if index := slices.IndexFunc(d.actions, func(candidate action) bool { return candidate.phase == PhaseCancelled }); index >= 0 {
-		return d.actions[index].timestamp
+		return d.actions[index].getCellTime()
 	}
-	return d.phaseChangedAt
+	return d.getPhaseChangeTime()
 }
 
 // getPauseStart returns the time from which the current pause counts, or zero if there is none or it is from format.Version1.
@@ -112,7 +128,7 @@ func (d *Definition) getPauseStart() hlc.Timestamp {
 	if d.Phase != PhasePaused || d.phaseChangedAt == 0 {
 		return 0
 	}
-	return max(d.phaseChangedAt, d.Terms.OpensAt)
+	return max(d.getPhaseChangeTime(), d.Terms.OpensAt)
 }
 
 // getLocalPause returns the part of the current pause for which the shard has known of it. It is empty if there is none.
