@@ -76,6 +76,19 @@ func startLaggingNodes(t *testing.T, lags ...regionLags) (nodes []*Service) {
 	return nodes
 }
 
+func TestShardIsStaleWhileItsFeedAdvancesWithOldData(t *testing.T) {
+	for lag, expected := range map[time.Duration]bool{0: false, 1900 * time.Millisecond: false, 2100 * time.Millisecond: true, time.Minute: true} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			node := startLaggingNodes(t, regionLags{0, lag})[0]
+			staleRegions := node.getStaleRegions(time.Now())
+			isEastStale := node.isShardStale(topology.NewShardID(0, 0), staleRegions, time.Now())
+			if isWestStale := node.isShardStale(topology.NewShardID(1, 0), staleRegions, time.Now()); isEastStale || isWestStale != expected {
+				t.Errorf("the west has lag=%v: got stale=%t for the east and %t for the west, expected false and %t", lag, isEastStale, isWestStale, expected)
+			}
+		})
+	}
+}
+
 func TestLaggingIndexRelaysOnlyToBetterPeer(t *testing.T) {
 	const paused, cut, slow = 15 * time.Second, time.Minute, 600 * time.Millisecond
 	unreachable := regionLags{unreachableLag}

@@ -164,9 +164,12 @@ func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
 	return stale
 }
 
-// isShardStale reports whether shard is in staleRegions, or is silent or catching up alone.
-func (s *Service) isShardStale(shard topology.ShardID, staleRegions topology.RegionSet) bool {
-	return staleRegions.Contains(shard.Region()) || s.mirror.GetStatus(shard.Region()).GetShardLag(shard.Index()) > silenceThreshold
+// isShardStale reports whether shard is in staleRegions, or the index is behind its region's cut or cellTime on it.
+// A feed that has just advanced can have old data, as after a peer's snapshot or a cut.
+func (s *Service) isShardStale(shard topology.ShardID, staleRegions topology.RegionSet, cellTime time.Time) bool {
+	status := s.mirror.GetStatus(shard.Region())
+	return staleRegions.Contains(shard.Region()) ||
+		max(status.GetShardLag(shard.Index()), cellTime.Sub(status.Watermarks[shard.Index()].Time())) > silenceThreshold
 }
 
 func buildFailure(failure *protocol.Error) *sunreachv1.ReadResponse {

@@ -58,7 +58,7 @@ func (s *Service) observeIndex(target watchTarget) *observation {
 	if !exists || listing.UnmarshalVT(resolveAssetNames(document, s.backend.GetCatalog())) != nil {
 		return nil
 	}
-	listing.Unreachable = s.isShardStale(owner, s.getStaleRegions(time.Now()))
+	listing.Unreachable = s.isShardStale(owner, s.getStaleRegions(time.Now()), s.backend.GetCellTime())
 	listing.ConsistencyToken = token.Format(uint8(owner.Region()), int64(s.mirror.GetChangeTimestamp(owner.Region())))
 	response := &sunreachv1.ReadResponse{ConsistencyToken: listing.GetConsistencyToken(), Result: &sunreachv1.ReadResponse_Listing{Listing: listing}}
 	return &observation{response: response, version: listing.GetVersion(), watermark: watermark}
