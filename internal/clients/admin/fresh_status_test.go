@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -54,11 +55,15 @@ func TestFreshStatusOmitsReplicasOfNodeThatFailsWhileAnotherIsSilent(t *testing.
 		},
 	} {
 		address := serveStatus(t, scriptedStatusService{status: &sunreachv1.NodeStatus{Replicas: []*sunreachv1.ReplicaStatus{{Ready: true}}}, respond: respond})
-		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: topology.NodeID(index + 1), GRPCAddress: address})
+		world.Cells[0].Nodes = append(world.Cells[0].Nodes, topology.Node{ID: topology.NodeID(index + 1), Name: string(rune('a' + index)), GRPCAddress: address})
 	}
 	client := NewClient(&profile.Profile{})
 	defer client.Close()
-	if status := client.GetFreshRegionStatus(t.Context(), world, 0); len(status.Nodes[1].Status.GetReplicas()) > 0 || !status.IsRunning(2) {
+	status := client.GetFreshRegionStatus(t.Context(), world, 0)
+	if !slices.Contains(status.Problems, "node b did not answer a repeated status request within 1s") {
+		t.Errorf("problems = %q, expected one about node 2's missing answer", status.Problems)
+	}
+	if len(status.Nodes[1].Status.GetReplicas()) > 0 || !status.IsRunning(2) {
 		t.Errorf("node 2 has status %v; expected that it counts as running, without the replica of its first report", status.Nodes[1].Status)
 	}
 }

@@ -63,6 +63,8 @@ type NodeReport struct {
 	Error  string                 `json:"error,omitempty"`
 	// isUnreachable tells an Error without an answer from one that the node has sent.
 	isUnreachable bool
+	// isLate says that Status is empty, because the node did not answer within maxReportAge.
+	isLate bool
 }
 
 // ShardReport describes one shard as its leader sees it.
@@ -111,10 +113,11 @@ func (c *Client) GetRegionStatus(ctx context.Context, world *topology.World, reg
 	return SummarizeRegion(world, c.collectPeerReports(ctx, world, listRegionPeers(world, region), withTotals), region)
 }
 
+const maxReportAge = time.Second
+
 // GetFreshRegionStatus is GetRegionStatus without totals, in which no report is older than
 // maxReportAge. While a silent node uses up requestTimeout, another one can fail.
 func (c *Client) GetFreshRegionStatus(ctx context.Context, world *topology.World, region topology.RegionID) *WorldStatus {
-	const maxReportAge = time.Second
 	startedAt := time.Now()
 	reports := c.collectPeerReports(ctx, world, listRegionPeers(world, region), withoutTotals)
 	if time.Since(startedAt) > maxReportAge {
@@ -125,7 +128,7 @@ func (c *Client) GetFreshRegionStatus(ctx context.Context, world *topology.World
 			if report.Status != nil {
 				calls.Go(func() {
 					if reports[index] = c.collectReports(ctx, []topology.Node{report.Node}, withoutTotals)[0]; reports[index].Status == nil {
-						reports[index].Status = &sunreachv1.NodeStatus{} // It may only be slow, so it counts as running, but without replicas.
+						reports[index].Status, reports[index].isLate = &sunreachv1.NodeStatus{}, true // It may only be slow, so it counts as running, but without replicas.
 					}
 				})
 			}

@@ -138,6 +138,8 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 	switch {
 	case node.Status == nil:
 		s.addProblem("node %s does not answer. Start it, or if its machine is lost run `sunreach topology replace-node %[1]s ADDRESS`. The error is: %s", node.Name, node.Error)
+	case node.isLate:
+		s.addProblem("node %s did not answer a repeated status request within %v", node.Name, maxReportAge)
 	case s.hasIncompatibleBinary(node):
 		s.addProblem("node %s has a binary for cluster versions %s, but the world is finalized at version %d; install a later binary on it",
 			node.Name, node.GetVersions().FormatRange(), s.ClusterVersion)
