@@ -101,8 +101,17 @@ func (r *dropReader) readDropForPlayer(ctx context.Context, request *sunreachv1.
 	return r.readDrop(ctx, request)
 }
 
-// readFirstEntryPage answers a list_draw_entries without a page token.
+// readFirstEntryPage answers a player's list_draw_entries without a page token.
 func (r *dropReader) readFirstEntryPage(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	return r.readFirstEntries(ctx, request, false)
+}
+
+// readFirstEntryPageForService is readFirstEntryPage for the tokens that may read an unannounced drop.
+func (r *dropReader) readFirstEntryPageForService(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	return r.readFirstEntries(ctx, request, true)
+}
+
+func (r *dropReader) readFirstEntries(ctx context.Context, request *sunreachv1.ReadRequest, includesUnannounced bool) (*sunreachv1.ReadResponse, error) {
 	id, startTime := request.GetListDrawEntries().GetDropId(), r.getConfirmedTime()
 	creator := topology.GetObjectCreator(id)
 	response, err := r.readShard(ctx, creator, request)
@@ -121,8 +130,14 @@ func (r *dropReader) readFirstEntryPage(ctx context.Context, request *sunreachv1
 		return r.readShard(ctx, creator, request)
 	case isScheduleBehind(drop, startTime):
 		return buildLateAnnouncementError(id), nil
+	case !includesUnannounced:
+		return response, nil
+	case len(drop.GetDraw().GetSeed()) == 0:
+		return protocol.BuildDrawNotDecidedError(id), nil
+	case drop.GetDraw().GetEntryCount() > 0: // From format.Version3 such a draw is announced.
+		return response, nil
 	}
-	return response, nil
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DrawEntryPage{DrawEntryPage: &sunreachv1.DrawEntryPage{}}}, nil
 }
 
 func isDropNotFound(response *sunreachv1.ReadResponse) bool {

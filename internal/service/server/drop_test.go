@@ -129,6 +129,26 @@ func TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue(t *testing.T) {
 	}
 }
 
+func TestOnlyPlayersGetDropNotFoundForTheEntriesOfAnUnannouncedDrop(t *testing.T) {
+	for expectedCode, draw := range map[string]*sunreachv1.Draw{"draw_not_decided": {}, "": {Seed: []byte{1}}} {
+		reader := dropReader{readShard: func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+			if request.GetGetDrop() == nil {
+				return newErrorResponse("drop_not_found"), nil
+			}
+			view := newHiddenDropResponse("closed", math.MaxInt64)
+			view.GetDrop().Draw = draw
+			return view, nil
+		}}
+		response, err := reader.readFirstEntryPageForService(t.Context(), &sunreachv1.ReadRequest{})
+		if err != nil || response.GetError().GetCode() != expectedCode || (response.GetDrawEntryPage() != nil) != (expectedCode == "") {
+			t.Errorf("a service got {%v} and error=%v, expected code=%q", response, err, expectedCode)
+		}
+		if response, err := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || !isDropNotFound(response) {
+			t.Errorf("a player got {%v} and error=%v, expected drop_not_found", response, err)
+		}
+	}
+}
+
 func TestEntryPageIsNotReportedMissingAfterConcurrentAnnouncement(t *testing.T) {
 	for expectedCode, view := range map[string]*sunreachv1.ReadResponse{
 		"draw_not_decided":   {Result: &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{State: "open"}}},

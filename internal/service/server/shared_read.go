@@ -45,7 +45,9 @@ func (s *Server) registerSharedReads() {
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrawEntries)(nil), ReadHandler{
 		Accepts: func(request *sunreachv1.ReadRequest) bool { return request.GetListDrawEntries().GetPageToken() == "" },
-		Read:    drops.readFirstEntryPage,
+		Read:    drops.readFirstEntryPageForService,
+
+		playerHandler: &ReadHandler{Read: drops.readFirstEntryPage},
 	})
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.readWinnerPage})
 

@@ -146,6 +146,11 @@ func (t *Translator) translateControlDrop(control *sunreachv1.ControlDrop) {
 	}
 }
 
+// BuildDrawNotDecidedError is the response to a list_draw_entries of a drop that has no winners to list yet.
+func BuildDrawNotDecidedError(id uint64) *sunreachv1.ReadResponse {
+	return BuildReadError(command.CodeDrawNotDecided, "drop_id=%d is not a draw whose winners have been decided", id)
+}
+
 // NewDropNotFoundError is the error of a read of a drop that does not exist, or that the caller may not know of.
 func NewDropNotFoundError(id uint64) *Error {
 	return NewErrorf(command.CodeDropNotFound, "drop_id=%d does not exist", id)

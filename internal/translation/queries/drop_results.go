@@ -43,7 +43,7 @@ func (r *Reader) queryDrawEntries(query *sunreachv1.ListDrawEntriesRequest) *sun
 	case source == nil || !r.Drops.IsAnnounced(source) && (source.Draw == nil || !source.Draw.IsDecided || r.isCreator(source)):
 		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(query.GetDropId()).BuildDetail()}
 	case source.Draw == nil || !source.Draw.IsDecided && position == 0:
-		return protocol.BuildReadError(command.CodeDrawNotDecided, "drop_id=%d is not a draw whose winners have been decided", source.ID)
+		return protocol.BuildDrawNotDecidedError(source.ID)
 	}
 	shards := source.ListDrawShards()
 	shardIndex, index := slices.Index(shards, r.Shard), objectid.GetSequence(position)
