@@ -40,6 +40,8 @@ d83d897, cdc9c5e, d53b27b, 1b1266f, the fixes of repairs-1 and repairs-2, the ev
 - Postponed `list_drops` reads are charged less than they cost. Other players' mints took up to 341 ms on a busy machine.
 - `status` reports a node that missed two key files as silent.
 - In a fuzzer of drop controls, two auctions with a bid and three reschedules closed about 2.7 s late. Under load, three closed about 1.4 s late, once.
+  The first is probably the documented rule that a reschedule never shortens an auction with a bid, and that a late one leaves the whole duration. In the test world, with up to three reschedules behind a cut,
+  282 of 1,000 auctions closed up to 8 s after the last opening plus the duration, 244 of them with a bid. Those rules explain each, and each ended at its `closes_at`. The fuzzer's own runs were not repeated.
 - With a wrong clock, one recovery after the loss of two disks took 17 s. A wrong clock seems to block shard moves.
 - A simulated cell with links of 25 to 30 kB/s lost its leaders under 500 writes/s, and had unfinished writes 30 s later.
 - By reading: `claim_deliveries` without amounts, and a transfer of items with attributes, are charged far less than they cost.
