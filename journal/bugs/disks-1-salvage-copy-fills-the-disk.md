@@ -10,6 +10,7 @@ An older race had the same effect: the store deleted the replica with a tombston
 **Fix.** A start that follows a salvage excises the unused generations, which drops their files at once.
 And the node deletes its copies early if storing their obsolete files again would leave the disk nearly full, provided that a peer has all history of each damaged shard.
 It asks for an empty range of history, which only a complete replica answers. That holds for 7db0073 too, so no format changes.
+That answer [missed damage which the peer had not read](early-deletion-trusts-unread-peer.md).
 
 | Hazard | Guard |
 | --- | --- |

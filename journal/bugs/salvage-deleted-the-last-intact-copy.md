@@ -23,7 +23,8 @@ merges its peers' partial records, and accepts a merged range only if that match
 | The copy is of a discarded replica, from before an `override` | It is ignored, by its term |
 | A crash, or a full disk | Records are stored atomically with the missing ranges. Nothing is excised before the copy is durable |
 
-**Cost.** One link per file and a copy of 16 MiB during a salvage. Until the repair ends, deleted files free no space, which [filled a disk](disks-1-salvage-copy-fills-the-disk.md). Without hard links the whole directory is set aside.
+**Cost.** One link per file and a copy of 16 MiB during a salvage. Until the repair ends, deleted files free no space, which [filled a disk](disks-1-salvage-copy-fills-the-disk.md).
+A node that lacks the space deletes the copies [once a peer has read their records](early-deletion-trusts-unread-peer.md). Without hard links the whole directory is set aside.
 Two messages of cluster version 3. A count reads the shard's records of that kind, and that of closed listings loads the shard a second time. Neither was measured on a large store.
 After a rollback to 7db0073, the log reuses the linked segments.
 

@@ -59,6 +59,8 @@ func FuzzDecodeFrame(f *testing.F) {
 		&report{7, 1, 2, 3, 4, 5, position{6, 7}, members, position{8, 9}, true, false},
 		&snapshotChunk{7, 1, 2, 3, 4, 5, true, checkpointMetadata{position{6, 7}, members}, []byte("records")},
 		&snapshotAcknowledgement{shard: 7, transferID: 1, nextSequence: 2},
+		&historyRequest{shard: 7, minIndex: 1, keys: machineKeys, isVerification: true},
+		&historyChunk{shard: 7, index: 1, source: 2, keys: machineKeys, isVerification: true},
 	})
 	checkRoundTrip(f, sample, func(frame []byte) ([]byte, error) {
 		header, messages, err := decodeFrame(frame)

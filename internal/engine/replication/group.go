@@ -61,8 +61,7 @@ type group struct {
 	mustResetLog      bool
 	pendingResetCount int
 
-	// peerHistoryConfirmedUntil is the expiry of a peer's last answer that it has all history.
-	peerHistoryConfirmedUntil time.Duration
+	verification historyVerification
 
 	data *replicaData
 	// committed holds the entries that Raft has released for the machine.

@@ -31,20 +31,25 @@ type historyChunk struct {
 	records []byte
 	// isPartial means that records may omit some in keys, and that index is the latest checkpoint that any is from.
 	isPartial bool
+	// isVerification means that the source has read the records in keys, and omits them.
+	isVerification bool
 }
 
 func (c *historyChunk) appendTo(buffer []byte) []byte {
 	kind := kindHistoryChunk
 	if c.isPartial {
 		kind = kindPartialHistoryChunk
+	} else if c.isVerification {
+		kind = kindVerificationChunk
 	}
 	buffer = appendUvarints(appendMessageHeader(buffer, kind, c.shard), c.index, c.source)
 	return wire.AppendBytes(c.keys.AppendTo(buffer), c.records)
 }
 
-func readHistoryChunk(decoder *wire.Decoder, shard topology.ShardID, isPartial bool) *historyChunk {
+func readHistoryChunk(decoder *wire.Decoder, shard topology.ShardID, kind uint8) *historyChunk {
 	return &historyChunk{
-		shard: shard, index: decoder.ReadUvarint(), source: decoder.ReadUvarint(), keys: kv.ReadRange(decoder), records: decoder.ReadBytes(), isPartial: isPartial,
+		shard: shard, index: decoder.ReadUvarint(), source: decoder.ReadUvarint(), keys: kv.ReadRange(decoder), records: decoder.ReadBytes(),
+		isPartial: kind == kindPartialHistoryChunk, isVerification: kind == kindVerificationChunk,
 	}
 }
 
@@ -76,6 +81,9 @@ func (d *replicaData) setMissingHistory(missing *missingHistory) {
 // requestHistory lets the shards take turns. They wait while a replica receives the
 // snapshot without which it cannot vote.
 func (h *Host) requestHistory() {
+	if h.now < h.historyDeferredUntil {
+		return
+	}
 	var due []*group
 	freeCount := maxHistoryRequestCount
 	for _, g := range h.groups {
@@ -130,10 +138,7 @@ func (g *group) selectNextSource() {
 
 func (c *historyChunk) deliver(host *Host, from *peer) {
 	g := host.groupsByShard[c.shard]
-	if g != nil && c.index != 0 && bytes.Equal(c.keys.Lower, confirmationKeys.Lower) {
-		g.peerHistoryConfirmedUntil = host.now + historyConfirmationLifetime
-		return
-	} else if g == nil || !g.lacksHistory() {
+	if g == nil || g.receiveVerification(c, from.node) || !g.lacksHistory() {
 		return
 	}
 	switch receiver := g.data.historyReceiver; {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -21,6 +22,8 @@ type historyRequest struct {
 	keys     kv.Range
 	// isPartial asks for the records that the source has, even if it lacks others.
 	isPartial bool
+	// isVerification asks the source to read the records without sending them.
+	isVerification bool
 	// from is not encoded.
 	from topology.NodeID
 }
@@ -29,12 +32,17 @@ func (r *historyRequest) appendTo(buffer []byte) []byte {
 	kind := kindHistoryRequest
 	if r.isPartial {
 		kind = kindPartialHistoryRequest
+	} else if r.isVerification {
+		kind = kindVerificationRequest
 	}
 	return r.keys.AppendTo(appendUvarints(appendMessageHeader(buffer, kind, r.shard), r.minIndex))
 }
 
-func readHistoryRequest(decoder *wire.Decoder, shard topology.ShardID, isPartial bool) *historyRequest {
-	return &historyRequest{shard: shard, minIndex: decoder.ReadUvarint(), keys: kv.ReadRange(decoder), isPartial: isPartial}
+func readHistoryRequest(decoder *wire.Decoder, shard topology.ShardID, kind uint8) *historyRequest {
+	return &historyRequest{
+		shard: shard, minIndex: decoder.ReadUvarint(), keys: kv.ReadRange(decoder),
+		isPartial: kind == kindPartialHistoryRequest, isVerification: kind == kindVerificationRequest,
+	}
 }
 
 func (r *historyRequest) deliver(host *Host, from *peer) {
@@ -56,10 +64,10 @@ func (h *Host) serveHistoryRequests() {
 }
 
 func (h *Host) serveHistoryRequest(request *historyRequest) {
-	chunk, g := &historyChunk{shard: request.shard, isPartial: request.isPartial}, h.groupsByShard[request.shard]
+	chunk, g := &historyChunk{shard: request.shard, isPartial: request.isPartial, isVerification: request.isVerification}, h.groupsByShard[request.shard]
 	minIndex := request.minIndex
 	if g != nil && g.lacksHistory() {
-		if g.serveFromSalvageCopies(request) {
+		if !request.isVerification && g.serveFromSalvageCopies(request) {
 			return
 		}
 		minIndex = max(minIndex, g.data.historyReceiver.sourceIndex)
@@ -69,6 +77,11 @@ func (h *Host) serveHistoryRequest(request *historyRequest) {
 		return
 	}
 	limitBytes := historyChunkMultiple * h.config.Tuning.SnapshotChunkBytes
+	if request.isVerification {
+		limitBytes = salvageStepMultiple * h.config.Tuning.SnapshotChunkBytes
+	} else if bytes.Equal(request.keys.Upper, confirmationKeys.Upper) {
+		limitBytes = messageOverheadBytes // The confirmations of many shards must not use up the budget.
+	}
 	h.bulkBudgetBytes -= limitBytes
 	chunk.source = h.incarnation + uint64(g.data.generation)<<1
 	prefix := g.data.reader.prefix
@@ -93,6 +106,9 @@ func (h *Host) serveHistoryRequest(request *historyRequest) {
 			chunk.index = max(chunk.index, missing.sourceIndex)
 		}
 		chunk.records, chunk.keys, err = appendRecords(make([]byte, 0, limitBytes+limitBytes/8), snapshot, keys, limitBytes)
+		if request.isVerification {
+			chunk.records = nil
+		}
 		return err
 	}, func() { h.sendBulk(request.from, len(chunk.records), chunk) })
 }

@@ -68,6 +68,8 @@ type Host struct {
 	historyRequests []*historyRequest
 	// historyTimer is for this node's own requests, whose answers share its link.
 	historyTimer retransmitTimer
+	// historyDeferredUntil is in the future while ConfirmPeerHistory makes progress.
+	historyDeferredUntil time.Duration
 	// bulkBudgetBytes is what the senders of snapshots, archived log and history may still read in this tick.
 	bulkBudgetBytes int
 	applyTasks      []applyTask

@@ -36,6 +36,9 @@ const (
 	// Their partial forms exist from format.Version3.
 	kindPartialHistoryRequest
 	kindPartialHistoryChunk
+	// So do their forms for a historyVerification.
+	kindVerificationRequest
+	kindVerificationChunk
 )
 
 // frameHeader carries the session handshake (see peer) and the sender's condition.
@@ -95,10 +98,10 @@ func decodeFrame(frame []byte) (frameHeader, []message, error) {
 			messages = append(messages, readSnapshotAcknowledgement(&decoder, shard))
 		case kindDelayReport, kindConditionReport:
 			messages = append(messages, readDelayReport(&decoder, kind == kindConditionReport))
-		case kindHistoryRequest, kindPartialHistoryRequest:
-			messages = append(messages, readHistoryRequest(&decoder, shard, kind == kindPartialHistoryRequest))
-		case kindHistoryChunk, kindPartialHistoryChunk:
-			messages = append(messages, readHistoryChunk(&decoder, shard, kind == kindPartialHistoryChunk))
+		case kindHistoryRequest, kindPartialHistoryRequest, kindVerificationRequest:
+			messages = append(messages, readHistoryRequest(&decoder, shard, kind))
+		case kindHistoryChunk, kindPartialHistoryChunk, kindVerificationChunk:
+			messages = append(messages, readHistoryChunk(&decoder, shard, kind))
 		default:
 			decoder.Fail()
 		}

@@ -3,7 +3,9 @@ package replication
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -116,11 +118,8 @@ func (s *salvageStep) findReplicas(source storage.SalvageReader) (replicas []*sa
 		return nil, err
 	}
 	for unread := (kv.Range{Lower: getPrefix(s.shard, 1), Upper: getPrefix(s.shard, math.MaxUint16)}); ; {
-		replica := &salvagedReplica{source: source, lost: lost}
-		_, scanError := source.ScanIntact(unread, func(key, _ []byte) bool {
-			replica.prefix = slices.Clone(key[:prefixSizeBytes])
-			return false
-		})
+		prefix, scanError := findFirstPrefix(source, unread)
+		replica := &salvagedReplica{source: source, lost: lost, prefix: prefix}
 		if scanError != nil || replica.prefix == nil {
 			return replicas, errors.Join(err, scanError)
 		}
@@ -200,4 +199,39 @@ func (s *salvageStep) addRecords(replica *salvagedReplica, isIncluded func(key [
 			s.records = wire.AppendBytes(wire.AppendBytes(s.records, key), value)
 		}
 	}
+}
+
+// CopiedReplica is one generation of a shard in a copy of the store.
+type CopiedReplica struct {
+	Shard topology.ShardID
+	// term is that of its checkpoint, or zero if that is unreadable.
+	term uint64
+}
+
+// ListCopiedReplicas returns those of which source has a readable record. It fails unless source provably belongs to node and world.
+func ListCopiedReplicas(source storage.SalvageReader, node topology.NodeID, world *topology.World) (replicas []CopiedReplica, err error) {
+	identity, err := exactReader{source}.Get(identityPrefix)
+	if err = errors.Join(err, CheckOwner(exactReader{source}, node, world)); err != nil {
+		return nil, err
+	} else if identity == nil {
+		return nil, fmt.Errorf("the copy names no owner; expected node=%d", node)
+	}
+	for unread := (kv.Range{Lower: kv.GetPrefixEnd(identityPrefix), Upper: getPrefix(math.MaxUint16, math.MaxUint16)}); ; {
+		prefix, err := findFirstPrefix(source, unread)
+		if err != nil || prefix == nil {
+			return replicas, err
+		}
+		metadata, _ := loadCheckpointMetadata(&prefixReader{source: exactReader{source}, prefix: prefix})
+		replicas = append(replicas, CopiedReplica{topology.ShardID(binary.BigEndian.Uint16(prefix)), metadata.applied.term})
+		unread.Lower = kv.GetPrefixEnd(prefix)
+	}
+}
+
+// findFirstPrefix returns the replica prefix of the first readable record in keys, or nil.
+func findFirstPrefix(source storage.SalvageReader, keys kv.Range) (prefix []byte, err error) {
+	_, err = source.ScanIntact(keys, func(key, _ []byte) bool {
+		prefix = slices.Clone(key[:prefixSizeBytes])
+		return false
+	})
+	return prefix, err
 }

@@ -79,6 +79,9 @@ func (c *snapshotChunk) deliver(host *Host, from *peer) {
 	if g == nil || g.replica != c.to || c.term < g.term || !g.admitLeader(from.node, c.term) {
 		return
 	}
+	if g.isEmpty() && host.now < host.historyDeferredUntil && host.IsDiskNearlyFull() {
+		return // The sender repeats the chunk, for which ConfirmPeerHistory will free the space.
+	}
 	receiver := g.snapshotReceiver
 	if receiver == nil || c.term > receiver.term || c.term == receiver.term && c.transferID > receiver.transferID {
 		g.abortSnapshotReceiver()

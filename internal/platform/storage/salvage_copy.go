@@ -101,6 +101,9 @@ func (d *Disk) ListSalvageCopies() ([]string, error) {
 }
 
 func (d *Disk) findSalvageCopies() error {
+	if err := d.options.FileSystem.RemoveAll(d.options.FileSystem.PathJoin(d.directory, partialSalvageCopyName)); err != nil {
+		d.options.Logger.Warn("could not remove an incomplete copy of the store", "error", err)
+	}
 	names, err := d.ListSalvageCopies()
 	slices.SortFunc(names, func(left, right string) int { return cmp.Or(len(left)-len(right), cmp.Compare(left, right)) })
 	for _, name := range names {
@@ -159,16 +162,21 @@ func (d *Disk) SumObsoleteBytes(sizes map[string]uint64) (totalBytes uint64, err
 }
 
 // RemoveSalvageCopies makes the store's writes durable, and then deletes the copies.
-// Every range that LostRangesKey has listed must be restored, or complete on a peer.
+// Every range that LostRangesKey has listed must be restored, or verified on a peer.
 func (d *Disk) RemoveSalvageCopies() error {
 	names, err := d.ListSalvageCopies()
 	if err = errors.Join(err, d.Store.Flush(), d.closeSalvageReaders()); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if err := d.options.FileSystem.RemoveAll(d.options.FileSystem.PathJoin(d.directory, name)); err != nil {
+	fileSystem := d.options.FileSystem
+	partialPath := fileSystem.PathJoin(d.directory, partialSalvageCopyName)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == partialSalvageCopyName }) {
+		// After a crash, a copy is whole or has the name that Open deletes.
+		if err := errors.Join(fileSystem.RemoveAll(partialPath), fileSystem.Rename(fileSystem.PathJoin(d.directory, name), partialPath)); err != nil {
+			return err
+		} else if err := wal.SyncDirectory(fileSystem, d.directory); err != nil {
 			return err
 		}
 	}
-	return nil
+	return fileSystem.RemoveAll(partialPath)
 }

@@ -149,3 +149,41 @@ func TestExcisedFilesRemainOnlyInTheSalvageCopy(t *testing.T) {
 		t.Errorf("obsolete_bytes=%d, sizes=%v and error=%v; expected %d bytes in the intact tables", actual, sizes, err, expected)
 	}
 }
+
+func TestPowerLossDuringRemovalLeavesAWholeSalvageCopyOrNone(t *testing.T) {
+	store := newOverlappingStore(t, 1)
+	requireNoError(t, openDisk(t, store.fileSystem).Close())
+	var crashStates []*vfs.MemFS
+	disk := openDisk(t, nonAtomicRemoval{store.fileSystem, func() {
+		crashStates = append(crashStates, store.fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	}})
+	requireNoError(t, errors.Join(disk.RemoveSalvageCopies(), disk.Close()))
+	if len(crashStates) == 0 {
+		t.Fatal("RemoveSalvageCopies removed no file")
+	}
+	for _, fileSystem := range crashStates {
+		disk := openDisk(t, fileSystem)
+		names, err := disk.ListSalvageCopies()
+		requireNoError(t, errors.Join(err, disk.Close()))
+		for _, name := range names {
+			store.requireCompleteCopy(t, fileSystem, "data/"+name)
+		}
+	}
+}
+
+// nonAtomicRemoval durably removes the files of a copy's store one at a time, and calls onRemoved after each.
+type nonAtomicRemoval struct {
+	vfs.FS
+	onRemoved func()
+}
+
+func (f nonAtomicRemoval) RemoveAll(path string) error {
+	names, _ := f.List(path + "/store")
+	for _, name := range names {
+		if err := errors.Join(f.Remove(path+"/store/"+name), wal.SyncDirectory(f.FS, path+"/store")); err != nil {
+			return err
+		}
+		f.onRemoved()
+	}
+	return f.FS.RemoveAll(path)
+}

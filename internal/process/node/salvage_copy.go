@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/engine/replication"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
@@ -15,26 +18,29 @@ import (
 const salvageCleanupInterval = 100 * time.Millisecond
 
 // startSalvageCleanup deletes the copies of a damaged store once the repair is complete,
-// or once the repair needs their disk space and the peers can supply all that is missing.
+// or once the repair needs their disk space and the peers have read all that is missing.
 func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 	names, err := disk.ListSalvageCopies()
 	if err == nil && len(names) == 0 {
 		return func() {}
 	}
 	isRemoved, fileSizes := false, disk.ListSalvagedFileSizes()
+	listReplicas := sync.OnceValues(func() ([]replication.CopiedReplica, error) { return n.listCopiedReplicas(disk.ListSalvageReaders()) })
 	return startPolling(salvageCleanupInterval, func(ctx context.Context) {
 		if isRemoved {
 			return
 		}
-		canRemoveEarly := false
-		if obsoleteBytes, err := disk.SumObsoleteBytes(fileSizes); err == nil && lacksRepairSpace(*n.diskUsage.Load(), obsoleteBytes) {
-			if err := n.loop.execute(ctx, func() { canRemoveEarly = n.loop.engine.Host().ConfirmPeerHistory() }); err != nil {
+		status, err := n.GetReadiness(ctx)
+		if err != nil || status.TopologyVersion == 0 {
+			return
+		} else if !isRepairComplete(status) {
+			obsoleteBytes, err := disk.SumObsoleteBytes(fileSizes)
+			if errors.Join(err, n.readDiskUsage(disk)) != nil || !lacksRepairSpace(*n.diskUsage.Load(), obsoleteBytes) {
 				return
 			}
-		}
-		status, err := n.GetReadiness(ctx)
-		if err != nil || status.TopologyVersion == 0 || !canRemoveEarly && !isRepairComplete(status) {
-			return
+			if replicas, err := listReplicas(); err != nil || !n.confirmPeerCopies(ctx, replicas) {
+				return
+			}
 		}
 		if err := disk.RemoveSalvageCopies(); err != nil {
 			n.logger.Error("could not remove the copies of the damaged store", "error", err)
@@ -43,6 +49,27 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 		isRemoved = true
 		n.logger.Info("removed the copies of the damaged store", "names", names, "is_repair_complete", isRepairComplete(status))
 	})
+}
+
+func (n *Node) listCopiedReplicas(copies []storage.SalvageReader) (replicas []replication.CopiedReplica, err error) {
+	for _, source := range copies {
+		copied, err := replication.ListCopiedReplicas(source, n.config.NodeID, n.GetWorld())
+		if err != nil {
+			n.logger.Error("keeping a copy of the damaged store whose replicas are unknown, although the repair may need its disk space", "error", err)
+			return nil, err
+		}
+		replicas = append(replicas, copied...)
+	}
+	return replicas, nil
+}
+
+// confirmPeerCopies reports whether the node or a peer has every record of replicas.
+func (n *Node) confirmPeerCopies(ctx context.Context, replicas []replication.CopiedReplica) bool {
+	var isConfirmed bool
+	return n.loop.execute(ctx, func() {
+		host := n.loop.engine.Host()
+		isConfirmed = host.CanVerifyReplicas(replicas) && host.ConfirmPeerHistory()
+	}) == nil && isConfirmed
 }
 
 // isRepairComplete requires a confirmed topology, because an outdated one may omit a discarded replica's shard.

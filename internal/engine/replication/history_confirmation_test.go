@@ -1,0 +1,210 @@
+package replication_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/platform/storage"
+)
+
+const verifiedPageCount = 600
+
+// latentDamageStore fails each scan of a snapshot that reaches damagedKey, which has no replica prefix.
+type latentDamageStore struct {
+	storage.Store
+	damagedKey []byte
+}
+
+type latentDamageSnapshot struct {
+	kv.Snapshot
+	damagedKey []byte
+}
+
+func (s latentDamageStore) NewSnapshot() kv.Snapshot {
+	return latentDamageSnapshot{s.Store.NewSnapshot(), s.damagedKey}
+}
+
+func (s latentDamageSnapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	isDamaged := false
+	err := s.Snapshot.Scan(lower, upper, func(key, value []byte) bool {
+		isDamaged = slices.Equal(key[kv.ReplicaPrefixSizeBytes:], s.damagedKey)
+		return !isDamaged && visit(key, value)
+	})
+	if isDamaged {
+		return storage.ErrCorrupt
+	}
+	return err
+}
+
+func formatAgedPageKey(index int) []byte {
+	return binary.BigEndian.AppendUint32(agedPagePrefix[:2:2], uint32(index))
+}
+
+func newVerificationCluster(t *testing.T, seed uint64, shardCount int, version format.Version) *cluster {
+	c := newCluster(t, 3*seed, shardCount, 3)
+	c.changeWorld(func(world *topology.World) { world.ClusterVersion = version })
+	for _, shard := range c.shards {
+		c.addHistoryPages(shard, verifiedPageCount)
+	}
+	c.runFor(2 * time.Second)
+	return c
+}
+
+func runVerificationCases(t *testing.T, run func(t *testing.T, version format.Version, lost kv.Range)) {
+	for _, version := range []format.Version{format.Version2, format.Version3} {
+		for name, lost := range map[string]kv.Range{"state": kv.NewPrefixRange(kv.SpaceState, 0), "history": kv.NewPrefixRange(agedPagePrefix...)} {
+			t.Run(fmt.Sprintf("%s in version %d", name, version), func(t *testing.T) {
+				t.Parallel()
+				run(t, version, lost)
+			})
+		}
+	}
+}
+
+func TestPeersWithLatentDamageConfirmNoHistory(t *testing.T) {
+	t.Parallel()
+	runVerificationCases(t, func(t *testing.T, version format.Version, lost kv.Range) {
+		for _, pageIndex := range []int{0, verifiedPageCount / 2, verifiedPageCount - 1} {
+			c := newVerificationCluster(t, 1, 1, version)
+			c.isFatalExpected = true
+			c.wrapStore = func(n *node) storage.Store {
+				if n.id == 1 {
+					return n.disk.store
+				}
+				return latentDamageStore{n.disk.store, formatAgedPageKey(pageIndex)}
+			}
+			c.restartAllWith(func(index int, n *node) {
+				if index == 0 {
+					n.loseKeys(c.shards[0], lost)
+				}
+			})
+			if c.nodes[0].pollPeerHistory(20 * time.Second) {
+				t.Errorf("ConfirmPeerHistory=true, although no peer can read page_index=%d", pageIndex)
+			}
+		}
+	})
+}
+
+// The peer that has read the first pages stops, and the other cannot read them.
+func TestVerificationDoesNotCombinePeers(t *testing.T) {
+	t.Parallel()
+	c := newVerificationCluster(t, 1, 1, format.Version3)
+	c.isFatalExpected = true
+	damaged, stopped, latent := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.wrapStore = func(n *node) storage.Store {
+		if n != latent {
+			return n.disk.store
+		}
+		return latentDamageStore{n.disk.store, formatAgedPageKey(verifiedPageCount - 1)}
+	}
+	c.restartAllWith(func(index int, n *node) {
+		if n == damaged {
+			n.loseKeys(c.shards[0], kv.NewPrefixRange(agedPagePrefix...))
+		}
+	})
+	damaged.bulkBytesPerSecond = 2000
+	c.cutBothWays(damaged, latent)
+	if !damaged.pollPeerHistory(20 * time.Second) {
+		c.failf("ConfirmPeerHistory=false; expected node=%d to confirm", stopped.id)
+	}
+	stopped.kill()
+	clear(c.cutLinks)
+	damaged.pollPeerHistory(100 * time.Millisecond)
+	if c.runFor(1100 * time.Millisecond); damaged.pollPeerHistory(20 * time.Second) {
+		c.failf("ConfirmPeerHistory=true, although the only running peer cannot read the last page")
+	}
+}
+
+func TestVerificationStoresNoHistoryAndTheRepairFollows(t *testing.T) {
+	t.Parallel()
+	runVerificationCases(t, func(t *testing.T, version format.Version, lost kv.Range) {
+		for seed := range uint64(8) {
+			c := newVerificationCluster(t, seed, 3, version)
+			damaged := c.nodes[0]
+			damaged.kill()
+			for _, shard := range c.shards {
+				damaged.loseKeys(shard, lost)
+			}
+			// In version 2, the verification of each shard then takes longer than verificationTimeout.
+			damaged.isDiskNearlyFull, damaged.extraLatency, c.disorderRate = true, 15*time.Millisecond, 0.01*float64(seed%2)
+			damaged.start()
+			if !damaged.pollPeerHistory(2 * time.Minute) {
+				c.failf("seed=%d: ConfirmPeerHistory=false; expected true", seed)
+			}
+			storedCount := 0
+			c.requireNoError(damaged.disk.store.Scan([]byte{0, 0, 0, 1}, nil, func(key, _ []byte) bool {
+				if (kv.Ranges{kv.NewPrefixRange(agedPagePrefix...)}).Contains(key[kv.ReplicaPrefixSizeBytes:]) {
+					storedCount++
+				}
+				return true
+			}))
+			if storedCount > verifiedPageCount/4 {
+				c.failf("seed=%d: stored_count=%d before the confirmation; expected at most %d", seed, storedCount, verifiedPageCount/4)
+			}
+			damaged.isDiskNearlyFull, damaged.extraLatency, c.disorderRate = false, 0, 0
+			c.waitUntilHealthy()
+			for _, shard := range c.shards {
+				pages := kv.NewCountedRange(damaged.process.host.GetReader(shard), kv.NewPrefixRange(agedPagePrefix...), verifiedPageCount, kv.CountRecord)
+				if isComplete, err := pages.IsComplete(); !isComplete || err != nil {
+					c.failf("seed=%d: shard=%s lacks pages, with error=%v", seed, shard, err)
+				}
+			}
+		}
+	})
+}
+
+func TestVersion1ConfirmsNoPeerHistory(t *testing.T) {
+	t.Parallel()
+	c := newVerificationCluster(t, 1, 1, 0)
+	c.nodes[0].replaceDisk()
+	if c.nodes[0].pollPeerHistory(5 * time.Second) {
+		c.failf("ConfirmPeerHistory=true; expected false")
+	}
+}
+
+func TestCopiedReplicasRequireTheOwnerAndAReplicaOfEach(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3, 3, 3)
+	owner := c.nodes[0]
+	source := damagedCopy{owner.disk.store.NewSnapshot(), kv.Range{}, isAnyKey}
+	replicas, err := replication.ListCopiedReplicas(source, owner.id, c.world)
+	isOfShard := func(replica replication.CopiedReplica, shard topology.ShardID) bool { return replica.Shard == shard }
+	if err != nil || !slices.EqualFunc(replicas, c.shards, isOfShard) || !owner.process.host.CanVerifyReplicas(replicas) {
+		c.failf("replicas=%v with error=%v; expected a verifiable one of each of %v", replicas, err, c.shards)
+	}
+	otherWorld := c.world.Clone()
+	otherWorld.Epoch++
+	_, epochError := replication.ListCopiedReplicas(source, owner.id, otherWorld)
+	_, nodeError := replication.ListCopiedReplicas(source, owner.id+1, c.world)
+	_, gapError := replication.ListCopiedReplicas(damagedCopy{source.store, kv.NewPrefixRange(0, 0, 0, 0), isAnyKey}, owner.id, c.world)
+	_, emptyError := replication.ListCopiedReplicas(damagedCopy{newDisk().store, kv.Range{}, isAnyKey}, owner.id, c.world)
+	if failures := []error{epochError, nodeError, gapError, emptyError}; slices.Contains(failures, nil) {
+		t.Errorf("errors=%v; expected one for each copy without proof of its owner", failures)
+	}
+	c.moveShard(c.shards[1], 1)
+	if c.waitUntilHealthy(); owner.process.host.CanVerifyReplicas(replicas) {
+		c.failf("CanVerifyReplicas=true after shard=%s has moved; expected false", c.shards[1])
+	}
+}
+
+func TestCopyFromBeforeAnOverrideIsNotVerifiable(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3)
+	owner, survivor := c.getNode(1), c.getNode(3)
+	replicas, err := replication.ListCopiedReplicas(damagedCopy{owner.disk.store.NewSnapshot(), kv.Range{}, isAnyKey}, owner.id, c.world)
+	c.requireNoError(err)
+	owner.restartWithEmptyDisk()
+	c.getNode(2).restartWithEmptyDisk()
+	c.continueFrom(survivor)
+	c.stepUntil("the empty replica knows a leader", func() bool { return owner.getReplicaStatus().Leader != 0 })
+	if owner.process.host.CanVerifyReplicas(replicas) {
+		c.failf("CanVerifyReplicas=true after an override; expected false")
+	}
+}
