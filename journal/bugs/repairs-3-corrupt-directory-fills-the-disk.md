@@ -1,4 +1,4 @@
-# corrupt-N keeps the space that the rebuild needs (repairs-3, open)
+# corrupt-N keeps the space that the rebuild needs (repairs-3, partly open)
 
 **Found by** a model testing repairs on three real nodes. It flipped one bit in the log of a node whose disk was 70% full.
 
@@ -6,11 +6,30 @@
 
 **Cause.** `setContentsAside` keeps the whole store and log, and nothing deletes them, so the rebuild needs the space of a second store.
 
-**No fix was tried.** Applying [the early deletion](disks-1-salvage-copy-fills-the-disk.md) to `corrupt-N` was rejected by reasoning. A peer confirms its history before its own scrub has ended,
-so the directory may have the last intact copy of any record. The released documents also leave its deletion to the operator, who may be keeping one of an earlier failure.
+**Fix.** The directory gets an empty file `REBUILDING`, which the node removes once all its replicas are ready. If the rest of the rebuild would leave the disk nearly full,
+the node deletes the directories with that file, after [a peer has read every record that it lacks](early-deletion-trusts-unread-peer.md). With enough space it deletes nothing.
 
-**Left to try.** Deleting only the directory of the current rebuild, once every shard has a leader and a peer with a completed scrub. Or refusing snapshots on a nearly full disk, which would keep the node running but not repair it.
+| Hazard | Guard |
+| --- | --- |
+| The operator keeps the directory of an earlier failure | It has no `REBUILDING`. Nor does a renamed one count |
+| The directory is another node's or another world's | Its store must name this node and epoch |
+| It has the last intact copy of a record | The guards of the verification |
 
-**Workaround,** not run: enlarge the disk, or move `corrupt-N` to another one.
+**Cost.** A node that lacks the space keeps no damaged files for a diagnosis. A released binary ignores the file, and does not remove it.
 
-**Test.** `TestRepairCanFreeTheStoreOfACorruptLog` is expected to fail. It shows the cause only, because a full disk needs a mount.
+**Still open.** The directory stays, and the operator must enlarge the disk or move it, in two cases. If the manifest or the owner's record is unreadable, nothing proves whose data it is.
+Cluster version 1 has no request that makes a peer read a range.
+
+**Tests.** `TestRepairCanFreeTheStoreOfACorruptLog` was the expected failure. `TestOnlyTheDirectoryOfAnUnfinishedRebuildIsRemoved` and `TestCopiedReplicasRequireTheOwnerAndAReplicaOfEach` check the guards.
+`TestRepairCanFreeAStoreWithACorruptManifest` is expected to fail.
+
+On three real nodes, with one bit flipped in a log, and one run each. Where the node became ready, the audit passed and no retry of 800 changed.
+
+| Disk | Result |
+| --- | --- |
+| 72% full, without the fix | Exits with `no space left on device` |
+| 62% full | Ready after 3.8 s |
+| 72% full, with six kills during the rebuild | Ready after 6.9 s |
+| 72% full, in cluster version 2 with both peers on 7db0073 | Ready after 3.4 s |
+| 20% full | Ready, and `corrupt-1` stays without `REBUILDING` |
+| 68% full, and both peers have unread damage to the same records | Not ready, and `corrupt-1` stays |

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"syscall"
@@ -21,7 +20,6 @@ import (
 const (
 	lockName             = "LOCK"
 	replicasName         = "replicas"
-	setAsideNameFormat   = "corrupt-%d"
 	logName              = "log"
 	storeName            = "store"
 	corruptionMarkerName = "CORRUPT"
@@ -53,6 +51,9 @@ type Disk struct {
 	store     *pebbleStore
 	// salvageReaders is ordered from the oldest copy.
 	salvageReaders []*salvageReader
+	// setAsideNames are the "corrupt-N" directories of an unfinished rebuild.
+	setAsideNames   []string
+	setAsideReaders []*salvageReader
 }
 
 // Open locks and opens directory, creating it if needed. It removes damaged tables
@@ -82,7 +83,7 @@ func Open(directory string, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if err := disk.findSalvageCopies(); err != nil {
+	if err := errors.Join(disk.findSalvageCopies(), disk.findSetAsideStores()); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
 	return disk, nil
@@ -146,23 +147,6 @@ func (d *Disk) openContents() error {
 	}
 	d.Log, d.Store, d.store = log, store, store
 	return nil
-}
-
-func (d *Disk) setContentsAside(cause, salvageError error) error {
-	fileSystem := d.options.FileSystem
-	for number := 1; ; number++ {
-		target := fileSystem.PathJoin(d.directory, fmt.Sprintf(setAsideNameFormat, number))
-		if _, err := fileSystem.Stat(target); err == nil {
-			continue
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		d.options.Logger.Error("setting corrupt data aside; replicas will be rebuilt from peers", "target", target, "error", cause, "salvage_error", salvageError)
-		if err := fileSystem.Rename(fileSystem.PathJoin(d.directory, replicasName), target); err != nil {
-			return err
-		}
-		return wal.SyncDirectory(fileSystem, d.directory)
-	}
 }
 
 // markCorrupt stores what cause says about the location of the damage.

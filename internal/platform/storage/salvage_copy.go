@@ -109,23 +109,28 @@ func (d *Disk) findSalvageCopies() error {
 	for _, name := range names {
 		if name != partialSalvageCopyName {
 			d.Log.PreventSegmentReuse()
-			directory := d.options.FileSystem.PathJoin(d.directory, name, storeName)
-			d.salvageReaders = append(d.salvageReaders, &salvageReader{fileSystem: d.options.FileSystem, directory: directory, logger: d.options.Logger})
+			d.salvageReaders = append(d.salvageReaders, d.newSalvageReader(name))
 		}
 	}
 	return err
 }
 
+func (d *Disk) newSalvageReader(name string) *salvageReader {
+	return &salvageReader{fileSystem: d.options.FileSystem, directory: d.options.FileSystem.PathJoin(d.directory, name, storeName), logger: d.options.Logger}
+}
+
 // ListSalvageReaders returns a reader for each salvage copy, from the oldest. They fail after RemoveSalvageCopies.
-func (d *Disk) ListSalvageReaders() (readers []SalvageReader) {
-	for _, reader := range d.salvageReaders {
+func (d *Disk) ListSalvageReaders() []SalvageReader { return convertReaders(d.salvageReaders) }
+
+func convertReaders(sources []*salvageReader) (readers []SalvageReader) {
+	for _, reader := range sources {
 		readers = append(readers, reader)
 	}
 	return readers
 }
 
 func (d *Disk) closeSalvageReaders() (err error) {
-	for _, reader := range d.salvageReaders {
+	for _, reader := range slices.Concat(d.salvageReaders, d.setAsideReaders) {
 		err = errors.Join(err, reader.Close())
 	}
 	return err
@@ -133,16 +138,29 @@ func (d *Disk) closeSalvageReaders() (err error) {
 
 // ListSalvagedFileSizes returns the sizes of the copies' tables and blob files, by name.
 func (d *Disk) ListSalvagedFileSizes() map[string]uint64 {
-	fileSystem, sizes := d.options.FileSystem, map[string]uint64{}
+	sizes := map[string]uint64{}
 	for _, reader := range d.salvageReaders {
-		names, _ := fileSystem.List(reader.directory) // What a damaged copy cannot list has no known size.
-		for _, name := range names {
-			if info, err := fileSystem.Stat(fileSystem.PathJoin(reader.directory, name)); err == nil && (damageReport{FileName: name}).isOfDataFile() {
-				sizes[name] = uint64(info.Size())
-			}
+		maps.Copy(sizes, d.listDataFileSizes(reader.directory))
+	}
+	return sizes
+}
+
+func (d *Disk) listDataFileSizes(directory string) map[string]uint64 {
+	fileSystem, sizes := d.options.FileSystem, map[string]uint64{}
+	names, _ := fileSystem.List(directory) // What a damaged copy cannot list has no known size.
+	for _, name := range names {
+		if info, err := fileSystem.Stat(fileSystem.PathJoin(directory, name)); err == nil && (damageReport{FileName: name}).isOfDataFile() {
+			sizes[name] = uint64(info.Size())
 		}
 	}
 	return sizes
+}
+
+func sumSizes(sizes map[string]uint64) (totalBytes uint64) {
+	for _, sizeBytes := range sizes {
+		totalBytes += sizeBytes
+	}
+	return totalBytes
 }
 
 // SumObsoleteBytes returns the total of those sizes whose files the store has deleted.
@@ -155,14 +173,11 @@ func (d *Disk) SumObsoleteBytes(sizes map[string]uint64) (totalBytes uint64, err
 	for _, name := range names {
 		delete(obsolete, name)
 	}
-	for _, sizeBytes := range obsolete {
-		totalBytes += sizeBytes
-	}
-	return totalBytes, nil
+	return sumSizes(obsolete), nil
 }
 
-// RemoveSalvageCopies makes the store's writes durable, and then deletes the copies.
-// Every range that LostRangesKey has listed must be restored, or verified on a peer.
+// RemoveSalvageCopies makes the store's writes durable, and then deletes the copies and ListSetAsideNames.
+// Each of their records that the store lacks must be verified on a peer.
 func (d *Disk) RemoveSalvageCopies() error {
 	names, err := d.ListSalvageCopies()
 	if err = errors.Join(err, d.Store.Flush(), d.closeSalvageReaders()); err != nil {
@@ -170,9 +185,11 @@ func (d *Disk) RemoveSalvageCopies() error {
 	}
 	fileSystem := d.options.FileSystem
 	partialPath := fileSystem.PathJoin(d.directory, partialSalvageCopyName)
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == partialSalvageCopyName }) {
+	for _, name := range slices.DeleteFunc(append(names, d.setAsideNames...), func(name string) bool { return name == partialSalvageCopyName }) {
 		// After a crash, a copy is whole or has the name that Open deletes.
-		if err := errors.Join(fileSystem.RemoveAll(partialPath), fileSystem.Rename(fileSystem.PathJoin(d.directory, name), partialPath)); err != nil {
+		if err := fileSystem.RemoveAll(partialPath); err != nil {
+			return err
+		} else if err := fileSystem.Rename(fileSystem.PathJoin(d.directory, name), partialPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		} else if err := wal.SyncDirectory(fileSystem, d.directory); err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/platform/storage/wal"
 )
 
@@ -71,9 +70,7 @@ func TestRepairCanFreeTheStoreOfACorruptLog(t *testing.T) {
 	disk := openDisk(t, fileSystem)
 	_, err := fileSystem.Stat("data/corrupt-1/store")
 	requireNoError(t, errors.Join(err, disk.RemoveSalvageCopies(), disk.Close()))
-	var failure error
 	if _, err := fileSystem.Stat("data/corrupt-1/store"); !errors.Is(err, fs.ErrNotExist) {
-		failure = errors.New("corrupt-1/store remains, so the rebuild needs the disk space of a second store")
+		t.Error("corrupt-1/store remains, so the rebuild needs the disk space of a second store")
 	}
-	expectedfailure.Require(t, "repairs-3-corrupt-directory-fills-the-disk", failure)
 }

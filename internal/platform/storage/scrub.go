@@ -32,10 +32,7 @@ const (
 func (d *Disk) Scrub(ctx context.Context) error { return d.ScrubExcept(ctx, nil) }
 
 // IsScrubPaced reports whether the store is too large for Scrub to read it at full speed.
-func (d *Disk) IsScrubPaced() bool {
-	metrics := d.store.database.Metrics()
-	return metrics.Table.Local.LiveSize+metrics.BlobFiles.LiveSize > scrubBurstBytes
-}
+func (d *Disk) IsScrubPaced() bool { return d.GetStoreSizeBytes() > scrubBurstBytes }
 
 // ScrubExcept is Scrub without the tables whose keys are all in skipped.
 func (d *Disk) ScrubExcept(ctx context.Context, skipped kv.Ranges) error {

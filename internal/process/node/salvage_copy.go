@@ -19,13 +19,16 @@ const salvageCleanupInterval = 100 * time.Millisecond
 
 // startSalvageCleanup deletes the copies of a damaged store once the repair is complete,
 // or once the repair needs their disk space and the peers have read all that is missing.
+// It deletes a "corrupt-N" directory only in the second case.
 func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 	names, err := disk.ListSalvageCopies()
-	if err == nil && len(names) == 0 {
+	if err == nil && len(names) == 0 && len(disk.ListSetAsideNames()) == 0 {
 		return func() {}
 	}
-	isRemoved, fileSizes := false, disk.ListSalvagedFileSizes()
-	listReplicas := sync.OnceValues(func() ([]replication.CopiedReplica, error) { return n.listCopiedReplicas(disk.ListSalvageReaders()) })
+	isRemoved, fileSizes, setAsideBytes := false, disk.ListSalvagedFileSizes(), disk.SumSetAsideBytes()
+	listReplicas := sync.OnceValues(func() ([]replication.CopiedReplica, error) {
+		return n.listCopiedReplicas(slices.Concat(disk.ListSalvageReaders(), disk.ListSetAsideReaders()))
+	})
 	return startPolling(salvageCleanupInterval, func(ctx context.Context) {
 		if isRemoved {
 			return
@@ -33,8 +36,16 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 		status, err := n.GetReadiness(ctx)
 		if err != nil || status.TopologyVersion == 0 {
 			return
-		} else if !isRepairComplete(status) {
+		} else if isRepairComplete(status) {
+			if err := disk.FinishRebuild(); err != nil {
+				n.logger.Error("could not record the end of the rebuild", "error", err)
+				return
+			}
+		} else {
 			obsoleteBytes, err := disk.SumObsoleteBytes(fileSizes)
+			if setAsideBytes > 0 {
+				obsoleteBytes += setAsideBytes - min(setAsideBytes, disk.GetStoreSizeBytes())
+			}
 			if errors.Join(err, n.readDiskUsage(disk)) != nil || !lacksRepairSpace(*n.diskUsage.Load(), obsoleteBytes) {
 				return
 			}
@@ -47,7 +58,9 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 			return
 		}
 		isRemoved = true
-		n.logger.Info("removed the copies of the damaged store", "names", names, "is_repair_complete", isRepairComplete(status))
+		if removed := slices.Concat(names, disk.ListSetAsideNames()); len(removed) > 0 {
+			n.logger.Info("removed the copies of the damaged store", "names", removed, "is_repair_complete", isRepairComplete(status))
+		}
 	})
 }
 
