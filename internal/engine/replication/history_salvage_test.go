@@ -382,7 +382,9 @@ func TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica(t *testin
 		if isDeferred != isNearlyFull {
 			t.Errorf("is_deferred=%t; expected %t", isDeferred, isNearlyFull)
 		}
-		stopped.start()
+		if stopped.start(); isNearlyFull && damaged.pollPeerHistory(5*time.Second) {
+			damaged.salvageCopies = nil
+		}
 		c.waitUntil("every replica has its history", func() bool { return c.countFullCopies() == len(c.nodes) })
 	}
 }
