@@ -13,6 +13,12 @@
 **Still open.** If the copy's checkpoint is older than those of both peers, nothing shows that their missing tables had no record of the entries in between.
 The copy's log has those entries, but applying them needs the live state. The reproduction recovered in 2 of 4 runs; the checkpoints of the other two were not compared.
 
+**Failed attempt.** The copy answered whatever its checkpoint was. The expected-failure test then passed, but in `TestOldestCheckpointDoesNotHideALaterRecord` all three replicas
+reported complete history without a record that no disk had. For an idempotency key, that would execute a write twice.
+
+**No repair from these disks is safe.** The two tests differ only in a record that the peers stored, after the first node had stopped, in the range that they then lose. Everything readable is equal,
+so any rule that repairs one accepts the loss in the other. Only a count or checksum that was stored before the damage tells them apart, and this history has none.
+
 **Rejected, by reading the code.** Adding the peers' later records to the copy's in the replacement has the same limit, and would bring back what the snapshot has pruned.
 
 **Tests.** `TestDiscardedReplicaSuppliesUncountedHistoryToAPeer` fails without the fix, and `TestGapOfDiscardedReplicaStaysMissing` checks that no gap is served.

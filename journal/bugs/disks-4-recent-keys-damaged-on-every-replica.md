@@ -15,5 +15,10 @@ The docs now call them live state.
 Copying the generation from a peer was rejected by reading the code: each peer's is damaged too, is divided into other pages, and has the keys of another checkpoint.
 A merge of rows would need a replica that exchanges history before it has loaded, and a way to exclude the rows of later entries.
 
+**Attempt, not landed.** In [the prototype for live state](live-state-damaged-on-every-replica.md), each store also lost other pages of its unsealed unit, and their rows were merged outside the nodes.
+With today's checkpoints, the union had every row of at least two replicas' checkpoints in 600 of 600 runs, so the data does survive. The prototype could prove that, and omit later rows, only because its rows
+are numbered by entry. Real rows are ordered by hash, and their only count covers about 70 minutes of generations and omits the keys of version 1. A lost row would execute a write twice, and a later one would make
+the replica skip a write that its peers execute. The merge also needs the replica that cannot load, which was not built.
+
 **Tests.** `TestReplicasRestoreIntactUnsealedHistoryOfADamagedTable` fails without the fix, and `TestGapInUnsealedHistoryRebuildsTheReplica` checks that no gap is accepted.
 `TestReplicasWithDifferentDamageToUnsealedHistoryRecover` is expected to fail.

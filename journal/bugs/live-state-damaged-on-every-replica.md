@@ -10,7 +10,22 @@ The log cannot bring the checkpoints to one entry, because applying it needs the
 **What was done.** Each `salvage-N` now has the log too, so the repair destroys nothing. With the deleted table put back and `salvage-1` copied to `replicas` on each node,
 the cell became healthy, the audit passed, and retries of the last 300 writes returned their results. That helps only if the file can be read again, and it rewinds the cell's other shards, which were idle in that run.
 
-**Left to try.** Checkpoints at the same entries on all replicas, each with a stored hash of the state, would make live state mergeable as history is.
-They are staggered on purpose, so that a cell's nodes do not all checkpoint at once.
+**Attempt, not landed.** A prototype on the replication tests' machine made every replica checkpoint and flush before each 64th entry. After a stop, each store lost another 8 of its 64 registers,
+took them from a peer's store, and was compared with the true digest of its own checkpoint. The merge ran outside the nodes. Each row has 200 seeds and 1,200 merges.
+
+| Stop | Checkpoints | Runs with one index on all | Wrong merges | Runs with a right merge for two replicas |
+| --- | --- | --- | --- | --- |
+| All at once | Staggered, as today | 0 | 351 | 185 |
+| All at once | Aligned | 197 | 12 | 200 |
+| Up to 350 ms apart | Staggered | 0 | 582 | 168 |
+| Up to 350 ms apart | Aligned | 143 | 228 | 200 |
+| One node 3 s earlier | Staggered | 0 | 919 | 128 |
+| One node 3 s earlier | Aligned | 0 | 806 | 197 |
+
+That machine overwrites its registers in a fixed cycle of 64, so the last column says little about real shards. Alignment leaves unequal checkpoints, and an unverified merge of those is often wrong.
+Verifying one needs a hash that no checkpoint stores. `State.GetHash` reads the whole state, and takes the idempotency keys from a stored running hash, which does not notice a lost page.
+
+**Left to try.** A checksum of the stored records in each checkpoint, or merging only equal checkpoints. Either needs a replica that keeps its ID and log while it cannot load, exchanges records in that state,
+and is discarded only once its shard has a leader. That changes recovery after every damage to live state, and was not built. It could not help a disk that was written before it.
 
 **Test.** `TestReplicasWithDifferentDamageToLiveStateRecover` is expected to fail.

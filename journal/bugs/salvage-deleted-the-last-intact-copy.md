@@ -31,6 +31,10 @@ After a rollback to 7db0073, the log reuses the linked segments.
 **Rejected, by reading the code.** Dropping only the damaged file leaves unknown gaps, which a receiver would take for unused keys. Pebble's sequence numbers do not say which entries a compacted or copied table had.
 Cluster version 2 counts keys too, but a shard does not record whether it ran version 1 before, whose keys are uncounted.
 
+**Failed attempt.** Merging every missing range, and accepting the union where there is no count, passed `TestReplicasMergeUncountedHistory`. But in `TestBlockThatEveryCopyLacksStaysMissing`
+a replica then served 9,744 of 10,000 pages as its whole history, and two more guards failed. No rule can do better on these disks: inside a gap that all replicas share, a record that all have lost
+reads the same as one that never existed. Only a count or checksum that was stored before the damage tells them apart.
+
 **Still open.** These are refused, with the copies kept:
 
 - The damaged blocks themselves overlap on all replicas, and the range has no count. That is all history of a shard that has run a version before 3, and otherwise

@@ -313,6 +313,22 @@ func TestDiscardedReplicaWithOldestCheckpointSuppliesUncountedHistory(t *testing
 	expectedfailure.Require(t, "disks-2-history-only-in-a-discarded-replica", failure)
 }
 
+// The first node's disk is the same as in the previous test, and so is all that the others can read.
+func TestOldestCheckpointDoesNotHideALaterRecord(t *testing.T) {
+	t.Parallel()
+	c, pages := newCountedCluster(t), kv.NewPrefixRange(agedPagePrefix...)
+	c.nodes[0].kill()
+	var later kv.Batch
+	later.Set(append(formatAgedPageKey(0), 0), []byte("later"))
+	for _, n := range c.nodes[1:] {
+		c.requireNoError(n.disk.store.Write(formatBootstrapKey(c.shards[0], nil), &later))
+	}
+	c.damageStateAndPeerHistory(pages, kv.NewPrefixRange(kv.SpaceState, 0), 0)
+	if c.runFor(20 * time.Second); c.countFullCopies() != 0 {
+		c.failf("the shard has %d full copies; expected 0, because no disk has the later record", c.countFullCopies())
+	}
+}
+
 func TestReplicasRestoreIntactUnsealedHistoryOfADamagedTable(t *testing.T) {
 	t.Parallel()
 	c := newCountedCluster(t)
