@@ -13,7 +13,7 @@ A merge therefore compares the final periods of the two histories, and no longer
 
 **Cost.** If a concurrent resumption just before an evicted pause arrives, that pause is missing until its own message arrives. It was the shortest of at least 65.
 
-**Limit**, by reading. A region that misses more than 64 separate pauses, and first hears from a third region, still counts only the latest 64.
+**Open.** A region that misses more than 56 to 64 separate pauses, and first hears from a third region, still counts only the latest. A larger history only moves that limit. `TestFirstOfManySeparateMissedPausesIsListed` is the expected failure.
 
 **Tests.** `TestRepeatedActionsEvictNoMissedPause/PAUSE`, `TestRepeatedPausesAroundDowntimeCountInFull` and `TestMergesOfRepeatedActionsListExactlyThePausedTime` fail without the fix.
 On real processes, a pause of 22.4 s added 14.0 s before the fix, and 22.5 s with it.

@@ -59,8 +59,10 @@ func (h actionHistory) merge(other ...action) actionHistory {
 
 // findEvictionIndex returns the index of a repeated resumption, or else of a repeated pause, or else of the oldest action.
 // A repeated pause may follow a resumption that has yet to arrive, so such pauses keep half of the history.
+// A recent resumption may end a pause that has yet to arrive, so it is kept too.
 func (h actionHistory) findEvictionIndex() int {
-	if index, count := h.findShortestRepetition(func(previous, current action) bool {
+	const recentActionCount = 16
+	if index, count := h[:len(h)-recentActionCount+1].findShortestRepetition(func(previous, current action) bool {
 		return current.phase == PhaseActive && previous.phase != PhasePaused
 	}); count > 0 {
 		return index

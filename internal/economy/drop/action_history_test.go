@@ -1,10 +1,12 @@
 package drop
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/market"
 )
@@ -56,4 +58,30 @@ func TestMergesOfRepeatedActionsListExactlyThePausedTime(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Another region's pause arrives after the resumption that ends it, which until then repeats an earlier one.
+func TestFullHistoryKeepsARecentResumptionThatEndsAConcurrentPause(t *testing.T) {
+	var history actionHistory
+	for index := range maxActionCount {
+		history = history.merge(action{timestamp: hlc.Timestamp(1 + index), phase: []Phase{PhasePaused, PhaseActive}[index%2]})
+	}
+	history = history.merge(action{timestamp: 1002, phase: PhaseActive}).merge(action{timestamp: 1017, phase: PhasePaused}).merge(action{timestamp: 1018, phase: PhaseActive})
+	periods := history.merge(action{timestamp: 1000, phase: PhasePaused}).listPendingPauses()
+	expected := market.Periods{{Start: 1000, End: 1002}, {Start: 1017, End: 1018}}
+	if actual := periods[len(periods)-2:]; !slices.Equal(actual, expected) {
+		t.Errorf("the last pauses are %v, expected %v", actual, expected)
+	}
+}
+
+func TestFirstOfManySeparateMissedPausesIsListed(t *testing.T) {
+	var history actionHistory
+	for index := range maxActionCount + 2 {
+		history = history.merge(action{timestamp: hlc.Timestamp(1 + index), phase: []Phase{PhasePaused, PhaseActive}[index%2]})
+	}
+	var failure error
+	if first := history.listPendingPauses()[0]; first.Start != 1 {
+		failure = fmt.Errorf("the first listed pause is %v, expected the one at timestamp=1", first)
+	}
+	expectedfailure.Require(t, "pause-evicted-by-pauses", failure)
 }
