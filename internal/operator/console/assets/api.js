@@ -102,10 +102,21 @@ export async function readPrices(query, region) {
   return { history: response.price_history, answeringRegion };
 }
 
+/** Removes the leading zeros of the account, which a node ignores. A region's name is case-sensitive. */
+function normalizePlayer(player) {
+  return player?.replace(/:0+(?=\d)/, ":");
+}
+
+/** Reports whether sent, an element of a record's sentRequests, has the same payload for a node as request. */
+function hasSamePayload(sent, request) {
+  const encodePayload = ({ player, ...operation }) => JSON.stringify([normalizePlayer(player), operation]);
+  return encodePayload(JSON.parse(sent)) === encodePayload(request);
+}
+
 /** Returns the state that request sets, which a later write can set otherwise, or undefined. */
 function getSetting({ player, freeze_player: freeze, set_switch: change, control_drop: control }) {
   if (freeze) {
-    return `freeze ${player.toLowerCase().replace(/:0+(?=\d)/, ":")}`;
+    return `freeze ${normalizePlayer(player)}`;
   }
   if (change) {
     return `switch ${change.feature} ${change.reason ?? ""}`;
@@ -288,7 +299,7 @@ export async function executeWrite(request, description = Object.keys(request).j
   try {
     // Only an action's first write waits, because the others would wait for the action's own undecided writes.
     response = await sendRecord(createRecord(earlier), remainingDeciders ? 0 : MAX_EXPIRY_DELAY_MS);
-    const mayBeReplay = earlier?.sentRequests.includes(identity) && !isIrreversible(request);
+    const mayBeReplay = earlier?.sentRequests.some((sent) => hasSamePayload(sent, request)) && !isIrreversible(request);
     if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
       response = await sendRecord(createRecord());
     }

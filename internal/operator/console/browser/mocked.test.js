@@ -279,3 +279,31 @@ test("expected failure, bug panels-2: a switch completes if its response arrives
   assert.deepEqual(listRegions(await listOpenWrites()), ["europe"]);
   context.diagnostic(`expected failure, bug panels-2: ${result.message.split("\n")[0]}`);
 });
+
+const createFreeze = (player) => ({ player, freeze_player: { frozen: true } });
+
+test("a freeze does not accept the replayed result of another spelling of its player", async (context) => {
+  for (const players of [
+    ["europe:042", "europe:42"],
+    ["europe:0", "europe:000"],
+  ]) {
+    const keys = new Set();
+    const write = (_, { player, idempotency_key: key }) => {
+      keys.add(key);
+      return player === players[0] ? UNKNOWN : OK;
+    };
+    const { executeWrite } = await openMockedPage(context, { write });
+    await assert.rejects(executeWrite(createFreeze(players[0])), /No final result/);
+    await executeWrite(createFreeze(players[1]));
+    assert.equal(keys.size, 2);
+  }
+});
+
+test("a freeze with an invalid region does not replace the open write of a valid one", async (context) => {
+  const invalid = { outcome: "OUTCOME_ERROR", error: { code: "invalid_argument", message: "unknown region" } };
+  const { executeWrite, listOpenWrites } = await openMockedPage(context, { write: (region) => (region === "europe" ? UNKNOWN : invalid) });
+  await assert.rejects(executeWrite(createFreeze("europe:42")), /No final result/);
+  const records = await listOpenWrites();
+  await assert.rejects(executeWrite(createFreeze("Europe:42")), /invalid_argument/);
+  assert.deepEqual(await listOpenWrites(), records);
+});
