@@ -10,6 +10,7 @@ const WRITE_TIMEOUT_MS = 10_000;
 const EXPIRY_MARGIN_MS = 2000;
 const MAX_EXPIRY_DELAY_MS = 15_000;
 const NO_DEADLINE = Number.MAX_SAFE_INTEGER;
+const FINAL_OUTCOMES = ["OUTCOME_OK", "OUTCOME_REJECTED"];
 // A 401 is not among them: it may answer a copy that the browser has resent by itself.
 const INVALID_REQUEST_STATUSES = [400, 403];
 
@@ -211,6 +212,20 @@ async function listDecidersForSetting(setting, request, description) {
   }
 }
 
+/**
+ * Reports whether write, whose key is used, can still change a drop. A control without not_after may be pending
+ * on its way to the drop's creator. Every other setting has executed by the time that its key is used.
+ */
+async function mayAwaitCreator({ request, notAfter, decider, key }) {
+  if (!request.control_drop || notAfter !== NO_DEADLINE) {
+    return false;
+  }
+  const region = getKeyRegion(decider);
+  const query = { get_request_status: { player: `${region}:0`, idempotency_key: key } };
+  const response = await executeRead(query, region).catch(() => undefined);
+  return !FINAL_OUTCOMES.includes(response?.request_status?.outcome);
+}
+
 /** Stores record, and sends its request until the response is final for its key, or says that the request is invalid. */
 async function sendRecord(record, maxExpiryDelayMs = 0) {
   const { decider, key } = record;
@@ -236,7 +251,7 @@ async function sendRecord(record, maxExpiryDelayMs = 0) {
     // An error speaks only for its own attempt, unless it says that the key is used.
     const isFirstUse = attempt === 1 && record.sentRequests.length === 1;
     const isFinalError = response.outcome === "OUTCOME_ERROR" && (isFirstUse || response.error.code === "key_conflict");
-    if (isFinalError || ["OUTCOME_OK", "OUTCOME_REJECTED"].includes(response.outcome)) {
+    if (isFinalError || FINAL_OUTCOMES.includes(response.outcome)) {
       return response;
     }
     if (attempt === MAX_WRITE_ATTEMPT_COUNT || response.outcome === "OUTCOME_ERROR") {
@@ -257,7 +272,7 @@ async function sendRecord(record, maxExpiryDelayMs = 0) {
  * A setting reuses the key of any open write of that setting, so that the older one cannot arrive after it. If that key
  * turns out to be used, its result says nothing about the present, and the setting is sent again under a new key.
  * A key fences only in its own region, so an open write of another region must expire first. One that does not stays
- * stored, and is among the response's earlierWrites.
+ * stored, and is among the response's earlierWrites. So does a drop's control that has used the key and is still pending.
  *
  * A write that any region can decide is repeated in each region that has not confirmed it and that the console reaches.
  * remainingDeciders is for the recursive call after a region has refused the write.
@@ -300,7 +315,13 @@ export async function executeWrite(request, description = Object.keys(request).j
     // Only an action's first write waits, because the others would wait for the action's own undecided writes.
     response = await sendRecord(createRecord(earlier), remainingDeciders ? 0 : MAX_EXPIRY_DELAY_MS);
     const mayBeReplay = earlier?.sentRequests.some((sent) => hasSamePayload(sent, request)) && !isIrreversible(request);
-    if (setting && (mayBeReplay || response.error?.code === "key_conflict")) {
+    const isKeyConflict = response.error?.code === "key_conflict";
+    if (setting && (mayBeReplay || isKeyConflict)) {
+      const isEarlierUndecided = isKeyConflict && earlier && (await mayAwaitCreator(earlier));
+      checkNotSuperseded(record);
+      if (isEarlierUndecided) {
+        record.earlierWrites.push(earlier);
+      }
       response = await sendRecord(createRecord());
     }
   } catch (error) {

@@ -307,3 +307,52 @@ test("a freeze with an invalid region does not replace the open write of a valid
   await assert.rejects(executeWrite(createFreeze("Europe:42")), /invalid_argument/);
   assert.deepEqual(await listOpenWrites(), records);
 });
+
+const KEY_CONFLICT = { outcome: "OUTCOME_ERROR", error: { code: "key_conflict", message: "the key is used" } };
+const PENDING = { outcome: "OUTCOME_PENDING" };
+
+test("a control stays listed after a key_conflict until its key has a final result", async (context) => {
+  let rescheduleKey;
+  let statusResponse;
+  const write = (_, { control_drop: control, idempotency_key: key }) => {
+    rescheduleKey ??= key;
+    return control.action === "DROP_ACTION_RESCHEDULE" ? PENDING : key === rescheduleKey ? KEY_CONFLICT : OK;
+  };
+  const read = (_, { get_request_status: query }) =>
+    query?.player === "europe:0" && query.idempotency_key === rescheduleKey ? statusResponse : UNREACHABLE;
+  const { executeWrite, listOpenWrites } = await openMockedPage(context, { write, read });
+  await assert.rejects(executeWrite(createControl("RESCHEDULE")), /No final result/);
+  const listKeys = ({ earlierWrites }) => earlierWrites.map(({ key }) => key);
+  for (statusResponse of [{ request_status: PENDING }, UNREACHABLE]) {
+    assert.deepEqual(listKeys(await executeWrite(createControl("RESUME"))), [rescheduleKey]);
+    assert.deepEqual((await listOpenWrites()).map(listKeys), [[rescheduleKey]]);
+  }
+  statusResponse = { request_status: OK };
+  assert.deepEqual(listKeys(await executeWrite(createControl("RESUME"))), []);
+  assert.deepEqual(await listOpenWrites(), []);
+});
+
+test("a control that is superseded while it reads the status of a key sends no new key", async (context) => {
+  const actions = [];
+  let rescheduleKey;
+  let laterSubmission;
+  const write = (_, { control_drop: control, idempotency_key: key }) => {
+    rescheduleKey ??= key;
+    if (key === rescheduleKey) {
+      return control.action === "DROP_ACTION_RESCHEDULE" ? PENDING : KEY_CONFLICT;
+    }
+    actions.push(control.action);
+    return OK;
+  };
+  const read = async (_, { get_request_status: query }) => {
+    if (query && !laterSubmission) {
+      laterSubmission = executeWrite(createControl("PAUSE"));
+      await laterSubmission;
+    }
+    return query ? { request_status: OK } : UNREACHABLE;
+  };
+  const { executeWrite } = await openMockedPage(context, { write, read });
+  await assert.rejects(executeWrite(createControl("RESCHEDULE")), /No final result/);
+  await assert.rejects(executeWrite(createControl("RESUME")), /A later action has replaced this one/);
+  assert.deepEqual(actions, ["DROP_ACTION_PAUSE"]);
+});
