@@ -11,6 +11,8 @@ const EXPIRY_MARGIN_MS = 2000;
 const MAX_EXPIRY_DELAY_MS = 15_000;
 const NO_DEADLINE = Number.MAX_SAFE_INTEGER;
 const FINAL_OUTCOMES = ["OUTCOME_OK", "OUTCOME_REJECTED"];
+// The refusals of a region that lacks a drop, while the creator's region is unreachable or its shard has no leader.
+const UNKNOWN_DROP_CODES = ["region_unreachable", "unavailable"];
 // A 401 is not among them: it may answer a copy that the browser has resent by itself.
 const INVALID_REQUEST_STATUSES = [400, 403];
 
@@ -325,11 +327,12 @@ export async function executeWrite(request, description = Object.keys(request).j
       response = await sendRecord(createRecord());
     }
   } catch (error) {
-    const isWaitingForCreator = error.code === "region_unreachable" || (error.outcome === "OUTCOME_PENDING" && isIrreversible(request));
+    const isPendingWithoutDeadline = error.outcome === "OUTCOME_PENDING" && record.notAfter === NO_DEADLINE;
+    const isWaitingForCreator = request.control_drop && (UNKNOWN_DROP_CODES.includes(error.code) || isPendingWithoutDeadline);
     if (!isWaitingForCreator || deciders.length < 2) {
       throw error;
     }
-    // This region lacks the drop. Its write stays stored, so it is an earlier write for the next region.
+    // This region may lack the drop. Its write stays stored, so it is an earlier write for the next region.
     return executeWrite(request, description, deciders.slice(1));
   }
   // One region's drop_closed says nothing of the others, which may still be selling.

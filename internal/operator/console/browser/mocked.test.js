@@ -356,3 +356,20 @@ test("a control that is superseded while it reads the status of a key sends no n
   await assert.rejects(executeWrite(createControl("RESUME")), /A later action has replaced this one/);
   assert.deepEqual(actions, ["DROP_ACTION_PAUSE"]);
 });
+
+test("a pause is sent to the next region while the drop's creator has no quorum", async (context) => {
+  const unavailable = { outcome: "OUTCOME_REFUSED", error: { code: "unavailable", message: "the shard has not received the drop yet" } };
+  // Without a timestamp the pause has no not_after, so a region that lacks the drop sends it to the creator.
+  for (const [timestamp, response] of [
+    [TIMESTAMP, unavailable],
+    [0, PENDING],
+  ]) {
+    const { deciders, executeWrite, listOpenWrites } = await openMockedPage(context, {
+      write: (region) => (region === "oceania" ? createIsolatedResponse(region) : response),
+      clock: () => timestamp,
+    });
+    deciders.shift();
+    assert.deepEqual((await executeWrite(createControl("PAUSE"))).unconfirmed_regions, ["europe", "asia"]);
+    assert.deepEqual(listRegions((await listOpenWrites())[0].earlierWrites), ["asia"]);
+  }
+});
