@@ -1,6 +1,6 @@
 // The console's server passes each request, with the operator's token, to a node.
 
-import { findOpenWrite, getKeyRegion, removeOpenWrite, saveOpenWrite } from "./open_writes.js";
+import { findOpenWrite, getKeyRegion, removeOpenWrite, saveOpenWrite, sleep, waitForStorage } from "./open_writes.js";
 
 const TOKEN_STORAGE_KEY = "sunreach-token";
 const MAX_WRITE_ATTEMPT_COUNT = 4;
@@ -151,10 +151,6 @@ function listUndecidedWrites(record) {
   return isDecided ? earlierWrites : [...earlierWrites, { notAfter: NO_DEADLINE, ...write }];
 }
 
-function sleep(durationMs) {
-  return new Promise((resolve) => setTimeout(resolve, durationMs));
-}
-
 /** Returns a function that estimates the timestamp of region, or undefined if that is unknown or the world lacks not_after. */
 async function fetchClock(region) {
   const path = `clock?region=${encodeURIComponent(region)}`;
@@ -189,8 +185,9 @@ async function waitForExpiry(record, region, maxDelayMs) {
   }
 }
 
-/** Throws if a later submission, of any tab, has taken over the record of a setting. */
-function checkNotSuperseded(record) {
+/** Throws if a later submission, of any tab, has taken over the record of a setting. It resolves in the task of that check. */
+async function checkNotSuperseded(record) {
+  await waitForStorage();
   if (getSetting(record.request) && findOpenWrite(record.subject)?.submissionId !== record.submissionId) {
     throw new Error(`A later action has replaced this one: ${record.description}.`);
   }
@@ -204,7 +201,7 @@ async function listDecidersForSetting(setting, request, description) {
   try {
     return { deciders: await listDeciders(request), submission };
   } catch (error) {
-    checkNotSuperseded(submission);
+    await checkNotSuperseded(submission);
     if (previous) {
       saveOpenWrite(previous); // This submission has sent nothing, so the previous one may continue.
     } else {
@@ -237,7 +234,7 @@ async function sendRecord(record, maxExpiryDelayMs = 0) {
   const estimateTimestamp =
     (request.set_switch || request.control_drop) && (await waitForExpiry(record, getKeyRegion(decider), maxExpiryDelayMs));
   for (let attempt = 1; ; attempt++) {
-    checkNotSuperseded(record);
+    await checkNotSuperseded(record);
     const notAfter = estimateTimestamp && isOrderedByTimestamp(request) ? estimateTimestamp() + WRITE_TIMEOUT_MS * 1000 : undefined;
     if (getSetting(request)) {
       record.notAfter = Math.max(record.notAfter, notAfter ?? NO_DEADLINE);
@@ -248,7 +245,7 @@ async function sendRecord(record, maxExpiryDelayMs = 0) {
       outcome: INVALID_REQUEST_STATUSES.includes(error.status) ? "OUTCOME_ERROR" : "OUTCOME_UNKNOWN",
       error: { message: error.message },
     }));
-    checkNotSuperseded(record);
+    await checkNotSuperseded(record);
     observeConsistencyToken(response.consistency_token);
     // An error speaks only for its own attempt, unless it says that the key is used.
     const isFirstUse = attempt === 1 && record.sentRequests.length === 1;
@@ -286,8 +283,8 @@ export async function executeWrite(request, description = Object.keys(request).j
   let deciders = remainingDeciders ?? [];
   if (setting && !remainingDeciders) {
     const listed = await listDecidersForSetting(setting, request, description);
-    // No await separates this check from the next saveOpenWrite, because another tab could store a record meanwhile.
-    checkNotSuperseded(listed.submission);
+    // This check and the next saveOpenWrite run in one task, because another tab could store a record meanwhile.
+    await checkNotSuperseded(listed.submission);
     deciders = listed.deciders;
   }
   const undecidedWrites = listUndecidedWrites(storedRecord);
@@ -320,7 +317,7 @@ export async function executeWrite(request, description = Object.keys(request).j
     const isKeyConflict = response.error?.code === "key_conflict";
     if (setting && (mayBeReplay || isKeyConflict)) {
       const isEarlierUndecided = isKeyConflict && earlier && (await mayAwaitCreator(earlier));
-      checkNotSuperseded(record);
+      await checkNotSuperseded(record);
       if (isEarlierUndecided) {
         record.earlierWrites.push(earlier);
       }

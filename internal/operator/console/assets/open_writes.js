@@ -6,8 +6,33 @@
 // not chosen its decider yet sets it too. expiredKeys names the earlierWrites that have expired by the decider's clock.
 
 const CHANGE_EVENT = "open-writes-change";
+const POLL_INTERVAL_MS = 10;
 let storagePrefix;
 let defaultRegion;
+let pendingRefreshCount = 0;
+
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+/** Waits until this tab's copy of localStorage has the changes that other tabs made during a confirmAction dialog. */
+export async function waitForStorage() {
+  while (pendingRefreshCount > 0) {
+    await sleep(POLL_INTERVAL_MS);
+  }
+}
+
+/**
+ * Is confirm, followed by waitForStorage. A tab applies other tabs' changes of localStorage in tasks, which do not run
+ * during the dialog. The response to a request to the browser process is queued after those tasks.
+ */
+export async function confirmAction(message) {
+  const isConfirmed = confirm(message);
+  pendingRefreshCount++;
+  await navigator.locks.query().finally(() => pendingRefreshCount--);
+  await waitForStorage(); // Another dialog may have opened during the request.
+  return isConfirmed;
+}
 
 /** Selects the world whose writes the other functions see. */
 export function selectWorld({ epoch, regions }) {

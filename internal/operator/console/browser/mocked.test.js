@@ -1,4 +1,4 @@
-// These tests mock the responses of three regions. Each has a page with its own storage.
+// These tests mock the responses of three regions. Each has its own storage.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -22,8 +22,8 @@ before(async () => {
 after(() => world?.stop());
 
 /** handlers maps a path under api/ to a function of the request's region and body that returns the response. */
-async function openMockedPage(context, handlers) {
-  const page = await world.openPage();
+async function openMockedPage(context, handlers, profile = undefined) {
+  const page = await (profile?.newPage() ?? world.openPage());
   context.after(() => page.close());
   page.on("dialog", (dialog) => dialog.accept());
   const deciders = REGIONS.map((region) => ({ region, player: `${region}:0` }));
@@ -372,4 +372,69 @@ test("a pause is sent to the next region while the drop's creator has no quorum"
     assert.deepEqual((await executeWrite(createControl("PAUSE"))).unconfirmed_regions, ["europe", "asia"]);
     assert.deepEqual(listRegions((await listOpenWrites())[0].earlierWrites), ["asia"]);
   }
+});
+
+/** Returns two mocked pages that share their storage. The second has the dialog functions, and accepts no dialog by itself. */
+async function openMockedWindows(context, handlers) {
+  const profile = await world.openProfile();
+  const first = await openMockedPage(context, handlers, profile);
+  const second = await openMockedPage(context, handlers, profile);
+  const observer = await openMockedPage(context, handlers, profile);
+  context.after(() => profile.close());
+  second.page.removeAllListeners("dialog");
+  await second.page.getByRole("navigation").getByRole("link", { name: "Controls" }).click();
+  /** Clicks button, calls duringDialog, and answers the dialog once the first page's records have reached a third page. */
+  const clickWithDialog = async (button, duringDialog, answer = "accept") => {
+    const opened = second.page.waitForEvent("dialog");
+    await button.evaluate((element) => setTimeout(() => element.click()));
+    const dialog = await opened;
+    await duringDialog();
+    const expected = JSON.stringify(await first.listOpenWrites());
+    while (JSON.stringify(await observer.listOpenWrites()) !== expected);
+    await dialog[answer]();
+  };
+  const switchButton = findPanel(second.page, "Feature switches").getByRole("button", { name: "Apply" });
+  return { first, second: { ...second, clickWithDialog, switchButton } };
+}
+
+test("a switch reuses the key that another window has stored during its confirmation", async (context) => {
+  const keys = new Set();
+  const write = (_, { set_switch: change, idempotency_key: key }) => {
+    keys.add(key);
+    return change.enabled ? UNKNOWN : OK;
+  };
+  const { first, second } = await openMockedWindows(context, { write });
+  await second.clickWithDialog(second.switchButton, () => assert.rejects(first.executeWrite(createSwitch(true)), /No final result/));
+  await second.page.getByText("Done: Disable trading").waitFor();
+  assert.equal(keys.size, 1);
+});
+
+test("a running switch is superseded by another window during an unrelated confirmation", async (context) => {
+  const { first, second } = await openMockedWindows(context, { write: () => UNKNOWN });
+  // The switch receives its response in the dialog's task, so before any task can update the storage.
+  await second.page.evaluate(() => {
+    const [parseJson, showDialog] = [Response.prototype.json, confirm];
+    Response.prototype.json = async function () {
+      const body = await parseJson.call(this);
+      if (!this.url.includes("/api/write?")) {
+        return body;
+      }
+      return new Promise((resolve) => {
+        globalThis.isResponseHeld = true;
+        globalThis.confirm = (message) => {
+          resolve({ outcome: "OUTCOME_OK" });
+          return showDialog(message);
+        };
+      });
+    };
+  });
+  const runningSwitch = second.executeWrite(createSwitch(true)).catch((error) => error);
+  await second.page.waitForFunction(() => globalThis.isResponseHeld);
+  await second.clickWithDialog(
+    second.switchButton,
+    () => assert.rejects(first.executeWrite(createSwitch(false)), /No final result/),
+    "dismiss",
+  );
+  assert.match(String(await runningSwitch), /A later action has replaced this one/);
+  assert.deepEqual((await first.listOpenWrites())[0].request, createSwitch(false));
 });

@@ -23,7 +23,7 @@ async function readConsoleUrl(child) {
   throw new Error("sunreach dev exited before the world was ready");
 }
 
-/** Returns { consoleUrl, openPage, stop }. CHROMIUM overrides the browser on PATH. */
+/** Returns { consoleUrl, openPage, openProfile, stop }. CHROMIUM overrides the browser on PATH. */
 export async function startWorld(...devArguments) {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
@@ -46,8 +46,14 @@ export async function startWorld(...devArguments) {
     page.setDefaultTimeout(ACTION_TIMEOUT_MS);
     return page;
   };
+  /** Returns a browser context, whose pages share their localStorage. */
+  const openProfile = async () => {
+    const profile = await browser.newContext();
+    profile.setDefaultTimeout(ACTION_TIMEOUT_MS);
+    return profile;
+  };
   try {
-    return { consoleUrl: await readConsoleUrl(child), openPage, stop };
+    return { consoleUrl: await readConsoleUrl(child), openPage, openProfile, stop };
   } catch (error) {
     await stop();
     throw error;

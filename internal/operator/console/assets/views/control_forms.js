@@ -1,6 +1,6 @@
 import { executeWrite } from "../api.js";
 import { createForm, createNote, createPanel, showNotification } from "../components.js";
-import { describeEarlierWrites } from "../open_writes.js";
+import { confirmAction, describeEarlierWrites } from "../open_writes.js";
 
 export const DIGITS = { inputmode: "numeric", pattern: "[0-9]+" };
 
@@ -22,7 +22,7 @@ export async function executeAndReport(request, description) {
 
 /** Executes request after a confirmation of description. */
 export async function confirmWrite(description, request) {
-  if (!confirm(`${description}?`)) {
+  if (!(await confirmAction(`${description}?`))) {
     return undefined;
   }
   return executeAndReport(request, description);

@@ -14,6 +14,7 @@ import {
 } from "../components.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
+import { confirmAction } from "../open_writes.js";
 
 const LEADERBOARD_LENGTH = 10;
 // The bits of an object ID from this index up are the index of its region; see topology.GetObjectRegion.
@@ -26,7 +27,7 @@ const ORDERS = [
 
 /** Cancels a listing with refunds, after a confirmation. The listing's region executes that, so it needs no link to another region. */
 export async function removeListing(listingId, regions) {
-  if (!confirm(`Cancel listing ${listingId} and refund its bidder?`)) {
+  if (!(await confirmAction(`Cancel listing ${listingId} and refund its bidder?`))) {
     return undefined;
   }
   const region = regions[Number(BigInt(listingId) >> OBJECT_REGION_SHIFT)];

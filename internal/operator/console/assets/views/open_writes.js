@@ -2,15 +2,16 @@ import { checkWritePermission } from "../api.js";
 import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
 import { createElement } from "../dom.js";
 import { formatTimestamp } from "../format.js";
-import { describeEarlierWrites, listOpenWrites, removeOpenWrite } from "../open_writes.js";
+import { confirmAction, describeEarlierWrites, listOpenWrites, removeOpenWrite } from "../open_writes.js";
 import { executeAndReport } from "./control_forms.js";
 
 function createActions({ subject, request, description }) {
   // A retry moves or removes its row, so the second click of a double click may be on another row.
   const retry = ({ detail: clickCount }) => (clickCount > 1 ? undefined : executeAndReport(request, description));
-  const forget = () => {
+  const forget = async () => {
     checkWritePermission();
-    if (confirm(`Forget "${description}"? It may have taken effect, or still do so, and submitting it again would then repeat it.`)) {
+    const warning = "It may have taken effect, or still do so, and submitting it again would then repeat it.";
+    if (await confirmAction(`Forget "${description}"? ${warning}`)) {
       removeOpenWrite(subject);
     }
   };
