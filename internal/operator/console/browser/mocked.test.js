@@ -438,3 +438,15 @@ test("a running switch is superseded by another window during an unrelated confi
   assert.match(String(await runningSwitch), /A later action has replaced this one/);
   assert.deepEqual((await first.listOpenWrites())[0].request, createSwitch(false));
 });
+
+test("Forget keeps an action that another window has submitted during its confirmation", async (context) => {
+  const { first, second } = await openMockedWindows(context, { write: () => UNKNOWN });
+  const submitSwitch = (enabled) => assert.rejects(first.executeWrite(createSwitch(enabled)), /No final result/);
+  const button = second.page.getByRole("button", { name: "Forget" });
+  await submitSwitch(true);
+  await second.clickWithDialog(button, () => submitSwitch(false));
+  await second.page.getByText("Nothing was forgotten").waitFor();
+  assert.deepEqual((await second.listOpenWrites())[0].request, createSwitch(false));
+  await second.clickWithDialog(button, () => undefined);
+  await findPanel(first.page, "Writes in flight").waitFor({ state: "detached" });
+});

@@ -2,16 +2,20 @@ import { checkWritePermission } from "../api.js";
 import { createBadge, createButton, createNote, createPanel, createTable } from "../components.js";
 import { createElement } from "../dom.js";
 import { formatTimestamp } from "../format.js";
-import { confirmAction, describeEarlierWrites, listOpenWrites, removeOpenWrite } from "../open_writes.js";
+import { confirmAction, describeEarlierWrites, findOpenWrite, listOpenWrites, removeOpenWrite } from "../open_writes.js";
 import { executeAndReport } from "./control_forms.js";
 
-function createActions({ subject, request, description }) {
+function createActions({ subject, request, description, submissionId }) {
   // A retry moves or removes its row, so the second click of a double click may be on another row.
   const retry = ({ detail: clickCount }) => (clickCount > 1 ? undefined : executeAndReport(request, description));
   const forget = async () => {
     checkWritePermission();
     const warning = "It may have taken effect, or still do so, and submitting it again would then repeat it.";
     if (await confirmAction(`Forget "${description}"? ${warning}`)) {
+      const record = findOpenWrite(subject);
+      if (record && record.submissionId !== submissionId) {
+        throw new Error(`Nothing was forgotten, because "${record.description}" was sent during the confirmation.`);
+      }
       removeOpenWrite(subject);
     }
   };
