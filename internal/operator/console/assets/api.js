@@ -9,6 +9,8 @@ const WRITE_TIMEOUT_MS = 10_000;
 // The margin is for the difference between the clocks of a region's nodes.
 const EXPIRY_MARGIN_MS = 2000;
 const MAX_EXPIRY_DELAY_MS = 15_000;
+// It exceeds the server's requestTimeout, so a record that is provisional for longer has probably lost its tab.
+const PROVISIONAL_TIMEOUT_MS = 35_000;
 const NO_DEADLINE = Number.MAX_SAFE_INTEGER;
 const FINAL_OUTCOMES = ["OUTCOME_OK", "OUTCOME_REJECTED"];
 // The refusals of a region that lacks a drop, while the creator's region is unreachable or its shard has no leader.
@@ -185,11 +187,21 @@ async function waitForExpiry(record, region, maxDelayMs) {
   }
 }
 
-/** Throws if a later submission, of any tab, has taken over the record of a setting. It resolves in the task of that check. */
+/**
+ * Throws if a later submission, of any tab, has taken over the record of a setting. It resolves in the task of that check.
+ * It first waits while the takeover is provisional, because a submission that cannot list its deciders restores the record.
+ */
 async function checkNotSuperseded(record) {
-  await waitForStorage();
-  if (getSetting(record.request) && findOpenWrite(record.subject)?.submissionId !== record.submissionId) {
-    throw new Error(`A later action has replaced this one: ${record.description}.`);
+  for (;;) {
+    await waitForStorage();
+    const stored = findOpenWrite(record.subject);
+    if (!getSetting(record.request) || stored?.submissionId === record.submissionId) {
+      return;
+    }
+    if (!stored?.isProvisional || Date.now() - stored.startedAt > PROVISIONAL_TIMEOUT_MS) {
+      throw new Error(`A later action has replaced this one: ${record.description}.`);
+    }
+    await sleep(RETRY_DELAY_MS);
   }
 }
 
@@ -197,7 +209,8 @@ async function checkNotSuperseded(record) {
 async function listDecidersForSetting(setting, request, description) {
   const previous = findOpenWrite(setting);
   const submission = { subject: setting, request, description, startedAt: Date.now(), submissionId: crypto.randomUUID() };
-  saveOpenWrite({ sentRequests: [], ...previous, ...submission, earlierWrites: listUndecidedWrites(previous), isDecided: true });
+  const earlierWrites = listUndecidedWrites(previous);
+  saveOpenWrite({ sentRequests: [], ...previous, ...submission, earlierWrites, isDecided: true, isProvisional: true });
   try {
     return { deciders: await listDeciders(request), submission };
   } catch (error) {
@@ -372,7 +385,8 @@ export async function executeWrite(request, description = Object.keys(request).j
     }
   }
   if (response.error && undecidedWrites.length > 0 && !earlier && !undecidedError) {
-    saveOpenWrite({ ...storedRecord, submissionId: record.submissionId }); // A failed action replaces no write of another region.
+    // A failed action replaces no write of another region.
+    saveOpenWrite({ ...storedRecord, submissionId: record.submissionId, isProvisional: false });
   } else if (record.earlierWrites.length > 0) {
     saveOpenWrite({ ...record, isDecided: true });
   } else if (findOpenWrite(record.subject)?.key === record.key) {

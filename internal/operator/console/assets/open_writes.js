@@ -3,7 +3,7 @@
 // A record is { subject, decider, key, request, description, startedAt, submissionId, sentRequests, notAfter, earlierWrites, isDecided }.
 // notAfter is the latest deadline of an attempt with key. earlierWrites has the subject's replaced records that have
 // another key and may still execute. They keep a record stored after its own result, which sets isDecided. A record that has
-// not chosen its decider yet sets it too. expiredKeys names the earlierWrites that have expired by the decider's clock.
+// not chosen its decider yet sets it too, and isProvisional. expiredKeys names the earlierWrites that have expired by the decider's clock.
 
 const CHANGE_EVENT = "open-writes-change";
 const POLL_INTERVAL_MS = 10;

@@ -237,8 +237,8 @@ test("a submission that cannot list its deciders does not abort a running switch
   });
 });
 
-// Follows expectedfailure.Require in internal/base/expectedfailure: the test fails once the bug no longer shows.
-test("expected failure, bug panels-2: a switch completes if its response arrives during a failing api/deciders", async (context) => {
+/** Starts a switch, and returns once it has received a response while a later submission waits for decidersRoute. The clock is stopped. */
+async function startOverlappingSwitches(context) {
   let laterSubmission;
   const write = async (region) => {
     if (!laterSubmission) {
@@ -248,6 +248,7 @@ test("expected failure, bug panels-2: a switch completes if its response arrives
     return createIsolatedResponse(region);
   };
   const { page, executeWrite, listOpenWrites } = await openMockedPage(context, { write });
+  await page.clock.setFixedTime(TIMESTAMP / 1000);
   let resolveDecidersRoute;
   const decidersRoute = new Promise((resolve) => {
     resolveDecidersRoute = resolve;
@@ -267,17 +268,29 @@ test("expected failure, bug panels-2: a switch completes if its response arrives
 
   const runningSwitch = executeWrite(createSwitch(false)).catch((error) => error);
   await page.waitForFunction(() => globalThis.isWriteResponseHandled);
-  await (await decidersRoute).fulfill({ status: 503, body: "no node answers" });
-  assert.match((await laterSubmission).message, /no node answers/);
+  return { page, listOpenWrites, runningSwitch, laterSubmission, decidersRoute: await decidersRoute };
+}
 
-  const result = await runningSwitch;
-  if (!(result instanceof Error)) {
-    assert.deepEqual(result.unconfirmed_regions, []);
-    assert.fail("bug panels-2 does not show: make this an ordinary test, and remove the bug from the known issues in README.md");
-  }
-  assert.match(result.message, /A later action has replaced this one/);
-  assert.deepEqual(listRegions(await listOpenWrites()), ["europe"]);
-  context.diagnostic(`expected failure, bug panels-2: ${result.message.split("\n")[0]}`);
+test("a switch completes if its response arrives during a failing api/deciders", async (context) => {
+  const { listOpenWrites, runningSwitch, laterSubmission, decidersRoute } = await startOverlappingSwitches(context);
+  await decidersRoute.fulfill({ status: 503, body: "no node answers" });
+  assert.match((await laterSubmission).message, /no node answers/);
+  assert.deepEqual((await runningSwitch).unconfirmed_regions, []);
+  assert.deepEqual(await listOpenWrites(), []);
+});
+
+test("a switch is superseded if its response arrives during a successful api/deciders", async (context) => {
+  const { runningSwitch, laterSubmission, decidersRoute } = await startOverlappingSwitches(context);
+  await decidersRoute.fallback();
+  assert.deepEqual((await laterSubmission).unconfirmed_regions, []);
+  assert.match(String(await runningSwitch), /A later action has replaced this one/);
+});
+
+test("a switch stops waiting for a submission that never lists its deciders, and stays listed", async (context) => {
+  const { page, listOpenWrites, runningSwitch } = await startOverlappingSwitches(context);
+  await page.clock.setFixedTime(TIMESTAMP / 1000 + 3_600_000);
+  assert.match(String(await runningSwitch), /A later action has replaced this one/);
+  assert.deepEqual(listRegions((await listOpenWrites())[0].earlierWrites), ["europe"]);
 });
 
 const createFreeze = (player) => ({ player, freeze_player: { frozen: true } });
