@@ -203,7 +203,7 @@ func TestRestrictionIsEvaluatedAtExtendedDeadline(t *testing.T) {
 	}
 }
 
-// An outage from 61 s also moves closes_at, although the auction has no time left.
+// An outage from 61 s begins when the auction has no time left.
 func TestRestrictionDuringOutageAffectsOnlyAuctionWithTimeLeft(t *testing.T) {
 	for _, offSecond := range []int{59, 61} {
 		runRestrictedAuctions(t, restrictionSubjects, func(a *restrictedAuction, isImposed bool) {

@@ -195,8 +195,7 @@ func (l *Listings) ExtendAuction(id uint64, duration hlc.Timestamp) {
 	if target := l.rows.Find(id); target != nil {
 		l.addBlockedTime(target)
 		value := l.rows.Edit(target)
-		value.latestClosesAt += duration
-		l.setDeadline(value, value.ClosesAt+duration)
+		l.extendDeadline(value, duration)
 		l.publishListing(value, nil)
 	}
 }

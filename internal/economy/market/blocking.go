@@ -231,9 +231,18 @@ func (l *Listings) addBlockedTime(target *Row) {
 		return
 	}
 	value := l.rows.Edit(target)
-	value.block, value.latestClosesAt = next, value.latestClosesAt+added
-	if l.setDeadline(value, value.ClosesAt+added); added > 0 {
+	value.block = next
+	if l.extendDeadline(value, added); added > 0 {
 		l.publishListing(value, nil)
+	}
+}
+
+// extendDeadline adds blocked time to the deadline of auction value and to the cap on its extensions.
+// The public deadline moves only as far as the time at which the auction's time ran out, and never back.
+func (l *Listings) extendDeadline(value *record, added hlc.Timestamp) {
+	value.latestClosesAt += added
+	if l.setDeadline(value, value.ClosesAt+added); l.Version >= format.Version3 && added > 0 {
+		value.overdueBlockedDuration = min(max(0, value.ClosesAt-l.computeDueTime(value)), value.overdueBlockedDuration+added)
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	listingTagOutageDuration
 	listingTagPausedAt
 	listingTagSuspended
+	listingTagOverdueBlockedDuration
 )
 
 // State is a listing's position in its life cycle. The values equal the API'l.
@@ -110,12 +111,22 @@ type record struct {
 	eventCount uint64
 	timer      flat.Handle
 	block      blockState
+	// overdueBlockedDuration is the blocked time in ClosesAt that began after the auction's time had run out. Clients do not see it.
+	// ClosesAt keeps it because an earlier outage or pause may still arrive, after which it counts. It is zero before format.Version3.
+	overdueBlockedDuration hlc.Timestamp
 	// saleFee is fixed at creation, so a catalog update never changes a seller's terms.
 	saleFee catalog.BasisPoints
 }
 
 // Row is an open listing.
 type Row = records.Row[record]
+
+// getPublicListing returns the listing as reads and the search indexes show it.
+func (r *record) getPublicListing() Listing {
+	public := r.Listing
+	public.ClosesAt -= r.overdueBlockedDuration
+	return public
+}
 
 func (r *record) getGoods(quantity int64) command.Amount {
 	return command.Amount{Asset: r.Asset, Quantity: quantity, Serial: r.Serial}
@@ -191,7 +202,7 @@ func (l *Listings) openListing(value *record, closesAt hlc.Timestamp) {
 
 // scheduleListing sets the closing time, and the cap on extensions after it.
 func (l *Listings) scheduleListing(value *record, closesAt hlc.Timestamp) {
-	value.latestClosesAt = apply.AddMilliseconds(closesAt, value.Auction.MaxExtensionMilliseconds)
+	value.latestClosesAt, value.overdueBlockedDuration = apply.AddMilliseconds(closesAt, value.Auction.MaxExtensionMilliseconds), 0
 	l.setDeadline(value, closesAt)
 }
 
@@ -217,7 +228,7 @@ func (l *Listings) publishListing(value *record, attributes []byte) {
 	if last := len(changes) - 1; last >= 0 && changes[last].ID == value.ID {
 		changes = changes[:last]
 	}
-	l.Changes = append(changes, Image{value.Listing, attributes})
+	l.Changes = append(changes, Image{value.getPublicListing(), attributes})
 }
 
 // closeListing archives a listing whose escrow has been paid out. The caller
@@ -250,7 +261,7 @@ func (l *Listings) appendListing(buffer []byte, source *Row) []byte {
 	if buffer = wire.AppendOptional(buffer, listingTagPausedAt, uint64(value.block.pausedAt)); value.block.isSuspended {
 		buffer = append(buffer, listingTagSuspended)
 	}
-	return buffer
+	return wire.AppendOptional(buffer, listingTagOverdueBlockedDuration, uint64(value.overdueBlockedDuration))
 }
 
 // decode reads what appendListing wrote, and passes each event to visit.
@@ -272,6 +283,7 @@ func (r *record) decode(decoder *wire.Decoder, visit func(sequence uint64, event
 	r.bidSource = decoder.ReadOptional(listingTagBidSource)
 	r.block.outageDuration = hlc.Timestamp(decoder.ReadOptional(listingTagOutageDuration))
 	r.block.pausedAt, r.block.isSuspended = hlc.Timestamp(decoder.ReadOptional(listingTagPausedAt)), decoder.SkipTag(listingTagSuspended)
+	r.overdueBlockedDuration = hlc.Timestamp(decoder.ReadOptional(listingTagOverdueBlockedDuration))
 }
 
 func (l *Listings) loadListing(decoder *wire.Decoder, target *Row) {

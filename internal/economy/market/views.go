@@ -28,7 +28,7 @@ func (l *Listings) OpenIDs(yield func(uint64) bool) {
 func (l *Listings) ReadListing(id uint64) Image { return l.readImage(l.rows.Find(id)) }
 
 func (l *Listings) readImage(source *Row) Image {
-	image := Image{Listing: source.Value.Listing}
+	image := Image{Listing: source.Value.getPublicListing()}
 	if image.Serial != 0 && image.DropID == 0 {
 		image.Attributes = l.Holdings.ReadItem(image.Serial, nil).Attributes
 	}
@@ -81,7 +81,7 @@ func (r *Report) Decode(encoded []byte) error {
 		r.events[r.eventCount] = event
 		r.eventCount++
 	})
-	r.Listing, r.InitialQuantity = value.Listing, value.initialQuantity
+	r.Listing, r.InitialQuantity = value.getPublicListing(), value.initialQuantity
 	return decoder.Err()
 }
 
