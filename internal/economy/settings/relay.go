@@ -22,8 +22,7 @@ func (r *Registers) relaySetting(origin topology.ShardID, kind message.SettingKi
 	if origin == r.Shard {
 		return
 	}
-	notice := message.Notice{Kind: message.KindSetting, Payload: append([]byte{byte(kind)}, setting...)}
-	notice.Arguments.Signed = int64(r.SettingDecidedAt)
+	notice := message.NewSettingNotice(append([]byte{byte(kind)}, setting...), r.SettingOrigin)
 	for _, shard := range r.Layout.ListShards() {
 		if shard != origin && isRelayLink(r.Shard, shard) {
 			r.Messages.SendNotice(shard, &notice)
