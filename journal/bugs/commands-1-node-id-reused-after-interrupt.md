@@ -4,6 +4,6 @@
 - **Symptom.** `replace-node` was interrupted after it had written the successor's directory, and the operator started that. A later `replace-node` of another node took the same ID and version.
   The first successor's topology then prevailed by its checksum, removed a healthy node, and left the cell without leaders.
 - **Cause.** The new nodes' directories were complete before the world directory recorded their version.
-- **Fix.** A new node gets its topology file, without which it cannot start, only after that record. The next command adds the file if a kill came in between.
+- **Fix.** A new node gets its topology file, without which it cannot start, only after that record. Every later `topology` command, and `dev`, adds the file if a kill came in between.
 - **Cost.** None. A directory that was copied before the command ended may lack the file; the node names it and exits.
 - **Test.** `TestAddedNodeCanStartOnlyOnceItsTopologyIsRecorded`.

@@ -2,6 +2,8 @@ package cluster_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -33,5 +35,23 @@ func TestWorldRestartsWithNodesOnConsecutivePorts(t *testing.T) {
 	second := clustertest.Start(t, config)
 	if err := second.InjectFault(t.Context(), cluster.Fault{Kind: cluster.FaultCut, Target: "europe-2-a"}); err != nil {
 		t.Errorf("cutting an added node returned %v; expected it to be behind the emulator", err)
+	}
+}
+
+// A topology command that is killed just after its record leaves its new nodes without a topology file.
+func TestReopenedWorldCompletesTheDirectoryOfANode(t *testing.T) {
+	t.Parallel()
+	config := cluster.Config{Directory: t.TempDir(), Executable: clustertest.BuildExecutable(t), Regions: []cluster.Region{{Name: "europe", ShardCount: 1}}}
+	first, err := cluster.Start(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(first.GetDirectory().GetNodePath("europe-1-c"), "world.toml")
+	if err := errors.Join(first.Close(), os.Remove(path)); err != nil {
+		t.Fatal(err)
+	}
+	clustertest.Start(t, config)
+	if _, err := topology.LoadWorld(path); err != nil {
+		t.Error(err)
 	}
 }

@@ -142,7 +142,7 @@ func (c *Cluster) reopenWorld() error {
 	if err := c.ports.reserveNodes(c.world.ListPeers()); err != nil {
 		return err
 	}
-	return c.directory.RenewProfile()
+	return errors.Join(c.directory.CompleteNodes(c.world), c.directory.RenewProfile())
 }
 
 func (c *Cluster) initializeWorld() (err error) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/format"
@@ -47,4 +49,10 @@ func TestAddedNodeCanStartOnlyOnceItsTopologyIsRecorded(t *testing.T) {
 	for _, member := range next.Cells[1].Nodes {
 		w.requireNoError(loadNodeWorld(member))
 	}
+
+	// A node that was started meanwhile publishes the version in place of the killed command.
+	last := next.Cells[1].Nodes[2]
+	w.requireNoError(os.Remove(filepath.Join(w.GetDirectory().GetNodePath(last.Name), "world.toml")))
+	w.waitUntil(func() error { return w.editTopology(func(*provision.Editor) error { return nil }) })
+	w.requireNoError(loadNodeWorld(last))
 }

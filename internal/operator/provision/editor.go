@@ -90,6 +90,9 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 	if e.world, err = topology.LoadWorld(e.directory.GetWorldPath()); err != nil {
 		return err
 	}
+	if err := e.directory.CompleteNodes(e.world); err != nil {
+		return err
+	}
 	running, err := e.client.GetPublishedWorld(ctx)
 	for attemptCount := 1; attemptCount < maxQueryAttemptCount && status.Code(err) == codes.DeadlineExceeded; attemptCount++ {
 		running, err = e.client.GetPublishedWorld(ctx)
@@ -221,7 +224,8 @@ func (e *Editor) updateOutdatedNodes(ctx context.Context) {
 // commitWorld records and publishes next, and writes the directories of its new nodes. Those get
 // their topology file after the record, because until then a later command may reuse their IDs and the version.
 func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
-	for _, node := range listAddedNodes(e.world, next) {
+	addedNodes := slices.DeleteFunc(next.ListNodes(), func(node topology.Node) bool { return node.ID <= e.world.LastNodeID })
+	for _, node := range addedNodes {
 		// The name may be that of a removed node, whose data must not be reused.
 		if err := os.RemoveAll(e.directory.GetNodePath(node.Name)); err != nil {
 			return err
@@ -242,16 +246,15 @@ func (e *Editor) commitWorld(ctx context.Context, next *topology.World) error {
 	}
 	previous := e.world
 	e.world = next
+	if err := e.directory.CompleteNodes(next); err != nil {
+		return err
+	}
 	// An interrupt must not leave the version recorded and unpublished.
 	return e.publishWorld(context.WithoutCancel(ctx), previous)
 }
 
-// publishWorld completes the directories of the recorded topology's new nodes. It then
-// sends that topology to the nodes of previous, and to those whose removal it withdraws.
+// publishWorld sends the recorded topology to the nodes of previous, and to those whose removal it withdraws.
 func (e *Editor) publishWorld(ctx context.Context, previous *topology.World) error {
-	if err := e.directory.completeNodes(previous, e.world); err != nil {
-		return err
-	}
 	restored := slices.DeleteFunc(e.world.ListRemovedPeers(previous), func(node topology.Node) bool { return node.ID > previous.LastNodeID })
 	var recordErr error
 	// The command may be killed while it waits for a node that hangs.

@@ -196,10 +196,10 @@ func (d Directory) writeNodeIdentity(member topology.Node, options Options) (nod
 	return config, d.writeCredentials(member, config)
 }
 
-// completeNodes adds the topology file to the directories of the nodes that recorded adds
-// to previous. It skips a directory that has one, or that was moved to its machine.
-func (d Directory) completeNodes(previous, recorded *topology.World) error {
-	for _, member := range listAddedNodes(previous, recorded) {
+// CompleteNodes adds recorded, the directory's topology, to each node's directory that lacks a topology file, as
+// after a killed command. It skips a directory that was moved to its machine.
+func (d Directory) CompleteNodes(recorded *topology.World) error {
+	for _, member := range recorded.ListNodes() {
 		path := filepath.Join(d.GetNodePath(member.Name), node.NewConfig(member.ID).WorldFile)
 		if isAbsent(path) && !isAbsent(d.GetConfigPath(member.Name)) {
 			if err := topology.SaveWorld(path, recorded); err != nil {
@@ -208,10 +208,6 @@ func (d Directory) completeNodes(previous, recorded *topology.World) error {
 		}
 	}
 	return nil
-}
-
-func listAddedNodes(previous, next *topology.World) []topology.Node {
-	return slices.DeleteFunc(next.ListNodes(), func(member topology.Node) bool { return member.ID <= previous.LastNodeID })
 }
 
 func isAbsent(path string) bool {
