@@ -35,7 +35,7 @@ const (
 type dropReader struct {
 	readShard   func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
 	getShardMap func() topology.ShardMap
-	getLayout   func() topology.Layout
+	getWorld    func() *topology.World
 	getCellTime func() time.Time
 	// isTimeConfirmed, if set, reports whether a later getCellTime is reliable.
 	isTimeConfirmed func() bool
@@ -68,10 +68,10 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 		if drop == nil {
 			return response, err
 		}
-		waitForRegions := r.startShardReads(ctx, request, r.listPhaseShards(drop, bucketResponses != nil))
+		waitForPhases := r.startShardReads(ctx, request, r.listPhaseShards(drop, bucketResponses != nil))
 		isBehind, isUnconfirmed := r.checkAuctionEnds(ctx, request, response)
-		regionResponses := slices.Concat(bucketResponses, waitForRegions())
-		isBehind, isUnconfirmed = isBehind || hasDifferentPhase(drop, regionResponses), isUnconfirmed || slices.Contains(regionResponses, nil)
+		phaseResponses := slices.Concat(bucketResponses, waitForPhases())
+		isBehind, isUnconfirmed = isBehind || hasDifferentPhase(drop, phaseResponses), isUnconfirmed || slices.Contains(phaseResponses, nil)
 		if isSelling := markSellingBuckets(drop, bucketResponses); !isBehind && !isSelling || time.Now().After(deadline) {
 			drop.Stale = drop.GetStale() || isBehind || isUnconfirmed || isScheduleBehind(drop, startTime) ||
 				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)

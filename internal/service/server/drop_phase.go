@@ -7,24 +7,28 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-// listPhaseShards returns a shard of each region that the read of drop, the creator's view, has not asked yet.
-// Any region can decide a control, and it is in force there before the creator hears of it.
+// listPhaseShards returns the further shards whose phase the read of drop, the creator's view, compares. Any shard can
+// decide a control, which is in force there before the creator hears of it. Once a drop has ended, only the result
+// of a cancellation shows that, and it waits for the other shards. So one shard of each cell suffices then.
 func (r *dropReader) listPhaseShards(drop *sunreachv1.Drop, hasReadBuckets bool) (shards []topology.ShardID) {
 	if drop.GetShardPhase() == 0 || drop.GetState() == "cancelled" {
 		return nil
 	}
-	regions := topology.RegionSet(0).With(topology.GetObjectCreator(drop.GetDropId()).Region())
+	readShards := []topology.ShardID{topology.GetObjectCreator(drop.GetDropId())}
 	if hasReadBuckets {
 		for _, bucket := range drop.GetBuckets() {
-			regions = regions.With(topology.ShardID(bucket.GetShard()).Region())
+			readShards = append(readShards, topology.ShardID(bucket.GetShard()))
 		}
 	}
-	for region := range topology.RegionID(len(r.getLayout())) {
-		if !regions.Contains(region) {
-			shards = append(shards, topology.NewShardID(region, 0))
+	isRead := func(id topology.ShardID) bool { return slices.Contains(readShards, id) }
+	for _, cell := range r.getWorld().Cells {
+		if !slices.Contains(lateDropStates, drop.GetState()) {
+			shards = append(shards, cell.Shards...)
+		} else if len(cell.Shards) > 0 && !slices.ContainsFunc(cell.Shards, isRead) {
+			shards = append(shards, cell.Shards[0])
 		}
 	}
-	return shards
+	return slices.DeleteFunc(shards, isRead)
 }
 
 // hasDifferentPhase reports whether one of responses has another phase than drop, the creator's view.

@@ -33,7 +33,9 @@ func readControlledDrop(t *testing.T, hasBucket bool, creatorState, westState st
 		}
 		return view
 	})
-	reader.getLayout = func() topology.Layout { return dropTestLayout }
+	reader.getWorld = func() *topology.World {
+		return &topology.World{Cells: []topology.Cell{{Shards: []topology.ShardID{0}}, {Shards: westShards}}}
+	}
 	response, err := reader.readDrop(t.Context(), getDropRequest)
 	if err != nil || response.GetDrop().GetShardPhase() != 0 {
 		t.Fatalf("got {%v} and error=%v, expected a drop without shard_phase", response, err)
@@ -63,6 +65,28 @@ func TestGetDropShowsAControlOfAnotherRegionOrIsStale(t *testing.T) {
 				drop := readControlledDrop(t, hasBucket, test.creatorState, test.westState, test.laggingReadCount)
 				if actual := fmt.Sprint(drop.GetState(), " ", drop.GetStale()); actual != test.expected {
 					t.Errorf("%+v, has_bucket=%t: state and stale = %q", test, hasBucket, actual)
+				}
+			})
+		}
+	}
+}
+
+// The creator's cell has a second shard, and the west has two cells and one without shards.
+func TestGetDropNoticesAControlOfAnyShard(t *testing.T) {
+	world := &topology.World{Cells: []topology.Cell{{Shards: []topology.ShardID{0, 1}}, {Shards: westShards[:1]}, {Shards: westShards[1:]}, {}}}
+	for creatorState, deciders := range map[string][]topology.ShardID{"open": {1, westShards[0], westShards[1]}, "sold_out": westShards} {
+		for _, decider := range deciders {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+					state := creatorState
+					if id == decider {
+						state = "cancelled"
+					}
+					return &sunreachv1.Drop{DropId: 1, State: state, ShardPhase: shardPhases[state]}
+				})
+				reader.getWorld = func() *topology.World { return world }
+				if response, err := reader.readDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
+					t.Errorf("shard=%d has cancelled the drop: got {%v} and error=%v, expected a stale drop", decider, response, err)
 				}
 			})
 		}

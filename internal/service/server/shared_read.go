@@ -31,7 +31,7 @@ var tooManySharedCallsResponse = protocol.BuildReadError(command.CodeOverloaded,
 func (s *Server) registerSharedReads() {
 	getShardMap := func() topology.ShardMap { return s.config.Backend.GetWorld().GetShardMap() }
 	drops := &dropReader{readShard: s.readShard, getCellTime: s.getCellTime, getShardMap: getShardMap}
-	drops.getLayout = func() topology.Layout { return s.config.Backend.GetWorld().Regions }
+	drops.getWorld = func() *topology.World { return s.config.Backend.GetWorld() }
 	drops.isTimeConfirmed = func() bool { return s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed() }
 	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
 		Start:         s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead,

@@ -1,0 +1,8 @@
+# reader-3 and reader-4: a drop was `open` and unmarked after a control by a shard that the read did not ask
+
+- **Found by** a model testing the fix of [engine-1](engine-1-drop-read-lacks-control.md), on real processes. Promise G6-1.
+- **Symptoms.** With a region's second cell cut off, 5 of 7 reads missed its cancellation. Without a fault, 20 of 689 reads were `open` just after the same player got `drop_paused`.
+- **Cause.** That fix asked one shard of each region, but any shard decides a control.
+- **Fix.** Until a drop has ended, a read asks every shard. Afterwards it asks one of each cell: only a cancellation is left, buyers get a rejection either way, and its result waits for every shard that it reaches.
+- **Cost.** While a running or scheduled drop has viewers, each node reads every shard up to 20 times a second for players, and as often for services. The read takes a second round trip, and is `stale` while any shard has no leader.
+- **Test.** `TestGetDropNoticesAControlOfAnyShard`.
