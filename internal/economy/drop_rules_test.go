@@ -37,6 +37,18 @@ func TestDropAdmitsOnlyEligiblePlayers(t *testing.T) {
 	w.requireWrite("invalid_argument", operator, createDropFormat, "stock_count: 1 eligibility_asset: 'ore'")
 }
 
+func TestExcludedRegionDoesNotCallADrawClosedAfterMissingItsPause(t *testing.T) {
+	w := newCheckedWorld(t)
+	id, excluded := w.createDrop("stock_count: 1 regions: ['east', 'west'] "+drawTerms), w.addPlayer(southShard, 1000)
+	w.isolateRegion(2, true)
+	w.requireWrite("ok", operator, controlDropFormat, id, "PAUSE")
+	w.advanceWithEntries(11 * time.Second)
+	w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+	w.healNetwork()
+	requireEqual(t, "state", w.getDrop(id).GetState(), "open")
+	w.requireWrite("not_eligible", excluded, enterDrawFormat, id)
+}
+
 func TestInvalidDropOptionsNameTheirField(t *testing.T) {
 	w := newWorld(t, testLayout, 1)
 	for terms, expected := range map[string]string{

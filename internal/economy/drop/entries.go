@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -69,6 +70,9 @@ func (s *Set) executeEntry(request *command.Command, entrant *holdings.Player) c
 	}
 	state := target.Draw
 	if s.updateEntryWindow(target); !state.IsOpen() {
+		if s.Version >= format.Version3 && !target.Options.IncludesRegion(s.Shard.Region()) {
+			return command.NewResult(command.CodeNotEligible) // No round reopens this shard's window, so it may differ from the draw's.
+		}
 		if s.hasClosedEarly(target) || s.mayHaveClosedEarly(target) {
 			return command.NewResult(command.CodeUnavailable) // The shard awaits the next round, or the responses that may start one.
 		}
