@@ -134,11 +134,22 @@ func (c *switchesCommand) Run(ctx context.Context) error {
 		if !region.GetUnreachable() || len(c.Addresses) > 0 {
 			continue
 		}
-		if direct, err := c.readSwitches(ctx, region.GetRegion()); err == nil {
-			switches.Regions[index] = direct.GetRegions()[index]
-		}
+		completeRegionSwitches(switches, index, func() (*sunreachv1.Switches, error) { return c.readSwitches(ctx, region.GetRegion()) })
 	}
 	return printMessage(switches)
+}
+
+// completeRegionSwitches replaces the unreachable region at index by what readDirectly gets from that region's own nodes.
+// It repeats a read that lacks one of their shards, as during an election.
+func completeRegionSwitches(switches *sunreachv1.Switches, index int, readDirectly func() (*sunreachv1.Switches, error)) {
+	const maxAttemptCount = 3
+	for attemptCount := 0; attemptCount < maxAttemptCount && switches.GetRegions()[index].GetUnreachable(); attemptCount++ {
+		direct, err := readDirectly()
+		if err != nil {
+			return
+		}
+		switches.Regions[index] = direct.GetRegions()[index]
+	}
 }
 
 func (c *switchesCommand) readSwitches(ctx context.Context, region string) (*sunreachv1.Switches, error) {

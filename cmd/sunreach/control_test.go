@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 )
@@ -47,6 +48,19 @@ func requireText(t *testing.T, text, expected string, isExpected bool) {
 	t.Helper()
 	if strings.Contains(strings.Join(strings.Fields(text), ""), strings.ReplaceAll(expected, " ", "")) != isExpected {
 		t.Fatalf("expected %q to be present=%t in:\n%s", expected, isExpected, text)
+	}
+}
+
+func TestSwitchesRepeatsADirectReadThatLacksAShard(t *testing.T) {
+	for incompleteCount, expected := range map[int]string{0: "1 false", 2: "3 false", 3: "3 true"} {
+		switches, readCount := &sunreachv1.Switches{Regions: []*sunreachv1.RegionSwitches{{Unreachable: true}}}, 0
+		completeRegionSwitches(switches, 0, func() (*sunreachv1.Switches, error) {
+			readCount++
+			return &sunreachv1.Switches{Regions: []*sunreachv1.RegionSwitches{{Unreachable: readCount <= incompleteCount}}}, nil
+		})
+		if actual := fmt.Sprint(readCount, switches.GetRegions()[0].GetUnreachable()); actual != expected {
+			t.Errorf("incomplete_count=%d: read_count and unreachable = %q, expected %q", incompleteCount, actual, expected)
+		}
 	}
 }
 
