@@ -8,7 +8,7 @@
 so it saw the state from when the dialog opened. An action that was already running in B could do the same.
 
 **Fix.** Every dialog goes through `confirmAction`, which then makes one request to the browser process. The response is queued after the updates. Until it arrives, neither the confirmed
-action nor a running one reads the storage.
+action nor a running one reads the storage. One request was not enough; see [windows-3](windows-3-console-partial-storage-refresh.md).
 
 **Limit.** That order is observed in Chromium; no standard specifies it. `localStorage` has no transactions either, so two windows that store a record within its propagation delay can still
 overwrite each other. IndexedDB would exclude both, but every read would become asynchronous, and the records of released consoles would need a migration.

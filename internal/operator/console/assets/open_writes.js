@@ -7,6 +7,8 @@
 
 const CHANGE_EVENT = "open-writes-change";
 const POLL_INTERVAL_MS = 10;
+const MIN_STABLE_ROUND_TRIP_COUNT = 20;
+const MIN_STABLE_DURATION_MS = 100;
 let storagePrefix;
 let defaultRegion;
 let pendingRefreshCount = 0;
@@ -23,14 +25,29 @@ export async function waitForStorage() {
 }
 
 /**
- * Is confirm, followed by waitForStorage. A tab applies other tabs' changes of localStorage in tasks, which do not run
- * during the dialog. The response to a request to the browser process is queued after those tasks.
+ * Waits until this tab's copy of localStorage has stopped changing. A tab applies each change of another tab in its own task,
+ * and a round trip to the browser process may follow only one of them. A timer would be throttled in a background tab.
  */
+async function drainStorageUpdates() {
+  let snapshot;
+  let changedAt;
+  for (let stableCount = 0; stableCount < MIN_STABLE_ROUND_TRIP_COUNT || performance.now() - changedAt < MIN_STABLE_DURATION_MS;) {
+    await navigator.locks.query();
+    const latestSnapshot = JSON.stringify(localStorage);
+    if (latestSnapshot === snapshot) {
+      stableCount++;
+    } else {
+      [snapshot, changedAt, stableCount] = [latestSnapshot, performance.now(), 0];
+    }
+  }
+}
+
+/** Is confirm, followed by waitForStorage. The tasks that apply other tabs' changes of localStorage do not run during the dialog. */
 export async function confirmAction(message) {
   const isConfirmed = confirm(message);
   pendingRefreshCount++;
-  await navigator.locks.query().finally(() => pendingRefreshCount--);
-  await waitForStorage(); // Another dialog may have opened during the request.
+  await drainStorageUpdates().finally(() => pendingRefreshCount--);
+  await waitForStorage(); // Another dialog may have opened meanwhile.
   return isConfirmed;
 }
 

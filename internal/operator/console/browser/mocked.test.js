@@ -422,6 +422,29 @@ test("a switch reuses the key that another window has stored during its confirma
   assert.equal(keys.size, 1);
 });
 
+test("a window has every change that another window has stored during its confirmation", async (context) => {
+  const { first, second } = await openMockedWindows(context, {});
+  const modulePath = "./open_writes.js";
+  await second.page.evaluate(async (path) => {
+    const { confirmAction, findOpenWrite } = await import(path);
+    const button = Object.assign(document.createElement("button"), { id: "confirm-and-read" });
+    button.addEventListener("click", () => {
+      globalThis.readResult = confirmAction("Read?").then(() => findOpenWrite("counter")?.description);
+    });
+    document.body.append(button);
+  }, modulePath);
+  const saveRecords = async ([path, saveCount]) => {
+    const { saveOpenWrite } = await import(path);
+    for (let index = 1; index <= saveCount; index++) {
+      saveOpenWrite({ subject: "counter", description: `${index} of ${saveCount}`, startedAt: 1 });
+    }
+  };
+  for (const saveCount of [2, 3, 8, 30, 200, 1000]) {
+    await second.clickWithDialog(second.page.locator("#confirm-and-read"), () => first.page.evaluate(saveRecords, [modulePath, saveCount]));
+    assert.equal(await second.page.evaluate(() => globalThis.readResult), `${saveCount} of ${saveCount}`);
+  }
+});
+
 test("a running switch is superseded by another window during an unrelated confirmation", async (context) => {
   const { first, second } = await openMockedWindows(context, { write: () => UNKNOWN });
   // The switch receives its response in the dialog's task, so before any task can update the storage.
