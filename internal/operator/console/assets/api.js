@@ -1,6 +1,6 @@
 // The console's server passes each request, with the operator's token, to a node.
 
-import { findOpenWrite, getKeyRegion, removeOpenWrite, saveOpenWrite, sleep, waitForStorage } from "./open_writes.js";
+import { confirmAction, findOpenWrite, getKeyRegion, removeOpenWrite, saveOpenWrite, sleep, waitForStorage } from "./open_writes.js";
 
 const TOKEN_STORAGE_KEY = "sunreach-token";
 const MAX_WRITE_ATTEMPT_COUNT = 4;
@@ -288,11 +288,12 @@ async function sendRecord(record, maxExpiryDelayMs = 0) {
  *
  * A write that any region can decide is repeated in each region that has not confirmed it and that the console reaches.
  * remainingDeciders is for the recursive call after a region has refused the write.
+ * recordBeforeDialog counts as the open write if none is stored; see executeConfirmedWrite.
  */
-export async function executeWrite(request, description = Object.keys(request).join(" "), remainingDeciders = undefined) {
+export async function executeWrite(request, description = Object.keys(request).join(" "), { remainingDeciders, recordBeforeDialog } = {}) {
   checkWritePermission();
   const [identity, setting] = [JSON.stringify(request), getSetting(request)];
-  const storedRecord = findOpenWrite(setting ?? identity);
+  const storedRecord = findOpenWrite(setting ?? identity) ?? recordBeforeDialog;
   let deciders = remainingDeciders ?? [];
   if (setting && !remainingDeciders) {
     const listed = await listDecidersForSetting(setting, request, description);
@@ -343,7 +344,7 @@ export async function executeWrite(request, description = Object.keys(request).j
       throw error;
     }
     // This region may lack the drop. Its write stays stored, so it is an earlier write for the next region.
-    return executeWrite(request, description, deciders.slice(1));
+    return executeWrite(request, description, { remainingDeciders: deciders.slice(1) });
   }
   // One region's drop_closed says nothing of the others, which may still be selling.
   const isStopped = ({ error }) => error?.code === "drop_closed" && request.control_drop?.action !== "DROP_ACTION_RESUME";
@@ -400,6 +401,15 @@ export async function executeWrite(request, description = Object.keys(request).j
   const regions = listUnconfirmedRegions();
   const earlierWrites = record.earlierWrites.filter((write) => mayUndoAction(write) || !regions.includes(getKeyRegion(write.decider)));
   return { ...response, unconfirmed_regions: regions, earlierWrites };
+}
+
+/**
+ * Is executeWrite after a confirmation of question, and returns undefined if that is dismissed. An open write with the same
+ * request may complete during the dialog, which blocks the page, so its key is read before. A setting must execute now instead.
+ */
+export async function executeConfirmedWrite(request, description, question = `${description}?`) {
+  const recordBeforeDialog = getSetting(request) ? undefined : findOpenWrite(JSON.stringify(request));
+  return (await confirmAction(question)) ? executeWrite(request, description, { recordBeforeDialog }) : undefined;
 }
 
 /**

@@ -486,3 +486,72 @@ test("Forget keeps an action that another window has submitted during its confir
   await second.clickWithDialog(button, () => undefined);
   await findPanel(first.page, "Writes in flight").waitFor({ state: "detached" });
 });
+
+const NON_SETTING_FORMS = [
+  { title: "Create a drop", buttonName: "Create", values: { stock_count: "200", price: "500" } },
+  {
+    title: "Compensate",
+    buttonName: "Compensate",
+    values: { player: "europe:42", entryId: "1", asset: "gold", quantity: "1000", reason: "ticket" },
+  },
+  { title: "Cancel a listing", buttonName: "Cancel listing", values: { listingId: "1" } },
+];
+
+/** Returns two windows in which the write of form is open, and the keys sent so far. Each response is state.response. */
+async function openWindowsWithWrite(context, { title, buttonName, values }) {
+  const [keys, state] = [[], { response: UNKNOWN }];
+  const write = (_, { idempotency_key: key }) => {
+    keys.push(key);
+    return state.response;
+  };
+  const { first, second } = await openMockedWindows(context, { write });
+  const panel = findPanel(second.page, title);
+  for (const [name, value] of Object.entries(values)) {
+    await panel.locator(`[name=${name}]`).fill(value);
+  }
+  const button = panel.getByRole("button", { name: buttonName, exact: true });
+  /** Submits the form in the second window, and waits for the end of its action. */
+  const submitForm = async (duringDialog, answer) => {
+    await second.clickWithDialog(button, duringDialog, answer);
+    await button.click({ trial: true });
+  };
+  await submitForm(() => undefined);
+  await findPanel(first.page, "Writes in flight").waitFor();
+  const [{ request }] = await first.listOpenWrites();
+  const completeWrite = () => {
+    state.response = OK;
+    return first.executeWrite(request);
+  };
+  return { first, second, keys, state, request, submitForm, completeWrite };
+}
+
+for (const form of NON_SETTING_FORMS) {
+  test(`"${form.title}" reuses the key of a write that completes during its confirmation`, async (context) => {
+    const { second, keys, submitForm, completeWrite } = await openWindowsWithWrite(context, form);
+    await submitForm(completeWrite);
+    assert.equal(new Set(keys).size, 1);
+    assert.deepEqual(await second.listOpenWrites(), []);
+    // No write is open now, so the same values are a new write.
+    await submitForm(() => undefined);
+    assert.equal(new Set(keys).size, 2);
+  });
+}
+
+test("a confirmation keeps the key of a later write with the same values", async (context) => {
+  const { first, second, keys, state, request, submitForm, completeWrite } = await openWindowsWithWrite(context, NON_SETTING_FORMS[0]);
+  let laterKey;
+  await submitForm(async () => {
+    await completeWrite();
+    state.response = UNKNOWN;
+    await assert.rejects(first.executeWrite(request), /No final result/);
+    laterKey = keys.at(-1);
+  });
+  assert.deepEqual([...new Set(keys)], [keys[0], laterKey]);
+  assert.equal((await second.listOpenWrites())[0].key, laterKey);
+});
+
+test("a dismissed confirmation does not restore a write that has completed", async (context) => {
+  const { second, submitForm, completeWrite } = await openWindowsWithWrite(context, NON_SETTING_FORMS[0]);
+  await submitForm(completeWrite, "dismiss");
+  assert.deepEqual(await second.listOpenWrites(), []);
+});

@@ -1,12 +1,11 @@
-import { executeWrite } from "../api.js";
+import { executeConfirmedWrite, executeWrite } from "../api.js";
 import { createForm, createNote, createPanel, showNotification } from "../components.js";
-import { confirmAction, describeEarlierWrites } from "../open_writes.js";
+import { describeEarlierWrites } from "../open_writes.js";
 
 export const DIGITS = { inputmode: "numeric", pattern: "[0-9]+" };
 
-/** Executes request. It is reported as done only if it is in force in every region, and no earlier write can undo it. */
-export async function executeAndReport(request, description) {
-  const { unconfirmed_regions: regions = [], confirmation_deadline: deadline, earlierWrites } = await executeWrite(request, description);
+/** Reports a response of executeWrite. It is done only if it is in force in every region, and no earlier write can undo it. */
+function reportResponse({ unconfirmed_regions: regions = [], confirmation_deadline: deadline, earlierWrites }, description) {
   if (earlierWrites.length > 0) {
     showNotification("warning", `Not final: ${description}. ${describeEarlierWrites(earlierWrites)} Retry from the list at the top.`);
   }
@@ -20,12 +19,14 @@ export async function executeAndReport(request, description) {
   return undefined;
 }
 
+export async function executeAndReport(request, description) {
+  return reportResponse(await executeWrite(request, description), description);
+}
+
 /** Executes request after a confirmation of description. */
 export async function confirmWrite(description, request) {
-  if (!(await confirmAction(`${description}?`))) {
-    return undefined;
-  }
-  return executeAndReport(request, description);
+  const response = await executeConfirmedWrite(request, description);
+  return response && reportResponse(response, description);
 }
 
 export function createControlPanel(title, note, fields, submitText, action) {

@@ -1,4 +1,4 @@
-import { executeRead, executeWrite, getConsistencyToken, readPrices } from "../api.js";
+import { executeConfirmedWrite, executeRead, getConsistencyToken, readPrices } from "../api.js";
 import {
   createAsyncRegion,
   createBadge,
@@ -14,7 +14,6 @@ import {
 } from "../components.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatInteger, formatTimestamp, formatTimeUntil } from "../format.js";
-import { confirmAction } from "../open_writes.js";
 
 const LEADERBOARD_LENGTH = 10;
 // The bits of an object ID from this index up are the index of its region; see topology.GetObjectRegion.
@@ -27,12 +26,11 @@ const ORDERS = [
 
 /** Cancels a listing with refunds, after a confirmation. The listing's region executes that, so it needs no link to another region. */
 export async function removeListing(listingId, regions) {
-  if (!(await confirmAction(`Cancel listing ${listingId} and refund its bidder?`))) {
-    return undefined;
-  }
   const region = regions[Number(BigInt(listingId) >> OBJECT_REGION_SHIFT)];
-  await executeWrite({ player: region && `${region}:0`, remove_listing: { listing_id: listingId } }, `Cancel listing ${listingId}`);
-  return `Cancelled listing ${listingId}.`;
+  const request = { player: region && `${region}:0`, remove_listing: { listing_id: listingId } };
+  const description = `Cancel listing ${listingId}`;
+  const response = await executeConfirmedWrite(request, description, `${description} and refund its bidder?`);
+  return response && `Cancelled listing ${listingId}.`;
 }
 
 function describePrice(listing) {
