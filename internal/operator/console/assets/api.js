@@ -340,10 +340,11 @@ export async function executeWrite(request, description = Object.keys(request).j
   } catch (error) {
     const isPendingWithoutDeadline = error.outcome === "OUTCOME_PENDING" && record.notAfter === NO_DEADLINE;
     const isWaitingForCreator = request.control_drop && (UNKNOWN_DROP_CODES.includes(error.code) || isPendingWithoutDeadline);
-    if (!isWaitingForCreator || deciders.length < 2) {
+    const mayUseNextRegion = error.code === "region_unreachable" || isWaitingForCreator;
+    if (!mayUseNextRegion || deciders.length < 2) {
       throw error;
     }
-    // This region may lack the drop. Its write stays stored, so it is an earlier write for the next region.
+    // This region is unreachable or may lack the drop. Its write stays stored, so it is an earlier write for the next region.
     return executeWrite(request, description, { remainingDeciders: deciders.slice(1) });
   }
   // One region's drop_closed says nothing of the others, which may still be selling.

@@ -555,3 +555,11 @@ test("a dismissed confirmation does not restore a write that has completed", asy
   await submitForm(completeWrite, "dismiss");
   assert.deepEqual(await second.listOpenWrites(), []);
 });
+
+test("a switch is sent to the next region after region_unreachable", async (context) => {
+  const { executeWrite, listOpenWrites } = await openMockedPage(context, {
+    write: (region) => (region === "europe" ? UNREACHABLE : { ...OK, unconfirmed_regions: ["europe"] }),
+  });
+  assert.deepEqual((await executeWrite(createSwitch(false))).unconfirmed_regions, ["europe"]);
+  assert.deepEqual(listRegions((await listOpenWrites())[0].earlierWrites), ["europe"]);
+});
