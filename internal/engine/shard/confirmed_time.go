@@ -8,16 +8,19 @@ type timeConfirmation struct {
 	isFinal bool
 	// earliestBase is the greatest applied cell time minus the monotonic time at which the node had it.
 	earliestBase hlc.Timestamp
+	// confirmedBase is the last confirmed time minus the monotonic time at which the node had it.
+	confirmedBase hlc.Timestamp
 }
 
 // EstimateCellTime returns the time for decisions outside the log, such as a token's expiry. Call it in each cycle.
-// Until isConfirmed, now may be that of one wrong clock, but is not before the log's time plus the time since it was applied.
+// Until isConfirmed, now may be that of one wrong clock, but is not before the log's time, or the last confirmed one, plus the time since.
 func (e *Engine) EstimateCellTime() (now hlc.Timestamp, isConfirmed bool) {
 	confirmation, logTime := &e.timeConfirmation, e.date.logTime
 	if e.host.HasMajorityTime() && (confirmation.isFinal || !e.date.isUnchecked) {
 		confirmation.isFinal = confirmation.isFinal || logTime != 0
+		confirmation.confirmedBase = e.GetCellTime().Add(-e.now)
 		return e.GetCellTime(), true
 	}
 	confirmation.earliestBase = max(confirmation.earliestBase, logTime.Add(-e.now))
-	return max(e.GetCellTime(), confirmation.earliestBase.Add(e.now)), false
+	return max(e.GetCellTime(), max(confirmation.earliestBase, confirmation.confirmedBase).Add(e.now)), false
 }
