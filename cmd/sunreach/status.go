@@ -75,11 +75,19 @@ func (c *statusCommand) printStatus(status *admin.WorldStatus) {
 	}
 }
 
+// formatMissingState returns the state of a node without a Status.
+func formatMissingState(node admin.NodeReport) string {
+	if node.IsTokenDenied {
+		return "denied"
+	}
+	return "down"
+}
+
 func printNodes(status *admin.WorldStatus) {
 	output := newTable("NODE", "GRPC", "STATE", "REPLICAS", "LEADERS", "OUTBOX", "RSS", "SUPPORTS")
 	for _, node := range status.Nodes {
 		if node.Status == nil {
-			output.addRow(node.Name, node.GRPCAddress, "down", "-", "-", "-", "-", "-")
+			output.addRow(node.Name, node.GRPCAddress, formatMissingState(node), "-", "-", "-", "-", "-")
 			continue
 		}
 		var leaderCount, messageCount uint64

@@ -26,7 +26,7 @@ func (c *upgradeStatusCommand) Run(ctx context.Context) error {
 	for _, node := range status.Nodes {
 		versions := node.GetVersions()
 		if node.Status == nil {
-			output.addRow(node.Name, "down", "-", "-", "-")
+			output.addRow(node.Name, formatMissingState(node), "-", "-", "-")
 			continue
 		}
 		output.addRow(node.Name, node.Status.Version, versions.FormatRange(), versions.Promised, versions.Applied)

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -83,5 +84,18 @@ func TestRestartNoticesANodeThatFailsWhileADepartingOneHangs(t *testing.T) {
 	}
 	if err := restart.Run(ctx, client, world); !errors.Is(err, context.Canceled) {
 		t.Errorf("got error=%v, expected a wait until the cancellation", err)
+	}
+}
+
+func TestStatusDoesNotCallANodeSilentThatDeniesTheToken(t *testing.T) {
+	t.Parallel()
+	world := &topology.World{Regions: topology.Layout{{Name: "europe"}}, Cells: []topology.Cell{{Nodes: []topology.Node{{ID: 1, Name: "a"}}}}}
+	world.Cells[0].Nodes[0].GRPCAddress = serveStatus(t, scriptedStatusService{respond: func(context.Context) error {
+		return status.Error(codes.Unauthenticated, "unknown key")
+	}})
+	client := NewClient(&profile.Profile{})
+	defer client.Close()
+	if problems := client.GetBriefStatus(t.Context(), world).Problems; len(problems) != 1 || !strings.HasPrefix(problems[0], "node a runs, but denies this token") {
+		t.Errorf("problems = %q, expected one about the token", problems)
 	}
 }

@@ -63,6 +63,8 @@ type NodeReport struct {
 	Error  string                 `json:"error,omitempty"`
 	// isUnreachable tells an Error without an answer from one that the node has sent.
 	isUnreachable bool
+	// IsTokenDenied says that Error is the node's refusal of the token, so it runs.
+	IsTokenDenied bool `json:"-"`
 	// isLate says that Status is empty, because the node did not answer within maxReportAge.
 	isLate bool
 }
@@ -165,7 +167,7 @@ func (c *Client) collectReports(ctx context.Context, nodes []topology.Node, requ
 	reports := make([]NodeReport, len(nodes))
 	for index, node := range nodes {
 		reports[index] = NodeReport{Node: node, Status: statuses[index], Error: status.Convert(errs[index]).Message()}
-		reports[index].isUnreachable = isUnreachableError(errs[index])
+		reports[index].isUnreachable, reports[index].IsTokenDenied = isUnreachableError(errs[index]), isTokenDenied(errs[index])
 		if id := statuses[index].GetNodeId(); id != 0 && id != uint32(node.ID) {
 			name := cmp.Or(statuses[index].GetName(), fmt.Sprintf("%d, which was removed,", id))
 			reports[index] = NodeReport{Node: node, Error: fmt.Sprintf("node %s answers at its address", name), isUnreachable: true}

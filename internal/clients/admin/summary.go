@@ -136,6 +136,8 @@ func (s *WorldStatus) FindLink(from, to string) *LinkReport {
 
 func (s *WorldStatus) addNode(node *NodeReport) {
 	switch {
+	case node.IsTokenDenied:
+		s.addProblem("node %s runs, but denies this token. If it lacks the current token-keys.toml, copy that to it; until then it accepts retired tokens. The error is: %s", node.Name, node.Error)
 	case node.Status == nil:
 		s.addProblem("node %s does not answer. Start it, or if its machine is lost run `sunreach topology replace-node %[1]s ADDRESS`. The error is: %s", node.Name, node.Error)
 	case node.isLate:
