@@ -5,4 +5,5 @@
 - **Cause.** That fix asked one shard of each region, but any shard decides a control.
 - **Fix.** Until a drop has ended, a read asks every shard. Afterwards it asks one of each cell: only a cancellation is left, buyers get a rejection either way, and its result waits for every shard that it reaches.
 - **Cost.** While a running or scheduled drop has viewers, each node reads every shard up to 20 times a second for players, and as often for services. The read takes a second round trip, and is `stale` while any shard has no leader.
+  In one run of `launch-day` each, the traffic between regions rose from 198 to 249 bytes per write. Three alternating runs showed no difference in CPU time, and the host's noise hid any in latency.
 - **Test.** `TestGetDropNoticesAControlOfAnyShard`.

@@ -11,6 +11,6 @@
 **Failed attempt.** Checking for a nonempty history exposed every hidden auction, because each history has a `created` event.
 
 **Cost.** Anyone with the ID can read such an auction. Its read still asked the creator, so it was [refused during a cut from it](hidden-auction-is-unreadable-during-cut.md).
-A read of a hidden auction that has ended now includes one lookup in the archive, which that of an unused ID does not. The difference in time was not measured.
+A read of a hidden auction that has ended now includes one lookup in the archive, which [revealed it](followup-5-hidden-auction-read-time.md).
 
 **Test.** `TestHiddenAuctionWithBidStaysReadable`. `TestLateBidOnHiddenAuctionOfCreatorLeavesRejectionsFinal` was meant to check that the lookups at the creator are unaffected, but [they were affected](bids-on-hidden-auction-stay-unavailable.md).

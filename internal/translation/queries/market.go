@@ -1,7 +1,6 @@
 package queries
 
 import (
-	"cmp"
 	"slices"
 
 	"encoding/binary"
@@ -77,7 +76,7 @@ func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
 		return formatter.buildListingResponse(id, report, consistencyToken), nil
 	}
 	if !r.Listings.HasCreated(id) {
-		return formatter.buildListingResponse(id, nil, consistencyToken), nil
+		return r.delayLikeArchive(id, formatter.buildListingResponse(id, nil, consistencyToken))
 	}
 	if owner := r.Shards.GetObjectShard(id); owner != r.Shard { // See PrepareDropLookup.
 		return protocol.BuildReadError(command.CodeUnavailable, "listing_id=%d exists, and belongs to shard %s", id, owner), nil
@@ -97,13 +96,25 @@ func (r *Reader) queryHiddenAuction(id uint64) (*sunreachv1.ReadResponse, DiskQu
 		}
 		return formatter.buildListingResponse(id, nil, consistencyToken)
 	}
-	if refusal := r.checkVisibility(id); refusal != nil || r.Shards.GetObjectShard(id) != r.Shard {
-		return cmp.Or(refusal, buildResponse(nil)), nil
+	if refusal := r.checkVisibility(id); refusal != nil {
+		return refusal, nil
+	}
+	if r.Shards.GetObjectShard(id) != r.Shard {
+		return r.delayLikeArchive(id, buildResponse(nil))
 	}
 	if report := r.Listings.EncodeReport(id); report != nil {
-		return buildResponse(report), nil
+		return r.delayLikeArchive(id, buildResponse(report))
 	}
 	return r.queryArchive(id, buildResponse)
+}
+
+// delayLikeArchive returns response after a lookup in the archive if id may name a drop's auction.
+// A hidden auction that has ended needs that lookup, and must not take longer than an open one or an unused ID.
+func (r *Reader) delayLikeArchive(id uint64, response *sunreachv1.ReadResponse) (*sunreachv1.ReadResponse, DiskQuery) {
+	if !objectid.IsDropAuction(id) {
+		return response, nil
+	}
+	return r.queryArchive(id, func([]byte) *sunreachv1.ReadResponse { return response })
 }
 
 // hasBidHistory also counts a refunded bid and a buyout.

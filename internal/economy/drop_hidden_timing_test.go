@@ -1,0 +1,29 @@
+package economy_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+)
+
+// A read of the store runs on another goroutine, which takes measurably longer.
+func TestHiddenAuctionsAndUnusedIDsAllReadTheStore(t *testing.T) {
+	w := newCheckedWorld(t)
+	createAuction := func() (dropID, listingID uint64) {
+		dropID = w.createDrop(fmt.Sprintf("announces_at: %d opens_at: %[1]d %s", w.now.Add(time.Hour), southAuctionTerms))
+		return dropID, w.getDrop(dropID).GetAuctionListingIds()[0]
+	}
+	_, open := createAuction()
+	cancelledDrop, cancelled := createAuction()
+	w.requireWrite("ok", operator, controlDropFormat, cancelledDrop, "CANCEL")
+	w.advanceWithEntries(time.Minute)
+	w.requireReload()
+	for name, id := range map[string]uint64{"open": open, "cancelled": cancelled, "unused": cancelled + 1} {
+		query := &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
+		_, readDisk := w.byID[southShard].leader.reader.Query(&sunreachv1.ReadRequest{Query: query})
+		requireEqual(t, name+" reads the store", readDisk != nil, true)
+		requireEqual(t, "code of "+name, w.sendQuery("get_listing {listing_id: %d}", id).GetError().GetCode(), "listing_not_found")
+	}
+}
