@@ -26,5 +26,5 @@ their answers, so a peer on 7db0073 is verified too. Only a node that lacks the 
 **Tests.** `TestPeersWithLatentDamageConfirmNoHistory` and `TestVerificationDoesNotCombinePeers` fail without the read, `TestVerificationStoresNoHistoryAndTheRepairFollows` without the deferral,
 and `TestPowerLossDuringRemovalLeavesAWholeSalvageCopyOrNone` without the rename. `TestCopiedReplicasRequireTheOwnerAndAReplicaOfEach` and `TestCopyFromBeforeAnOverrideIsNotVerifiable` check the fourth guard.
 
-The reproduction now keeps the copy. With [the limit on copying](kept-copy-fills-the-disk.md), and once its disk was enlarged, the cell repaired itself, the audit passed, and no retry of 800 changed.
+The reproduction now keeps the copy. With [a limit on copying that was later reverted](kept-copy-fills-the-disk.md), and once its disk was enlarged, the cell repaired itself, the audit passed, and no retry of 800 changed.
 With intact peers the node was ready after 1.9 s. Each case ran once.

@@ -1,15 +1,17 @@
-# A node that had to keep a copy filled its disk and exited
+# A node that has to keep a copy fills its disk and exits (open)
 
 **Found by** a model rerunning [the early deletion's bug](early-deletion-trusts-unread-peer.md) on three real nodes, after its fix.
 
 **Symptom.** No peer could read all history, so the node kept `salvage-1` or `corrupt-1`. It exited with `no space left on device` after 11 s, and its copy could then supply no peer.
+The copy stays intact, and the repair continues on a larger disk.
 
-**Cause.** [Copying waited for space](repairs-1-history-fills-the-disk-without-a-leader.md) only while an empty replica had no leader.
+**Cause.** [Copying waits for space](repairs-1-history-fills-the-disk-without-a-leader.md) only while an empty replica has no leader.
 
-**Fix.** A node requests no history while its disk is nearly full and it has a copy that the repair may delete. It still accepts snapshots and answers its peers, also from a salvage copy.
-Once a peer is complete, the early deletion frees the space.
+**Failed attempt.** Commit 08726b1 requested no history while the disk was nearly full and had a copy that the repair might delete. The node stayed up in the reproduction.
+But a nearly full disk has up to 1 GiB free, and repairs that fitted in it stopped: [copies-1](copies-1-earlier-override-keeps-the-copy.md), [copies-2](copies-2-rebuild-that-fits-stops.md),
+[copies-3](copies-3-moved-directory-still-pauses.md) and [copies-4](copies-4-nearly-full-cell-does-not-repair.md). The first three take one damaged disk, whereas this bug also takes a disk that cannot hold the repair,
+so the commit was reverted. It had also weakened the test that showed the stall.
 
-**Cost.** If no peer becomes complete, the repair waits until the operator adds space, even if it would have fitted in the reserve. `status` reports that disk.
+**Not tried.** A pause at a second, much lower threshold of free space. It needs a bound on what compactions and the log write during the pause.
 
-**Tests.** `TestNearlyFullDiskSuppliesItsCopyAndStoresNoHistory` fails without the fix. `TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica` now deletes its copy after the confirmation, as a node does.
-In the reproduction the node stayed up with either directory.
+**Test.** `TestNodeThatKeepsItsCopyDoesNotFillItsDisk` is expected to fail. With 08726b1 the bug does not show in it.

@@ -9,6 +9,6 @@
 **Fix.** A node that started with salvage copies requests no history while its disk is nearly full and an empty replica has no leader. Nothing more is deleted, and no format or clock is involved.
 
 **Cost.** The other shards' history has one copy less until that shard has a leader, or the operator frees space. The usage is read once a second, so copying can enter the reserve.
-A copy that stays because no peer has all of a shard's history did not defer the requests, which [filled the disk too](kept-copy-fills-the-disk.md).
+A copy that stays because no peer has all of a shard's history does not defer the requests, since replicas repair each other through them. That [can still fill the disk](kept-copy-fills-the-disk.md).
 
 **Test.** `TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica` fails without the fix. The reproduction passes; it was rerun only together with [repairs-2's fix](repairs-2-salvage-copies-fill-the-disk.md).

@@ -79,8 +79,6 @@ type Config struct {
 	Fatal func(error)
 	// IsDiskNearlyFull, if set, reports that only the disk's reserve is free.
 	IsDiskNearlyFull func() bool
-	// HasStoreCopies, if set, reports that the disk has copies of a damaged store that a repair may still delete.
-	HasStoreCopies func() bool
 }
 
 // Tuning holds the sizes and intervals that trade memory against restart and

@@ -81,8 +81,7 @@ func (d *replicaData) setMissingHistory(missing *missingHistory) {
 // requestHistory lets the shards take turns. They wait while a replica receives the
 // snapshot without which it cannot vote.
 func (h *Host) requestHistory() {
-	// A full disk would stop the node, whose copies may have history that its peers lack.
-	if h.now < h.historyDeferredUntil || h.IsDiskNearlyFull() && h.config.HasStoreCopies != nil && h.config.HasStoreCopies() {
+	if h.now < h.historyDeferredUntil {
 		return
 	}
 	var due []*group
@@ -90,6 +89,9 @@ func (h *Host) requestHistory() {
 	for _, g := range h.groups {
 		switch receiver := g.data.historyReceiver; {
 		case g.isEmpty() && g.snapshotReceiver != nil && g.snapshotReceiver.data != nil:
+			return
+		case g.isEmpty() && g.leader == 0 && len(h.config.SalvageCopies) > 0 && h.IsDiskNearlyFull():
+			// ConfirmPeerHistory fails without this leader, so the salvage copies keep the space that the history needs.
 			return
 		case receiver == nil || len(receiver.ranges) == 0:
 		case h.now >= receiver.dueAt && receiver.writeCount < maxHistoryWriteCount:

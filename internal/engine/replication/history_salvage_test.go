@@ -398,9 +398,7 @@ func TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica(t *testin
 		if isDeferred != isNearlyFull {
 			t.Errorf("is_deferred=%t; expected %t", isDeferred, isNearlyFull)
 		}
-		if stopped.start(); isNearlyFull && damaged.pollPeerHistory(5*time.Second) {
-			damaged.salvageCopies = nil
-		}
+		stopped.start()
 		c.waitUntil("every replica has its history", func() bool { return c.countFullCopies() == len(c.nodes) })
 	}
 }

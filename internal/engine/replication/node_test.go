@@ -102,7 +102,6 @@ func (n *node) start() {
 		},
 		Fatal:            func(err error) { p.fatal = err },
 		IsDiskNearlyFull: func() bool { return n.isDiskNearlyFull },
-		HasStoreCopies:   func() bool { return len(n.salvageCopies) > 0 },
 	})
 	c.requireNoError(err)
 	p.runCycle(func() {})

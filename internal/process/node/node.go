@@ -52,8 +52,6 @@ type Node struct {
 	totalsStepSlots *semaphore.Weighted
 	// isStoreTrusted is set by startScrubbing.
 	isStoreTrusted atomic.Bool
-	// hasStoreCopies is set by startSalvageCleanup.
-	hasStoreCopies atomic.Bool
 	diskUsage      atomic.Pointer[vfs.DiskUsage]
 
 	// Copies of the Engine's state, for other goroutines.
@@ -224,7 +222,6 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 			Tuning:           replication.Tuning{ArchivedLogBytes: replication.GetArchivedLogBytes(n.diskUsage.Load().AvailBytes)},
 			SalvageCopies:    disk.ListSalvageReaders(),
 			IsDiskNearlyFull: func() bool { return isNearlyFull(n.diskUsage.Load()) },
-			HasStoreCopies:   n.hasStoreCopies.Load,
 		},
 		CommitInterval: time.Duration(n.config.CommitIntervalMilliseconds * float64(time.Millisecond)),
 		Send:           n.transport.Send,

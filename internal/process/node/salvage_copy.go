@@ -25,13 +25,12 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 	if err == nil && len(names) == 0 && len(disk.ListSetAsideNames()) == 0 {
 		return func() {}
 	}
-	n.hasStoreCopies.Store(true)
-	fileSizes, setAsideBytes := disk.ListSalvagedFileSizes(), disk.SumSetAsideBytes()
+	isRemoved, fileSizes, setAsideBytes := false, disk.ListSalvagedFileSizes(), disk.SumSetAsideBytes()
 	listReplicas := sync.OnceValues(func() ([]replication.CopiedReplica, error) {
 		return n.listCopiedReplicas(slices.Concat(disk.ListSalvageReaders(), disk.ListSetAsideReaders()))
 	})
 	return startPolling(salvageCleanupInterval, func(ctx context.Context) {
-		if !n.hasStoreCopies.Load() {
+		if isRemoved {
 			return
 		}
 		status, err := n.GetReadiness(ctx)
@@ -58,7 +57,7 @@ func (n *Node) startSalvageCleanup(disk *storage.Disk) (stop func()) {
 			n.logger.Error("could not remove the copies of the damaged store", "error", err)
 			return
 		}
-		n.hasStoreCopies.Store(false)
+		isRemoved = true
 		if removed := slices.Concat(names, disk.ListSetAsideNames()); len(removed) > 0 {
 			n.logger.Info("removed the copies of the damaged store", "names", removed, "is_repair_complete", isRepairComplete(status))
 		}
