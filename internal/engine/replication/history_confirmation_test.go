@@ -2,11 +2,13 @@ package replication_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -207,4 +209,42 @@ func TestCopyFromBeforeAnOverrideIsNotVerifiable(t *testing.T) {
 	if owner.process.host.CanVerifyReplicas(replicas) {
 		c.failf("CanVerifyReplicas=true after an override; expected false")
 	}
+}
+
+// newCopyWithMetadataGap returns a copy of the store whose latest checkpoint metadata is in a damaged table.
+// hasOlderVersion means that an intact table has an earlier version of that record.
+func (n *node) newCopyWithMetadataGap(hasOlderVersion bool) damagedCopy {
+	gap := kv.NewPrefixRange(formatBootstrapKey(n.cluster.shards[0], []byte{kv.SpaceReplica})...)
+	return damagedCopy{n.disk.store.NewSnapshot(), gap, func([]byte) bool { return !hasOlderVersion }}
+}
+
+func TestCopyWithDamagedMetadataIsVerifiableOnlyAfterTheOverride(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 3)
+	survivor := c.getNode(3)
+	c.runFor(5 * time.Second)
+	earlierCopies := []damagedCopy{survivor.newCopyWithMetadataGap(true), survivor.newCopyWithMetadataGap(false)}
+	c.getNode(1).restartWithEmptyDisk()
+	c.getNode(2).restartWithEmptyDisk()
+	c.continueFrom(survivor)
+	c.waitUntilHealthy()
+	c.runFor(5 * time.Second)
+	isVerifiable := func(source damagedCopy) bool {
+		replicas, err := replication.ListCopiedReplicas(source, survivor.id, c.world)
+		if err != nil || len(replicas) != 1 {
+			c.failf("replicas=%v with error=%v; expected one", replicas, err)
+		}
+		return survivor.process.host.CanVerifyReplicas(replicas)
+	}
+	if slices.ContainsFunc(earlierCopies, isVerifiable) {
+		c.failf("CanVerifyReplicas=true for a copy from before the override; expected false")
+	}
+	if !isVerifiable(survivor.newCopyWithMetadataGap(true)) {
+		c.failf("CanVerifyReplicas=false for a copy with metadata from after the override; expected true")
+	}
+	var failure error
+	if !isVerifiable(survivor.newCopyWithMetadataGap(false)) {
+		failure = errors.New("CanVerifyReplicas=false for a copy from after the override without readable metadata; expected true")
+	}
+	expectedfailure.Require(t, "copies-1-earlier-override-keeps-the-copy", failure)
 }

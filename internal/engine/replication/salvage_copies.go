@@ -204,7 +204,7 @@ func (s *salvageStep) addRecords(replica *salvagedReplica, isIncluded func(key [
 // CopiedReplica is one generation of a shard in a copy of the store.
 type CopiedReplica struct {
 	Shard topology.ShardID
-	// term is that of its checkpoint, or zero if that is unreadable.
+	// term is at most that of its checkpoint.
 	term uint64
 }
 
@@ -221,10 +221,23 @@ func ListCopiedReplicas(source storage.SalvageReader, node topology.NodeID, worl
 		if err != nil || prefix == nil {
 			return replicas, err
 		}
-		metadata, _ := loadCheckpointMetadata(&prefixReader{source: exactReader{source}, prefix: prefix})
-		replicas = append(replicas, CopiedReplica{topology.ShardID(binary.BigEndian.Uint16(prefix)), metadata.applied.term})
+		replicas = append(replicas, CopiedReplica{topology.ShardID(binary.BigEndian.Uint16(prefix)), readMinimumTerm(source, prefix)})
 		unread.Lower = kv.GetPrefixEnd(prefix)
 	}
+}
+
+// readMinimumTerm returns the term of the latest readable version of a replica's checkpoint metadata, or zero.
+// In a gap that can be an earlier version, whose term is not higher.
+func readMinimumTerm(source storage.SalvageReader, prefix []byte) (term uint64) {
+	keys := kv.Range{Lower: slices.Concat(prefix, metadataKey), Upper: slices.Concat(prefix, metadataKey, []byte{0})}
+	_, _ = source.ScanIntact(keys, func(_, value []byte) bool { // Zero is a lower bound after any error.
+		decoder := wire.NewDecoder(value)
+		if metadata := readCheckpointMetadata(&decoder); decoder.Err() == nil {
+			term = metadata.applied.term
+		}
+		return true
+	})
+	return term
 }
 
 // findFirstPrefix returns the replica prefix of the first readable record in keys, or nil.
