@@ -169,7 +169,8 @@ func runClockSteps(t *testing.T, setBlocked blockFunction) {
 						}
 					})
 					// The deciding region's fast clocks are corrected, and its time is still at half speed at its second action.
-					if region == 0 && offsetSeconds[0] > 0 && stepIndex < 2 && 10+15*stepIndex+2*offsetSeconds[0] > 30 {
+					isSlowed := region == 0 && offsetSeconds[0] > 0 && stepIndex < 2 && 10+15*stepIndex+2*offsetSeconds[0] > 30
+					if hasTimestampStep := offsetSeconds[1] > 0 && stepIndex == 1; isSlowed || hasTimestampStep {
 						expectedfailure.Require(t, "outage-misdated-by-clock-step", err)
 					} else {
 						requireNoError(t, err)

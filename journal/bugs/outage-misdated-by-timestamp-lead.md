@@ -1,4 +1,4 @@
-# An auction sold despite a missed outage, because a cut-off region had fast clocks (fixed, but for one open case)
+# An auction sold despite a missed outage, because a cut-off region had fast clocks (fixed, but for two open cases)
 
 - **Found by** a model testing late closes on real processes. One region was 60 s fast and cut off, and the auction's was stopped. The third paused the drop, or switched trading off, 5.7 s before `closes_at`. The auction sold. Promise DR-4. 7db0073 sells it too.
 - **Cause.** A shard dated a missed change by the age of its timestamp. Without the fast region, timestamps advance at half speed, so a change of 18 s ago seems 9 s old, and an outage half as long.
@@ -15,8 +15,10 @@
   | The deciding cell's time, limited by the receiver's leads before and after the downtime | The fast region is the one that was down |
   | Offsets from the pings between regions | The cells of a region differ, since only two nodes of each region are pinged |
 
-- **Cost.** Five integers in a shard's header, four in each change of the history, and a byte in each entry at half speed. One case of [a step](outage-misdated-by-clock-step.md) now adds too much time instead of too little.
+- **Cost.** Five integers in a shard's header, four in each change of the history, and a byte in each entry at half speed. It caused [pause-ends-dated-differently](pause-ends-dated-differently.md) and [outage-misdated-by-own-slow-clocks](outage-misdated-by-own-slow-clocks.md).
 - **Open case.** The deciding shard was down too since it last reached every region. Its log cannot tell that from a step of its clocks, for which the age is right; see the argument in [outage-misdated-by-clock-step](outage-misdated-by-clock-step.md).
   [time.md](../../docs/time.md#actions-that-arrive-late) lists all conditions under which the age applies.
+- **Second open case**, found by a model testing the fixes of pauses. The fastest region has lost its majority, but one node answers pings. It is not unreachable, so the other shards replace their measurements while their leads decay.
+  An outage of 10 s added 5.0 s before this fix and 1.2 s with it. Its length now comes from the timestamps again. No exact fix was tried: an entry would need to say which regions commit entries. `TestUndetectedDowntimeOfFastRegionShortensNoMissedOutage` is the expected failure.
 - **Tests.** `TestDecayingTimestampLeadDelaysNoMissedOutage`, `TestRandomClockOffsetsAndCutsChangeNoMissedOutage` and `TestClockStepsOfOtherRegionsChangeNoMissedOutage` fail without the fix.
   `TestRestartOfDecidingRegionDuringDecayChangesNoMissedOutage` is the expected failure. On real processes, built with an offset in the nodes' wall clock, an outage of 18 s added 9.03 s before the fix and 18.00 s with it.

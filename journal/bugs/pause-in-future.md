@@ -11,7 +11,7 @@ The start of a current pause and the time of a cancellation had the same mistake
 Only moving the period into the past was rejected on paper, because it widens [pause-added-twice](pause-added-twice.md).
 
 **Cost.** Up to five integers in each action. Where [the age of a timestamp applies](../../docs/time.md#actions-that-arrive-late), a pause shares the trading switch's [error after a step](outage-misdated-by-clock-step.md).
-By reading, that is new in one case: a pause decided without any lead, by a shard that has just been down, and followed by a step forward before it arrives.
+The fix caused [pause-ends-dated-differently](pause-ends-dated-differently.md). Since that was fixed, a shard whose lead has grown since its measurement uses the timestamps again, and this bug remains there.
 
 **Tests.** `TestPauseOfRegionWithFastClocksCountsOnce`, `TestRandomClockOffsetsAndCutsChangeNoMissedPause`, `TestClockStepsOfOtherRegionsChangeNoMissedPause`,
 `TestMissedActionAffectsOnlyAuctionThatHadTimeLeftUnderClockOffsets` and `TestRandomActionsAndFaultsExtendDeadlinesByThePausesUnderTimestampLead` fail without the fix.

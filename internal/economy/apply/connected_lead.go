@@ -23,7 +23,7 @@ const (
 	maxAgeAfterStep = time.Minute
 )
 
-// leadMeasurement says that a shard had lead from timestamp start to end, at both of which it reached every region. It is zero if there is none.
+// leadMeasurement says that a shard had lead from timestamp start to end, at both of which it reached every region. end is zero if there is none.
 type leadMeasurement struct{ lead, start, end hlc.Timestamp }
 
 func (m *leadMeasurement) overlaps(other *leadMeasurement) bool {
@@ -51,7 +51,7 @@ func (c *ConnectedLead) Advance(clock *hlc.LogClock, isDiscontinuous, hasUnreach
 	switch isLower := measured.lead.Sub(lead) > maxLeadDecrease; {
 	case clock.Now.Sub(c.faultAt) < reconnectionDuration:
 		if c.steppedAt != 0 && clock.Now.Sub(c.steppedAt).Abs() > maxAgeAfterStep {
-			*measured = leadMeasurement{}
+			*measured = leadMeasurement{lead: measured.lead} // HasLeadGrown still needs the lead.
 		}
 	case measured.end == 0, c.steppedAt != 0, isLower && clock.Timestamp.Sub(measured.end) > maxDetectionDelay:
 		*measured, c.steppedAt = leadMeasurement{lead, clock.Timestamp, clock.Timestamp}, 0
@@ -130,11 +130,17 @@ func (c *Context) GetDecisionLead() DecisionLead {
 	return DecisionLead{c.ConnectedLead.measurement, c.Clock.Timestamp - c.Clock.Now}
 }
 
+// HasLeadGrown reports whether the shard's lead exceeds its measured one. Another cell's clocks have then stepped forward, or its own back.
+func (c *Context) HasLeadGrown() bool {
+	return (c.Clock.Timestamp - c.Clock.Now).Sub(c.ConnectedLead.measurement.lead) > maxLeadIncrease
+}
+
 // DateDecision returns the time, by this cell's clock, of an action that any shard decided at timestamp. Unless
 // isMeasured, it relies on the age of timestamp, which is exact only if this shard's lead is what it was at the decision.
 func (c *Context) DateDecision(timestamp hlc.Timestamp, origin DecisionLead) (decidedAt hlc.Timestamp, isMeasured bool) {
 	own, lead, age := &c.ConnectedLead.measurement, c.Clock.Timestamp-c.Clock.Now, max(0, c.Clock.Timestamp-timestamp)
-	if !own.overlaps(&origin.measurement) {
+	steppedAt := c.ConnectedLead.steppedAt // The offset is outdated if this cell's clocks may have stepped before the decision, or back.
+	if !own.overlaps(&origin.measurement) || c.HasLeadGrown() || steppedAt != 0 && steppedAt < timestamp-lead {
 		return timestamp - lead, false
 	}
 	measured := timestamp - origin.lead + origin.measurement.lead - own.lead

@@ -25,6 +25,8 @@ type action struct {
 	lead    apply.DecisionLead
 	// timeOffset is timestamp minus the time of the action by this cell's clock. Each shard sets its own, once; see dateActions.
 	timeOffset hlc.Timestamp
+	// isMeasured says that timeOffset is a measured result of apply.Context.DateDecision.
+	isMeasured bool
 }
 
 // getCellTime returns the time of the action by this cell's clock, as deadlines need it.
@@ -166,6 +168,9 @@ func (h actionHistory) append(buffer []byte) []byte {
 	for _, current := range h {
 		buffer = records.AppendIntegers(wire.AppendBool(append(buffer, definitionTagAction), current.isFinal), uint64(current.timestamp), uint64(current.phase))
 		buffer = wire.AppendOptional(current.lead.Append(buffer, definitionTagActionLead), definitionTagActionTimeOffset, uint64(current.timeOffset))
+		if current.isMeasured {
+			buffer = append(buffer, definitionTagActionMeasured)
+		}
 	}
 	return buffer
 }
@@ -177,6 +182,7 @@ func readActionHistory(decoder *wire.Decoder) (history actionHistory) {
 		records.ReadInteger(decoder, &current.phase)
 		current.lead = apply.ReadDecisionLead(decoder, definitionTagActionLead)
 		current.timeOffset = hlc.Timestamp(decoder.ReadOptional(definitionTagActionTimeOffset))
+		current.isMeasured = decoder.SkipTag(definitionTagActionMeasured)
 		history = append(history, current)
 	}
 	return history

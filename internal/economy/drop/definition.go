@@ -34,6 +34,7 @@ const (
 	definitionTagRestoredAt
 	definitionTagActionLead
 	definitionTagActionTimeOffset
+	definitionTagActionMeasured
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,

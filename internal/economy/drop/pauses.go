@@ -33,15 +33,47 @@ func (s *Set) listActions(definition *Definition) actionHistory {
 	return definition.actions.merge(prevailing)
 }
 
-// dateActions returns received with this shard's timeOffset instead of its sender's.
-// A merge keeps that of a known action, so a period that the deadlines include does not move.
-func (s *Set) dateActions(received actionHistory) actionHistory {
-	dated := slices.Clone(received)
-	for index, current := range received {
-		decidedAt, _ := s.DateDecision(current.timestamp, current.lead)
-		dated[index].timeOffset = current.timestamp - decidedAt
+// dateActions returns the actions of received with this shard's timeOffset instead of its sender's.
+// A known action keeps its own, so a period that the deadlines include does not move.
+func (s *Set) dateActions(received *Definition) actionHistory {
+	var known actionHistory
+	if target := s.byID[received.ID]; target != nil {
+		known = slices.Clone(target.actions)
+	}
+	dated := slices.Clone(s.listActions(received))
+	for receivedIndex, current := range dated {
+		index, isKnown := slices.BinarySearchFunc(known, current, compareActions)
+		if !isKnown {
+			known = slices.Insert(known, index, s.dateAction(current, known[:index], known[index:]))
+		}
+		dated[receivedIndex].timeOffset, dated[receivedIndex].isMeasured = known[index].timeOffset, known[index].isMeasured
 	}
 	return dated
+}
+
+// dateAction returns current, which is between the dated actions of earlier and later, with its date. The error of a date that is not
+// measured must not change a pause's length. So both ends get one timeOffset, and the pause is not moved into another.
+func (s *Set) dateAction(current action, earlier, later actionHistory) action {
+	decidedAt, isMeasured := s.DateDecision(current.timestamp, current.lead)
+	if s.HasLeadGrown() { // The step may have followed the action, which its age then dates too early.
+		decidedAt = current.timestamp
+	}
+	adjusted, last := decidedAt, len(earlier)-1
+	isEstimated := func(neighbor action) bool { return !isMeasured || !neighbor.isMeasured }
+	switch {
+	case last >= 0 && earlier[last].phase == PhasePaused && isEstimated(earlier[last]):
+		adjusted, isMeasured = current.timestamp-earlier[last].timeOffset, false
+	case current.phase != PhasePaused:
+	case len(later) > 0 && isEstimated(later[0]):
+		adjusted, isMeasured = current.timestamp-later[0].timeOffset, false
+	case last >= 0 && isEstimated(earlier[last]):
+		adjusted = max(adjusted, earlier[last].getCellTime())
+	}
+	if adjusted != decidedAt {
+		decidedAt, isMeasured = min(adjusted, s.Clock.Now), false
+	}
+	current.timeOffset, current.isMeasured = current.timestamp-decidedAt, isMeasured
+	return current
 }
 
 // getPhaseChangeTime returns the cell time of the prevailing action.

@@ -70,14 +70,33 @@ func (l *Listings) recordSwitchChange(timestamp hlc.Timestamp, isEnabled bool, l
 	decidedAt, isMeasured := l.DateDecision(timestamp, lead)
 	decidedAt, history := min(decidedAt, l.Clock.Now), l.outages.history
 	index, isKnown := slices.BinarySearchFunc(history, timestamp, func(change switchChange, target hlc.Timestamp) int { return cmp.Compare(change.timestamp, target) })
+	change := l.alignSwitchChange(switchChange{timestamp, isEnabled, lead, decidedAt, isMeasured}, history[:index])
 	if isKnown {
-		if known := &history[index]; !known.isMeasured && !slices.ContainsFunc(history[index:], func(change switchChange) bool { return change.isEnabled }) {
-			known.decidedAt, known.isMeasured = min(decidedAt, known.decidedAt), isMeasured
+		if known := &history[index]; !known.isMeasured && !slices.ContainsFunc(history[index:], func(later switchChange) bool { return later.isEnabled }) {
+			known.decidedAt, known.isMeasured = min(change.decidedAt, known.decidedAt), change.isMeasured
 		}
 		history[index].isEnabled = isEnabled || history[index].isEnabled
 		return
 	}
-	l.outages.history = slices.Insert(history, index, switchChange{timestamp, isEnabled, lead, decidedAt, isMeasured}).evictChange()
+	l.outages.history = slices.Insert(history, index, change).evictChange()
+}
+
+// alignSwitchChange returns change, which follows earlier, with a date that is comparable to theirs. The error of a date
+// that is not measured must not change an outage's length. So both ends are dated alike, and the outage is not moved into another.
+func (l *Listings) alignSwitchChange(change switchChange, earlier switchHistory) switchChange {
+	index := len(earlier) - 1
+	for index > 0 && !earlier[index].isEnabled && !earlier[index-1].isEnabled {
+		index--
+	}
+	if index < 0 || earlier[index].isMeasured && change.isMeasured || earlier[index].isEnabled == change.isEnabled {
+		return change
+	}
+	if previous := earlier[index]; change.isEnabled {
+		change.decidedAt, change.isMeasured = min(previous.decidedAt+change.timestamp-previous.timestamp, l.Clock.Now), false
+	} else if change.decidedAt < previous.decidedAt {
+		change.decidedAt, change.isMeasured = previous.decidedAt, false
+	}
+	return change
 }
 
 // evictChange enforces maxSwitchChangeCount. A change that repeats the previous value matters
