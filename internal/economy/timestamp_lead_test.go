@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -243,5 +244,35 @@ func TestPauseOnBothSidesOfCutCountsOnceUnderClockOffsets(t *testing.T) {
 			w.advanceWithEntries(11 * time.Second)
 			requireNoError(t, w.checkExtension(w.auctionID, w.closesAt, 13*time.Second))
 		})
+	}
+}
+
+// The west's clocks are fast. The finalization is 2 s into a pause of a draw and an auction that the south has created.
+func TestFinalizationDuringPauseUnderTimestampLeadCountsItOnce(t *testing.T) {
+	for _, lead := range []time.Duration{0, 5 * time.Second, 40 * time.Second} {
+		for _, duration := range []time.Duration{3 * time.Second, 18 * time.Second, 50 * time.Second} {
+			t.Run(fmt.Sprintf("lead=%v/duration=%v", lead, duration), func(t *testing.T) {
+				w := newCheckedWorld(t)
+				w.setVersion(format.Version2)
+				w.cellTimeOffsets[1] = lead
+				auctionDropID, auction, _ := w.createSouthAuction("south:0")
+				drawID := w.requireWrite("ok", "south:0", createDropFormat, "regions: 'south' stock_count: 1 mode: DROP_MODE_DRAW entry_duration_ms: 60000").Reference
+				closesAt := w.now.Add(time.Minute)
+				controlDrops := func(action string) {
+					w.requireWrite("ok", operator, controlDropFormat, auctionDropID, action)
+					w.requireWrite("ok", operator, controlDropFormat, drawID, action)
+				}
+				w.advanceWithEntries(time.Second)
+				controlDrops("PAUSE")
+				w.advanceWithEntries(2 * time.Second)
+				w.setVersion(format.Latest)
+				w.advanceWithEntries(duration - 2*time.Second)
+				controlDrops("RESUME")
+				w.advanceWithEntries(time.Second)
+				requireNoError(t, w.checkExtension(auction, closesAt, duration))
+				drawClosesAt := hlc.Timestamp(w.getShardView(southShard, drawID).GetDraw().GetClosesAt())
+				requireEqual(t, "extension of the draw", drawClosesAt.Sub(closesAt).Round(time.Millisecond), duration)
+			})
+		}
 	}
 }

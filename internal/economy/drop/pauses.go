@@ -208,7 +208,7 @@ func (s *Set) markOlderTimeCounted(target *Drop, end hlc.Timestamp) {
 		target.actions = s.listActions(&target.Definition)
 		target.blocked.counted = target.blocked.counted.Add(market.Period{Start: target.Terms.OpensAt, End: end})
 		if s.markDirty(target); target.Phase == PhasePaused {
-			target.blocked.pausedAt = cmp.Or(target.phaseChangedAt, end)
+			target.blocked.pausedAt = min(cmp.Or(target.phaseChangedAt, end), end) // A timestamp may be ahead of the cell time.
 		}
 	}
 }
