@@ -2,6 +2,7 @@ package economy_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -455,6 +456,32 @@ func TestPauseOfRegionWithFastClocksCountsOnce(t *testing.T) {
 			w.advanceWithEntries(25 * time.Second)
 			// A south that is up refuses bids until its own resumption, a second after the east's.
 			requireNoError(t, w.checkAuctionExtension(auction, closesAt, time.Duration(11+len(shards))*time.Second))
+		})
+	}
+}
+
+// The south misses up to 300 repetitions of a pause through both other regions, and gets their queues one after the other.
+func TestPausesRepeatedThroughTwoRegionsCountOnce(t *testing.T) {
+	for seed := range getSeedCount() {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random, w := rand.New(rand.NewPCG(seed, 12)), newCheckedWorld(t)
+			id, auction, _ := w.createSouthAuction(operator)
+			closesAt, pausedAt, restart := w.now.Add(time.Minute), w.now, w.stopRegion(2)
+			for range 150 + random.IntN(150) {
+				w.requireWrite("ok", choose(random, operator, "west:0"), controlDropFormat, id, "PAUSE")
+				w.advanceWithEntries(time.Duration(50+random.IntN(100)) * time.Millisecond)
+			}
+			w.requireWrite("ok", operator, controlDropFormat, id, "RESUME")
+			expected := w.now.Sub(pausedAt)
+			restart()
+			w.restoreLinks()
+			w.isolateRegion(topology.RegionID(seed%2), true)
+			w.advanceWithEntries(15 * time.Second)
+			w.requireReload()
+			w.healNetwork()
+			w.advanceWithEntries(12 * time.Second)
+			requireNoError(t, w.checkExtension(auction, closesAt, expected))
 		})
 	}
 }

@@ -250,7 +250,7 @@ func (s *Set) addMissedTime(target *Drop, period market.Period) {
 	if added == 0 {
 		return
 	}
-	target.blocked.counted = target.blocked.counted.Add(period)
+	target.blocked.counted = target.blocked.counted.Join(period)
 	s.markDirty(target)
 	// An earlier period may still arrive, so a deadline before this one moves too. Without such a period it stays in the past.
 	target.visitAuctions(s.Shard, s.Layout, func(_ int, id uint64) { s.listings.ExtendAuction(id, added) })

@@ -27,6 +27,19 @@ func (p Periods) Add(added Period) Periods {
 	return append(p[max(0, len(p)+1-maxPeriodCount):], added)
 }
 
+// Join is Add in a new slice, but extends added by the periods that it overlaps or adjoins, and removes those.
+func (p Periods) Join(added Period) Periods {
+	var separate Periods
+	for _, period := range p {
+		if period.Start <= added.End && added.Start <= period.End {
+			added = Period{min(added.Start, period.Start), max(added.End, period.End)}
+		} else {
+			separate = append(separate, period)
+		}
+	}
+	return separate.Add(added)
+}
+
 // Merge returns the latest distinct periods of both, in order. The result does not depend on the order of merges.
 func (p Periods) Merge(other Periods) Periods {
 	merged := slices.Concat(p, other)
