@@ -120,3 +120,28 @@ func TestLossDelaysTheExpectedShareOfPackets(t *testing.T) {
 		t.Errorf("%d of %d packets were retransmitted, expected about 10%%", delayedCount, packetCount)
 	}
 }
+
+func TestProxyDoesNotForwardAnAbandonedAttempt(t *testing.T) {
+	emulator, _, listener := startEmulator(t)
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	fmt.Fprintf(client, "CONNECT %s HTTP/1.1\r\n\r\n", listener.Addr())
+	if isClosedByPeer(accepted) {
+		t.Error("an open connection counts as closed")
+	}
+	if err := client.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	// The rest of the stream is only its end, so this read returns once that has arrived.
+	emulator.serveTunnel(accepted, endpoint{outbound: new(link), inbound: new(link)}, func() { _, _ = accepted.Read(make([]byte, 1)) })
+	if response, _ := io.ReadAll(client); len(response) > 0 {
+		t.Errorf("response = %q, expected none", response)
+	}
+}
