@@ -812,6 +812,8 @@ type Drop struct {
 	ShardEndedAuctionCount uint32 `protobuf:"varint,305,opt,name=shard_ended_auction_count,json=shardEndedAuctionCount,proto3" json:"shard_ended_auction_count,omitempty"`
 	// Between nodes only, from cluster version 3: 1 plus the phase that the operators' controls have set on the answering shard.
 	ShardPhase uint32 `protobuf:"varint,306,opt,name=shard_phase,json=shardPhase,proto3" json:"shard_phase,omitempty"`
+	// Between nodes only, with shard_phase: the timestamp of the control that set it, or zero.
+	ShardPhaseChangedAt int64 `protobuf:"varint,307,opt,name=shard_phase_changed_at,json=shardPhaseChangedAt,proto3" json:"shard_phase_changed_at,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,350,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -949,6 +951,13 @@ func (x *Drop) GetShardEndedAuctionCount() uint32 {
 func (x *Drop) GetShardPhase() uint32 {
 	if x != nil {
 		return x.ShardPhase
+	}
+	return 0
+}
+
+func (x *Drop) GetShardPhaseChangedAt() int64 {
+	if x != nil {
+		return x.ShardPhaseChangedAt
 	}
 	return 0
 }
@@ -2346,7 +2355,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xef\x04\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xa5\x05\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2364,7 +2373,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x12sold_auction_count\x18\xb0\x02 \x01(\rR\x10soldAuctionCount\x12:\n" +
 	"\x19shard_ended_auction_count\x18\xb1\x02 \x01(\rR\x16shardEndedAuctionCount\x12 \n" +
 	"\vshard_phase\x18\xb2\x02 \x01(\rR\n" +
-	"shardPhase\x12,\n" +
+	"shardPhase\x124\n" +
+	"\x16shard_phase_changed_at\x18\xb3\x02 \x01(\x03R\x13shardPhaseChangedAt\x12,\n" +
 	"\x11consistency_token\x18\xde\x02 \x01(\tR\x10consistencyToken\"\x9e\x01\n" +
 	"\x04Draw\x12\x1b\n" +
 	"\tseed_hash\x18\x01 \x01(\fR\bseedHash\x12\x12\n" +

@@ -688,6 +688,13 @@ func (m *Drop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.ShardPhaseChangedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardPhaseChangedAt))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.ShardPhase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardPhase))
 		i--
@@ -2329,6 +2336,9 @@ func (m *Drop) SizeVT() (n int) {
 	}
 	if m.ShardPhase != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardPhase))
+	}
+	if m.ShardPhaseChangedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardPhaseChangedAt))
 	}
 	l = len(m.ConsistencyToken)
 	if l > 0 {
@@ -4922,6 +4932,25 @@ func (m *Drop) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardPhase |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 307:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardPhaseChangedAt", wireType)
+			}
+			m.ShardPhaseChangedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardPhaseChangedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10087,6 +10116,25 @@ func (m *Drop) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardPhase |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 307:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardPhaseChangedAt", wireType)
+			}
+			m.ShardPhaseChangedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardPhaseChangedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

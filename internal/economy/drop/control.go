@@ -166,6 +166,9 @@ func (s *Set) settleControl(hold *holds.Hold, settlement *message.Settlement) {
 	}
 }
 
+// GetPhaseTimestamp returns the timestamp of the prevailing action, on which all shards agree once they have every action.
+func (d *Definition) GetPhaseTimestamp() hlc.Timestamp { return d.phaseChangedAt }
+
 var phasesByAction = map[command.DropAction]Phase{
 	command.DropActionPause: PhasePaused, command.DropActionResume: PhaseActive,
 	command.DropActionClose: PhaseClosed, command.DropActionCancel: PhaseCancelled,

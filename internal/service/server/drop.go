@@ -68,14 +68,15 @@ func (r *dropReader) readDrop(ctx context.Context, request *sunreachv1.ReadReque
 		if drop == nil {
 			return response, err
 		}
-		waitForPhases := r.startShardReads(ctx, request, r.listPhaseShards(drop, bucketResponses != nil))
-		isBehind, isUnconfirmed := r.checkAuctionEnds(ctx, request, response)
-		phaseResponses := slices.Concat(bucketResponses, waitForPhases())
-		isBehind, isUnconfirmed = isBehind || hasDifferentPhase(drop, phaseResponses), isUnconfirmed || slices.Contains(phaseResponses, nil)
+		auctionShards := r.listAuctionShards(drop)
+		shardResponses := r.startShardReads(ctx, request, slices.Concat(auctionShards, r.listPhaseShards(drop, auctionShards, bucketResponses != nil)))()
+		isBehind := r.checkAuctionEnds(response, auctionShards, shardResponses[:len(auctionShards)])
+		shardResponses = append(shardResponses, bucketResponses...)
+		isBehind = isBehind || hasDifferentPhase(drop, shardResponses)
 		if isSelling := markSellingBuckets(drop, bucketResponses); !isBehind && !isSelling || time.Now().After(deadline) {
-			drop.Stale = drop.GetStale() || isBehind || isUnconfirmed || isScheduleBehind(drop, startTime) ||
+			drop.Stale = drop.GetStale() || isBehind || slices.Contains(shardResponses, nil) || isScheduleBehind(drop, startTime) ||
 				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
-			drop.ShardEndedAuctionCount, drop.ShardPhase = 0, 0
+			clearShardFields(drop)
 			r.recordProgress(drop)
 			return response, err
 		}
@@ -175,26 +176,37 @@ func isScheduleBehind(drop *sunreachv1.Drop, startTime int64) bool {
 	return drop.GetState() == "scheduled" && drop.GetTerms().GetOpensAt() <= startTime
 }
 
-// checkAuctionEnds reports whether response, the creator's view, lacks the end of an auction, and whether a shard did not answer.
-// It reads the shards after the creator, so that an equal count means the same auctions. It extends response's token to them.
-func (r *dropReader) checkAuctionEnds(ctx context.Context, request *sunreachv1.ReadRequest, response *sunreachv1.ReadResponse) (isBehind, isUnconfirmed bool) {
-	drop := response.GetDrop()
+// clearShardFields removes what only nodes exchange.
+func clearShardFields(drop *sunreachv1.Drop) {
+	drop.ShardEndedAuctionCount, drop.ShardPhase, drop.ShardPhaseChangedAt = 0, 0, 0
+}
+
+// listAuctionShards returns the shards of the auctions of drop, except its creator, while one is open.
+func (r *dropReader) listAuctionShards(drop *sunreachv1.Drop) (shards []topology.ShardID) {
 	if drop.GetOpenAuctionCount() == 0 {
-		return false, false
+		return nil
 	}
-	var shards []topology.ShardID
 	for _, id := range drop.GetAuctionListingIds() {
 		if owner := r.getShardMap().GetObjectShard(id); owner != topology.GetObjectCreator(drop.GetDropId()) && !slices.Contains(shards, owner) {
 			shards = append(shards, owner)
 		}
 	}
+	return shards
+}
+
+// checkAuctionEnds reports whether response, the creator's view, lacks the end of an auction. The auctions'
+// shards must be read after the creator, so that an equal count means the same auctions. It extends response's token to them.
+func (r *dropReader) checkAuctionEnds(response *sunreachv1.ReadResponse, shards []topology.ShardID, shardResponses []*sunreachv1.ReadResponse) (isBehind bool) {
+	drop := response.GetDrop()
+	if drop.GetOpenAuctionCount() == 0 {
+		return false
+	}
 	endedCount := int64(drop.GetShardEndedAuctionCount())
-	shardResponses := r.startShardReads(ctx, request, shards)()
 	for _, shardResponse := range shardResponses {
-		endedCount, isUnconfirmed = endedCount+int64(shardResponse.GetDrop().GetShardEndedAuctionCount()), isUnconfirmed || shardResponse == nil
+		endedCount += int64(shardResponse.GetDrop().GetShardEndedAuctionCount())
 	}
 	response.ConsistencyToken = r.formatAuctionToken(parseShardToken(response), shards, shardResponses)
-	return endedCount > int64(drop.GetTerms().GetAuctionCount()-drop.GetOpenAuctionCount()), isUnconfirmed
+	return endedCount > int64(drop.GetTerms().GetAuctionCount()-drop.GetOpenAuctionCount())
 }
 
 // formatAuctionToken adds to creatorToken the time by which each of shards has applied the drop's

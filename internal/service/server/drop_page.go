@@ -141,6 +141,7 @@ func (r *dropReader) readRegionView(ctx context.Context, region topology.RegionI
 			break
 		}
 	}
-	listed.Stale, listed.ShardEndedAuctionCount, listed.ShardPhase = true, 0, 0
+	listed.Stale = true
+	clearShardFields(listed)
 	return listed
 }

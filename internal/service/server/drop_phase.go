@@ -8,13 +8,13 @@ import (
 )
 
 // listPhaseShards returns the further shards whose phase the read of drop, the creator's view, compares. Any shard can
-// decide a control, which is in force there before the creator hears of it. Once a drop has ended, only the result
-// of a cancellation shows that, and it waits for the other shards. So one shard of each cell suffices then.
-func (r *dropReader) listPhaseShards(drop *sunreachv1.Drop, hasReadBuckets bool) (shards []topology.ShardID) {
+// decide a control, which is in force there before the creator hears of it. Once a drop has ended there, only its buckets and
+// auctionShards can sell, and the result of a cancellation waits for the other shards. So one shard of each cell suffices then.
+func (r *dropReader) listPhaseShards(drop *sunreachv1.Drop, auctionShards []topology.ShardID, hasReadBuckets bool) (shards []topology.ShardID) {
 	if drop.GetShardPhase() == 0 || drop.GetState() == "cancelled" {
 		return nil
 	}
-	readShards := []topology.ShardID{topology.GetObjectCreator(drop.GetDropId())}
+	readShards := append([]topology.ShardID{topology.GetObjectCreator(drop.GetDropId())}, auctionShards...)
 	if hasReadBuckets {
 		for _, bucket := range drop.GetBuckets() {
 			readShards = append(readShards, topology.ShardID(bucket.GetShard()))
@@ -31,10 +31,10 @@ func (r *dropReader) listPhaseShards(drop *sunreachv1.Drop, hasReadBuckets bool)
 	return slices.DeleteFunc(shards, isRead)
 }
 
-// hasDifferentPhase reports whether one of responses has another phase than drop, the creator's view.
+// hasDifferentPhase reports whether one of responses has another prevailing control than drop, the creator's view.
 func hasDifferentPhase(drop *sunreachv1.Drop, responses []*sunreachv1.ReadResponse) bool {
 	return drop.GetShardPhase() != 0 && slices.ContainsFunc(responses, func(response *sunreachv1.ReadResponse) bool {
-		phase := response.GetDrop().GetShardPhase()
-		return phase != 0 && phase != drop.GetShardPhase()
+		view := response.GetDrop()
+		return view.GetShardPhase() != 0 && (view.GetShardPhase() != drop.GetShardPhase() || view.GetShardPhaseChangedAt() != drop.GetShardPhaseChangedAt())
 	})
 }

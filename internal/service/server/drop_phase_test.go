@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 var shardPhases = map[string]uint32{"open": 1, "sold_out": 1, "paused": 2, "closed": 3, "cancelled": 4}
@@ -90,6 +91,34 @@ func TestGetDropNoticesAControlOfAnyShard(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The second shard of the west has an open auction.
+func TestGetDropIsStaleWhileAnAuctionsShardHasAnotherControl(t *testing.T) {
+	for name, test := range map[string]struct {
+		creatorState     string
+		auctionChangedAt int64
+	}{"a close that the shard lacks": {"closed", 0}, "a pause and a resumption that the creator lacks": {"open", 5}} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
+				view := &sunreachv1.Drop{
+					DropId: 1, State: test.creatorState, Terms: &sunreachv1.CreateDrop{AuctionCount: 1}, OpenAuctionCount: 1,
+					AuctionListingIds: []uint64{objectid.NewDropAuction(westShards[1], 0, 0)},
+				}
+				if id == westShards[1] {
+					view.State, view.ShardPhaseChangedAt = "open", test.auctionChangedAt
+				}
+				view.ShardPhase = shardPhases[view.State]
+				return view
+			})
+			reader.getWorld = func() *topology.World {
+				return &topology.World{Cells: []topology.Cell{{Shards: []topology.ShardID{0}}, {Shards: westShards}}}
+			}
+			if response, err := reader.readDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
+				t.Errorf("%s: got {%v} and error=%v, expected a stale drop", name, response, err)
+			}
+		})
 	}
 }
 

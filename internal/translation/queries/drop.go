@@ -129,7 +129,7 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	view := r.buildDrop(source)
 	view.ShardEndedAuctionCount = r.Drops.CountEndedAuctions(source)
 	if r.Version >= format.Version3 {
-		view.ShardPhase = 1 + uint32(source.Phase)
+		view.ShardPhase, view.ShardPhaseChangedAt = 1+uint32(source.Phase), int64(source.GetPhaseTimestamp())
 	}
 	return &sunreachv1.ReadResponse{ConsistencyToken: r.formatDropToken(source, view), Result: &sunreachv1.ReadResponse_Drop{Drop: view}}
 }
