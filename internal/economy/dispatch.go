@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/sulvane/sunreach/internal/base/format"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -129,16 +130,12 @@ func (s *State) applySettlement(settlement *message.Settlement) error {
 }
 
 func (s *State) applySettingNotice(notice *message.Notice) error {
-	setting, origin, err := notice.ReadSetting()
-	if err != nil {
+	s.context.SettingDecidedAt = hlc.Timestamp(notice.Arguments.Signed)
+	err := s.applySetting(notice.Payload)
+	if s.context.SettingDecidedAt = 0; err != nil {
 		return err
 	}
-	s.context.SettingOrigin, s.context.SettingDecidedAt = origin, s.context.DateSetting(origin)
-	err = s.applySetting(setting)
-	if s.context.SettingOrigin, s.context.SettingDecidedAt = (apply.SettingOrigin{}), 0; err != nil {
-		return err
-	}
-	if !settings.IsTradingSwitch(setting) || !s.listings.DeferAcknowledgement(notice) {
+	if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
 		s.holds.AcknowledgeSetting(notice)
 	}
 	return nil

@@ -20,14 +20,10 @@ type restrictedAuction struct {
 
 // runRestrictedAuctions runs test for each kind of restriction. Those of subjects with the prefix "remote" are decided in the east.
 func runRestrictedAuctions(t *testing.T, subjects []string, test func(a *restrictedAuction, isImposed bool)) {
-	runRestrictedAuctionsInWorld(t, func(t *testing.T) *world { return newCheckedWorld(t) }, subjects, test)
-}
-
-func runRestrictedAuctionsInWorld(t *testing.T, createWorld func(*testing.T) *world, subjects []string, test func(a *restrictedAuction, isImposed bool)) {
 	for _, subject := range subjects {
 		for _, isImposed := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/imposed=%t", subject, isImposed), func(t *testing.T) {
-				w, bidderShard := createWorld(t), topology.ShardID(0)
+				w, bidderShard := newCheckedWorld(t), topology.ShardID(0)
 				if subject != "remote_bidder" {
 					bidderShard = southShard
 				}

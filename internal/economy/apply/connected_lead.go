@@ -148,26 +148,3 @@ func (c *Context) DateDecision(timestamp hlc.Timestamp, origin DecisionLead) (de
 	decidedAt = min(max(measured, timestamp-lead-age), timestamp-lead+age)
 	return decidedAt, decidedAt == measured
 }
-
-// SettingOrigin has the cell time and the DecisionLead of the entry that first sent a setting.
-type SettingOrigin struct {
-	CellTime hlc.Timestamp
-	Lead     DecisionLead
-}
-
-// DateSetting converts origin.CellTime to this cell's clock if the offset between the cells is measured. Otherwise it returns
-// that time unchanged, which is exact for right clocks, whereas the age of a timestamp depends on the clocks of every region.
-func (c *Context) DateSetting(origin SettingOrigin) hlc.Timestamp {
-	own, steppedAt := &c.ConnectedLead.measurement, c.ConnectedLead.steppedAt
-	offset := origin.Lead.measurement.lead - own.lead
-	// An offset within maxLeadIncrease may be only the delays of messages.
-	if !own.overlaps(&origin.Lead.measurement) || offset.Sub(0).Abs() <= maxLeadIncrease {
-		return origin.CellTime
-	}
-	// If this cell's clocks may have stepped before the decision, the age of its timestamp must confirm the offset.
-	measured, estimated := origin.CellTime+offset, origin.CellTime+origin.Lead.lead-(c.Clock.Timestamp-c.Clock.Now)
-	if steppedAt != 0 && steppedAt < max(measured, estimated) && measured.Sub(estimated).Abs() > maxLeadIncrease {
-		return origin.CellTime
-	}
-	return measured
-}

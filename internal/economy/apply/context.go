@@ -62,8 +62,7 @@ type Context struct {
 	LatestTime hlc.Timestamp
 	// Caller and Evidence are the current command's, and nil while a message is applied.
 	Caller, Evidence []byte
-	// SettingOrigin is that of the current message.KindSetting, and SettingDecidedAt its DateSetting. Both are zero if it has none.
-	SettingOrigin    SettingOrigin
+	// SettingDecidedAt is the sender's cell time at which the current message.KindSetting was first sent, or zero if it has none.
 	SettingDecidedAt hlc.Timestamp
 	// IsTargetAbsent says that the current command's target is known not to exist.
 	IsTargetAbsent bool

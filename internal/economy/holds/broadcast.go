@@ -62,15 +62,13 @@ func (t *Table) StartBroadcast(request *command.Command, operator *holdings.Play
 
 func (t *Table) sendSetting(hold *Hold, setting []byte) {
 	sent := broadcast{deadline: t.context.Clock.Now.Add(broadcastTimeout)}
-	var origin apply.SettingOrigin
-	if t.context.Version >= format.Version3 {
-		// The receiver compares it with deadlines, which are in cell time. A timestamp includes any region's lead.
-		origin = apply.SettingOrigin{CellTime: t.context.Clock.Now, Lead: t.context.GetDecisionLead()}
-	}
-	notice := message.NewSettingNotice(setting, origin)
-	notice.Player = t.context.GetPlayerID(hold.Value.Account)
 	for _, shard := range t.context.Layout.ListShards() {
-		if notice.HoldID = 0; t.context.IsReachable(shard.Region()) {
+		notice := message.Notice{Kind: message.KindSetting, Player: t.context.GetPlayerID(hold.Value.Account), Payload: setting}
+		if t.context.Version >= format.Version3 {
+			// The receiver compares it with deadlines, which are in cell time. A timestamp includes any region's lead.
+			notice.Arguments.Signed = int64(t.context.Clock.Now)
+		}
+		if t.context.IsReachable(shard.Region()) {
 			notice.HoldID = hold.Key
 			hold.Value.acknowledgementCount++
 			sent.outstandingCounts[shard.Region()]++

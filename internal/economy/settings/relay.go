@@ -22,7 +22,8 @@ func (r *Registers) relaySetting(origin topology.ShardID, kind message.SettingKi
 	if origin == r.Shard {
 		return
 	}
-	notice := message.NewSettingNotice(append([]byte{byte(kind)}, setting...), r.SettingOrigin)
+	notice := message.Notice{Kind: message.KindSetting, Payload: append([]byte{byte(kind)}, setting...)}
+	notice.Arguments.Signed = int64(r.SettingDecidedAt)
 	for _, shard := range r.Layout.ListShards() {
 		if shard != origin && isRelayLink(r.Shard, shard) {
 			r.Messages.SendNotice(shard, &notice)
