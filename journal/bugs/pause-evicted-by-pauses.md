@@ -6,14 +6,14 @@
 
 **Cause.** The history has 128 actions, and each repeated pause had a period of its own.
 
-**Fix**, in version 3. If over half of a full history is final pauses that directly follow another, it evicts the shortest of them, whose period joins the previous one.
+**Fix**, in version 3. If a full history has over 48 final pauses that directly follow another, it evicts the shortest of them, whose period joins the previous one.
 A merge therefore compares the final periods of the two histories, and no longer their actions.
 
 **Rejected on paper.** Evicting a repeated pause whenever there is one. In a history of distinct pauses that would select a long one, which a concurrent resumption may precede.
 
-**Cost.** If a concurrent resumption just before an evicted pause arrives, that pause is missing until its own message arrives. It was the shortest of at least 65.
+**Cost.** If a concurrent resumption just before an evicted pause arrives, that pause is missing until its own message arrives. It was the shortest of at least 49.
 
-**Open.** A region that misses more than 56 to 64 separate pauses, and first hears from a third region, still counts only the latest. A larger history only moves that limit. `TestFirstOfManySeparateMissedPausesIsListed` is the expected failure.
+**Open.** A region that misses more than 64 separate pauses, or 32 if they were repeated, and first hears from a third region, still counts only the latest. A larger history only moves that limit. `TestFirstOfManySeparateMissedPausesIsListed` is the expected failure.
 
 **Tests.** `TestRepeatedActionsEvictNoMissedPause/PAUSE`, `TestRepeatedPausesAroundDowntimeCountInFull` and `TestMergesOfRepeatedActionsListExactlyThePausedTime` fail without the fix.
 On real processes, a pause of 22.4 s added 14.0 s before the fix, and 22.5 s with it.

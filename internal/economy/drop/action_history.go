@@ -60,8 +60,8 @@ func (h actionHistory) merge(other ...action) actionHistory {
 }
 
 // findEvictionIndex returns the index of a repeated resumption, or else of a repeated pause, or else of the oldest action.
-// A repeated pause may follow a resumption that has yet to arrive, so such pauses keep half of the history.
-// A recent resumption may end a pause that has yet to arrive, so it is kept too.
+// A recent resumption may end a pause that has yet to arrive, and a repeated pause may follow such a resumption.
+// The two kinds therefore keep up to half of the history.
 func (h actionHistory) findEvictionIndex() int {
 	const recentActionCount = 16
 	if index, count := h[:len(h)-recentActionCount+1].findShortestRepetition(func(previous, current action) bool {
@@ -71,7 +71,7 @@ func (h actionHistory) findEvictionIndex() int {
 	}
 	if index, count := h.findShortestRepetition(func(previous, current action) bool {
 		return previous.isFinal && current.isFinal // The period of previous then includes that of current.
-	}); count > maxActionCount/2 {
+	}); count > maxActionCount/2-recentActionCount {
 		return index
 	}
 	return 0

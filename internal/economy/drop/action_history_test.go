@@ -85,3 +85,22 @@ func TestFirstOfManySeparateMissedPausesIsListed(t *testing.T) {
 	}
 	expectedfailure.Require(t, "pause-evicted-by-pauses", failure)
 }
+
+func TestRepetitionsOfBothKindsEvictNoneOfFewSeparatePauses(t *testing.T) {
+	var history actionHistory
+	var timestamp hlc.Timestamp
+	addActions := func(phase Phase, count int) {
+		for range count {
+			timestamp++
+			history = history.merge(action{timestamp: timestamp, phase: phase}).markFinal(func(action) bool { return true })
+		}
+	}
+	for index := range 25 {
+		addActions(PhasePaused, 1+3*min(1, index/4))
+		addActions(PhaseActive, 1)
+	}
+	addActions(PhaseActive, 16)
+	if periods := history.listFinalPauses(nil); len(periods) != 25 {
+		t.Errorf("pause_count=%d, expected 25", len(periods))
+	}
+}
