@@ -485,3 +485,36 @@ func TestPausesRepeatedThroughTwoRegionsCountOnce(t *testing.T) {
 		})
 	}
 }
+
+// The east's shard hears of each of the west's pauses late, so it counts two adjacent periods for each.
+func TestConcurrentPauseCountsOnceAfterManyLaterPauses(t *testing.T) {
+	w := newCheckedWorld(t)
+	id := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000 regions: 'east'")
+	auction, closesAt := w.getDrop(id).GetAuctionListingIds()[0], w.now.Add(time.Minute)
+	var expected time.Duration
+	pauseInWest := func(duringPause func()) {
+		pausedAt := w.now
+		w.isolateRegion(0, true)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(100 * time.Millisecond)
+		w.restoreLinks()
+		w.isolateRegion(2, true)
+		w.runUntilIdle()
+		w.advanceWithEntries(100 * time.Millisecond)
+		duringPause()
+		expected += w.now.Sub(pausedAt)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "RESUME")
+		w.advanceWithEntries(100 * time.Millisecond)
+	}
+	w.isolateRegion(2, true)
+	pauseInWest(func() {
+		w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(10 * time.Second)
+	})
+	for range 40 {
+		pauseInWest(func() {})
+	}
+	w.healNetwork()
+	w.advanceWithEntries(12 * time.Second)
+	requireNoError(t, w.checkExtension(auction, closesAt, expected))
+}

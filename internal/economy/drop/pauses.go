@@ -198,7 +198,7 @@ func (s *Set) recordPhase(target *Drop, merged *Definition, isNew bool) {
 	case merged.Phase == PhasePaused && !wasPaused:
 		blocked.pausedAt = s.Clock.Now
 	case merged.Phase != PhasePaused && wasPaused:
-		blocked.counted, blocked.pausedAt = blocked.counted.Add(s.getLocalPause(target)), 0
+		blocked.counted, blocked.pausedAt = blocked.counted.Join(s.getLocalPause(target)), 0
 	}
 }
 
