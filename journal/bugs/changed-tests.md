@@ -80,3 +80,8 @@
 | `TestCountedRangeIsCompleteOnlyWithEveryRecord` | Its body moved to a function, which it calls without restores | As strict |
 | `TestReplicasRecoverUncountedHistoryAroundDifferentBlocks`, as restored | Adds the gap that ends at a unit's boundary | Stricter than before the restoration. ea48765's gap of a whole unit, which also starts at a boundary, is **still absent** |
 | `TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord`, as restored | Adds values, gaps and lost ranges | Stricter than before the restoration. `TestOpenStoresServeEveryRecordAfterLosingDifferentTables` checks serving, for counted records only |
+| `TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica` | 08726b1 made it delete the copy itself | **Weaker; restored** by that commit's revert, after three repairs had stalled |
+| `TestRepairCanFreeTheStoreOfACorruptLog`, `FuzzDecodeFrame`, the console's test of panels-2 | Ordinary tests; more seeds | Stricter |
+| `TestPauseOfRegionWithFastClocksCountsOnce` | Its expected failure required 12 s, although right clocks give 13 s too | Corrected. It does not show the bug, which `TestPauseOnBothSidesOfCutCountsOnceUnderClockOffsets` does |
+| `TestFreshStatusOmitsReplicasOfNodeThatFailsWhileAnotherIsSilent`, `TestAddedNodeCanStartOnlyOnceItsTopologyIsRecorded` | One more assertion each | Stricter |
+| The test world of `internal/service/history` | Its readers have a cell time, as a leader's do | As strict |
