@@ -32,7 +32,6 @@ const (
 	headerTagPrecedingVersion
 	headerTagEpochClock
 	headerTagSkippedIDs
-	headerTagConnectedLead
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -111,7 +110,7 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	for _, skipped := range s.skippedIDs {
 		buffer = records.AppendIntegers(append(buffer, headerTagSkippedIDs), skipped.first, skipped.end)
 	}
-	return s.context.ConnectedLead.Append(s.context.EpochClock.Append(buffer, headerTagEpochClock), headerTagConnectedLead)
+	return s.context.EpochClock.Append(buffer, headerTagEpochClock)
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -148,7 +147,6 @@ func (s *State) loadHeader(header []byte) error {
 		s.skippedIDs = append(s.skippedIDs, idRange{decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
 	s.context.EpochClock = apply.ReadEpochClock(&decoder, headerTagEpochClock)
-	s.context.ConnectedLead = apply.ReadConnectedLead(&decoder, headerTagConnectedLead)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

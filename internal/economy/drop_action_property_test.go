@@ -156,11 +156,9 @@ func (m *actionModel) checkDeadline(shard topology.ShardID, closesAt int64) {
 	}
 }
 
-// runActionModel gives every shard lead, as a region with fast clocks and no auctions would.
-func runActionModel(t *testing.T, seed uint64, lead time.Duration) {
+func runActionModel(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 9))
 	w := newWorld(t, testLayout, seed)
-	w.cellTimeOffsets[outageRegionCount] = lead
 	w.advanceWithEntries(outageStepDuration)
 	m := &actionModel{
 		outageModel: &outageModel{world: w, allShards: w.shards}, createdAt: w.now,
@@ -233,16 +231,7 @@ func TestRandomActionsAndFaultsExtendDeadlinesByThePauses(t *testing.T) {
 	for seed := range getSeedCount() * 10 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runActionModel(t, seed, 0)
-		})
-	}
-}
-
-func TestRandomActionsAndFaultsExtendDeadlinesByThePausesUnderTimestampLead(t *testing.T) {
-	for seed := range getSeedCount() * 3 {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			runActionModel(t, seed, 20*time.Second)
+			runActionModel(t, seed)
 		})
 	}
 }

@@ -432,12 +432,22 @@ func TestRepeatedPausesAroundDowntimeCountInFull(t *testing.T) {
 
 // The east's clocks are 20 s fast. The south is down during its pause, or is cut off and repeats both actions.
 func TestPauseOfRegionWithFastClocksCountsOnce(t *testing.T) {
-	for bugID, isDown := range map[string]bool{"pause-in-future": true, "pause-added-twice": false} {
-		t.Run(bugID, func(t *testing.T) {
-			w := newCheckedWorld(t)
+	// A pause on both sides of the cut blocks the south for one more second. The cases without a bugID have right clocks.
+	for _, test := range []struct {
+		bugID            string
+		isDown           bool
+		offset, expected time.Duration
+	}{
+		{"pause-in-future", true, 20 * time.Second, 12 * time.Second},
+		{"", true, 0, 12 * time.Second},
+		{"pause-added-twice", false, 6 * time.Second, 13 * time.Second},
+		{"", false, 0, 13 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("is_down=%t/offset=%v", test.isDown, test.offset), func(t *testing.T) {
+			w, isDown := newCheckedWorld(t), test.isDown
 			id, auction, _ := w.createSouthAuction(operator)
 			closesAt, restart := w.now.Add(time.Minute), func() {}
-			w.eastClockOffset = 20 * time.Second
+			w.eastClockOffset = test.offset
 			w.advanceWithEntries(time.Second)
 			shards, pausedAt := []string{operator, "south:0"}, w.now
 			if w.isolateRegion(2, true); isDown {
@@ -454,8 +464,11 @@ func TestPauseOfRegionWithFastClocksCountsOnce(t *testing.T) {
 			}
 			w.healNetwork()
 			w.advanceWithEntries(25 * time.Second)
-			// A south that is up refuses bids until its own resumption, a second after the east's.
-			requireNoError(t, w.checkAuctionExtension(auction, closesAt, time.Duration(11+len(shards))*time.Second))
+			if err := w.checkAuctionExtension(auction, closesAt, test.expected); test.bugID == "" {
+				requireNoError(t, err)
+			} else {
+				expectedfailure.Require(t, test.bugID, err)
+			}
 		})
 	}
 }

@@ -12,13 +12,12 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/drop"
-	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag,
-// a partSlowedTime and the receipts apply first. Without a partCellTime, the cell time is the timestamp.
+// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag
+// and the receipts apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
 const (
@@ -33,7 +32,6 @@ const (
 	partMark
 	partClockStep
 	partMaxTimeLag
-	partSlowedTime
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -76,8 +74,8 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 	b.parts = binary.AppendUvarint(b.parts, sequence)
 }
 
-// AddCellTime adds the other fields of entryTime to the entry whose timestamp Finish gets next.
-// An entry of format.Version1 has none, and one of format.Version2 only the cell time and continuity.
+// AddCellTime adds the cell time, continuity, step and lag of the entry whose timestamp
+// Finish gets next. An entry of format.Version1 has none, and one of format.Version2 no step or lag.
 func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	if b.Version != format.Version1 && (entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous) {
 		b.parts = binary.AppendUvarint(append(b.parts, partCellTime, byte(entryTime.Continuity)), uint64(entryTime.CellTime))
@@ -87,9 +85,6 @@ func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	}
 	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.MaxLag > 0 {
 		b.parts = binary.AppendUvarint(append(b.parts, partMaxTimeLag), uint64(entryTime.MaxLag))
-	}
-	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.IsSlowed {
-		b.parts = append(b.parts, partSlowedTime)
 	}
 }
 
@@ -139,10 +134,6 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.context.EpochClock.Advance(checked.time.CellTime)
 	s.context.LatestTime = max(s.context.Clock.Now, checked.time.CellTime.Add(checked.time.MaxLag))
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
-	if s.context.Version >= format.Version3 {
-		isAfterGap := previousTime != 0 && s.context.Clock.Now.Sub(previousTime).Abs() >= market.MinDowntime
-		s.context.ConnectedLead.Advance(&s.context.Clock, isAfterGap || checked.time.IsSlowed, s.context.Unreachable != 0)
-	}
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
 	if isUpgrade {
@@ -224,7 +215,6 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.clockStep = time.Duration(decoder.ReadUvarint())
 	case partMaxTimeLag:
 		p.maxTimeLag = time.Duration(decoder.ReadUvarint())
-	case partSlowedTime:
 	default:
 		decoder.Fail()
 	}

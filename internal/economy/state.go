@@ -86,7 +86,6 @@ func newState(shard topology.ShardID) *State {
 	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
 	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.recordTradingChange
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
-	s.settings.AppendTradingDecision = s.listings.AppendSwitchDecision
 	s.trail = trail.New(&s.context)
 	s.quotas = quota.NewMeter(services)
 	s.quotas.CountOpenTrades = s.trades.CountOpened

@@ -57,9 +57,6 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		if part.tag == partMaxTimeLag {
 			checked.time.MaxLag = part.maxTimeLag
 		}
-		if part.tag == partSlowedTime {
-			checked.time.IsSlowed = true
-		}
 		if part.tag == partReceipt {
 			checked.receipts = append(checked.receipts, part.receipt)
 		}

@@ -96,8 +96,6 @@ type world struct {
 	eastClockOffset time.Duration
 	// cellTimeOffsets is added to each region's cell time. Timestamps follow the fastest region.
 	cellTimeOffsets [topology.MaxRegionCount]time.Duration
-	// hybridClocks, unless nil, has each region's clocks. Otherwise all regions have one timestamp.
-	hybridClocks []regionClocks
 	// hasFollowers is false in benchmarks.
 	hasFollowers bool
 	getDelay     func(source, destination topology.ShardID) time.Duration
@@ -223,9 +221,7 @@ func (w *world) commitEntry(shard *testShard) {
 		}
 	}
 	timestamp := w.now.Add(w.eastClockOffset + slices.Max(w.cellTimeOffsets[:]))
-	if w.hybridClocks != nil {
-		timestamp = w.addHybridTime(shard)
-	} else if cellTime := w.getCellTime(shard.id); cellTime != timestamp {
+	if cellTime := w.getCellTime(shard.id); cellTime != timestamp {
 		shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: cellTime})
 	}
 	shard.builder.AddEntropy(shard.leader.state, w.random)
@@ -310,11 +306,7 @@ func (w *world) runCycle() (hasProgressed bool) {
 	}
 	for _, shard := range w.shards {
 		hasWork := shard.builder.SizeBytes() > 0 || w.isolated == 0 && shard.leader.state.Outbox().HasReleasableMessages(0)
-		now := w.getCellTime(shard.id)
-		if w.hybridClocks != nil {
-			now = max(now, shard.leader.state.GetClock().Now)
-		}
-		if deadline := shard.leader.state.GetNextDeadline(); hasWork || deadline != 0 && deadline <= now {
+		if deadline := shard.leader.state.GetNextDeadline(); hasWork || deadline != 0 && deadline <= w.getCellTime(shard.id) {
 			w.commitEntry(shard)
 			hasProgressed = true
 		}

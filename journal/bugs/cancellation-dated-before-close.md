@@ -1,5 +1,7 @@
 # cancellation-dated-before-close: a cancellation after an auction's close refunded its winner
 
+**Status.** Its cause, this fix and its tests were [reverted together](measured-offsets-reverted.md).
+
 **Found by** a model testing the fixes of pauses, on real processes. A regression of 54c2282. Promises G5-1 and TM-3.
 
 **How it showed.** The auction's region was down. Another stalled for 2 s, and cancelled the drop 5 s after the close. The third region's clocks then stepped forward by 20 s. The auction was cancelled.

@@ -82,6 +82,6 @@
 | `TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord`, as restored | Adds values, gaps and lost ranges | Stricter than before the restoration. `TestOpenStoresServeEveryRecordAfterLosingDifferentTables` checks serving, for counted records only |
 | `TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica` | 08726b1 made it delete the copy itself | **Weaker; restored** by that commit's revert, after three repairs had stalled |
 | `TestRepairCanFreeTheStoreOfACorruptLog`, `FuzzDecodeFrame`, the console's test of panels-2 | Ordinary tests; more seeds | Stricter |
-| `TestPauseOfRegionWithFastClocksCountsOnce` | Its expected failure required 12 s, although right clocks give 13 s too | Corrected. It does not show the bug, which `TestPauseOnBothSidesOfCutCountsOnceUnderClockOffsets` does |
+| `TestPauseOfRegionWithFastClocksCountsOnce` | Its expected failure required 12 s, although right clocks give 13 s too | Two readers confirmed 13 s. It now has an offset at which that fails, and both cases also run with right clocks; that last change had no second reader |
 | `TestFreshStatusOmitsReplicasOfNodeThatFailsWhileAnotherIsSilent`, `TestAddedNodeCanStartOnlyOnceItsTopologyIsRecorded` | One more assertion each | Stricter |
 | The test world of `internal/service/history` | Its readers have a cell time, as a leader's do | As strict |

@@ -19,16 +19,4 @@ It cures one case and worsens another. By reading, it also makes a fast clock wi
 One reboot is between "off" and "on", and the other after both. Either order gives the same clock readings, logs and messages, but the outages differ by 15 s.
 A third region could tell them apart, but it may be unreachable when the auction must continue.
 
-**Narrowed** by the fix of [outage-misdated-by-timestamp-lead](outage-misdated-by-timestamp-lead.md). That dated an action exactly if it preceded every possible step of its own cell, and the two shards were connected before.
-Of 30 cases (five steps, of the deciding or the third region, before, during or after an outage of 10 s), 8 were wrong and 3 remained. In all three the deciding region's fast clocks are corrected:
-
-| Correction | Before | With that fix |
-| --- | --- | --- |
-| By 15 s, before the outage | 5 s | 5 s |
-| By 4 s, during it | 7.5 s | 11.5 s |
-| By 15 s, during it | 7.5 s | 20 s |
-
-That fix caused [new errors](pause-ends-dated-differently.md), and their fix takes the length from the timestamps after any possible step. So the three cases add too little time again,
-and two more are wrong again: a step of 15 s forward during the outage, of either region, adds 25 s. Missed [pauses](pause-in-future.md) have the same five wrong cases.
-
-**Tests.** `TestClockStepOfAnotherRegionShortensNoMissedOutage` and those five cases of `TestClockStepsOfOtherRegionsChangeNoMissedOutage` and `TestClockStepsOfOtherRegionsChangeNoMissedPause` are expected failures.
+**Test.** `TestClockStepOfAnotherRegionShortensNoMissedOutage`, an expected failure.

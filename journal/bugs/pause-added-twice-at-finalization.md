@@ -1,5 +1,7 @@
 # pause-added-twice-at-finalization: a draw that was paused during `upgrade finalize` got the pause twice
 
+**Status.** Its cause, this fix and its tests were [reverted together](measured-offsets-reverted.md).
+
 **Found by** a model testing the fixes of pauses, on real processes. A regression of 54c2282. Promises DR-4 and TM-3.
 
 **How it showed.** Another region's clocks were 40 s fast. A pause of 10 s around the finalization added 18 s to the draw.

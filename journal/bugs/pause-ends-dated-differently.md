@@ -1,5 +1,7 @@
 # pause-ends-dated-differently: a missed pause added no time if only one of its actions had a lead
 
+**Status.** Its cause, this fix and its tests were [reverted together](measured-offsets-reverted.md).
+
 **Found by** a model testing the fixes of pauses, on real processes. A regression of 2d6b155 and 54c2282. Promises DR-4 and TM-3.
 
 **How it showed.** A region was down during a pause of 10 s, and the deciding shard stalled for 2 s or failed over. Then the fastest region was cut off, or a third region's clocks stepped by 20 s. The auction got 0 s. At 9712491 it got 10 s.

@@ -14,7 +14,7 @@
   | The earlier of the last two | The sender is slow, or a third region's lead has grown |
   | The timestamp if the receiver has no lead, else the cell time | The sender is fast, or a lead ends during the downtime |
 
-- **Reverted attempt.** 1bb3130 sent the `DecisionLead` of [outage-misdated-by-timestamp-lead](outage-misdated-by-timestamp-lead.md) with every setting. That corrected constant offsets, though not this bug's test, whose clocks step as the downtime begins.
+- **Reverted attempt.** 1bb3130 sent the lead of [the measured offsets](measured-offsets-reverted.md) with every setting. That corrected constant offsets, though not this bug's test, whose clocks step as the downtime begins.
   A model testing it (phases-1) corrected a cell's error of 3 s gradually while a region was down. Freezes still got the old offset, so 12 auctions sold to a frozen player, or 11 won ones were cancelled, when all clocks were right again.
   A gradual correction leaves no trace in the log, so no shard can tell that its measurement is outdated.
 - **Test.** `TestRestrictionTimeDoesNotDependOnClocksOfDecidingRegion`, an expected failure.

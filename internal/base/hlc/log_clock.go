@@ -30,8 +30,6 @@ type EntryTime struct {
 	Step time.Duration
 	// MaxLag is how early CellTime may be. It is zero if the leader has measured its time.
 	MaxLag time.Duration
-	// IsSlowed says that the shard's time runs at half speed, because its cell's clocks have stepped back.
-	IsSlowed bool
 }
 
 // LogClock is a shard's replicated time: a function of the entries that it has applied.

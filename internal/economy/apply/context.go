@@ -42,9 +42,7 @@ type Context struct {
 	Epoch      uint64
 	EpochClock EpochClock
 	Clock      hlc.LogClock
-	// ConnectedLead relates Clock to the clocks of other shards.
-	ConnectedLead ConnectedLead
-	Catalog       *catalog.Catalog
+	Catalog    *catalog.Catalog
 	// Currencies caches the catalog's currency IDs.
 	Currencies []catalog.AssetID
 	// IsCatalogDirty means that a patch has changed Catalog since the last checkpoint began.

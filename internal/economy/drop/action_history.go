@@ -7,7 +7,6 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
-	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/market"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
@@ -22,15 +21,7 @@ type action struct {
 	// isFinal says that each shard adds the time from this pause to the next action to its deadlines. An extension
 	// cannot be undone, so it is unset while an action in between may still be queued; see syncPendingPauses.
 	isFinal bool
-	lead    apply.DecisionLead
-	// timeOffset is timestamp minus the time of the action by this cell's clock. Each shard sets its own, once; see dateActions.
-	timeOffset hlc.Timestamp
-	// isMeasured says that timeOffset is a measured result of apply.Context.DateDecision.
-	isMeasured bool
 }
-
-// getCellTime returns the time of the action by this cell's clock, as deadlines need it.
-func (a action) getCellTime() hlc.Timestamp { return a.timestamp - a.timeOffset }
 
 func compareActions(a, b action) int {
 	return cmp.Or(cmp.Compare(a.timestamp, b.timestamp), cmp.Compare(a.phase, b.phase))
@@ -110,8 +101,7 @@ func (h actionHistory) lacksPauseOf(other actionHistory) bool {
 func (h actionHistory) iterateEndedPauses() iter.Seq2[action, market.Period] {
 	return func(yield func(action, market.Period) bool) {
 		for index := 0; index+1 < len(h) && h[index].phase < PhaseClosed; index++ {
-			start := h[index].getCellTime()
-			if h[index].phase == PhasePaused && !yield(h[index], market.Period{Start: start, End: max(start, h[index+1].getCellTime())}) {
+			if h[index].phase == PhasePaused && !yield(h[index], market.Period{Start: h[index].timestamp, End: h[index+1].timestamp}) {
 				return
 			}
 		}
@@ -167,10 +157,6 @@ func (h actionHistory) listPendingPauses() (periods market.Periods) {
 func (h actionHistory) append(buffer []byte) []byte {
 	for _, current := range h {
 		buffer = records.AppendIntegers(wire.AppendBool(append(buffer, definitionTagAction), current.isFinal), uint64(current.timestamp), uint64(current.phase))
-		buffer = wire.AppendOptional(current.lead.Append(buffer, definitionTagActionLead), definitionTagActionTimeOffset, uint64(current.timeOffset))
-		if current.isMeasured {
-			buffer = append(buffer, definitionTagActionMeasured)
-		}
 	}
 	return buffer
 }
@@ -180,9 +166,6 @@ func readActionHistory(decoder *wire.Decoder) (history actionHistory) {
 		current := action{isFinal: decoder.ReadBool()}
 		records.ReadInteger(decoder, &current.timestamp)
 		records.ReadInteger(decoder, &current.phase)
-		current.lead = apply.ReadDecisionLead(decoder, definitionTagActionLead)
-		current.timeOffset = hlc.Timestamp(decoder.ReadOptional(definitionTagActionTimeOffset))
-		current.isMeasured = decoder.SkipTag(definitionTagActionMeasured)
 		history = append(history, current)
 	}
 	return history

@@ -32,9 +32,6 @@ const (
 	definitionTagAnnounced
 	definitionTagAnnouncementVersion
 	definitionTagRestoredAt
-	definitionTagActionLead
-	definitionTagActionTimeOffset
-	definitionTagActionMeasured
 )
 
 // These are set in the encoded phase of a definition that has a field of format.Version3,

@@ -219,7 +219,7 @@ func (s *Set) applyDefinition(setting []byte) error {
 
 // learnDrop merges definition into what the shard knows.
 func (s *Set) learnDrop(definition *Definition) *Drop {
-	definition.actions = s.dateActions(definition)
+	definition.actions = s.listActions(definition)
 	target := s.byID[definition.ID]
 	isNew := target == nil
 	if isNew {

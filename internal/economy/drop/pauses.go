@@ -33,59 +33,11 @@ func (s *Set) listActions(definition *Definition) actionHistory {
 	return definition.actions.merge(prevailing)
 }
 
-// dateActions returns the actions of received with this shard's timeOffset instead of its sender's.
-// A known action keeps its own, so a period that the deadlines include does not move.
-func (s *Set) dateActions(received *Definition) actionHistory {
-	var known actionHistory
-	if target := s.byID[received.ID]; target != nil {
-		known = slices.Clone(target.actions)
-	}
-	dated := slices.Clone(s.listActions(received))
-	for receivedIndex, current := range dated {
-		index, isKnown := slices.BinarySearchFunc(known, current, compareActions)
-		if !isKnown {
-			known = slices.Insert(known, index, s.dateAction(current, known[:index], known[index:]))
-		}
-		dated[receivedIndex].timeOffset, dated[receivedIndex].isMeasured = known[index].timeOffset, known[index].isMeasured
-	}
-	return dated
-}
-
-// dateAction returns current, which is between the dated actions of earlier and later, with its date. The error of a date that is not
-// measured must not change a pause's length. So both ends get one timeOffset, and the pause is not moved into another.
-func (s *Set) dateAction(current action, earlier, later actionHistory) action {
-	decidedAt, isMeasured := s.DateDecision(current.timestamp, current.lead)
-	if s.HasLeadGrown() { // The step may have followed the action, which its age then dates too early.
-		decidedAt = current.timestamp
-	}
-	adjusted, last := decidedAt, len(earlier)-1
-	isEstimated := func(neighbor action) bool { return !isMeasured || !neighbor.isMeasured }
-	switch {
-	case last >= 0 && earlier[last].phase == PhasePaused && isEstimated(earlier[last]):
-		adjusted, isMeasured = current.timestamp-earlier[last].timeOffset, false
-	case current.phase != PhasePaused:
-	case len(later) > 0 && isEstimated(later[0]):
-		adjusted, isMeasured = current.timestamp-later[0].timeOffset, false
-	case last >= 0 && isEstimated(earlier[last]):
-		adjusted = max(adjusted, earlier[last].getCellTime())
-	}
-	if adjusted != decidedAt {
-		decidedAt, isMeasured = min(adjusted, s.Clock.Now), false
-	}
-	current.timeOffset, current.isMeasured = current.timestamp-decidedAt, isMeasured
-	return current
-}
-
-// getPhaseChangeTime returns the cell time of the prevailing action.
-func (d *Definition) getPhaseChangeTime() hlc.Timestamp {
-	return d.phaseChangedAt - d.actions.findAction(action{timestamp: d.phaseChangedAt, phase: d.Phase}).timeOffset
-}
-
 // recordAction adds to controlled the change of the phase of target that this shard has decided. The pause that it ends
 // is final. After a resumption every known pause is, because players need the remaining time at once.
 func (s *Set) recordAction(controlled *Definition, target *Drop) {
 	if controlled.hasDeadlines() {
-		decided := action{timestamp: controlled.phaseChangedAt, phase: controlled.Phase, lead: s.GetDecisionLead()}
+		decided := action{timestamp: controlled.phaseChangedAt, phase: controlled.Phase}
 		controlled.actions = target.actions.merge(decided).markFinal(func(pause action) bool {
 			return decided.phase == PhaseActive || pause.timestamp == target.phaseChangedAt
 		})
@@ -150,9 +102,9 @@ func (s *Set) getPendingPauseDuration(target *Drop) (duration hlc.Timestamp) {
 // getStopTime returns the time of the earliest cancellation, or else of the prevailing action.
 func (d *Definition) getStopTime() hlc.Timestamp {
 	if index := slices.IndexFunc(d.actions, func(candidate action) bool { return candidate.phase == PhaseCancelled }); index >= 0 {
-		return d.actions[index].getCellTime()
+		return d.actions[index].timestamp
 	}
-	return d.getPhaseChangeTime()
+	return d.phaseChangedAt
 }
 
 // getPauseStart returns the time from which the current pause counts, or zero if there is none or it is from format.Version1.
@@ -160,7 +112,7 @@ func (d *Definition) getPauseStart() hlc.Timestamp {
 	if d.Phase != PhasePaused || d.phaseChangedAt == 0 {
 		return 0
 	}
-	return max(d.getPhaseChangeTime(), d.Terms.OpensAt)
+	return max(d.phaseChangedAt, d.Terms.OpensAt)
 }
 
 // getLocalPause returns the part of the current pause for which the shard has known of it. It is empty if there is none.
@@ -208,7 +160,7 @@ func (s *Set) markOlderTimeCounted(target *Drop, end hlc.Timestamp) {
 		target.actions = s.listActions(&target.Definition)
 		target.blocked.counted = target.blocked.counted.Add(market.Period{Start: target.Terms.OpensAt, End: end})
 		if s.markDirty(target); target.Phase == PhasePaused {
-			target.blocked.pausedAt = min(cmp.Or(target.phaseChangedAt, end), end) // A timestamp may be ahead of the cell time.
+			target.blocked.pausedAt = cmp.Or(target.phaseChangedAt, end)
 		}
 	}
 }

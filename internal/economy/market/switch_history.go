@@ -7,7 +7,6 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
-	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
 
@@ -26,8 +25,6 @@ const (
 	maxSwitchChangeCount = 2 * maxPeriodCount
 	// switchChangeTag precedes each change in a record or a message.
 	switchChangeTag = 5
-	// These precede its optional fields, and follow the tags of recordOutages.
-	switchChangeTagLead, switchChangeTagMeasured = 8, 9
 )
 
 // switchChange is a change of the trading switch that the shard has heard of, even if a later one had superseded it.
@@ -35,10 +32,8 @@ type switchChange struct {
 	// timestamp identifies and orders the change.
 	timestamp hlc.Timestamp
 	isEnabled bool
-	lead      apply.DecisionLead
-	// decidedAt is the time of the change by this cell's clock. These are results of apply.Context.DateDecision.
-	decidedAt  hlc.Timestamp
-	isMeasured bool
+	// decidedAt is the time of the change by this cell's clock.
+	decidedAt hlc.Timestamp
 }
 
 // switchHistory has the latest changes, in order.
@@ -47,56 +42,32 @@ type switchHistory []switchChange
 func (h switchHistory) append(buffer []byte) []byte {
 	for _, change := range h {
 		buffer = records.AppendIntegers(wire.AppendBool(append(buffer, switchChangeTag), change.isEnabled), uint64(change.timestamp), uint64(change.decidedAt))
-		if buffer = change.lead.Append(buffer, switchChangeTagLead); change.isMeasured {
-			buffer = append(buffer, switchChangeTagMeasured)
-		}
 	}
 	return buffer
 }
 
 func readSwitchHistory(decoder *wire.Decoder) (history switchHistory) {
 	for decoder.SkipTag(switchChangeTag) {
-		change := switchChange{isEnabled: decoder.ReadBool(), timestamp: hlc.Timestamp(decoder.ReadUvarint()), decidedAt: hlc.Timestamp(decoder.ReadUvarint())}
-		change.lead, change.isMeasured = apply.ReadDecisionLead(decoder, switchChangeTagLead), decoder.SkipTag(switchChangeTagMeasured)
-		history = append(history, change)
+		history = append(history, switchChange{isEnabled: decoder.ReadBool(), timestamp: hlc.Timestamp(decoder.ReadUvarint()), decidedAt: hlc.Timestamp(decoder.ReadUvarint())})
 	}
 	return history
 }
 
 // recordSwitchChange adds a change of the trading switch to the history.
-func (l *Listings) recordSwitchChange(timestamp hlc.Timestamp, isEnabled bool, lead apply.DecisionLead) {
-	// A date that is not measured is too late until the shard has had a recent message, so the earliest one prevails until the outage ends.
+func (l *Listings) recordSwitchChange(timestamp hlc.Timestamp, isEnabled bool) {
+	// Timestamps follow the fastest region's clock and cell time does not, so only the change's age carries over.
+	// That is too small until the shard has had a recent message, so the earliest result prevails until the outage ends.
 	// Deadlines may then include the outage, and would get it again at another date.
-	decidedAt, isMeasured := l.DateDecision(timestamp, lead)
-	decidedAt, history := min(decidedAt, l.Clock.Now), l.outages.history
+	decidedAt, history := l.Clock.Now-max(0, l.Clock.Timestamp-timestamp), l.outages.history
 	index, isKnown := slices.BinarySearchFunc(history, timestamp, func(change switchChange, target hlc.Timestamp) int { return cmp.Compare(change.timestamp, target) })
-	change := l.alignSwitchChange(switchChange{timestamp, isEnabled, lead, decidedAt, isMeasured}, history[:index])
 	if isKnown {
-		if known := &history[index]; !known.isMeasured && !slices.ContainsFunc(history[index:], func(later switchChange) bool { return later.isEnabled }) {
-			known.decidedAt, known.isMeasured = min(change.decidedAt, known.decidedAt), change.isMeasured
+		if !slices.ContainsFunc(history[index:], func(change switchChange) bool { return change.isEnabled }) {
+			history[index].decidedAt = min(decidedAt, history[index].decidedAt)
 		}
 		history[index].isEnabled = isEnabled || history[index].isEnabled
 		return
 	}
-	l.outages.history = slices.Insert(history, index, change).evictChange()
-}
-
-// alignSwitchChange returns change, which follows earlier, with a date that is comparable to theirs. The error of a date
-// that is not measured must not change an outage's length. So both ends are dated alike, and the outage is not moved into another.
-func (l *Listings) alignSwitchChange(change switchChange, earlier switchHistory) switchChange {
-	index := len(earlier) - 1
-	for index > 0 && !earlier[index].isEnabled && !earlier[index-1].isEnabled {
-		index--
-	}
-	if index < 0 || earlier[index].isMeasured && change.isMeasured || earlier[index].isEnabled == change.isEnabled {
-		return change
-	}
-	if previous := earlier[index]; change.isEnabled {
-		change.decidedAt, change.isMeasured = min(previous.decidedAt+change.timestamp-previous.timestamp, l.Clock.Now), false
-	} else if change.decidedAt < previous.decidedAt {
-		change.decidedAt, change.isMeasured = previous.decidedAt, false
-	}
-	return change
+	l.outages.history = slices.Insert(history, index, switchChange{timestamp, isEnabled, decidedAt}).evictChange()
 }
 
 // evictChange enforces maxSwitchChangeCount. A change that repeats the previous value matters
@@ -120,11 +91,6 @@ func (h switchHistory) evictChange() switchHistory {
 // AppendSwitchHistory appends the changes that the shard has heard of.
 func (l *Listings) AppendSwitchHistory(buffer []byte) []byte { return l.outages.history.append(buffer) }
 
-// AppendSwitchDecision appends to such a history the change that the current entry decides.
-func (l *Listings) AppendSwitchDecision(buffer []byte, timestamp hlc.Timestamp, isEnabled bool) []byte {
-	return switchHistory{{timestamp: timestamp, isEnabled: isEnabled, lead: l.GetDecisionLead()}}.append(buffer)
-}
-
 // MergeSwitchHistory records the changes that another shard's AppendSwitchHistory wrote,
 // and then the one of timestamp. It reports whether the history has changed.
 func (l *Listings) MergeSwitchHistory(decoder *wire.Decoder, timestamp hlc.Timestamp, isEnabled bool) bool {
@@ -133,9 +99,9 @@ func (l *Listings) MergeSwitchHistory(decoder *wire.Decoder, timestamp hlc.Times
 	}
 	previous := slices.Clone(l.outages.history)
 	for _, change := range readSwitchHistory(decoder) {
-		l.recordSwitchChange(change.timestamp, change.isEnabled, change.lead)
+		l.recordSwitchChange(change.timestamp, change.isEnabled)
 	}
-	l.recordSwitchChange(timestamp, isEnabled, apply.DecisionLead{})
+	l.recordSwitchChange(timestamp, isEnabled)
 	return !slices.Equal(previous, l.outages.history)
 }
 

@@ -29,9 +29,7 @@ type Registers struct {
 	OnTradingChange func(TradingChange)
 	// AppendTradingHistory appends the History of a TradingChange. It is set at the same time.
 	AppendTradingHistory func(buffer []byte) []byte
-	// AppendTradingDecision appends to such a History the change that the current entry decides. It is set at the same time.
-	AppendTradingDecision func(buffer []byte, timestamp hlc.Timestamp, isEnabled bool) []byte
-	switches              switchSet
+	switches             switchSet
 }
 
 // NewRegisters returns registers without a catalog, and registers their records.

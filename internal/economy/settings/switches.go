@@ -58,11 +58,7 @@ func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.P
 	if request.Feature == command.FeatureMintReason {
 		parameters += " reason=" + string(request.Reason)
 	}
-	setting := r.encodeSwitch(key, value)
-	if r.Version >= format.Version3 && IsTradingSwitch(setting) {
-		setting = r.AppendTradingDecision(setting, value.timestamp, value.isEnabled)
-	}
-	return r.Holds.Broadcast(request, operator, 0, parameters, setting)
+	return r.Holds.Broadcast(request, operator, 0, parameters, r.encodeSwitch(key, value))
 }
 
 func (r *Registers) encodeSwitch(key []byte, value switchValue) []byte {

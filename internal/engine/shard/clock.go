@@ -124,6 +124,5 @@ func (l *leader) advanceTime() hlc.EntryTime {
 		next.Step = step
 	}
 	l.cellTime = max(l.cellTime, next.CellTime)
-	next.IsSlowed = l.cellTime.Sub(engine.GetCellTime()) > hlc.MaxFollowedStep
 	return next
 }

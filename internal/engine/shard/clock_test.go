@@ -44,24 +44,6 @@ func TestGapIsMarkedAfterFailedProposal(t *testing.T) {
 	}
 }
 
-func TestEntryIsMarkedWhileShardIsAheadOfItsCell(t *testing.T) {
-	const now = hlc.Timestamp(1_800_000_000_000_000)
-	store := kv.NewMemory()
-	store.Apply(economy.NewGenesis(0, topology.Layout{{Name: "europe", ShardCount: 1}}, catalog.GetDefault()))
-	state, err := economy.Load(0, store)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for stepBack, expected := range map[time.Duration]bool{0: false, maxSharedLead: false, time.Second: true} {
-		engine := &Engine{host: new(replication.Host)}
-		engine.host.GetSteadyClock().Advance(0, now.Add(-stepBack))
-		l := &leader{engine: engine, replica: &replica{State: state}, timestamp: now, cellTime: now}
-		if actual := l.advanceTime().IsSlowed; actual != expected {
-			t.Errorf("stepBack=%v: IsSlowed = %t, expected %t", stepBack, actual, expected)
-		}
-	}
-}
-
 // A new leader of the first release answers with the timestamp of its last entry before a downtime.
 func TestTimestampIsADateSampleOnlyOnceItHasAdvanced(t *testing.T) {
 	const stoppedAt = hlc.Timestamp(1_800_000_000_000_000)
