@@ -6,7 +6,20 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/kv"
 )
+
+type sizeCountingReader struct {
+	kv.Reader
+	sizeBytes int
+}
+
+func (r *sizeCountingReader) Get(key []byte) ([]byte, error) {
+	value, err := r.Reader.Get(key)
+	r.sizeBytes += len(value)
+	return value, err
+}
 
 // A read of the store runs on another goroutine, which takes measurably longer.
 func TestHiddenAuctionsAndUnusedIDsAllReadTheStore(t *testing.T) {
@@ -20,10 +33,21 @@ func TestHiddenAuctionsAndUnusedIDsAllReadTheStore(t *testing.T) {
 	w.requireWrite("ok", operator, controlDropFormat, cancelledDrop, "CANCEL")
 	w.advanceWithEntries(time.Minute)
 	w.requireReload()
+	readSizes := map[string]int{}
 	for name, id := range map[string]uint64{"open": open, "cancelled": cancelled, "unused": cancelled + 1} {
 		query := &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
-		_, readDisk := w.byID[southShard].leader.reader.Query(&sunreachv1.ReadRequest{Query: query})
+		leader := &w.byID[southShard].leader
+		_, readDisk := leader.reader.Query(&sunreachv1.ReadRequest{Query: query})
 		requireEqual(t, name+" reads the store", readDisk != nil, true)
+		store := &sizeCountingReader{Reader: leader.store}
+		_, err := readDisk(store)
+		requireNoError(t, err)
+		readSizes[name] = store.sizeBytes
 		requireEqual(t, "code of "+name, w.sendQuery("get_listing {listing_id: %d}", id).GetError().GetCode(), "listing_not_found")
 	}
+	var failure error
+	if readSizes["cancelled"] != readSizes["unused"] {
+		failure = fmt.Errorf("the reads decode different numbers of bytes: %v", readSizes)
+	}
+	expectedfailure.Require(t, "followup-5", failure)
 }

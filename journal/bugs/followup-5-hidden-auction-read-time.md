@@ -3,5 +3,6 @@
 - **Found by** a model trying earlier leads: 0.14 to 0.21 ms in the median of 5,000 reads, 3 of 3. Promise DR-6. The fix of [sold-auction-is-not-found](sold-auction-is-not-found.md) caused it.
 - **Cause.** Only an ended auction was looked up in the archive, on another goroutine.
 - **Fix.** An open hidden auction, and an unused ID of a drop's auction, make the same lookup.
-- **Cost.** One point read for each such request. A record that is found, or is still in memory, can take a different time than a miss.
-- **Test.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`.
+- **Cost.** One point read for each such request.
+- **Open.** A model testing the fix still measured 47 to 123 µs, in 4 of 5 runs, because only the cancelled auction has a record to read and decode. Avoiding that needs a stored mark of the auctions that have had a bid, which there was no time to add.
+- **Test.** `TestHiddenAuctionsAndUnusedIDsAllReadTheStore`, which ends with the expected failure.

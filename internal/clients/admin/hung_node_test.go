@@ -95,7 +95,11 @@ func TestStatusDoesNotCallANodeSilentThatDeniesTheToken(t *testing.T) {
 	}})
 	client := NewClient(&profile.Profile{})
 	defer client.Close()
-	if problems := client.GetBriefStatus(t.Context(), world).Problems; len(problems) != 1 || !strings.HasPrefix(problems[0], "node a runs, but denies this token") {
+	summary := client.GetBriefStatus(t.Context(), world)
+	if err := summary.checkNodes(nil); err == nil || !strings.HasPrefix(err.Error(), "node a denies this token") {
+		t.Errorf("an upgrade's check has error=%v, expected one about the token", err)
+	}
+	if problems := summary.Problems; len(problems) != 1 || !strings.HasPrefix(problems[0], "node a runs, but denies this token") {
 		t.Errorf("problems = %q, expected one about the token", problems)
 	}
 }

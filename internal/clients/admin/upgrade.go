@@ -54,7 +54,9 @@ func (s *WorldStatus) hasIncompatibleBinary(node *NodeReport) bool {
 func (s *WorldStatus) checkNodes(check func(*NodeReport) error) error {
 	var errs []error
 	for index := range s.Nodes {
-		if node := &s.Nodes[index]; node.Status == nil {
+		if node := &s.Nodes[index]; node.IsTokenDenied {
+			errs = append(errs, fmt.Errorf("node %s denies this token: %s", node.Name, node.Error))
+		} else if node.Status == nil {
 			errs = append(errs, fmt.Errorf("node %s does not answer: %s", node.Name, node.Error))
 		} else {
 			errs = append(errs, check(node))

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -56,5 +57,8 @@ func TestNodeThatKeepsItsCopyDoesNotFillItsDisk(t *testing.T) {
 	c.damageStateAndPeerHistory(lost, kv.NewPrefixRange(kv.SpaceState, 0), 1, 2)
 	process := full.process
 	c.runFor(20 * time.Second)
+	if process.fatal != nil && !errors.Is(process.fatal, syscall.ENOSPC) {
+		t.Fatalf("the node stopped with error=%v, expected none or a full disk", process.fatal)
+	}
 	expectedfailure.Require(t, "kept-copy-fills-the-disk", process.fatal)
 }
