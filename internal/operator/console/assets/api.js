@@ -409,8 +409,12 @@ export async function executeWrite(request, description = Object.keys(request).j
  * request may complete during the dialog, which blocks the page, so its key is read before. A setting must execute now instead.
  */
 export async function executeConfirmedWrite(request, description, question = `${description}?`) {
-  const recordBeforeDialog = getSetting(request) ? undefined : findOpenWrite(JSON.stringify(request));
-  return (await confirmAction(question)) ? executeWrite(request, description, { recordBeforeDialog }) : undefined;
+  let recordBeforeDialog;
+  const readRecord = () => {
+    recordBeforeDialog = getSetting(request) ? undefined : (findOpenWrite(JSON.stringify(request)) ?? recordBeforeDialog);
+  };
+  readRecord(); // The write may also complete while confirmAction delays the dialog.
+  return (await confirmAction(question, readRecord)) ? executeWrite(request, description, { recordBeforeDialog }) : undefined;
 }
 
 /**

@@ -42,12 +42,20 @@ async function drainStorageUpdates() {
   }
 }
 
-/** Is confirm, followed by waitForStorage. The tasks that apply other tabs' changes of localStorage do not run during the dialog. */
-export async function confirmAction(message) {
+/**
+ * Is confirm, followed by waitForStorage. The tasks that apply other tabs' changes of localStorage do not run during the dialog.
+ * The caller must store its record in the task in which this resolves, because the next dialog can open in any later task.
+ * A dialog waits for that task, and calls onOpen immediately before it opens.
+ */
+export async function confirmAction(message, onOpen = undefined) {
+  // With waitForStorage, two callers in one task could both pass this check.
+  while (pendingRefreshCount > 0) {
+    await sleep(POLL_INTERVAL_MS);
+  }
+  onOpen?.();
   const isConfirmed = confirm(message);
   pendingRefreshCount++;
   await drainStorageUpdates().finally(() => pendingRefreshCount--);
-  await waitForStorage(); // Another dialog may have opened meanwhile.
   return isConfirmed;
 }
 

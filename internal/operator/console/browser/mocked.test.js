@@ -563,3 +563,58 @@ test("a switch is sent to the next region after region_unreachable", async (cont
   assert.deepEqual((await executeWrite(createSwitch(false))).unconfirmed_regions, ["europe"]);
   assert.deepEqual(listRegions((await listOpenWrites())[0].earlierWrites), ["europe"]);
 });
+
+/** Confirms requests, all submitted in one task. Returns the requests that were stored at each dialog, and each action's outcome or error. */
+function confirmConsecutively(page, requests, shouldClearStorage = false) {
+  const executeRequests = async ([paths, requests, shouldClearStorage]) => {
+    const [{ executeConfirmedWrite }, { listOpenWrites }] = await Promise.all(paths.map((path) => import(path)));
+    const storedRequests = [];
+    globalThis.confirm = () => {
+      globalThis.dialogCount = storedRequests.push(listOpenWrites().map(({ request }) => request));
+      if (shouldClearStorage) {
+        localStorage.clear(); // Another window completes the open writes during the dialog.
+      }
+      return true;
+    };
+    const results = await Promise.allSettled(requests.map((request) => executeConfirmedWrite(request, "Test")));
+    return { storedRequests, outcomes: results.map(({ value, reason }) => value?.outcome ?? reason.message) };
+  };
+  return page.evaluate(executeRequests, [["./api.js", "./open_writes.js"], requests, shouldClearStorage]);
+}
+
+/** Returns a mocked page whose writes get no response before its second dialog, and the bodies of those writes. */
+async function openPageWithHeldWrites(context) {
+  const bodies = [];
+  const { page } = await openMockedPage(context, {
+    write: async (_, body) => {
+      bodies.push(body);
+      await page.waitForFunction(() => globalThis.dialogCount === 2);
+      return OK;
+    },
+  });
+  return { page, bodies };
+}
+
+const REMOVAL = { player: "europe:0", remove_listing: { listing_id: "1" } };
+
+test("a confirmed write is stored before the next dialog opens", async (context) => {
+  const { page } = await openPageWithHeldWrites(context);
+  const { storedRequests, outcomes } = await confirmConsecutively(page, [REMOVAL, createControl("PAUSE")]);
+  assert.deepEqual(storedRequests, [[], [REMOVAL]]);
+  assert.deepEqual(outcomes, [OK.outcome, OK.outcome]);
+});
+
+test("the later of two consecutive confirmations decides a drop's state", async (context) => {
+  const { page, bodies } = await openPageWithHeldWrites(context);
+  const { storedRequests, outcomes } = await confirmConsecutively(page, [createControl("PAUSE"), createControl("RESUME")]);
+  assert.deepEqual(storedRequests, [[], [createControl("PAUSE")]]);
+  assert.equal(outcomes[1], OK.outcome);
+  assert.equal(bodies.at(-1).control_drop.action, "DROP_ACTION_RESUME");
+});
+
+test("a delayed dialog reuses the key of a write that was stored during the delay", async (context) => {
+  const { page, bodies } = await openPageWithHeldWrites(context);
+  await confirmConsecutively(page, [REMOVAL, REMOVAL], true);
+  assert.equal(bodies.length, 2);
+  assert.equal(bodies[0].idempotency_key, bodies[1].idempotency_key);
+});
