@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -173,18 +175,30 @@ func TestDowntimeOfAShardDoesNotMoveTheStartOfAStream(t *testing.T) {
 
 // A shard whose leader's disk stalls applies no entry, but still answers reads.
 func TestStallOfAnotherShardDoesNotMoveTheStartOfAStream(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		w := newFinalizedWorld(t)
-		w.advanceTime(time.Second)
-		w.mintAsset("oceania:1", "gold", 1)
-		w.setUnreachable(oceaniaOnly)
-		time.Sleep(3 * time.Second)
-		events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
-		w.advanceTime(0)
-		w.mintAsset("oceania:1", "gold", 2)
-		w.setUnreachable(0)
-		checkQuantities(t, events.receiveEntries(2*time.Second), 2)
-	})
+	for _, version := range []format.Version{format.Version2, format.Latest} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			w := newFinalizedWorld(t)
+			w.entryVersion = version
+			w.advanceTime(time.Second)
+			w.mintAsset("oceania:1", "gold", 1)
+			w.setUnreachable(oceaniaOnly)
+			time.Sleep(3 * time.Second)
+			events := openStream(t, w.service.StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}})
+			w.advanceTime(0)
+			w.mintAsset("oceania:1", "gold", 2)
+			w.setUnreachable(0)
+			entries := events.receiveEntries(2 * time.Second)
+			var failure error
+			if version == format.Version2 && slices.Equal(listQuantities(entries), []int64{1, 2}) {
+				failure = errors.New("the first event is from 3 s before the opening")
+			} else {
+				checkQuantities(t, entries, 2)
+			}
+			if version == format.Version2 {
+				expectedfailure.Require(t, "stream-starts-early-during-a-stall", failure)
+			}
+		})
+	}
 }
 
 func TestStallOfAShardAfterTheHealDoesNotMoveTheStartOfAStream(t *testing.T) {

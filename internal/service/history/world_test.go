@@ -10,6 +10,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/routing"
@@ -38,8 +39,10 @@ type testWorld struct {
 	// clockLags has how far each region's clocks are behind now.
 	clockLags  [topology.MaxRegionCount]time.Duration
 	recentStep time.Duration
-	writeCount int
-	readCount  int
+	// entryVersion is zero for the latest.
+	entryVersion format.Version
+	writeCount   int
+	readCount    int
 
 	isTimeUnconfirmed atomic.Bool
 }
@@ -127,6 +130,7 @@ func (w *testWorld) setUnreachable(regions topology.RegionSet) {
 
 func (w *testWorld) applyEntry(id topology.ShardID, builder *economy.EntryBuilder) (output economy.Output) {
 	w.now++
+	builder.Version = w.entryVersion
 	w.states[id].Apply(0, builder.Finish(w.now.Add(-w.clockLags[id.Region()]), 0), &output)
 	return output
 }
