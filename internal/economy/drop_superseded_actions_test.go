@@ -531,3 +531,44 @@ func TestConcurrentPauseCountsOnceAfterManyLaterPauses(t *testing.T) {
 	w.advanceWithEntries(12 * time.Second)
 	requireNoError(t, w.checkExtension(auction, closesAt, expected))
 }
+
+// Each later pause has ended before the east hears of it, so its two periods there are disjoint.
+func TestConcurrentPauseCountsOnceAfterManyPausesBehindADelay(t *testing.T) {
+	getFinalExtension := func(laterPauseCount int) (beforeHeal, afterHeal time.Duration) {
+		w := newCheckedWorld(t)
+		id := w.createDrop("auction_count: 1 auction {starting_bid: 10} auction_duration_ms: 60000 regions: 'east'")
+		auction, closesAt := w.getDrop(id).GetAuctionListingIds()[0], w.now.Add(time.Minute)
+		w.isolateRegion(2, true)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(time.Second)
+		w.requireWrite("ok", "south:0", controlDropFormat, id, "PAUSE")
+		w.advanceWithEntries(10 * time.Second)
+		w.requireWrite("ok", "west:0", controlDropFormat, id, "RESUME")
+		w.getDelay = func(source, destination topology.ShardID) time.Duration {
+			if source.Region() == destination.Region() {
+				return 0
+			}
+			return 400 * time.Millisecond
+		}
+		for range laterPauseCount {
+			w.queueWrite("west:0", w.newKey(), controlDropFormat, id, "PAUSE")
+			w.advanceWithEntries(100 * time.Millisecond)
+			w.queueWrite("west:0", w.newKey(), controlDropFormat, id, "RESUME")
+			for range 7 {
+				w.advanceWithEntries(100 * time.Millisecond)
+			}
+		}
+		w.advanceWithEntries(time.Second)
+		beforeHeal = w.getExtension(auction, closesAt)
+		w.healNetwork()
+		w.advanceWithEntries(12 * time.Second)
+		return beforeHeal, w.getExtension(auction, closesAt)
+	}
+	beforeHeal, afterHeal := getFinalExtension(20)
+	requireEqual(t, "extension after 20 later pauses", afterHeal, beforeHeal)
+	var failure error
+	if beforeHeal, afterHeal = getFinalExtension(40); afterHeal != beforeHeal {
+		failure = fmt.Errorf("the heal changed the extension from %v to %v", beforeHeal, afterHeal)
+	}
+	expectedfailure.Require(t, "followup-1", failure)
+}

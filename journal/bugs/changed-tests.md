@@ -82,7 +82,7 @@
 | `TestStoresWithDifferentDamagedTablesTogetherServeEveryRecord`, as restored | Adds values, gaps and lost ranges | Stricter than before the restoration. `TestOpenStoresServeEveryRecordAfterLosingDifferentTables` checks serving, for counted records only |
 | `TestHistoryRepairOnNearlyFullDiskWaitsForLeaderOfDiscardedReplica` | 08726b1 made it delete the copy itself | **Weaker; restored** by that commit's revert, after three repairs had stalled |
 | `TestRepairCanFreeTheStoreOfACorruptLog`, `FuzzDecodeFrame`, the console's test of panels-2 | Ordinary tests; more seeds | Stricter |
-| `TestPauseOfRegionWithFastClocksCountsOnce` | Its expected failure required 12 s, although right clocks give 13 s too | Two readers confirmed 13 s. It now has an offset at which that fails, and both cases also run with right clocks; that last change had no second reader |
+| `TestPauseOfRegionWithFastClocksCountsOnce` | Its expected failure required 12 s, although right clocks give 13 s too | Two readers confirmed 13 s. It now has an offset at which that fails, and both cases also run with right clocks. A third reader found it as strict |
 | `TestFreshStatusOmitsReplicasOfNodeThatFailsWhileAnotherIsSilent`, `TestAddedNodeCanStartOnlyOnceItsTopologyIsRecorded` | One more assertion each | Stricter |
 | The test world of `internal/service/history` | Its readers have a cell time, as a leader's do | As strict |
 | `TestNearlyFullDiskSuppliesItsCopyAndStoresNoHistory` | Added by 08726b1. Its revert left the expected failure `TestNodeThatKeepsItsCopyDoesNotFillItsDisk` | **Weaker:** it does not check that the peers recover from the copy, because the node now exits. It also accepted any fatal error, which is **restored** to a full disk only |
