@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/prototext"
@@ -139,6 +140,27 @@ func (c *fixtureClient) recordWorkload() (reads []string) {
 	return []string{fmt.Sprintf("get_listing {listing_id: %d}", sold), fmt.Sprintf("get_drop {drop_id: %d}", drop)}
 }
 
+// recordControls leaves a paused drop with a bid, a hidden drop, and a trading outage that has ended.
+// It returns a running drop with an auction in each region.
+func (c *fixtureClient) recordControls() (runningDrop uint64, reads []string) {
+	const dropFormat = "create_drop {item: 'sword' currency: 'gold' price: 7 stock_count: 2 auction_count: 2 auction {starting_bid: 5} auction_duration_ms: 31000000000 %s}"
+	pausedDrop, runningDrop := c.recordWrite("", dropFormat, "").GetId(), c.recordWrite("", dropFormat, "").GetId()
+	for _, id := range []uint64{pausedDrop, runningDrop} {
+		response, err := c.sendCall("read", fmt.Sprintf("get_drop {drop_id: %d}", id))
+		requireNoError(c.t, err)
+		for _, auction := range response.(*sunreachv1.ReadResponse).GetDrop().GetAuctionListingIds() {
+			c.recordWrite("oceania:202", "bid {listing_id: %d currency: 'gold' amount: 6}", auction)
+		}
+		reads = append(reads, fmt.Sprintf("get_drop {drop_id: %d}", id))
+	}
+	opensAt := time.Now().Add(300 * 24 * time.Hour).UnixMicro()
+	c.recordWrite("", dropFormat, fmt.Sprintf("announces_at: %d opens_at: %d", opensAt-1, opensAt))
+	c.recordWrite("", "control_drop {drop_id: %d action: DROP_ACTION_PAUSE}", pausedDrop)
+	c.recordWrite("", "set_switch {feature: FEATURE_TRADING enabled: false}")
+	c.recordWrite("", "set_switch {feature: FEATURE_TRADING enabled: true}")
+	return runningDrop, reads
+}
+
 func getReplicas(sunreach *shell) (replicas []*sunreachv1.ReplicaStatus) {
 	var status admin.WorldStatus
 	output, _, _ := sunreach.tryCommand("status --json")
@@ -170,6 +192,8 @@ func writeReleaseFixture(t *testing.T, release clustertest.Release) {
 	requireNoError(t, err)
 	recorder := connectFixtureClient(released, defaultWorldDirectory)
 	reads := recorder.recordWorkload()
+	runningDrop, dropReads := recorder.recordControls()
+	reads = append(reads, dropReads...)
 	waitForCheckpoints(released)
 
 	released.runCommand("dev fault cut europe oceania")
@@ -177,6 +201,9 @@ func writeReleaseFixture(t *testing.T, release clustertest.Release) {
 	for quantity := range 3 {
 		recorder.recordWrite("europe:101", "transfer {recipient: 'oceania:103' amounts {asset: 'gold' quantity: %d}}", quantity+1)
 	}
+	// Both controls are queued behind the cut, and trading stays off.
+	recorder.recordWrite("", "control_drop {drop_id: %d action: DROP_ACTION_PAUSE}", runningDrop)
+	recorder.recordWrite("", "set_switch {feature: FEATURE_TRADING enabled: false}")
 	released.runCommand("backup " + filepath.Join(staging, "backup"))
 	backupCallCount := len(recorder.calls)
 	// The backup has made a checkpoint, so this write is only in the logs. Its replay adds it to the backup's world.
@@ -193,7 +220,7 @@ func writeReleaseFixture(t *testing.T, release clustertest.Release) {
 	for _, player := range []string{"europe:101", "europe:102", "oceania:103"} {
 		reads = append(reads, fmt.Sprintf("get_player {player: %q}", player))
 	}
-	for _, text := range reads {
+	for _, text := range append(reads, "get_switches {}") {
 		recorder.recordCall("read", "%s", text)
 	}
 	recorder.recordCall("ledger", "player: 'europe:101'")

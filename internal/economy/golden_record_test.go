@@ -30,13 +30,18 @@ var goldenLayout = topology.Layout{
 	{Name: "east", ShardCount: 4}, {Name: "west", ShardCount: 2}, {Name: "south", ShardCount: 1}, {Name: "north", ShardCount: 1}, {Name: "far", ShardCount: 2},
 }
 
-// TestRecordGoldenReplay adds a golden replay. Run it on the commit of a release:
+// TestRecordGoldenReplay adds the golden replays of a new world and of an upgraded one. Run it on the commit of a release:
 //
 //	go test ./internal/economy -run TestRecordGoldenReplay -v -record version2
 func TestRecordGoldenReplay(t *testing.T) {
 	if *goldenName == "" {
 		t.Skip("-record is not set")
 	}
+	recordGoldenReplay(t, *goldenName, (*workload).runGoldenHistory)
+	recordGoldenReplay(t, *goldenName+"-upgraded", (*workload).runGoldenUpgrades)
+}
+
+func recordGoldenReplay(t *testing.T, name string, runHistory func(*workload)) {
 	l := &workload{
 		world: newWorld(t, goldenLayout, 1), choices: rand.New(rand.NewPCG(1, 1)),
 		finalResults: map[command.KeyID]command.Result{}, objects: map[command.Operation][]uint64{}, authors: map[uint64]string{},
@@ -50,7 +55,7 @@ func TestRecordGoldenReplay(t *testing.T) {
 		}))
 		shards = append(shards, goldenShard{ID: shard.id, Genesis: genesis})
 	}
-	l.runGoldenHistory()
+	runHistory(l)
 	for index, shard := range l.shards {
 		shards[index].Entries = shard.log
 	}
@@ -66,8 +71,8 @@ func TestRecordGoldenReplay(t *testing.T) {
 	writer := gzip.NewWriter(&compressed)
 	requireNoError(t, gob.NewEncoder(writer).Encode(shards))
 	requireNoError(t, writer.Close())
-	createGoldenFile(t, *goldenName+".log.gz", compressed.Bytes())
-	createGoldenFile(t, *goldenName+".hashes", []byte(strings.Join(replayGoldenLog(t, shards), "\n")+"\n"))
+	createGoldenFile(t, name+".log.gz", compressed.Bytes())
+	createGoldenFile(t, name+".hashes", []byte(strings.Join(replayGoldenLog(t, shards), "\n")+"\n"))
 }
 
 // createGoldenFile fails if the file exists.
@@ -106,6 +111,7 @@ func (l *workload) runGoldenHistory() {
 	l.getDelay = func(_, _ topology.ShardID) time.Duration { return 0 }
 	l.restoreLinks()
 	l.advanceTime(time.Second)
+	l.runGoldenControls()
 	l.runGoldenExpiry()
 	l.checkInvariants()
 }

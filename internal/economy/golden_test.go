@@ -124,12 +124,14 @@ func replayGoldenLog(t *testing.T, shards []goldenShard) (lines []string) {
 }
 
 func TestGoldenReplays(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join(goldenDirectory, "*.log.gz"))
 	requireNoError(t, err)
 	requireEqual(t, "a golden replay exists", len(paths) > 0, true)
 	for _, path := range paths {
 		name := strings.TrimSuffix(path, ".log.gz")
 		t.Run(filepath.Base(name), func(t *testing.T) {
+			t.Parallel()
 			recorded, err := os.ReadFile(name + ".hashes")
 			requireNoError(t, err)
 			expected, actual := strings.Split(strings.TrimSpace(string(recorded)), "\n"), replayGoldenLog(t, readGoldenLog(t, path))

@@ -87,7 +87,7 @@ func setField(message protoreflect.Message, path []protoreflect.FieldDescriptor)
 
 func TestEveryFieldThatAReleaseLacksNeedsALaterVersion(t *testing.T) {
 	var checkedCount int
-	for commit, version := range map[string]format.Version{"0328a7b": format.Version1, "7db0073": format.Version2} {
+	for commit, version := range map[string]format.Version{"0328a7b": format.Version1, "7db0073": format.Version2, "959f11a": format.Version3} {
 		for _, path := range listNewFieldPaths(new(sunreachv1.WriteRequest).ProtoReflect().Descriptor(), loadReleasedSchema(t, commit)) {
 			request := &sunreachv1.WriteRequest{}
 			setField(request.ProtoReflect(), path)
