@@ -12,13 +12,15 @@ const (
 	Version1 Version = 1
 	// Version2 is the second release.
 	Version2 Version = 2
-	// Version3 has every format and rule that was added after the second release.
+	// Version3 is the third release.
 	Version3 Version = 3
+	// Version4 has every format and rule that was added after the third release.
+	Version4 Version = 4
 
 	// Oldest is the lowest version that this binary supports.
 	Oldest = Version1
 	// Latest is the highest version that this binary supports.
-	Latest = Version3
+	Latest = Version4
 )
 
 // Check returns an error unless this binary supports the version.
