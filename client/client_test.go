@@ -19,7 +19,7 @@ import (
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
@@ -53,9 +53,9 @@ func startCall(connected *client.Client, call *client.Call) <-chan struct{} {
 
 // holdCalls returns a Script that sends the calls of the given node, or of all
 // nodes for zero, to a channel instead of completing them.
-func holdCalls(heldNode topology.NodeID) (servertest.Script, <-chan *shard.Call) {
-	held := make(chan *shard.Call, 1000)
-	return func(node topology.NodeID, call *shard.Call) bool {
+func holdCalls(heldNode topology.NodeID) (servertest.Script, <-chan *rpc.Call) {
+	held := make(chan *rpc.Call, 1000)
+	return func(node topology.NodeID, call *rpc.Call) bool {
 		servertest.AnswerOK(node, call)
 		if heldNode != 0 && node != heldNode {
 			return true
@@ -86,7 +86,7 @@ func TestOutcomeAcrossAttempts(t *testing.T) {
 		{[]command.Code{fault, ok}, 1, command.OutcomeError},
 	} {
 		keys := make(chan command.KeyID, len(testCase.codes))
-		world.SetScript(func(_ topology.NodeID, call *shard.Call) bool {
+		world.SetScript(func(_ topology.NodeID, call *rpc.Call) bool {
 			call.Result.Code = testCase.codes[len(keys)]
 			keys <- command.Peek(call.Command).Key
 			return true
@@ -137,7 +137,7 @@ func TestWriteWithZeroWaitReturnsPending(t *testing.T) {
 }
 
 func TestResponsesMatchConcurrentRequests(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		servertest.AnswerOK(node, call)
 		call.Result.Version = command.Peek(call.Command).Player.Account
 		return true
@@ -179,7 +179,7 @@ func TestWritesDoNotWaitBehindReadResponses(t *testing.T) {
 
 func TestRoutingFollowsLeaderHints(t *testing.T) {
 	var leader atomic.Uint32
-	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		call.Leader = topology.NodeID(leader.Load())
 		return servertest.AnswerOK(node, call)
 	}})
@@ -196,7 +196,7 @@ func TestRoutingFollowsLeaderHints(t *testing.T) {
 
 func TestNodeThatReachesNoLeaderIsAvoided(t *testing.T) {
 	var isolatedNode atomic.Uint32
-	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		if isolated := topology.NodeID(isolatedNode.Load()); isolated == 0 {
 			call.Leader = 2
 		} else if node == isolated {
@@ -304,7 +304,7 @@ func TestCallsWaitForAStreamWithoutTimersOfTheirOwn(t *testing.T) {
 func TestRecoveredNodeIsNotAssumedToLead(t *testing.T) {
 	var leader atomic.Uint32
 	leader.Store(2)
-	world := servertest.Start(t, servertest.Options{NodeCount: 2, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 2, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		if uint32(node) != leader.Load() {
 			call.Leader = topology.NodeID(leader.Load())
 		}
@@ -349,7 +349,7 @@ func TestLateResponseDoesNotAnswerAnotherCall(t *testing.T) {
 
 func TestAttemptTimeoutGrowsPastLatency(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 1})
-	world.SetScript(func(node topology.NodeID, call *shard.Call) bool {
+	world.SetScript(func(node topology.NodeID, call *rpc.Call) bool {
 		servertest.AnswerOK(node, call)
 		time.AfterFunc(200*time.Millisecond, func() { servertest.Complete(call) })
 		return false
@@ -367,7 +367,7 @@ func TestLateResponseCompletesRetriedCall(t *testing.T) {
 	for _, call := range []*client.Call{{Write: servertest.NewTransfer("europe:1", "")}, {Read: servertest.NewGetPlayer("europe:1")}} {
 		call.AttemptTimeout = time.Millisecond
 		done := startCall(connected, call)
-		attempts := [3]*shard.Call{}
+		attempts := [3]*rpc.Call{}
 		for index := range attempts {
 			// A retry of the previous call may still arrive.
 			for attempts[index] == nil || (attempts[index].Query == nil) != (call.Read == nil) {
@@ -386,7 +386,7 @@ func TestLateResponseCompletesRetriedCall(t *testing.T) {
 func TestRetriesAcrossACutBackOff(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{NodeCount: 3})
 	connected := connect(t, world, client.Options{})
-	world.SetScript(func(_ topology.NodeID, call *shard.Call) bool {
+	world.SetScript(func(_ topology.NodeID, call *rpc.Call) bool {
 		call.Result.Code = command.CodeRegionUnreachable
 		return true
 	})
@@ -401,7 +401,7 @@ func TestRetriesAcrossACutBackOff(t *testing.T) {
 func TestRetriesStayWithinBudget(t *testing.T) {
 	const callCount = 20_000
 	for name, script := range map[string]servertest.Script{
-		"timeout": func(topology.NodeID, *shard.Call) bool { return false },
+		"timeout": func(topology.NodeID, *rpc.Call) bool { return false },
 		"refusal": servertest.AnswerCode(command.CodeOverloaded),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -444,7 +444,7 @@ func TestFullRetryQueueReturnsRefusal(t *testing.T) {
 }
 
 func TestGracefulStopFailsNoAttempt(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 3, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		servertest.AnswerOK(node, call)
 		// Without hints, every shard would stay with the node that connected first.
 		call.Leader = topology.NodeID(1 + call.Shard.Index()%3)

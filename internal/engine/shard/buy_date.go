@@ -13,7 +13,7 @@ import (
 
 // markBuyForOtherCell sets IsDatedByOtherCell in a dated buy that this node has received for a shard of another cell.
 func (e *Engine) markBuyForOtherCell(call *Call) {
-	if call.origin != 0 || call.Command == nil || e.getRoute(call.Shard).replica != nil || e.world.GetClusterVersion() < format.Version3 ||
+	if call.Origin != 0 || call.Command == nil || e.getRoute(call.Shard).replica != nil || e.world.GetClusterVersion() < format.Version3 ||
 		command.Peek(call.Command).Operation != command.OperationBuyDrop {
 		return
 	}
@@ -33,7 +33,7 @@ func (e *Engine) checkBuyDate(call *Call) {
 		return
 	}
 	// The second term applies if this cell's time has stepped back since it dated the buy.
-	now := max(e.GetCellTime(), buy.ReceivedAt.Add(e.now-call.submittedAt))
+	now := max(e.GetCellTime(), buy.ReceivedAt.Add(e.now-call.SubmittedAt))
 	minOffset := max(0, shardTime.Sub(now))
 	buy.ReceivedAt, buy.IsDatedByOtherCell = correctBuyDate(buy.ReceivedAt, opensAt, minOffset), false
 	if buy.ReceivedAt < opensAt && minOffset > maxSharedLead {

@@ -63,10 +63,10 @@ func (e *Engine) AcceptClock() {
 // checkKeyTime refuses a write whose unused key is in the future of the cell's time, but not of this
 // node's wall clock. The step between them may be right, and then key_in_future would be a wrong answer.
 func (l *leader) checkKeyTime(call *Call) (isPassed bool) {
-	if !call.key.IsTimed() {
+	if !call.Key.IsTimed() {
 		return true
 	}
-	steady, earliestTime := l.engine.host.GetSteadyClock(), call.key.GetTimestamp().Add(-idempotency.MaxClockLead)
+	steady, earliestTime := l.engine.host.GetSteadyClock(), call.Key.GetTimestamp().Add(-idempotency.MaxClockLead)
 	if earliestTime <= max(l.cellTime, l.engine.GetCellTime()) || earliestTime > steady.Now().Add(steady.GetHeldStep()) {
 		return true
 	}

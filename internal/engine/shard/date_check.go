@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // If a cell's time is far from that of its last entry, the cell was down or its date is
@@ -175,7 +176,7 @@ func (e *Engine) requestDate(to *peer) {
 		ReadShardLedger: &sunreachv1.ReadShardLedgerRequest{FirstSequence: math.MaxInt64},
 	}}
 	shard := to.cell.Shards[int(e.self)%len(to.cell.Shards)]
-	e.startCall(&Call{Shard: shard, Query: query, Receiver: &dateRead{e, to.cell}, attempt: attempt{origin: e.self}})
+	e.startCall(&Call{Shard: shard, Query: query, Receiver: &dateRead{e, to.cell}, Attempt: rpc.Attempt{Origin: e.self}})
 }
 
 // dateRead is the Receiver of a read of the timestamp of a shard of cell.

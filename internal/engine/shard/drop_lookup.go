@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
@@ -14,7 +15,7 @@ type dropLookup struct {
 }
 
 func (e *Engine) startDropLookup(original *Call, lookup *queries.DropLookup) {
-	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original, lookup}, attempt: attempt{origin: e.self}})
+	e.startCall(&Call{Shard: lookup.Creator, Query: lookup.Query, Receiver: &dropLookup{e, original, lookup}, Attempt: rpc.Attempt{Origin: e.self}})
 }
 
 // Complete refuses the original call unless its target does not exist. Then a read keeps its response, and a write is repeated.
@@ -25,10 +26,10 @@ func (d *dropLookup) Complete(calls []*Call) {
 	case isAbsent && d.original.Command == nil:
 		d.engine.completeCall(d.original)
 	case isAbsent:
-		d.original.isTargetAbsent = true
+		d.original.IsTargetAbsent = true
 		d.engine.repeatCall(d.original)
-	case d.lookup.IsAnnounced(read.Response) && !d.original.isTargetAnnounced:
-		d.original.isTargetAnnounced, d.original.Response = true, nil
+	case d.lookup.IsAnnounced(read.Response) && !d.original.IsTargetAnnounced:
+		d.original.IsTargetAnnounced, d.original.Response = true, nil
 		d.engine.repeatCall(d.original)
 	case read.Result.Code == command.CodeRegionUnreachable && d.original.Command == nil:
 		// A write gets this refusal only from the log, after the check of its key.

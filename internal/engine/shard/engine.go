@@ -22,6 +22,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/health"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
@@ -174,14 +175,14 @@ func (e *Engine) Advance(now time.Duration, wall hlc.Timestamp) {
 
 // Submit starts calls. It does not retain the slice.
 func (e *Engine) Submit(calls []*Call) {
-	for _, call := range IterateCalls(calls, true) {
-		call.attempt = attempt{}
+	for _, call := range rpc.IterateCalls(calls, true) {
+		call.Attempt = rpc.Attempt{}
 		e.startCall(call)
 	}
 }
 
 func (e *Engine) startCall(call *Call) {
-	call.submittedAt, call.Response, call.Leader = e.now, nil, 0
+	call.SubmittedAt, call.Response, call.Leader = e.now, nil, 0
 	e.callCount++
 	e.pacer.workCount++
 	switch {
@@ -216,18 +217,18 @@ func (e *Engine) completeCall(call *Call) {
 		e.repeatCall(call)
 		return
 	}
-	if call.Result.NeedsDateCheck() && call.origin == 0 {
+	if call.Result.NeedsDateCheck() && call.Origin == 0 {
 		e.checkBuyDate(call)
 		return
 	}
 	e.callCount--
-	if call.mayHaveEffect && isTransient(&call.Result) {
+	if call.MayHaveEffect && isTransient(&call.Result) {
 		call.Result = command.Result{Code: command.CodeUnknown, Region: call.Shard.Region()}
 	}
-	if call.hasHotKey && call.Result.Code == command.CodeRegionUnreachable {
+	if call.HasHotKey && call.Result.Code == command.CodeRegionUnreachable {
 		call.Result.Value = unreachableHotKeyRetryDelay.Milliseconds()
 	}
-	switch call.origin {
+	switch call.Origin {
 	case 0:
 		e.statistics.recordCall(call, e.now)
 		e.completions.add(call)

@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // forwardingTimeout is how long, beyond Call.Wait, a node waits for the result
@@ -33,8 +34,8 @@ func appendMessage(buffer []byte, message vtMessage) []byte {
 
 func (e *Engine) forwardCall(call *Call, to *peer) {
 	e.statistics.forwardedCount++
-	wait := max(0, call.submittedAt+call.Wait-e.now)
-	call.deadline = e.now + wait + forwardingTimeout
+	wait := max(0, call.SubmittedAt+call.Wait-e.now)
+	call.Deadline = e.now + wait + forwardingTimeout
 	id := to.firstCallID + uint64(to.calls.Len())
 	to.calls.PushBack(call)
 	e.awaitAnswer(to)
@@ -43,7 +44,7 @@ func (e *Engine) forwardCall(call *Call, to *peer) {
 		e.forwardPeers = append(e.forwardPeers, to)
 	}
 	buffer := binary.LittleEndian.AppendUint64(e.beginRecord(to, recordCall), id)
-	buffer = binary.AppendUvarint(append(buffer, call.hopCount+1), uint64(call.Shard))
+	buffer = binary.AppendUvarint(append(buffer, call.HopCount+1), uint64(call.Shard))
 	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(wait.Milliseconds())), call.Command != nil)
 	if call.Command != nil {
 		to.live = wire.AppendBytes(buffer, call.Command)
@@ -53,7 +54,7 @@ func (e *Engine) forwardCall(call *Call, to *peer) {
 }
 
 func (e *Engine) receiveCall(from *peer, decoder *wire.Decoder) {
-	call := &Call{Tag: decoder.ReadUint64(), attempt: attempt{origin: from.id, hopCount: decoder.ReadUint8()}}
+	call := &Call{Tag: decoder.ReadUint64(), Attempt: rpc.Attempt{Origin: from.id, HopCount: decoder.ReadUint8()}}
 	call.Shard = e.readShard(decoder)
 	call.Wait = time.Duration(decoder.ReadUvarint()) * time.Millisecond
 	if isWrite, payload := decoder.ReadBool(), decoder.ReadBytes(); isWrite {
@@ -69,12 +70,12 @@ func (e *Engine) receiveCall(from *peer, decoder *wire.Decoder) {
 }
 
 func (e *Engine) sendResult(call *Call) {
-	to := e.peers[call.origin]
+	to := e.peers[call.Origin]
 	if to == nil {
 		return
 	}
 	buffer := binary.LittleEndian.AppendUint64(e.beginRecord(to, recordResult), call.Tag)
-	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(call.Leader)), call.hasWaited)
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(call.Leader)), call.HasWaited)
 	if to.live = wire.AppendBool(call.Result.Append(buffer), call.Response != nil); call.Response != nil {
 		to.live = appendMessage(to.live, call.Response)
 	}
@@ -98,7 +99,7 @@ func (e *Engine) receiveResult(from *peer, decoder *wire.Decoder) {
 	*from.calls.At(int(index)) = nil
 	from.trimCalls()
 	from.confirmRoute()
-	call.Result, call.Response, call.Leader, call.hasWaited = result, response, leader, hasWaited
+	call.Result, call.Response, call.Leader, call.HasWaited = result, response, leader, hasWaited
 	e.recordRelay(call.Shard, result.Code != command.CodeUnavailable && result.Code != command.CodeUnknown)
 	if e.peers[leader] != nil && e.getLocalLeader(call.Shard) == nil {
 		e.setLeaderHint(call.Shard, leader)
@@ -119,7 +120,7 @@ func (p *peer) trimCalls() {
 func (e *Engine) recallForwardedCalls(from *peer, matches func(*Call) bool) {
 	for index := range from.calls.Len() {
 		if slot := from.calls.At(index); *slot != nil && matches(*slot) {
-			(*slot).mayHaveEffect = (*slot).Command != nil
+			(*slot).MayHaveEffect = (*slot).Command != nil
 			e.deferCall(*slot)
 			*slot = nil
 		}
@@ -133,7 +134,7 @@ func (e *Engine) redirectForwardedCalls(from *peer, matches func(*Call) bool) {
 	firstIndex := len(e.unroutedCalls)
 	e.recallForwardedCalls(from, matches)
 	for _, call := range e.unroutedCalls[firstIndex:] {
-		call.isRedirected = true
+		call.IsRedirected = true
 	}
 	e.hasRouteChange = true
 }
@@ -142,11 +143,11 @@ func (e *Engine) expireForwardedCalls() {
 	e.forwardPeers = slices.DeleteFunc(e.forwardPeers, func(to *peer) bool {
 		isUnreachable := e.unreachable.Contains(to.cell.Region) || e.health.IsUnresponsive(to.id) || e.health.IsIsolated()
 		e.recallForwardedCalls(to, func(call *Call) bool {
-			if e.now >= call.deadline {
+			if e.now >= call.Deadline {
 				e.rotateLeader(call.Shard, to.id)
 				e.recordRelay(call.Shard, false)
 			}
-			return e.now >= call.deadline || isUnreachable
+			return e.now >= call.Deadline || isUnreachable
 		})
 		to.hasCalls = to.calls.Len() > 0
 		return !to.hasCalls

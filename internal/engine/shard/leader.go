@@ -9,6 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/admission"
 	"github.com/sulvane/sunreach/internal/engine/relay"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 const (
@@ -150,11 +151,11 @@ func (l *leader) propose(isTick bool) {
 		calls, l.freeCallLists = l.freeCallLists[last], l.freeCallLists[:last]
 	}
 	l.queue.Dequeue(maxEntryCost, engine.now, func(call *Call) { calls = append(calls, call) })
-	for _, call := range IterateCalls(calls, true) {
-		if call.isTargetAbsent {
-			builder.AddCommandWithAbsentTarget(call.Command, call.evidence)
+	for _, call := range rpc.IterateCalls(calls, true) {
+		if call.IsTargetAbsent {
+			builder.AddCommandWithAbsentTarget(call.Command, call.KeyLookupResult)
 		} else {
-			builder.AddCommand(call.Command, call.evidence)
+			builder.AddCommand(call.Command, call.KeyLookupResult)
 		}
 	}
 	liveWorkCount := len(calls)
@@ -193,7 +194,7 @@ func (l *leader) takeProposal(index, term uint64) (calls []*Call, isOwn bool) {
 }
 
 func (l *leader) recycleCalls(calls []*Call) {
-	l.freeCallLists = append(l.freeCallLists, truncate(calls))
+	l.freeCallLists = append(l.freeCallLists, rpc.Truncate(calls))
 }
 
 func (l *leader) observeTimestamp(timestamp hlc.Timestamp) {
@@ -206,7 +207,7 @@ func (l *leader) observeTimestamp(timestamp hlc.Timestamp) {
 func (l *leader) drainCalls(visit func(*Call)) {
 	for l.proposals.Len() > 0 {
 		for _, call := range l.proposals.PopFront().calls {
-			call.mayHaveEffect = true
+			call.MayHaveEffect = true
 			visit(call)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/relay"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 func (e *Engine) installReplica(shard topology.ShardID, machine replication.Machine) {
@@ -63,11 +64,11 @@ func (e *Engine) collectOutputs(replica *replica) {
 }
 
 func (e *Engine) drainCalls(replica *replica) {
-	for _, call := range IterateCalls(replica.completedCalls, false) {
+	for _, call := range rpc.IterateCalls(replica.completedCalls, false) {
 		call.Leader = e.self
 		e.completeCall(call)
 	}
-	replica.completedCalls = truncate(replica.completedCalls)
+	replica.completedCalls = rpc.Truncate(replica.completedCalls)
 	for _, call := range replica.repeatedCalls {
 		if lookup := replica.reader.PrepareDropLookup(call.Result.GetLookupTarget()); lookup != nil {
 			e.startDropLookup(call, lookup)
@@ -75,7 +76,7 @@ func (e *Engine) drainCalls(replica *replica) {
 			e.repeatCall(call)
 		}
 	}
-	replica.repeatedCalls = truncate(replica.repeatedCalls)
+	replica.repeatedCalls = rpc.Truncate(replica.repeatedCalls)
 }
 
 // repeatCall routes call again at the end of a cycle.

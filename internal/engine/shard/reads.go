@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/admission"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
@@ -90,7 +91,7 @@ func (q *readQueue) drain(visit func(*Call)) {
 func (q *readQueue) resumePostponed(now time.Duration) {
 	if now-q.resumedAt >= postponementInterval {
 		q.arrived, q.resumedAt = append(q.arrived, q.postponed...), now
-		q.postponed = truncate(q.postponed)
+		q.postponed = rpc.Truncate(q.postponed)
 	}
 }
 
@@ -118,7 +119,7 @@ func (l *leader) requestReads() {
 	for _, call := range reads.unrequested {
 		reads.requested.PushBack(ticketedRead{call, ticket})
 	}
-	reads.unrequested = truncate(reads.unrequested)
+	reads.unrequested = rpc.Truncate(reads.unrequested)
 }
 
 // admitReads passes the confirmed reads on to serveReads.
@@ -137,7 +138,7 @@ func (l *leader) admitReads(confirmedTicket uint64) {
 
 // readRecordedResult resolves a duplicate write, once leadership is confirmed.
 func (l *leader) readRecordedResult(call *Call) {
-	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
+	result, isRecorded := l.replica.FindResult(call.Command, call.KeyLookupResult)
 	if !isRecorded {
 		result.Code = command.CodeNeedsLookup // The key has left memory.
 	}
@@ -175,7 +176,7 @@ func (e *Engine) serveReads() {
 	for _, leader := range leaders {
 		leader.finishReads()
 	}
-	e.readingLeaders = truncate(leaders)
+	e.readingLeaders = rpc.Truncate(leaders)
 }
 
 // executeReads changes nothing of the Engine, so shards may run it concurrently.
@@ -188,7 +189,7 @@ func (l *leader) executeReads() {
 	for _, call := range reads.arrived {
 		reads.confirmed.Enqueue(call, getFairnessKey(call.Query), 1, l.engine.now)
 	}
-	reads.arrived = truncate(reads.arrived)
+	reads.arrived = rpc.Truncate(reads.arrived)
 	reads.confirmed.Serve(maxReadCostPerCycle, l.engine.now, l.executeRead)
 }
 
@@ -221,7 +222,7 @@ func (l *leader) finishReads() {
 	for _, call := range reads.shed {
 		l.engine.failCall(call, command.CodeOverloaded)
 	}
-	reads.served, reads.shed = truncate(reads.served), truncate(reads.shed)
+	reads.served, reads.shed = rpc.Truncate(reads.served), rpc.Truncate(reads.shed)
 }
 
 func (l *leader) completeRead(read servedRead) {

@@ -11,6 +11,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
@@ -98,7 +99,7 @@ func (r *replica) Apply(index, term uint64, data []byte) {
 	if r.leader != nil {
 		r.leader.updateCatalogRevision()
 		if calls, isOwn := r.leader.takeProposal(index, term); isOwn {
-			for callIndex, call := range IterateCalls(calls, false) {
+			for callIndex, call := range rpc.IterateCalls(calls, false) {
 				call.Result = r.output.Results[callIndex]
 				r.resolveCall(call)
 			}
@@ -123,12 +124,12 @@ func (r *replica) resolveCall(call *Call) {
 	case call.Result.Code == command.CodeNeedsLookup:
 		r.repeatedCalls = append(r.repeatedCalls, call)
 	case call.Result.Code == command.CodePending && call.Wait > 0:
-		call.hasWaited = true
-		added := &waiter{call: call, deadline: call.submittedAt + call.Wait, next: r.waitersByKey[call.key]}
+		call.HasWaited = true
+		added := &waiter{call: call, deadline: call.SubmittedAt + call.Wait, next: r.waitersByKey[call.Key]}
 		if added.next != nil {
 			added.next.previous = added
 		}
-		r.waitersByKey[call.key] = added
+		r.waitersByKey[call.Key] = added
 		r.waiters = append(r.waiters, added)
 	default:
 		r.completedCalls = append(r.completedCalls, call)
@@ -140,7 +141,7 @@ func (r *replica) completeWaiters(key command.KeyID, result command.Result) {
 		current.call.Result = result
 		if result.Code.Outcome() == command.OutcomeRejected {
 			// A service that has waited for a player's write does not share its rejection.
-			if own, isRecorded := r.FindResult(current.call.Command, current.call.evidence); own.Code == command.CodeKeyRedirect {
+			if own, isRecorded := r.FindResult(current.call.Command, current.call.KeyLookupResult); own.Code == command.CodeKeyRedirect {
 				current.call.Result = own
 			} else if !isRecorded && command.Peek(current.call.Command).Operation == command.OperationAbandonKey {
 				// It has yet to keep a service's retry of that write from executing.
@@ -169,7 +170,7 @@ func (r *replica) unlinkWaiter(removed *waiter) {
 	if removed.next != nil {
 		removed.next.previous = removed.previous
 	}
-	switch key := removed.call.key; {
+	switch key := removed.call.Key; {
 	case removed.previous != nil:
 		removed.previous.next = removed.next
 	case removed.next != nil:

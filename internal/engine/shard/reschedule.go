@@ -20,7 +20,7 @@ func (l *leader) checkReschedule(call *Call) bool {
 		if !l.answerDuplicate(call) {
 			l.completeWrite(call, command.Result{Code: command.CodeUpgradeNotFinalized, Value: int64(format.Version3), Region: call.Shard.Region()})
 		}
-	case lookup != nil && !call.isTargetAbsent: // The shard cannot check a drop that has not reached it.
+	case lookup != nil && !call.IsTargetAbsent: // The shard cannot check a drop that has not reached it.
 		if !l.answerDuplicate(call) {
 			engine.startDropLookup(call, lookup)
 		}

@@ -91,14 +91,14 @@ func (e *Engine) routeCall(call *Call) {
 		leader.acceptCall(call)
 		return
 	}
-	nextHop := e.getNextHop(call.Shard, call.hopCount == 0)
+	nextHop := e.getNextHop(call.Shard, call.HopCount == 0)
 	switch {
 	case e.health.IsIsolated():
 		// Failing at once makes the clients move to another node.
 		e.failCall(call, command.CodeUnavailable)
 	case e.unreachable.Contains(call.Shard.Region()):
 		e.failCall(call, command.CodeRegionUnreachable)
-	case e.now >= call.getRoutingDeadline() || call.hopCount >= maxHopCount:
+	case e.now >= getRoutingDeadline(call) || call.HopCount >= maxHopCount:
 		e.failCall(call, command.CodeUnavailable)
 	case nextHop == nil:
 		e.deferCall(call)
@@ -110,11 +110,11 @@ func (e *Engine) routeCall(call *Call) {
 // getRoutingDeadline returns the time from which call fails instead of being forwarded.
 // A redirected call may have spent routingTimeout on the previous route, so it gets
 // as long as its first copy had for a result. That also bounds the repeats on a flapping path.
-func (call *Call) getRoutingDeadline() time.Duration {
-	if call.isRedirected {
-		return call.submittedAt + call.Wait + forwardingTimeout
+func getRoutingDeadline(call *Call) time.Duration {
+	if call.IsRedirected {
+		return call.SubmittedAt + call.Wait + forwardingTimeout
 	}
-	return call.submittedAt + routingTimeout
+	return call.SubmittedAt + routingTimeout
 }
 
 // deferCall routes call again after the next route change or tick.

@@ -38,10 +38,10 @@ func (s *statistics) recordCall(call *Call, now time.Duration) {
 		return
 	}
 	s.writeCounts[call.Result.Code%command.CodeCount]++
-	if call.hasWaited || isRefused {
+	if call.HasWaited || isRefused {
 		return
 	}
-	if latency := now - call.submittedAt; latency != s.lastLatency {
+	if latency := now - call.SubmittedAt; latency != s.lastLatency {
 		bucket := int(4*math.Log2(float64(max(1, latency.Microseconds())))) + 1
 		s.lastLatency, s.lastBucket = latency, min(bucket, latencyBucketCount-1)
 	}

@@ -22,7 +22,7 @@ func (e *Engine) checkCommandVersion(call *Call) bool {
 	if version == format.Latest || e.decodedCommand.Decode(call.Command) != nil || e.decodedCommand.GetMinVersion() <= version {
 		return true
 	}
-	if call.origin != 0 {
+	if call.Origin != 0 {
 		// The node that forwarded the call has learned of the finalization first.
 		e.RaiseClusterVersion(e.decodedCommand.GetMinVersion())
 		return true

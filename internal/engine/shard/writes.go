@@ -49,7 +49,7 @@ func (l *leader) acceptCall(call *Call) {
 		return
 	}
 	header := command.Peek(call.Command)
-	call.key, call.evidence = header.Key, nil
+	call.Key, call.KeyLookupResult = header.Key, nil
 	l.hotKeys.Observe(trackedKey{header.FairnessKey, header.HasTargetKey()}, l.engine.now)
 	if header.Operation.GetDescriptor().RateLimitKey == command.RateLimitRecipient {
 		l.hotRecipients.Observe(header.Recipient, l.engine.now)
@@ -59,7 +59,7 @@ func (l *leader) acceptCall(call *Call) {
 		return
 	}
 	isAdmitted, hasHotKey := l.applyRateLimit(&header)
-	call.hasHotKey = hasHotKey
+	call.HasHotKey = hasHotKey
 	write := acceptedWrite{call: call, fairnessKey: header.FairnessKey, cost: 1 + len(call.Command)/costUnitSizeBytes, isOverLimit: !isAdmitted}
 	if isAdmitted && header.Operation.ChangesSupply() {
 		write.cost += l.replica.CountMintedItems(call.Command)
@@ -93,14 +93,14 @@ func mayUseDiskReserve(header command.Header) bool {
 // isLikelyDuplicate spares first attempts a lookup on the event loop. Clients
 // send those to the leader, with a new key. Apply finds any other duplicate.
 func (l *leader) isLikelyDuplicate(call *Call) bool {
-	return call.origin != 0 || !call.key.IsTimed() || call.key.GetTimestamp().Add(minRetryAge) < l.cellTime
+	return call.Origin != 0 || !call.Key.IsTimed() || call.Key.GetTimestamp().Add(minRetryAge) < l.cellTime
 }
 
 // answerDuplicate takes a write whose key has a result, without a log entry. A
 // final result never changes, but a later leader may have decided a key that is
 // pending here, so that answer is a read.
 func (l *leader) answerDuplicate(call *Call) (isRecorded bool) {
-	result, isRecorded := l.replica.FindResult(call.Command, call.evidence)
+	result, isRecorded := l.replica.FindResult(call.Command, call.KeyLookupResult)
 	if result.Code == command.CodePending {
 		l.enqueueRead(call)
 	} else if isRecorded {
@@ -119,10 +119,10 @@ func (l *leader) shedCall(call *Call) {
 
 // redirectToCanonicalKey repeats a write whose key has no alias under the spelling that may have a result.
 func (l *leader) redirectToCanonicalKey(call *Call) (isRedirected bool) {
-	if call.key.IsTimed() {
+	if call.Key.IsTimed() {
 		return false // Every spelling of a UUIDv7 has the same ID.
 	}
-	redirect, isRedirected := l.replica.FindCanonicalRedirect(call.Command, call.evidence)
+	redirect, isRedirected := l.replica.FindCanonicalRedirect(call.Command, call.KeyLookupResult)
 	if isRedirected {
 		l.completeWrite(call, redirect)
 	}
@@ -142,7 +142,7 @@ func (l *leader) startLookups() {
 		l.engine.executor.Run(executor.QueueLookup, func() {
 			for index := range lookups {
 				lookup := &lookups[index]
-				lookup.call.evidence, lookup.err = lookup.run(reader)
+				lookup.call.KeyLookupResult, lookup.err = lookup.run(reader)
 			}
 		}, func() { l.finishLookups(lookups) })
 	}

@@ -37,9 +37,9 @@ func TestShedWriteIsRepeatedUnderItsCanonicalKey(t *testing.T) {
 			state.Apply(1, builder.Finish(1_800_000_000_000_000, 0), new(economy.Output))
 			header := command.Peek(testCase.encoded)
 			call := &Call{Command: testCase.encoded}
-			call.key = header.Key
+			call.Key = header.Key
 			if testCase.hasLookup {
-				if call.evidence, err = state.PrepareLookup(header)(store); err != nil {
+				if call.KeyLookupResult, err = state.PrepareLookup(header)(store); err != nil {
 					t.Fatal(err)
 				}
 			}

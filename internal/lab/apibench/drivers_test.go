@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
@@ -30,7 +30,7 @@ func TestDriversRetryOnlyUntilTheResultIsFinal(t *testing.T) {
 		for _, request := range []proto.Message{servertest.NewTransfer("europe:1", "key"), servertest.NewGetPlayer("europe:1")} {
 			for code, isRetried := range map[command.Code]bool{command.CodeUnavailable: true, command.CodeUnknown: true, command.CodePlayerNotFound: false} {
 				var attemptCount atomic.Int32
-				servers.SetScript(func(node topology.NodeID, call *shard.Call) bool {
+				servers.SetScript(func(node topology.NodeID, call *rpc.Call) bool {
 					if attemptCount.Add(1) == 1 {
 						return servertest.AnswerCode(code)(node, call)
 					}

@@ -8,7 +8,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -249,7 +249,7 @@ func TestErrorIsNotReportedWhileAnotherCopyMayExecute(t *testing.T) {
 		translated, _ := translator.TranslateWrite(request)
 		var code command.Code
 		invoked := s.getWallTime()
-		s.sendCall(cell[1], &shard.Call{Shard: s.shard, Command: translated.Append(nil)}, func(call *shard.Call) { code = call.Result.Code })
+		s.sendCall(cell[1], &rpc.Call{Shard: s.shard, Command: translated.Append(nil)}, func(call *rpc.Call) { code = call.Result.Code })
 		s.runUntil(s.now+time.Second, func() bool { return code != 0 })
 		s.writer.RecordWrite(request, nil, history.Call{Invoked: invoked, Completed: s.getWallTime()})
 		s.requireWrite(s.sender, `acquire_lease{}`)

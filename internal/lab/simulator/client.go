@@ -8,7 +8,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -18,18 +18,18 @@ import (
 type attempt struct {
 	process *process
 	// done gets nil after a timeout. It is nil once it has been called.
-	done func(*shard.Call)
+	done func(*rpc.Call)
 }
 
-func (a *attempt) finish(call *shard.Call) {
+func (a *attempt) finish(call *rpc.Call) {
 	if done := a.done; done != nil {
 		a.done = nil
 		done(call)
 	}
 }
 
-// Complete implements shard.Receiver.
-func (a *attempt) Complete(calls []*shard.Call) {
+// Complete implements rpc.Receiver.
+func (a *attempt) Complete(calls []*rpc.Call) {
 	if call := calls[0]; a.process.isAlive() {
 		a.process.scheduleAfter(50*time.Microsecond, func() { a.finish(call) })
 	}
@@ -37,7 +37,7 @@ func (a *attempt) Complete(calls []*shard.Call) {
 
 // sendCall sends call to entry, and waits 3 s for it. If entry is nil, it picks a
 // node, usually of the shard's region, and a timeout that may be too short.
-func (s *simulation) sendCall(entry *machine, call *shard.Call, done func(*shard.Call)) {
+func (s *simulation) sendCall(entry *machine, call *rpc.Call, done func(*rpc.Call)) {
 	entry, timeout := s.selectEntry(entry, call.Shard)
 	s.submitCall(entry, timeout, call, done)
 }
@@ -55,7 +55,7 @@ func (s *simulation) selectEntry(entry *machine, owner topology.ShardID) (*machi
 	return entry, timeout
 }
 
-func (s *simulation) submitCall(entry *machine, timeout time.Duration, call *shard.Call, done func(*shard.Call)) {
+func (s *simulation) submitCall(entry *machine, timeout time.Duration, call *rpc.Call, done func(*rpc.Call)) {
 	sent := &attempt{process: entry.process, done: done}
 	if entry.process == nil {
 		timeout = time.Millisecond
@@ -110,13 +110,13 @@ func (s *simulation) attemptWrite(pending *write, owner topology.ShardID, encode
 		_, encoded = s.encodeWrite(pending.request) // Each attempt has its own time of arrival.
 	}
 	wait := cmp.Or(pending.wait, drawElement(s.random, []time.Duration{0, 300 * time.Millisecond, 2 * time.Second}))
-	call := &shard.Call{Shard: owner, Command: encoded, Wait: wait}
+	call := &rpc.Call{Shard: owner, Command: encoded, Wait: wait}
 	entry, timeout := s.selectEntry(pending.entry, owner)
 	if entry.process != nil && entry.process.engine.GetWorld().GetClusterVersion() > s.world.GetClusterVersion() {
 		// Each node translates for the version that it knows of.
 		_, call.Command = s.encodeWriteAt(entry.process.engine.GetWorld().GetClusterVersion(), pending.request)
 	}
-	s.submitCall(entry, timeout, call, func(call *shard.Call) {
+	s.submitCall(entry, timeout, call, func(call *rpc.Call) {
 		var response *sunreachv1.WriteResponse
 		if call != nil {
 			response = protocol.BuildWriteResponse(&call.Result, s.world.Regions, s.catalog)
@@ -149,7 +149,7 @@ func (s *simulation) startRead(entry *machine, request *sunreachv1.ReadRequest, 
 		s.failRun("the workload made an invalid read {%v}: %v", request, failure)
 	}
 	invoked := s.getWallTime()
-	s.sendCall(entry, &shard.Call{Shard: owner, Query: request}, func(call *shard.Call) {
+	s.sendCall(entry, &rpc.Call{Shard: owner, Query: request}, func(call *rpc.Call) {
 		var response *sunreachv1.ReadResponse
 		if call != nil && call.Response != nil {
 			response = call.Response

@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/replication"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 	"github.com/sulvane/sunreach/internal/platform/storage/memory"
@@ -140,7 +141,7 @@ type process struct {
 	startedAt time.Duration
 	// tasks and calls are the inputs of the next cycle.
 	tasks []func()
-	calls []*shard.Call
+	calls []*rpc.Call
 	// wakeAt is the time of the next cycle, or never.
 	wakeAt time.Duration
 	// isPaused stops the cycles and the executor, as SIGSTOP does.
@@ -206,7 +207,7 @@ func (p *process) post(task func()) {
 	p.scheduleCycle(p.now + p.random.drawDuration(10*time.Microsecond, 400*time.Microsecond))
 }
 
-func (p *process) submit(call *shard.Call) {
+func (p *process) submit(call *rpc.Call) {
 	p.calls = append(p.calls, call)
 	p.scheduleCycle(p.now + p.random.drawDuration(10*time.Microsecond, time.Millisecond))
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -30,7 +30,7 @@ func (s *script) startDatedWrite(entry *machine, request *sunreachv1.WriteReques
 	if s.requireNoError(decoded.Decode(encoded)); decoded.ReceivedAt != 0 {
 		decoded.ReceivedAt = decoded.ReceivedAt.Add(entry.clockOffset)
 	}
-	s.sendCall(entry, &shard.Call{Shard: owner, Command: decoded.Append(nil), Wait: 2 * time.Second}, func(call *shard.Call) {
+	s.sendCall(entry, &rpc.Call{Shard: owner, Command: decoded.Append(nil), Wait: 2 * time.Second}, func(call *rpc.Call) {
 		code = call.Result.Code.String()
 		s.writer.RecordWrite(request, protocol.BuildWriteResponse(&call.Result, s.world.Regions, s.catalog), history.Call{Invoked: invoked, Completed: s.getWallTime()})
 	})

@@ -9,17 +9,17 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
-// cycleRecorder is a shard.Receiver that keeps the calls of each cycle apart.
+// cycleRecorder is a rpc.Receiver that keeps the calls of each cycle apart.
 type cycleRecorder struct {
-	cycles                 [][]*shard.Call
+	cycles                 [][]*rpc.Call
 	submitCount, doneCount int
 }
 
-func (r *cycleRecorder) Complete(calls []*shard.Call) {
-	r.cycles, r.doneCount = append(r.cycles, append([]*shard.Call(nil), calls...)), r.doneCount+len(calls)
+func (r *cycleRecorder) Complete(calls []*rpc.Call) {
+	r.cycles, r.doneCount = append(r.cycles, append([]*rpc.Call(nil), calls...)), r.doneCount+len(calls)
 }
 
 // submitReads gives the leader of the sender's shard count copies of a query, in one cycle.
@@ -27,7 +27,7 @@ func (s *script) submitReads(recorder *cycleRecorder, count int, format string, 
 	query := new(sunreachv1.ReadRequest)
 	s.requireNoError(prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), query))
 	for range count {
-		s.findLeader(s.shard).process.submit(&shard.Call{Shard: s.shard, Query: query, Receiver: recorder})
+		s.findLeader(s.shard).process.submit(&rpc.Call{Shard: s.shard, Query: query, Receiver: recorder})
 	}
 	recorder.submitCount += count
 }

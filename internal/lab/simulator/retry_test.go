@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -62,7 +62,7 @@ func (s *script) sendAbandonedWrite(entry *machine, request *sunreachv1.WriteReq
 		s.failRun("request {%v} is invalid: %v", request, failure)
 	}
 	s.writer.RecordWrite(request, nil, history.Call{Invoked: s.getWallTime(), Completed: s.getWallTime()})
-	s.sendCall(entry, &shard.Call{Shard: s.world.GetShardMap().GetPlayerShard(translated.Player), Command: translated.Append(nil)}, func(*shard.Call) {})
+	s.sendCall(entry, &rpc.Call{Shard: s.world.GetShardMap().GetPlayerShard(translated.Player), Command: translated.Append(nil)}, func(*rpc.Call) {})
 }
 
 // The game server dies with grants committed, in flight and unsent, and the
@@ -130,7 +130,7 @@ func TestServiceDoesNotGetTheRejectionOfPlayersPendingWrite(t *testing.T) {
 
 		// The history has only the service's calls, because it has one result for each key.
 		heal, entry := s.cutRegions(), s.findLeader(remoteShard)
-		s.sendCall(entry, &shard.Call{Shard: remoteShard, Command: playerBid.Append(nil)}, func(*shard.Call) {})
+		s.sendCall(entry, &rpc.Call{Shard: remoteShard, Command: playerBid.Append(nil)}, func(*rpc.Call) {})
 		s.runFor(100 * time.Millisecond)
 		first := s.beginAttempt(write{request: request, entry: entry, wait: 2900 * time.Millisecond})
 		s.runFor(100 * time.Millisecond)

@@ -9,7 +9,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
 
@@ -22,7 +22,7 @@ const (
 
 // executeRead returns the result code of one attempt at the leader of owner, and its response.
 func (s *script) executeRead(owner topology.ShardID, request *sunreachv1.ReadRequest) (code string, response *sunreachv1.ReadResponse) {
-	s.sendCall(s.findLeader(owner), &shard.Call{Shard: owner, Query: request}, func(call *shard.Call) {
+	s.sendCall(s.findLeader(owner), &rpc.Call{Shard: owner, Query: request}, func(call *rpc.Call) {
 		if code, response = call.Result.Code.String(), call.Response; response.GetError() != nil {
 			code = response.Error.Code
 		}
@@ -201,7 +201,7 @@ func TestManyReadsAtTheOpeningOfADropWait(t *testing.T) {
 		s.runFor(opensAt.Sub(s.getWallTime()) - 80*time.Millisecond)
 		openCount := 0
 		for range readCount {
-			s.sendCall(s.findLeader(s.shard), &shard.Call{Shard: s.shard, Query: newDropQuery(id)}, func(call *shard.Call) {
+			s.sendCall(s.findLeader(s.shard), &rpc.Call{Shard: s.shard, Query: newDropQuery(id)}, func(call *rpc.Call) {
 				if call.Response.GetDrop().GetState() == "open" {
 					openCount++
 				}
@@ -229,7 +229,7 @@ func TestRequestWhoseLookupSpansTheAnnouncementIsNotRefused(t *testing.T) {
 		readCodes := map[string]bool{}
 		var bids []*firstAttempt
 		for s.runFor(announcesAt.Sub(s.getWallTime()) - time.Second); s.getWallTime() < announcesAt; s.runFor(20 * time.Millisecond) {
-			s.sendCall(s.findLeader(owner), &shard.Call{Shard: owner, Query: query}, func(call *shard.Call) {
+			s.sendCall(s.findLeader(owner), &rpc.Call{Shard: owner, Query: query}, func(call *rpc.Call) {
 				readCodes[cmp.Or(call.Response.GetError().GetCode(), call.Result.Code.String())] = true
 			})
 			bids = append(bids, s.beginAttempt(write{request: s.newRequest(bidder, dropBidFormat, auction), entry: s.findLeader(remoteShard)}))

@@ -10,7 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // loseBid restarts the sender's cell on disks from before a bid, whose settlement the receiver's shard still has to deliver.
@@ -21,7 +21,7 @@ func (s *script) loseBid(beforeRestart func()) {
 	s.loseWrites(func() {
 		heal := s.network.cutLinks(s.machines[3:], s.machines[:3], true)
 		owner, encoded := s.encodeWrite(s.newRequest(s.sender, `bid{listing_id:%d currency:"gold" amount:20}`, listingID))
-		s.submitCall(s.findLeader(owner), time.Second, &shard.Call{Shard: owner, Command: encoded}, func(*shard.Call) {}) // A retry would create the hold again.
+		s.submitCall(s.findLeader(owner), time.Second, &rpc.Call{Shard: owner, Command: encoded}, func(*rpc.Call) {}) // A retry would create the hold again.
 		s.runFor(time.Second)
 		beforeRestart()
 		heal()

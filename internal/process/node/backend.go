@@ -14,11 +14,11 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/replication"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // Submit starts calls. It does not retain the slice.
-func (n *Node) Submit(calls []*shard.Call) { n.loop.submit(calls) }
+func (n *Node) Submit(calls []*rpc.Call) { n.loop.submit(calls) }
 
 // GetQueueDelay returns how long inputs have recently waited for the event loop.
 func (n *Node) GetQueueDelay() time.Duration { return time.Duration(n.loop.queueDelay.Load()) }

@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 )
 
@@ -40,7 +40,7 @@ func (n *Node) pollCatalog(ctx context.Context, knownChecksum uint64) uint64 {
 	}
 	fetched, checksum, err := fetchCatalog(knownChecksum, func(request *sunreachv1.ReadCatalogRequest) *sunreachv1.CatalogPart {
 		query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadCatalog{ReadCatalog: request}}
-		call := &shard.Call{Shard: topology.NewShardID(cell.Region, 0), Query: query}
+		call := &rpc.Call{Shard: topology.NewShardID(cell.Region, 0), Query: query}
 		if synchronous.ExecuteCall(ctx, n, call) != nil {
 			return nil
 		}

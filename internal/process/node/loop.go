@@ -13,6 +13,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/engine/shard"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 	"github.com/sulvane/sunreach/internal/process/parallelism"
@@ -43,7 +44,7 @@ type receivedFrame struct {
 
 // inputs is what other goroutines have queued for the next cycle.
 type inputs struct {
-	calls []*shard.Call
+	calls []*rpc.Call
 	// firstQueuedAt is when the first input was queued, or zero.
 	firstQueuedAt time.Time
 	frames        []receivedFrame
@@ -203,7 +204,7 @@ func (l *eventLoop) unlockAndWake(isUrgent bool) {
 	}
 }
 
-func (l *eventLoop) submit(calls []*shard.Call) {
+func (l *eventLoop) submit(calls []*rpc.Call) {
 	l.mutex.Lock()
 	l.queued.calls = append(l.queued.calls, calls...)
 	l.unlockAndWake(false)

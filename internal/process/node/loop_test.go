@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
@@ -63,7 +63,7 @@ func TestOnlyUrgentInputsWakeABatchingLoop(t *testing.T) {
 		queueInput func(*eventLoop)
 		isUrgent   bool
 	}{
-		"call":       {func(loop *eventLoop) { loop.submit([]*shard.Call{{}}) }, false},
+		"call":       {func(loop *eventLoop) { loop.submit([]*rpc.Call{{}}) }, false},
 		"live frame": {func(loop *eventLoop) { loop.OnFrame(2, transport.ClassLive, []byte{1}) }, false},
 		"Raft frame": {func(loop *eventLoop) { loop.OnFrame(2, transport.ClassRaft, []byte{1}) }, true},
 		"task":       {func(loop *eventLoop) { loop.post(func() {}) }, true},

@@ -16,7 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/index/leaderboard"
 	"github.com/sulvane/sunreach/internal/index/search"
 	"github.com/sulvane/sunreach/internal/service/feed"
@@ -45,7 +45,7 @@ type Backend interface {
 	IsCellTimeConfirmed() bool
 	// InspectShard calls inspect on the event loop with the local replica's state.
 	InspectShard(ctx context.Context, shard topology.ShardID, inspect func(state *economy.State, appliedIndex uint64)) error
-	Submit(calls []*shard.Call)
+	Submit(calls []*rpc.Call)
 }
 
 // Service is a node's derived data. It is a shard.Observer, and is safe for concurrent use.

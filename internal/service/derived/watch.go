@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -87,7 +87,7 @@ func (s *Service) readFromOwner(target watchTarget) *sunreachv1.ReadResponse {
 	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: target.id}}}
 	ctx, cancel := context.WithTimeout(context.Background(), ownerReadTimeout)
 	defer cancel()
-	call := &shard.Call{Shard: s.layout.GetShardMap().GetObjectShard(target.id), Query: request}
+	call := &rpc.Call{Shard: s.layout.GetShardMap().GetObjectShard(target.id), Query: request}
 	if synchronous.ExecuteCall(ctx, s.backend, call) != nil {
 		return protocol.BuildReadError(command.CodeUnavailable, "the owner of id=%d did not answer within %v", target.id, ownerReadTimeout)
 	}

@@ -9,7 +9,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
 // remoteBackend answers each read after a round trip of simulated time.
@@ -17,7 +17,7 @@ type remoteBackend struct{ *testWorld }
 
 const remoteRoundTrip = 250 * time.Millisecond
 
-func (b remoteBackend) Submit(calls []*shard.Call) {
+func (b remoteBackend) Submit(calls []*rpc.Call) {
 	time.AfterFunc(remoteRoundTrip, func() { b.testWorld.Submit(calls) })
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -49,10 +49,10 @@ type chunk struct {
 	err error
 }
 
-// callQueue is a shard.Receiver with capacity for all of its calls.
-type callQueue chan *shard.Call
+// callQueue is a rpc.Receiver with capacity for all of its calls.
+type callQueue chan *rpc.Call
 
-func (q callQueue) Complete(calls []*shard.Call) {
+func (q callQueue) Complete(calls []*rpc.Call) {
 	for _, call := range calls {
 		q <- call
 	}
@@ -62,10 +62,10 @@ func (q callQueue) Complete(calls []*shard.Call) {
 func (r *shardReader) readShards(ctx context.Context, requests map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest) map[topology.ShardID]*chunk {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	completed, calls := make(callQueue, len(requests)), make([]*shard.Call, 0, len(requests))
+	completed, calls := make(callQueue, len(requests)), make([]*rpc.Call, 0, len(requests))
 	for id, request := range requests {
 		query := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ReadShardLedger{ReadShardLedger: request}}
-		calls = append(calls, &shard.Call{Shard: id, Query: query, Receiver: completed})
+		calls = append(calls, &rpc.Call{Shard: id, Query: query, Receiver: completed})
 	}
 	r.backend.Submit(calls)
 	chunks := make(map[topology.ShardID]*chunk, len(requests))
@@ -84,7 +84,7 @@ func (r *shardReader) readShards(ctx context.Context, requests map[topology.Shar
 	return chunks
 }
 
-func (r *shardReader) newChunk(call *shard.Call) *chunk {
+func (r *shardReader) newChunk(call *rpc.Call) *chunk {
 	result := call.Response.GetShardLedger()
 	if result != nil {
 		return &chunk{ShardLedger: result}

@@ -16,7 +16,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -32,7 +32,7 @@ const (
 
 // Backend is the node that reads the shards. It is safe for concurrent use.
 type Backend interface {
-	Submit(calls []*shard.Call)
+	Submit(calls []*rpc.Call)
 	GetWorld() *topology.World
 	// GetCatalog returns nil until the node has loaded a shard.
 	GetCatalog() *catalog.Catalog

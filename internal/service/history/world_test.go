@@ -17,7 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 	"github.com/sulvane/sunreach/internal/translation/queries"
 )
@@ -87,7 +87,7 @@ func (w *testWorld) newReader(id topology.ShardID) *queries.Reader {
 	return reader
 }
 
-func (w *testWorld) Submit(calls []*shard.Call) {
+func (w *testWorld) Submit(calls []*rpc.Call) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, call := range calls {
@@ -101,7 +101,7 @@ func (w *testWorld) Submit(calls []*shard.Call) {
 		} else {
 			w.t.Error(err)
 		}
-		call.Receiver.Complete([]*shard.Call{call})
+		call.Receiver.Complete([]*rpc.Call{call})
 	}
 }
 
@@ -114,8 +114,8 @@ func (w *testWorld) readQuery(ctx context.Context, query *sunreachv1.ReadRequest
 	if !hasShard {
 		return w.service.ReadItemHistory(ctx, query)
 	}
-	call := &shard.Call{Shard: id, Query: query, Receiver: make(callQueue, 1)}
-	w.Submit([]*shard.Call{call})
+	call := &rpc.Call{Shard: id, Query: query, Receiver: make(callQueue, 1)}
+	w.Submit([]*rpc.Call{call})
 	if detail := call.Response.GetError(); detail != nil {
 		return nil, &protocol.Error{Code: protocol.FindCode(detail.GetCode()), Message: detail.GetMessage()}
 	}

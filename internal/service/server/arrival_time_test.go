@@ -6,7 +6,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
@@ -19,7 +19,7 @@ func TestBuyIsDatedOnlyByAConfirmedTime(t *testing.T) {
 				config.Verifier.IsTimeConfirmed = func() bool { return test.isTimeConfirmed }
 				config.MayCellTimeLag = func() bool { return test.mayLag }
 			},
-			Script: func(node topology.NodeID, call *shard.Call) bool {
+			Script: func(node topology.NodeID, call *rpc.Call) bool {
 				if call.Query.GetGetRequestStatus() != nil {
 					call.Response = &sunreachv1.ReadResponse{}
 					return true
@@ -47,7 +47,7 @@ func TestRetryOfRecordedBuyNeedsNoDate(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{
 		NodeCount: 1,
 		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
-		Script: func(node topology.NodeID, call *shard.Call) bool {
+		Script: func(node topology.NodeID, call *rpc.Call) bool {
 			if call.Query.GetGetRequestStatus() != nil {
 				call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_RequestStatus{RequestStatus: &sunreachv1.WriteResponse{}}}
 				return true
@@ -68,7 +68,7 @@ func TestServiceRetryOfPlayerBuyNeedsNoDate(t *testing.T) {
 	world := servertest.Start(t, servertest.Options{
 		NodeCount: 1,
 		Configure: func(config *server.Config) { config.MayCellTimeLag = func() bool { return true } },
-		Script: func(node topology.NodeID, call *shard.Call) bool {
+		Script: func(node topology.NodeID, call *rpc.Call) bool {
 			query := call.Query.GetGetRequestStatus()
 			if query == nil {
 				var buy command.Command

@@ -21,7 +21,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
@@ -144,7 +144,7 @@ func startAuthorizationWorld(t *testing.T) (*servertest.World, chan string) {
 	return servertest.Start(t, servertest.Options{
 		NodeCount: 1, Register: registerOtherServices,
 		Configure: func(config *server.Config) { config.PlayerRequestsPerSecond = 1000 },
-		Script: func(_ topology.NodeID, call *shard.Call) bool {
+		Script: func(_ topology.NodeID, call *rpc.Call) bool {
 			var decoded command.Command
 			if call.Query != nil {
 				trade := &sunreachv1.Trade{Sides: []*sunreachv1.TradeSide{{Player: "europe:2"}, {Player: namedPlayer}}}

@@ -10,7 +10,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -58,11 +58,11 @@ type batchStream struct {
 
 	mutex sync.Mutex
 	// completed are the calls that wait for the writer.
-	completed []*shard.Call
+	completed []*rpc.Call
 	// refused are the shed requests that wait for the writer. They count as outstanding.
 	refused refusedIDs
 	// free holds cleared calls by grpccodec.Kind. Those for writes own a buffer.
-	free [2][]*shard.Call
+	free [2][]*rpc.Call
 	// The outstanding calls are those whose response has not been sent.
 	outstandingCount, outstandingSizeBytes int
 	unsentReadCount, unsentReadSizeBytes   int
@@ -113,8 +113,8 @@ func notify(signal chan struct{}) {
 	}
 }
 
-// Complete implements shard.Receiver.
-func (s *batchStream) Complete(calls []*shard.Call) {
+// Complete implements rpc.Receiver.
+func (s *batchStream) Complete(calls []*rpc.Call) {
 	s.server.finishCalls(calls)
 	s.mutex.Lock()
 	isCongested := !s.sendStartedAt.IsZero() && time.Since(s.sendStartedAt) > congestionTimeout
@@ -173,7 +173,7 @@ func (s *batchStream) waitForCapacity(ctx context.Context) error {
 
 // acquireCalls appends a cleared call for each element of batch to calls, and
 // passes refused to the writer. It counts both as outstanding.
-func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch, refused *refusedIDs) []*shard.Call {
+func (s *batchStream) acquireCalls(calls []*rpc.Call, batch *grpccodec.Batch, refused *refusedIDs) []*rpc.Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.outstandingCount == 0 {
@@ -193,7 +193,7 @@ func (s *batchStream) acquireCalls(calls []*shard.Call, batch *grpccodec.Batch, 
 }
 
 func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
-	slab := make([]shard.Call, callCount)
+	slab := make([]rpc.Call, callCount)
 	for index := range slab {
 		slab[index].Receiver = s
 		s.free[kind] = append(s.free[kind], &slab[index])
@@ -209,7 +209,7 @@ func (s *batchStream) allocateSlab(kind grpccodec.Kind, callCount int) {
 // releaseCalls clears calls whose responses have been sent, along with those
 // of refusedCount shed requests. It returns the number still outstanding. Only
 // if that is zero does the next request signal the writer.
-func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) (remainingCount int) {
+func (s *batchStream) releaseCalls(calls []*rpc.Call, refusedCount int) (remainingCount int) {
 	sizeBytes := 0
 	for _, call := range calls {
 		sizeBytes += call.ReservedSizeBytes
@@ -217,7 +217,7 @@ func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) (remai
 		if cap(buffer) > maxCommandCapacityBytes {
 			buffer = []byte{}
 		}
-		*call = shard.Call{Receiver: s, Command: buffer}
+		*call = rpc.Call{Receiver: s, Command: buffer}
 	}
 	s.mutex.Lock()
 	for _, call := range calls {
@@ -232,7 +232,7 @@ func (s *batchStream) releaseCalls(calls []*shard.Call, refusedCount int) (remai
 	s.outstandingSizeBytes -= sizeBytes
 	s.chargeBudget(-sizeBytes - len(calls)*callSizeBytes)
 	if s.outstandingCount == 0 && len(s.free[grpccodec.KindWrite])+len(s.free[grpccodec.KindRead]) > maxIdleCallCount {
-		s.free = [2][]*shard.Call{}
+		s.free = [2][]*rpc.Call{}
 	}
 	if s.refused.Len() > 0 {
 		// The writer may have found nothing outstanding before these arrived.

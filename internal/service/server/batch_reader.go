@@ -7,7 +7,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -24,7 +24,7 @@ type batchReader struct {
 	write   sunreachv1.WriteRequest
 	// calls are those of the current message, each of which is also in one of
 	// the other three lists.
-	calls, backendCalls, handlerCalls, failedCalls []*shard.Call
+	calls, backendCalls, handlerCalls, failedCalls []*rpc.Call
 }
 
 func (s *batchStream) runReader() {
@@ -61,7 +61,7 @@ func (r *batchReader) readMessage() error {
 	r.backendCalls, r.handlerCalls, r.failedCalls = r.backendCalls[:0], r.handlerCalls[:0], r.failedCalls[:0]
 	calls, sizeBytes := r.calls, 0
 	for kind, elements := range r.batch.Elements {
-		for index, call := range shard.IterateCalls(calls[:len(elements)], true) {
+		for index, call := range rpc.IterateCalls(calls[:len(elements)], true) {
 			call.Tag = r.batch.IDs[kind][index]
 			if failure := r.addCall(call, grpccodec.Kind(kind), elements[index]); failure != nil {
 				failCall(call, failure)
@@ -91,7 +91,7 @@ func (r *batchReader) readMessage() error {
 }
 
 func (r *batchReader) completeFailedCalls() {
-	r.Complete(slices.DeleteFunc(r.failedCalls, func(call *shard.Call) (needsCheck bool) {
+	r.Complete(slices.DeleteFunc(r.failedCalls, func(call *rpc.Call) (needsCheck bool) {
 		if query := r.builder.retryChecks[call]; query != nil {
 			delete(r.builder.retryChecks, call)
 			go r.runRetryCheck(call, query)
@@ -105,7 +105,7 @@ func (r *batchReader) completeFailedCalls() {
 }
 
 // addCall decodes one request into call, and adds it to the list that executes it.
-func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []byte) *protocol.Error {
+func (r *batchReader) addCall(call *rpc.Call, kind grpccodec.Kind, element []byte) *protocol.Error {
 	var handler *ReadHandler
 	var failure *protocol.Error
 	var err error
@@ -136,7 +136,7 @@ func (r *batchReader) addCall(call *shard.Call, kind grpccodec.Kind, element []b
 //
 // Decoding merges into r.write, which keeps the emptied messages of the previous
 // transfer or exchange, so that a run of those allocates nothing.
-func (r *batchReader) buildWrite(call *shard.Call, element []byte) (failure *protocol.Error, err error) {
+func (r *batchReader) buildWrite(call *rpc.Call, element []byte) (failure *protocol.Error, err error) {
 	kept := r.write.Operation
 	// The request's strings alias the frame. The command copies what it needs.
 	if err = r.write.UnmarshalVTUnsafe(element); err == nil {
@@ -170,7 +170,7 @@ func (r *batchReader) buildWrite(call *shard.Call, element []byte) (failure *pro
 }
 
 // runHandlers answers the reads of one message that have a ReadHandler.
-func (s *batchStream) runHandlers(calls []*shard.Call) {
+func (s *batchStream) runHandlers(calls []*rpc.Call) {
 	answered := calls[:0]
 	for _, call := range calls {
 		handler := s.server.findReadHandler(call.Query)
@@ -179,7 +179,7 @@ func (s *batchStream) runHandlers(calls []*shard.Call) {
 		} else if !handler.tryRead(call) && s.server.acquireHandlerSlot(call) {
 			go func() {
 				s.server.runReadHandler(s.rpc.Context(), handler, call)
-				s.Complete([]*shard.Call{call})
+				s.Complete([]*rpc.Call{call})
 			}()
 		} else if answered = append(answered, call); len(answered) == unmeasuredReadCount {
 			s.Complete(answered)

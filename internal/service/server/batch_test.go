@@ -22,7 +22,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -97,7 +97,7 @@ func TestBatchAnswersEachRequestByID(t *testing.T) {
 
 // The stream reuses its decoded request, so each is sent after each.
 func TestWriteIsIndependentOfThePreviousOne(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		call.Result = command.Result{Code: command.CodeOK, Version: uint64(crc32.ChecksumIEEE(call.Command))}
 		return true
 	}})
@@ -131,7 +131,7 @@ func TestWriteIsIndependentOfThePreviousOne(t *testing.T) {
 }
 
 func TestOversizedBatchIsRejectedWithoutEffect(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *rpc.Call) bool {
 		t.Error("a request of the oversized batch reached the backend")
 		return true
 	}})
@@ -151,7 +151,7 @@ func newWriteBatch(count int) *sunreachv1.BatchRequest {
 
 func TestShedRequestsAreRefusedWithoutEffect(t *testing.T) {
 	var startedCount atomic.Uint64
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *rpc.Call) bool {
 		startedCount.Add(1)
 		return false
 	}})
@@ -186,7 +186,7 @@ func TestShedRequestsAreRefusedWithoutEffect(t *testing.T) {
 }
 
 func TestBatchSendsHeartbeatsWhileCallsAreOutstanding(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool { return false }})
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *rpc.Call) bool { return false }})
 	stream := openBatch(t, world)
 	if err := stream.Send(newWriteBatch(1)); err != nil {
 		t.Fatal(err)
@@ -201,7 +201,7 @@ func TestBatchSendsHeartbeatsWhileCallsAreOutstanding(t *testing.T) {
 func TestStalledClientIsBoundedAndDelaysNobody(t *testing.T) {
 	const offeredCount, acceptedLimit = 400_000, 100_000
 	var acceptedCount atomic.Int64
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		acceptedCount.Add(1)
 		return servertest.AnswerCode(command.CodeSoldOut)(node, call)
 	}})
@@ -226,7 +226,7 @@ func TestStalledClientIsBoundedAndDelaysNobody(t *testing.T) {
 func TestLargeUnreadResponsesBecomeRefusals(t *testing.T) {
 	const readCount = 600
 	large := &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{Player: strings.Repeat("x", 100<<10)}}}
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		call.Response = large
 		return true
 	}})
@@ -298,7 +298,7 @@ func TestUnknownAssetIsFinalOnlyIfTheCatalogIsCurrent(t *testing.T) {
 	}
 	world := servertest.Start(t, servertest.Options{
 		NodeCount: 1,
-		Script: func(node topology.NodeID, call *shard.Call) bool {
+		Script: func(node topology.NodeID, call *rpc.Call) bool {
 			servertest.AnswerOK(node, call)
 			call.Response.GetShardLedger().AssetCount += extraAssetCount.Load()
 			return true

@@ -5,7 +5,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
@@ -49,7 +49,7 @@ func (s *batchStream) runWriter() error {
 	ctx, drainSignal, topologySignal := s.rpc.Context(), s.server.serving.Done(), *s.server.topologySignal.Load()
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
-	var calls []*shard.Call
+	var calls []*rpc.Call
 	var refused refusedIDs
 	// The first message tells the client that the stream is accepted.
 	for isMessageDue, isHeartbeatScheduled := true, false; ; {
@@ -96,10 +96,10 @@ func (s *batchStream) runWriter() error {
 }
 
 // sendResponses sends at least one message.
-func (w *batchWriter) sendResponses(calls []*shard.Call, refused *refusedIDs) error {
+func (w *batchWriter) sendResponses(calls []*rpc.Call, refused *refusedIDs) error {
 	w.builder.loadConfiguration()
 	var previous *sunreachv1.ReadResponse
-	for _, call := range shard.IterateCalls(calls, false) {
+	for _, call := range rpc.IterateCalls(calls, false) {
 		if err := w.sendFullMessage(); err != nil {
 			return err
 		}

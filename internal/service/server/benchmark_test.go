@@ -13,7 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/cputime"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
@@ -21,7 +21,7 @@ import (
 // together, in front of a Backend that does nothing.
 func BenchmarkBatchedTransfer(b *testing.B) {
 	const outstandingCount = 4096
-	world := servertest.Start(b, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(b, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		call.Result = command.Result{Code: command.CodeOK, Operation: command.OperationTransfer, Version: 1000, Timestamp: 1 << 50}
 		return true
 	}})

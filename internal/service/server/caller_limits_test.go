@@ -17,7 +17,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -111,7 +111,7 @@ func TestWaitingBatchesOfAReadOnlySubjectCountBySize(t *testing.T) {
 	for name, test := range map[string]struct{ paddingSizeBytes, expectedCount int }{"Small": {0, attemptCount}, "Large": {40 << 10, 256}} {
 		for _, transport := range []string{"GRPC", "HTTP"} {
 			t.Run(name+transport, func(t *testing.T) {
-				world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *shard.Call) bool { return false }})
+				world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(topology.NodeID, *rpc.Call) bool { return false }})
 				service, token := sunreachv1.NewEconomyServiceClient(dial(t, world)), world.IssueToken(t, auth.RoleReadOnly, "reader")
 				request := &sunreachv1.BatchRequest{ReadIds: []uint64{1}, Reads: []*sunreachv1.ReadRequest{servertest.NewGetPlayer("europe:1")}}
 				request.Reads[0].GetGetPlayer().PageToken = strings.Repeat("a", test.paddingSizeBytes)
@@ -154,9 +154,9 @@ func TestReadOnlyStreamsShareOneResponseBound(t *testing.T) {
 	const streamCount, readCount = 12, 30
 	response := &sunreachv1.ReadResponse{ConsistencyToken: strings.Repeat("0", 1<<20)}
 	var mutex sync.Mutex
-	calls := map[shard.Receiver][]*shard.Call{}
+	calls := map[rpc.Receiver][]*rpc.Call{}
 	var callCount atomic.Int64
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		mutex.Lock()
 		defer mutex.Unlock()
 		call.Response, calls[call.Receiver] = response, append(calls[call.Receiver], call)
@@ -203,7 +203,7 @@ func TestReadOnlyStreamsShareOneResponseBound(t *testing.T) {
 
 // The Backend replaces the command of a write whose key it redirects.
 func TestStreamReleasesTheSizeOfAReplacedCommand(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		servertest.AnswerOK(node, call)
 		call.Command = call.Command[:64]
 		return true

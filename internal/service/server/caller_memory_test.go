@@ -21,7 +21,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -158,7 +158,7 @@ func waitForAdmission(t *testing.T, world *servertest.World, token string) {
 
 func startWorldWithLargePlayers(t *testing.T) *servertest.World {
 	padding := strings.Repeat("0", 1<<20)
-	return servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+	return servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		// As in the engine, each call owns its response: a unary RPC modifies it.
 		call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Player{Player: &sunreachv1.Player{NextPageToken: padding}}}
 		return true

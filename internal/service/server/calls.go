@@ -11,7 +11,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
@@ -32,7 +32,7 @@ type callBuilder struct {
 	// envelopeFailure, if set, is what is wrong with the headers or the URL of a write. It has SparesRetry.
 	envelopeFailure *protocol.Error
 	// retryChecks has the writes that buildWrite has failed with SparesRetry or errUncertainTime.
-	retryChecks map[*shard.Call]*sunreachv1.GetRequestStatusRequest
+	retryChecks map[*rpc.Call]*sunreachv1.GetRequestStatusRequest
 }
 
 // loadConfiguration picks up the current layout and catalog.
@@ -57,7 +57,7 @@ func (b *callBuilder) beginRequests() {
 }
 
 // buildWrite fills in call, overwriting its Command, or returns why it cannot.
-func (b *callBuilder) buildWrite(call *shard.Call, request *sunreachv1.WriteRequest) *protocol.Error {
+func (b *callBuilder) buildWrite(call *rpc.Call, request *sunreachv1.WriteRequest) *protocol.Error {
 	if b.failure != nil {
 		return b.failure
 	}
@@ -115,7 +115,7 @@ func checkReadSize(sizeBytes int) *protocol.Error {
 
 // buildRead fills in call from its Query. It returns the query's handler, or
 // nil if the Backend answers it.
-func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error) {
+func (b *callBuilder) buildRead(call *rpc.Call) (*ReadHandler, *protocol.Error) {
 	if b.failure != nil {
 		return nil, b.failure
 	}
@@ -140,12 +140,12 @@ func (b *callBuilder) buildRead(call *shard.Call) (*ReadHandler, *protocol.Error
 }
 
 // failCall gives a call that never reaches the Backend its result.
-func failCall(call *shard.Call, failure *protocol.Error) {
+func failCall(call *rpc.Call, failure *protocol.Error) {
 	call.Result, call.Response = command.Result{Code: failure.Code}, &sunreachv1.ReadResponse{Error: failure.BuildDetail()}
 }
 
 // fillWriteResponse overwrites response with the result of a completed write.
-func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call *shard.Call) {
+func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call *rpc.Call) {
 	if result := &call.Result; result.Asset != 0 && result.GetOutcome() == command.OutcomeRejected && b.translator.Catalog.GetAsset(result.Asset) == nil {
 		// It is no refusal, because this attempt may have recorded the rejection.
 		failCall(call, protocol.NewErrorf(command.CodeUnknown, "the result names asset id=%d, which is not in this node's catalog yet", result.Asset))
@@ -163,7 +163,7 @@ func (b *callBuilder) fillWriteResponse(response *sunreachv1.WriteResponse, call
 }
 
 // getReadResponse returns the result of a completed read.
-func (b *callBuilder) getReadResponse(call *shard.Call) *sunreachv1.ReadResponse {
+func (b *callBuilder) getReadResponse(call *rpc.Call) *sunreachv1.ReadResponse {
 	if call.Response != nil {
 		return call.Response
 	}
@@ -171,7 +171,7 @@ func (b *callBuilder) getReadResponse(call *shard.Call) *sunreachv1.ReadResponse
 }
 
 // executeCall submits call and waits for it. After an error the Backend still owns call.
-func (s *Server) executeCall(ctx context.Context, call *shard.Call) error {
+func (s *Server) executeCall(ctx context.Context, call *rpc.Call) error {
 	return convertError(synchronous.ExecuteCall(ctx, s.config.Backend, call))
 }
 
@@ -182,7 +182,7 @@ func (s *Server) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*
 		return newWriteRefusal(), nil
 	}
 	defer s.shedder.finishRequests(1, 0)
-	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx), envelopeFailure: getEnvelopeFailure(ctx)}, &shard.Call{}
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx), envelopeFailure: getEnvelopeFailure(ctx)}, &rpc.Call{}
 	builder.beginRequests()
 	failure := builder.buildWrite(call, request)
 	if query := builder.retryChecks[call]; query != nil {
@@ -209,7 +209,7 @@ func (s *Server) Read(ctx context.Context, request *sunreachv1.ReadRequest) (*su
 		return nil, newStatusError(errNodeOverloaded.BuildDetail())
 	}
 	defer s.shedder.finishRequests(1, 0)
-	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &shard.Call{Query: request}
+	builder, call := callBuilder{server: s, principal: auth.FromContext(ctx)}, &rpc.Call{Query: request}
 	builder.beginRequests()
 	switch handler, failure := builder.buildRead(call); {
 	case failure != nil:

@@ -15,7 +15,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -37,7 +37,7 @@ func (b *inventoryBackend) GetWorld() *topology.World  { return &b.world }
 func (*inventoryBackend) GetCatalog() *catalog.Catalog { return catalog.GetDefault() }
 func (*inventoryBackend) GetQueueDelay() time.Duration { return 0 }
 
-func (b *inventoryBackend) Submit(calls []*shard.Call) {
+func (b *inventoryBackend) Submit(calls []*rpc.Call) {
 	for _, call := range calls {
 		call.Response = &b.response
 	}

@@ -6,12 +6,12 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
 func TestUnaryReadReturnsTheShardsToken(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		switch servertest.AnswerOK(node, call); call.Query.GetQuery().(type) {
 		case *sunreachv1.ReadRequest_ListPlayerBids:
 			call.Response.Result = &sunreachv1.ReadResponse_BidPage{BidPage: &sunreachv1.BidPage{}}

@@ -11,7 +11,7 @@ import (
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -52,7 +52,7 @@ type dropReader struct {
 }
 
 func (s *Server) readShard(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	builder, call := callBuilder{server: s}, &shard.Call{Shard: id, Query: request}
+	builder, call := callBuilder{server: s}, &rpc.Call{Shard: id, Query: request}
 	if err := s.executeCall(ctx, call); err != nil {
 		return nil, err
 	}

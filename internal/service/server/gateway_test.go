@@ -15,7 +15,7 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
@@ -90,7 +90,7 @@ func TestHTTPResponseSaysWhetherTheNodeIsImpaired(t *testing.T) {
 func TestIdempotencyKeyIsTheSameInHeaderBodyAndPath(t *testing.T) {
 	keys := make(chan command.KeyID, 1)
 	player := topology.PlayerID{Account: 1}
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		if call.Query != nil {
 			keys <- command.NewKeyID(player, call.Query.GetGetRequestStatus().GetIdempotencyKey())
 		} else {
@@ -170,7 +170,7 @@ func TestDebugLogHasTheKeyAndTheResult(t *testing.T) {
 }
 
 func TestHTTPBatchAnswersEveryRequest(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		servertest.AnswerOK(node, call)
 		if call.Query == nil {
 			time.AfterFunc(250*time.Millisecond, func() { servertest.Complete(call) })

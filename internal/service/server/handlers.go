@@ -6,7 +6,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -48,7 +48,7 @@ func (s *Server) findReadHandler(request *sunreachv1.ReadRequest) *ReadHandler {
 }
 
 // tryRead reports whether TryRead has answered call.
-func (h *ReadHandler) tryRead(call *shard.Call) bool {
+func (h *ReadHandler) tryRead(call *rpc.Call) bool {
 	if h.TryRead != nil {
 		if call.Response = h.TryRead(call.Query); hasUnknownAsset(call) {
 			call.Response = nil // Checking the catalog blocks.
@@ -58,7 +58,7 @@ func (h *ReadHandler) tryRead(call *shard.Call) bool {
 }
 
 // startReadHandler passes call to receiver once handler.Start has answered it.
-func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *shard.Call, receiver shard.Receiver) {
+func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, call *rpc.Call, receiver rpc.Receiver) {
 	isCancelled := func() bool { return ctx.Err() != nil || s.serving.Err() != nil }
 	// A watch or a shared read is no load while it waits.
 	s.shedder.runningCount.Add(-1)
@@ -68,12 +68,12 @@ func (s *Server) startReadHandler(ctx context.Context, handler *ReadHandler, cal
 		if call.Response = response; response == nil {
 			call.Response = &sunreachv1.ReadResponse{Error: describeError(errDraining)}
 		}
-		receiver.Complete([]*shard.Call{call})
+		receiver.Complete([]*rpc.Call{call})
 	})
 }
 
 // acquireHandlerSlot reserves a slot for runReadHandler, or refuses call.
-func (s *Server) acquireHandlerSlot(call *shard.Call) bool {
+func (s *Server) acquireHandlerSlot(call *rpc.Call) bool {
 	select {
 	case s.handlerSlots <- struct{}{}:
 		return true
@@ -84,7 +84,7 @@ func (s *Server) acquireHandlerSlot(call *shard.Call) bool {
 }
 
 // runReadHandler answers call and releases its slot.
-func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call *shard.Call) {
+func (s *Server) runReadHandler(ctx context.Context, handler *ReadHandler, call *rpc.Call) {
 	defer func() { <-s.handlerSlots }()
 	ctx, cancel := s.cancelOnDrain(ctx)
 	defer cancel()

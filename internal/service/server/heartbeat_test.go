@@ -7,17 +7,17 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
 
 // deferringBackend passes each call to the test, which completes it.
 type deferringBackend struct {
 	inventoryBackend
-	calls chan *shard.Call
+	calls chan *rpc.Call
 }
 
-func (b *deferringBackend) Submit(calls []*shard.Call) {
+func (b *deferringBackend) Submit(calls []*rpc.Call) {
 	for _, call := range calls {
 		call.Response = &b.response
 		b.calls <- call
@@ -39,14 +39,14 @@ func (s *recordingStream) SendMsg(frame any) error {
 // The second request arrives during the transmission of the first one's response. The half-close wakes the writer without a response.
 func TestStreamSendsHeartbeatsWhileItOwesAResponse(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		backend := &deferringBackend{calls: make(chan *shard.Call)}
+		backend := &deferringBackend{calls: make(chan *rpc.Call)}
 		s, limited := newLimitedStream(t, backend, &backend.inventoryBackend)
 		stream := &recordingStream{limitedStream: limited}
 		go func() { stream.serveDone <- s.serveBatchStream(stream) }()
-		sendRead := func() []*shard.Call {
+		sendRead := func() []*rpc.Call {
 			read := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: "europe:1"}}}
 			stream.requests <- grpccodec.AppendMessage(nil, &sunreachv1.BatchRequest{ReadIds: []uint64{0}, Reads: []*sunreachv1.ReadRequest{read}})
-			return []*shard.Call{<-backend.calls}
+			return []*rpc.Call{<-backend.calls}
 		}
 		calls := sendRead()
 		time.Sleep(heartbeatInterval / 2)

@@ -5,7 +5,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -22,7 +22,7 @@ var encodedRefusals = [...][]byte{
 	grpccodec.KindRead:  grpccodec.AppendMessage(nil, &sunreachv1.ReadResponse{Error: errNodeOverloaded.BuildDetail()}),
 }
 
-// refusedIDs holds the IDs of shed requests by grpccodec.Kind. They have no shard.Call.
+// refusedIDs holds the IDs of shed requests by grpccodec.Kind. They have no rpc.Call.
 type refusedIDs [len(encodedRefusals)][]uint64
 
 func (r *refusedIDs) Len() int { return len(r[grpccodec.KindWrite]) + len(r[grpccodec.KindRead]) }
@@ -59,7 +59,7 @@ func (s *Server) admitUnary(kind grpccodec.Kind, request grpccodec.Message) (isA
 func (s *Server) GetShedCount() uint64 { return s.shedder.refusedCount.Load() }
 
 // finishCalls tells the shedder that the admitted calls have a result.
-func (s *Server) finishCalls(calls []*shard.Call) {
+func (s *Server) finishCalls(calls []*rpc.Call) {
 	overloadedCount := 0
 	for _, call := range calls {
 		if call.Result.Code == command.CodeOverloaded {

@@ -7,7 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -31,9 +31,9 @@ func newStatusQuery(principal *auth.Principal, player, key string) *sunreachv1.G
 	return &sunreachv1.GetRequestStatusRequest{Player: player, IdempotencyKey: key, IncludePlayerWrites: principal.Role == auth.RolePlayer}
 }
 
-func (b *callBuilder) addRetryCheck(call *shard.Call, player topology.PlayerID, key string) {
+func (b *callBuilder) addRetryCheck(call *rpc.Call, player topology.PlayerID, key string) {
 	if b.retryChecks == nil {
-		b.retryChecks = map[*shard.Call]*sunreachv1.GetRequestStatusRequest{}
+		b.retryChecks = map[*rpc.Call]*sunreachv1.GetRequestStatusRequest{}
 	}
 	// key may alias a batch's frame.
 	b.retryChecks[call] = newStatusQuery(b.principal, b.translator.Layout.FormatPlayer(player), strings.Clone(key))
@@ -41,7 +41,7 @@ func (b *callBuilder) addRetryCheck(call *shard.Call, player topology.PlayerID, 
 
 // isKeyRecorded returns a refusal if the shard does not answer query.
 func (s *Server) isKeyRecorded(ctx context.Context, owner topology.ShardID, query *sunreachv1.GetRequestStatusRequest) (bool, *protocol.Error) {
-	call := &shard.Call{Shard: owner, Query: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: query}}}
+	call := &rpc.Call{Shard: owner, Query: &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetRequestStatus{GetRequestStatus: query}}}
 	if s.executeCall(ctx, call) != nil || call.Response == nil || call.Response.GetError().GetCode() == command.CodeInternal.String() {
 		return false, protocol.NewErrorf(command.CodeUnavailable, "the shard of player=%q has not answered whether idempotency_key=%.128q has a result",
 			query.GetPlayer(), query.GetIdempotencyKey())
@@ -59,13 +59,13 @@ func (s *Server) checkRetry(ctx context.Context, owner topology.ShardID, query *
 }
 
 // runRetryCheck completes a write of the stream that has failed with SparesRetry.
-func (s *batchStream) runRetryCheck(call *shard.Call, query *sunreachv1.GetRequestStatusRequest) {
+func (s *batchStream) runRetryCheck(call *rpc.Call, query *sunreachv1.GetRequestStatusRequest) {
 	failure := &protocol.Error{Code: call.Result.Code, Message: call.Response.GetError().GetMessage()}
 	if failure = s.server.checkRetry(s.rpc.Context(), call.Shard, query, failure); failure != nil {
 		failCall(call, failure)
-		s.Complete([]*shard.Call{call})
+		s.Complete([]*rpc.Call{call})
 		return
 	}
 	call.Result, call.Response = command.Result{}, nil
-	s.server.config.Backend.Submit([]*shard.Call{call})
+	s.server.config.Backend.Submit([]*rpc.Call{call})
 }

@@ -12,14 +12,14 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
 // startWithRecordedKeys starts a node of version whose shards have records of keys. It stores the key of each write in submitted.
 func startWithRecordedKeys(t *testing.T, version format.Version, submitted *atomic.Pointer[command.KeyID], keys ...string) *servertest.World {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		switch query := call.Query.GetGetRequestStatus(); {
 		case query == nil:
 			submitted.Store(new(command.Peek(call.Command).Key))

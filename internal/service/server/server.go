@@ -1,5 +1,5 @@
 // Package server is a node's client API: the gRPC batch stream, unary gRPC and
-// HTTP/JSON. All three turn a request into a shard.Call in the same way
+// HTTP/JSON. All three turn a request into a rpc.Call in the same way
 // (calls.go), and HTTP reaches the gRPC handlers in process (gateway.go).
 package server
 
@@ -33,7 +33,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/grpccodec"
 )
@@ -62,7 +62,7 @@ const (
 // Backend is the node behind the API. It is safe for concurrent use.
 type Backend interface {
 	// Submit passes each call to its Receiver exactly once. It does not retain the slice.
-	Submit(calls []*shard.Call)
+	Submit(calls []*rpc.Call)
 	// GetQueueDelay returns how long inputs have recently waited for the event loop.
 	GetQueueDelay() time.Duration
 	GetCellTime() time.Time

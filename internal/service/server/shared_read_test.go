@@ -17,7 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 )
 
@@ -39,7 +39,7 @@ func (*remoteBackend) GetWorld() *topology.World {
 	return &topology.World{Regions: topology.Layout{{Name: "europe", ShardCount: 6}}}
 }
 
-func (b *remoteBackend) Submit(calls []*shard.Call) {
+func (b *remoteBackend) Submit(calls []*rpc.Call) {
 	for _, call := range calls {
 		b.readCount.Add(1)
 		if call.Query.GetGetDrop() != nil {
@@ -48,7 +48,7 @@ func (b *remoteBackend) Submit(calls []*shard.Call) {
 		} else {
 			call.Response = &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Listing{Listing: &sunreachv1.Listing{Version: b.version.Load()}}}
 		}
-		time.AfterFunc(testRoundTrip, func() { call.Receiver.Complete([]*shard.Call{call}) })
+		time.AfterFunc(testRoundTrip, func() { call.Receiver.Complete([]*rpc.Call{call}) })
 	}
 }
 

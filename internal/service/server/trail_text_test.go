@@ -7,12 +7,12 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
 func TestTrailShowsStoredTextThatIsNotUTF8(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		page := &sunreachv1.OperatorActionPage{Actions: []*sunreachv1.OperatorAction{{Id: call.Shard.String(), Request: &sunreachv1.WriteRequest{
 			IdempotencyKey: "ticket\xff",
 			Operation:      &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: &sunreachv1.UpdateCatalog{CatalogToml: "\xff\xfe#\x00\xe9\x00"}},

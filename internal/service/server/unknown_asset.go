@@ -10,7 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/settings"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -37,7 +37,7 @@ func (s *Server) newCatalogChecker() *sharedReader {
 }
 
 // hasUnknownAsset also covers a search for a category that the catalog lacks.
-func hasUnknownAsset(call *shard.Call) bool {
+func hasUnknownAsset(call *rpc.Call) bool {
 	failure := call.Response.GetError()
 	return failure.GetCode() == command.CodeUnknownAsset.String() ||
 		call.Query.GetSearchListings().GetCategory() != "" && strings.HasPrefix(failure.GetMessage(), "category=")
@@ -45,17 +45,17 @@ func hasUnknownAsset(call *shard.Call) bool {
 
 // startCatalogCheck passes call, which failed because used lacks an asset, to
 // receiver. It replaces the failure by a refusal unless used is confirmed as current.
-func (s *Server) startCatalogCheck(call *shard.Call, used *catalog.Catalog, receiver shard.Receiver) {
+func (s *Server) startCatalogCheck(call *rpc.Call, used *catalog.Catalog, receiver rpc.Receiver) {
 	s.catalogChecker.startRead(assetCountQuery, nil, func(response *sunreachv1.ReadResponse) {
 		if current := response.GetShardLedger(); current == nil || int(current.GetAssetCount()) > len(used.ListAssets()) || current.GetCatalogRevision() > used.GetRevision() {
 			failCall(call, errCatalogBehind)
 		}
-		receiver.Complete([]*shard.Call{call})
+		receiver.Complete([]*rpc.Call{call})
 	})
 }
 
 // checkCatalog is startCatalogCheck for any answered call, and blocks.
-func (s *Server) checkCatalog(call *shard.Call, used *catalog.Catalog) {
+func (s *Server) checkCatalog(call *rpc.Call, used *catalog.Catalog) {
 	if hasUnknownAsset(call) {
 		done := make(synchronous.Signal)
 		s.startCatalogCheck(call, used, done)

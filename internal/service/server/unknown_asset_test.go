@@ -6,12 +6,12 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 )
 
 func TestUnknownAssetIsNotFinalWhileOnlyTheCatalogShardHasAnUpdate(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		if servertest.AnswerOK(node, call); call.Shard == topology.NewShardID(0, 0) {
 			call.Response.GetShardLedger().AssetCount++
 		}
@@ -31,7 +31,7 @@ func TestUnknownAssetIsNotFinalWhileOnlyTheCatalogShardHasAnUpdate(t *testing.T)
 }
 
 func TestRejectionForAnAssetThatTheNodeLacksIsUnknown(t *testing.T) {
-	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *shard.Call) bool {
+	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(_ topology.NodeID, call *rpc.Call) bool {
 		call.Result = command.Result{Code: command.CodeInsufficientItems, Operation: command.OperationSink, Asset: 60_000}
 		return true
 	}})

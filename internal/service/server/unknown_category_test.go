@@ -7,7 +7,7 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/server"
 	"github.com/sulvane/sunreach/internal/service/server/servertest"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -26,7 +26,7 @@ func TestUnknownCategoryIsFinalOnlyIfTheCatalogIsCurrent(t *testing.T) {
 	}{{0, 0, "invalid_argument"}, {1, 0, "unavailable"}, {0, 1, "unavailable"}} {
 		world := servertest.Start(t, servertest.Options{
 			NodeCount: 1,
-			Script: func(node topology.NodeID, call *shard.Call) bool {
+			Script: func(node topology.NodeID, call *rpc.Call) bool {
 				servertest.AnswerOK(node, call)
 				call.Response.GetShardLedger().AssetCount += test.extraAssetCount
 				call.Response.GetShardLedger().CatalogRevision = test.revision

@@ -4,20 +4,20 @@ package synchronous
 import (
 	"context"
 
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
-// Signal is the shard.Receiver of a single call.
+// Signal is the rpc.Receiver of a single call.
 type Signal chan struct{}
 
 // Complete closes the Signal.
-func (s Signal) Complete([]*shard.Call) { close(s) }
+func (s Signal) Complete([]*rpc.Call) { close(s) }
 
 // ExecuteCall submits call to node and waits for it. After an error the node still owns call.
-func ExecuteCall(ctx context.Context, node interface{ Submit([]*shard.Call) }, call *shard.Call) error {
+func ExecuteCall(ctx context.Context, node interface{ Submit([]*rpc.Call) }, call *rpc.Call) error {
 	done := make(Signal)
 	call.Receiver = done
-	node.Submit([]*shard.Call{call})
+	node.Submit([]*rpc.Call{call})
 	select {
 	case <-done:
 		return nil

@@ -20,7 +20,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/engine/shard"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/service/server"
 )
@@ -30,10 +30,10 @@ const Timeout = 30 * time.Second
 
 // Script sets the result of a call that node received. If it returns false,
 // the call stays outstanding until the test passes it to Complete.
-type Script func(node topology.NodeID, call *shard.Call) (isComplete bool)
+type Script func(node topology.NodeID, call *rpc.Call) (isComplete bool)
 
 // AnswerOK is the Script that commits every write and finds every player.
-func AnswerOK(_ topology.NodeID, call *shard.Call) bool {
+func AnswerOK(_ topology.NodeID, call *rpc.Call) bool {
 	if call.Query == nil {
 		call.Result = command.Result{Code: command.CodeOK, Operation: command.Peek(call.Command).Operation, Timestamp: 1}
 	} else if call.Query.GetReadShardLedger() != nil {
@@ -49,14 +49,14 @@ func AnswerOK(_ topology.NodeID, call *shard.Call) bool {
 
 // AnswerCode returns the Script that gives every call the same code.
 func AnswerCode(code command.Code) Script {
-	return func(_ topology.NodeID, call *shard.Call) bool {
+	return func(_ topology.NodeID, call *rpc.Call) bool {
 		call.Result.Code = code
 		return true
 	}
 }
 
 // Complete finishes a call that a Script left outstanding.
-func Complete(call *shard.Call) { call.Receiver.Complete([]*shard.Call{call}) }
+func Complete(call *rpc.Call) { call.Receiver.Complete([]*rpc.Call{call}) }
 
 // Options configures Start.
 type Options struct {
@@ -203,8 +203,8 @@ func (n *Node) Kill() {
 }
 
 // Submit runs the Script on each call.
-func (n *Node) Submit(calls []*shard.Call) {
-	script, completed := *n.world.script.Load(), make([]*shard.Call, 0, len(calls))
+func (n *Node) Submit(calls []*rpc.Call) {
+	script, completed := *n.world.script.Load(), make([]*rpc.Call, 0, len(calls))
 	for _, call := range calls {
 		if script(n.ID, call) {
 			completed = append(completed, call)

@@ -1,0 +1,111 @@
+// Package rpc defines the call that passes from a service through the router to a
+// shard's sequencer and worker, and back.
+package rpc
+
+import (
+	"iter"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+)
+
+// Call is one attempt at a write or a read. The Engine owns it from Submit
+// until it passes it to Receiver, which happens exactly once.
+type Call struct {
+	Shard topology.ShardID
+	// Command is the encoded write. It is nil for a read.
+	Command []byte
+	Query   *sunreachv1.ReadRequest
+	// Wait is how long a pending write waits for its final result.
+	Wait     time.Duration
+	Receiver Receiver
+	// Tag and ReservedSizeBytes are for the caller's use.
+	Tag               uint64
+	ReservedSizeBytes int
+
+	// Result is the result of a write, or the reason that a read has no Response.
+	Result   command.Result
+	Response *sunreachv1.ReadResponse
+	// Leader is the node that executed the call, or zero.
+	Leader topology.NodeID
+
+	Attempt
+}
+
+// Attempt is the Engine's state for one submission of a Call.
+type Attempt struct {
+	Key             command.KeyID
+	KeyLookupResult []byte
+	SubmittedAt     time.Duration
+	// Deadline ends the wait for a forwarded call's result.
+	Deadline time.Duration
+	// Origin is the node that forwarded the call here, with Tag as its ID. It is
+	// zero for a submitted call, and this node for one that the Engine has started.
+	Origin   topology.NodeID
+	HopCount uint8
+	// MayHaveEffect is set once a copy of the write was proposed or forwarded
+	// with no answer. From then on a transient failure is reported as unknown.
+	MayHaveEffect bool
+	HasWaited     bool
+	HasHotKey     bool
+	// IsRedirected is set once the call was recalled for a route that is known to be new.
+	IsRedirected bool
+	// IsTargetAbsent is set once a dropLookup has found that the target does not exist.
+	IsTargetAbsent bool
+	// IsTargetAnnounced is set once a dropLookup has found that the creator has announced the target.
+	IsTargetAnnounced bool
+}
+
+// IterateCalls is slices.All, and loads the next calls into the processor's
+// cache, with their commands if usesCommands. A call passes through several
+// threads, each of which would otherwise wait for its cache lines one by one.
+func IterateCalls(calls []*Call, usesCommands bool) iter.Seq2[int, *Call] {
+	return func(yield func(int, *Call) bool) {
+		for index, call := range calls {
+			if index%callPrefetchCount == 0 && index+1 < len(calls) {
+				prefetchCalls(calls[index:min(index+callPrefetchCount, len(calls))], usesCommands)
+			}
+			if !yield(index, call) {
+				return
+			}
+		}
+	}
+}
+
+const (
+	callPrefetchCount       = 64
+	typicalCommandSizeBytes = 48
+)
+
+func prefetchCalls(calls []*Call, usesCommands bool) {
+	var queue prefetch.Queue
+	for _, call := range calls {
+		prefetch.AddValue(&queue, call)
+	}
+	if queue.Flush(); !usesCommands {
+		return
+	}
+	for _, call := range calls {
+		if cap(call.Command) >= typicalCommandSizeBytes {
+			prefetch.AddValue(&queue, (*[typicalCommandSizeBytes]byte)(call.Command[:typicalCommandSizeBytes]))
+		}
+	}
+	queue.Flush()
+}
+
+// Receiver takes completed calls. Its dynamic type must be comparable.
+type Receiver interface {
+	// Complete runs on the event loop and must not block. calls is valid only during
+	// the call; its elements are the Receiver's. A caller of Submit gets at most one
+	// call per cycle.
+	Complete(calls []*Call)
+}
+
+// Truncate empties list for reuse, without keeping its elements reachable.
+func Truncate[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
