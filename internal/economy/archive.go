@@ -3,7 +3,6 @@ package economy
 import (
 	"iter"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
@@ -23,7 +22,7 @@ type archiveMark struct {
 func (s *State) pruneArchive() {
 	rules, marks := s.context.Catalog.GetRules(), s.archiveMarks
 	retention := max(rules.LedgerRetention, rules.KeyRetention)
-	if s.context.Version == format.Version1 {
+	if s.context.Superseded.PrunesOpenObjects {
 		retention = rules.LedgerRetention + rules.MaxListingDuration
 	}
 	if len(marks) > 0 && s.context.Clock.Now < marks[len(marks)-1].timestamp.Add(retention/archiveMarkCount) {
@@ -34,7 +33,7 @@ func (s *State) pruneArchive() {
 		s.deleteArchiveRange(objectid.Trade, marks[0].tradeSequence)
 	}
 	lastSequences := s.context.IDs.LastSequences
-	if s.context.Version >= format.Version2 {
+	if !s.context.Superseded.PrunesOpenObjects {
 		for _, openIDs := range [...]iter.Seq[uint64]{s.listings.OpenIDs, s.trades.OpenIDs} {
 			for id := range openIDs {
 				kind := objectid.GetKind(id)

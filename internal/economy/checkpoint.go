@@ -118,7 +118,7 @@ func (s *State) loadHeader(header []byte) error {
 		return errors.New("the header record is missing")
 	}
 	decoder := wire.NewDecoder(header)
-	s.context.Version = format.Version(decoder.ReadUint8())
+	s.context.SetVersion(format.Version(decoder.ReadUint8()))
 	if err := s.context.Version.Check(); err != nil {
 		return err
 	}

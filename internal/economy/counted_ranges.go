@@ -3,7 +3,6 @@ package economy
 import (
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
@@ -45,7 +44,7 @@ func listCountedRanges(shard topology.ShardID, checkpoint kv.Reader) (counted []
 		return nil, err
 	}
 	s := newState(shard)
-	if err := s.loadHeader(header); err != nil || s.context.Version < format.Version3 || s.precedingVersion != 0 {
+	if err := s.loadHeader(header); err != nil || s.hasUncountedRecords() {
 		return nil, err
 	}
 	for _, list := range [...]func(kv.Reader) ([]kv.CountedRange, error){idempotency.ListCountedRanges, ledger.ListCountedRanges, trail.ListCountedRanges} {

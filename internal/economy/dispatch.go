@@ -3,7 +3,6 @@ package economy
 import (
 	"fmt"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
@@ -109,7 +108,7 @@ func (s *State) applyRequest(request *message.Request) error {
 			return err
 		}
 	}
-	if s.context.Version >= format.Version3 && s.settings.IsRequestBlocked(request.Operation) {
+	if !s.context.Superseded.IgnoresSwitchesAtOwner && s.settings.IsRequestBlocked(request.Operation) {
 		s.messages.SendDecision(request, command.NewResult(command.CodeFeatureDisabled))
 	} else if rejection := decide(request); rejection.Code != 0 {
 		s.messages.SendDecision(request, rejection)

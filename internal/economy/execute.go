@@ -1,7 +1,6 @@
 package economy
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/quota"
@@ -15,12 +14,12 @@ func (s *State) applyCommand(request *command.Command, evidence []byte, result *
 		return
 	}
 	if *result = s.checkKey(request, evidence); result.Code != 0 {
-		if isUnusableKey(request, result.Code) && s.context.Version >= format.Version3 {
+		if isUnusableKey(request, result.Code) && !s.context.Superseded.OmitsFailedAttempts {
 			s.recordFailedAttempt(request, result)
 		}
 		return
 	}
-	if !request.IsByPlayer() || s.context.Version < format.Version3 {
+	if !request.IsByPlayer() || s.context.Superseded.OmitsQuotas {
 		s.executeCommand(request, evidence, result)
 		return
 	}
@@ -55,12 +54,12 @@ func (s *State) executeCommand(request *command.Command, evidence []byte, result
 		s.holds.EndCommand(result)
 	}
 
-	if result.Code == command.CodeUnknownAsset && s.context.Version >= format.Version3 && s.context.Catalog.GetAsset(result.Asset) == nil {
+	if result.Code == command.CodeUnknownAsset && !s.context.Superseded.RejectsUnreceivedAssets && s.context.Catalog.GetAsset(result.Asset) == nil {
 		// The ID is from the catalog of a node or of a drop's creator, so this shard has yet to receive an update.
 		*result = command.NewResult(command.CodeUnavailable)
 	}
 	result.Operation = request.Operation
-	if s.context.Version >= format.Version2 && request.IsReceipt() {
+	if !s.context.Superseded.RecordsReceiptRejections && request.IsReceipt() {
 		result.MarkRetryable()
 	}
 	outcome := result.GetOutcome()
@@ -117,11 +116,11 @@ func (s *State) checkPlayer(request *command.Command, owner *holdings.Player) co
 
 // ignoresLease reports whether request executes with a stale lease_epoch.
 func (s *State) ignoresLease(request *command.Command) bool {
-	return request.Operation.GetDescriptor().IsUnrestricted && (request.Operation.IsOperator() || s.context.Version < format.Version3)
+	return request.Operation.GetDescriptor().IsUnrestricted && (request.Operation.IsOperator() || s.context.Superseded.IgnoresLeaseIfUnrestricted)
 }
 
 // ignoresFreeze reports whether request executes for a frozen player.
 func (s *State) ignoresFreeze(request *command.Command) bool {
 	descriptor := request.Operation.GetDescriptor()
-	return descriptor.IsUnrestricted || descriptor.OnlyReturnsEscrow && !request.IsByPlayer() && s.context.Version >= format.Version2
+	return descriptor.IsUnrestricted || descriptor.OnlyReturnsEscrow && !request.IsByPlayer() && !s.context.Superseded.FreezesEscrowReturns
 }

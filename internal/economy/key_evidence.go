@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -29,7 +28,7 @@ var evidenceListPrefix = []byte{0, 0}
 // decodeKeyEvidence reverses prepareKeyLookup.
 func (s *State) decodeKeyEvidence(decoded *keyEvidence, encoded []byte) {
 	list, isList := bytes.CutPrefix(encoded, evidenceListPrefix)
-	if !isList || s.context.Version < format.Version3 {
+	if !isList || s.context.Superseded.OmitsKeyVariants {
 		*decoded = keyEvidence{evidenceOwn: encoded}
 		return
 	}
@@ -43,7 +42,7 @@ func (s *State) decodeKeyEvidence(decoded *keyEvidence, encoded []byte) {
 func (s *State) prepareKeyLookup(header *command.Header) func(kv.Reader) ([]byte, error) {
 	keys := s.context.Keys
 	lookUpOwn := keys.PrepareLookup(header.Key)
-	if s.context.Version < format.Version3 {
+	if s.context.Superseded.OmitsKeyVariants {
 		return lookUpOwn
 	}
 	var lookUpVariant, lookUpService, lookUpAttempt func(kv.Reader) ([]byte, error)

@@ -1,7 +1,6 @@
 package economy
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
@@ -30,10 +29,10 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 	s.decodeKeyEvidence(&s.keyCheck.evidence, evidence)
 	s.keyCheck.playerResult.Code = 0
 	literalFingerprint := request.Fingerprint
-	if s.context.Version >= format.Version2 {
+	if !s.context.Superseded.ComparesLiteralPayloads {
 		request.Fingerprint = s.fingerprinter.ComputeCanonical(request)
 	}
-	if len(request.OperatorRequest) > 0 && s.context.Version >= format.Version3 {
+	if len(request.OperatorRequest) > 0 && !s.context.Superseded.OmitsFailedAttempts {
 		s.keyCheck.attemptKey = request.Key.GetAttemptID(request.Fingerprint)
 		request.MixPruningConfirmation()
 	}
@@ -61,7 +60,7 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 		return command.NewResult(command.CodeUnavailable)
 	case record.IsAlias():
 		return command.NewRedirectResult(request.CanonicalKey)
-	case isAbandonment && record.IsByPlayer && s.context.Version >= format.Version3:
+	case isAbandonment && record.IsByPlayer && !s.context.Superseded.AbandonsPlayersKeysDirectly:
 		return s.checkAbandonment(request, &record)
 	case isAbandonment && request.IsEnabled:
 		return record.Result
@@ -78,7 +77,7 @@ func (s *State) checkKey(request *command.Command, evidence []byte) command.Resu
 func (s *State) hasSamePayload(record *idempotency.Record, request *command.Command, literalFingerprint uint64) bool {
 	hasSameFingerprint := record.Fingerprint == request.Fingerprint || record.Fingerprint == literalFingerprint
 	switch {
-	case s.context.Version < format.Version3:
+	case s.context.Superseded.ComparesOnlyFingerprints:
 		return hasSameFingerprint
 	case record.Result.Operation != request.Operation:
 		return false
@@ -97,7 +96,7 @@ func (s *State) mayHaveVariantRecord(variantKey command.KeyID) bool {
 
 // checkVariantKey passes unless format.Version1 may have recorded the command's unused key in another spelling.
 func (s *State) checkVariantKey(request *command.Command) command.Result {
-	if s.precedingVersion == format.Version1 && !request.Key.IsTimed() && !request.IsVariantKnown {
+	if s.hasKeysAsSpelled() && !request.Key.IsTimed() && !request.IsVariantKnown {
 		// The node that encoded the command still takes keys as spelled, and another may have sent the canonical spelling.
 		return command.NewResult(command.CodeUnavailable)
 	}
@@ -115,7 +114,7 @@ func (s *State) checkVariantKey(request *command.Command) command.Result {
 
 // checkExpiredKey redirects to a service's record that has outlasted that of the player who used the key first.
 func (s *State) checkExpiredKey(request *command.Command) command.Result {
-	if s.context.Version >= format.Version3 && (!request.IsByPlayer() || request.Operation == command.OperationAbandonKey) {
+	if !s.context.Superseded.OmitsKeyVariants && (!request.IsByPlayer() || request.Operation == command.OperationAbandonKey) {
 		serviceID := request.Key.GetServiceID()
 		switch record, status := s.context.Keys.Check(serviceID, s.keyCheck.evidence[evidenceService]); {
 		case status == idempotency.StatusNeedsLookup:
@@ -150,10 +149,10 @@ func (s *State) checkAbandonment(request *command.Command, playerRecord *idempot
 // recordResult stores result under the command's key, which checkKey has passed.
 func (s *State) recordResult(request *command.Command, result *command.Result) {
 	origin := idempotency.Origin{Fingerprint: request.Fingerprint}
-	if s.context.Version >= format.Version2 {
+	if !s.context.Superseded.OmitsKeyOwner {
 		origin.Account, origin.HasAccount, origin.IsByPlayer = request.Player.Account, true, request.IsByPlayer()
 	}
-	if origin.IsByPlayer && s.context.Version >= format.Version3 {
+	if origin.IsByPlayer && !s.context.Superseded.ComparesOnlyFingerprints {
 		origin.Digest = s.keyCheck.digest
 	}
 	if result.Code == command.CodePending {
@@ -190,7 +189,7 @@ func (s *State) FindResult(encoded, evidence []byte) (command.Result, bool) {
 // result in its canonical spelling. Before format.Version3, a redirect needs an alias; see checkVariantKey.
 func (s *State) FindCanonicalRedirect(encoded, evidence []byte) (command.Result, bool) {
 	request := &s.lookupCommand
-	if s.context.Version < format.Version3 || request.Decode(encoded) != nil || !request.HasCanonicalKey() {
+	if s.context.Superseded.OmitsKeyVariants || request.Decode(encoded) != nil || !request.HasCanonicalKey() {
 		return command.Passed, false
 	}
 	// checkAbandonment clears CanonicalKey if the key has a record as spelled.

@@ -1,13 +1,12 @@
 package economy
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 )
 
 func (s *State) recordOperatorAction(request *command.Command, result *command.Result) {
-	if len(request.OperatorRequest) > 0 && s.context.Version >= format.Version2 {
+	if len(request.OperatorRequest) > 0 && !s.context.Superseded.OmitsOperatorLog {
 		s.trail.AddAction(request, *result)
 	}
 }
@@ -22,7 +21,7 @@ func isUnusableKey(request *command.Command, code command.Code) bool {
 // request, so from format.Version3 a record under the attempt ID keeps the retries out of the trail.
 // It replaces result if that record needs a lookup.
 func (s *State) recordFailedAttempt(request *command.Command, result *command.Result) {
-	if s.context.Version < format.Version3 {
+	if s.context.Superseded.OmitsFailedAttempts {
 		s.recordOperatorAction(request, result)
 		return
 	}
@@ -45,7 +44,7 @@ func (s *State) recordFailedAttempt(request *command.Command, result *command.Re
 // isMissingFromTrail reports whether request, which checkKey has seen last, is an operator's
 // action of which the trail may lack a failed attempt.
 func (s *State) isMissingFromTrail(request *command.Command) bool {
-	if len(request.OperatorRequest) == 0 || s.context.Version < format.Version3 {
+	if len(request.OperatorRequest) == 0 || s.context.Superseded.OmitsFailedAttempts {
 		return false
 	}
 	return !s.getAttemptStatus().HasRecord()

@@ -1,13 +1,12 @@
 package economy
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 )
 
 // recordSkippedIDs takes the allocator as it was before a restore advanced it.
 func (s *State) recordSkippedIDs(previous objectid.Allocator) {
-	if s.context.Version < format.Version3 {
+	if s.context.Superseded.OmitsEpochClock {
 		return
 	}
 	for _, kind := range [...]objectid.Kind{objectid.Listing, objectid.Trade} {

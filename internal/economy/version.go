@@ -81,9 +81,9 @@ func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 	if s.context.Version < format.Version3 && version >= format.Version3 && s.context.Clock.Timestamp != 0 {
 		s.precedingVersion = s.context.Version
 	}
-	s.context.Version = version
-	s.context.Keys.SetVersion(version)
-	s.holdings.Ledger.SetVersion(version)
+	s.context.SetVersion(version)
+	s.context.Keys.SetRules(&s.context.Superseded)
+	s.holdings.Ledger.SetRules(&s.context.Superseded)
 	if isUpgrade {
 		// These marks include open objects. The next mark covers their closed ones.
 		s.archiveMarks = nil

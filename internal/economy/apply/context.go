@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
 	"github.com/sulvane/sunreach/internal/economy/records"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
 
 // The kinds of timer. Of two timers with one deadline and ID, the lower kind fires first.
@@ -38,6 +39,8 @@ type Context struct {
 	// Version selects the rules. Encoders and decoders do not consult it: they
 	// omit a field that is zero, and only the rules of its version set it.
 	Version format.Version
+	// Superseded has the rules of Version that a later one has replaced. Modules consult it instead of Version.
+	Superseded superseded.Rules
 	// Epoch is zero, or the time of the shard's last restore; see StartEpoch.
 	Epoch      uint64
 	EpochClock EpochClock
@@ -69,7 +72,12 @@ type Context struct {
 
 // NewContext returns the context of a shard that has not been loaded yet.
 func NewContext(shard topology.ShardID) Context {
-	return Context{Shard: shard, Version: format.Oldest, IDs: objectid.NewAllocator(shard), Records: records.NewStore()}
+	return Context{Shard: shard, Version: format.Oldest, Superseded: superseded.SelectRules(format.Oldest), IDs: objectid.NewAllocator(shard), Records: records.NewStore()}
+}
+
+// SetVersion selects the rules of version.
+func (c *Context) SetVersion(version format.Version) {
+	c.Version, c.Superseded = version, superseded.SelectRules(version)
 }
 
 // GetPlayerID returns the ID of the shard's player with the given account number.
@@ -108,7 +116,7 @@ func (c *Context) CheckDuration(milliseconds uint64) command.Result {
 
 // CheckListingDuration is CheckDuration for a listing, whose extensions count from format.Version2.
 func (c *Context) CheckListingDuration(milliseconds uint64, auction *command.AuctionTerms) command.Result {
-	if c.Version >= format.Version2 && auction.ExtensionMilliseconds > 0 {
+	if !c.Superseded.OmitsExtensionsFromDuration && auction.ExtensionMilliseconds > 0 {
 		milliseconds += auction.MaxExtensionMilliseconds
 	}
 	return c.CheckDuration(milliseconds)

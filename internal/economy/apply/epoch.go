@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
@@ -51,7 +50,7 @@ func getSequenceLimit(kind objectid.Kind, milliseconds uint64) uint64 {
 // StartEpoch makes a restored shard skip the object IDs, versions and lease epochs that
 // an earlier life may have issued. It returns the ledger sequence and hold ID to skip to.
 func (c *Context) StartEpoch(cellTime hlc.Timestamp) (ledgerSequence, holdID uint64) {
-	if c.Version >= format.Version3 {
+	if !c.Superseded.OmitsEpochClock {
 		c.selectEpoch(cellTime)
 	} else {
 		c.Epoch = max(c.Epoch+1, min(c.getLastMillisecond(), maxEpoch))

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -19,7 +18,7 @@ import (
 
 // CheckRelease passes if value of owner, a player of any shard, may leave escrow for the supply.
 func (h *Holdings) CheckRelease(owner topology.PlayerID) command.Result {
-	if h.context.Version >= format.Version2 && h.isFrozen(owner) {
+	if !h.context.Superseded.IgnoresRestrictionsInEscrow && h.isFrozen(owner) {
 		return command.NewResult(command.CodePartyFrozen)
 	}
 	return command.Passed
@@ -36,7 +35,7 @@ func (h *Holdings) CheckHandover(owner topology.PlayerID, amounts ...command.Amo
 // CheckTradable passes unless one of amounts is soulbound.
 func (h *Holdings) CheckTradable(amounts ...command.Amount) command.Result {
 	for index := range amounts {
-		if asset := amounts[index].Asset; h.context.Version >= format.Version2 && h.getAsset(asset).IsSoulbound {
+		if asset := amounts[index].Asset; !h.context.Superseded.IgnoresRestrictionsInEscrow && h.getAsset(asset).IsSoulbound {
 			return newNotTradableResult(asset)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -35,7 +34,7 @@ type offeredStacks map[catalog.AssetID]offeredStack
 // getRefundLimits returns those of a request that is about to debit owner, and its stacks if it is a trade offer.
 // The limits are zero unless owner is above a limit, or earlier requests may return it there.
 func (t *Table) getRefundLimits(request *command.Command, owner *holdings.Player) (limits holdings.Limits, stacks offeredStacks) {
-	if t.context.Version < format.Version3 || len(request.Debits) == 0 {
+	if t.context.Superseded.OmitsRefundLimits || len(request.Debits) == 0 {
 		return limits, nil
 	}
 	if !request.Operation.HasPayment() {

@@ -1,7 +1,6 @@
 package holds
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
@@ -51,7 +50,7 @@ func (t *Table) completeRequest(hold *Hold, owner *holdings.Player, decision *co
 	t.setRefundLimits(value, holdings.Limits{})
 	t.holdings.RemoveFromIndex(owner, holdings.IndexPendingHolds, hold.Key)
 	t.changePendingCount(value.Target, -1)
-	if result.Code != command.CodeOK && value.Operation.IsOperator() && t.context.Version >= format.Version2 {
+	if result.Code != command.CodeOK && value.Operation.IsOperator() && !t.context.Superseded.OmitsOperatorLog {
 		// The ledger has had the action since it was sent.
 		t.holdings.LogOperatorAction(&command.Command{Operation: value.Operation}, owner, value.Target, "rejected="+result.Code.String())
 	}

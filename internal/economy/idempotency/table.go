@@ -27,11 +27,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
 
 const (
@@ -220,12 +220,12 @@ func getGenerationAt(timestamp hlc.Timestamp) uint64 {
 // that have expired stay expired.
 func (t *Table) SetRetention(retention time.Duration) { t.retention = retention }
 
-// SetVersion selects the rules. From format.Version2 the retention counts from a
+// SetRules selects the rules. The retention counts from a
 // key's decision: keys expire maxDecisionDelay later, and one that is decided
 // later than that also gets a record under its permanent ID.
-func (t *Table) SetVersion(version format.Version) {
-	t.retainsFromDecision, t.deletesWholeBuckets = version >= format.Version2, version >= format.Version3
-	t.findsFutureRecords = version >= format.Version3
+func (t *Table) SetRules(rules *superseded.Rules) {
+	t.retainsFromDecision, t.deletesWholeBuckets = !rules.RetainsKeysFromTheirDate, !rules.DeletesPartialKeyBuckets
+	t.findsFutureRecords = !rules.OmitsFutureKeys
 }
 
 // Advance moves the watermarks to retentionTime, and the limit for keys from the

@@ -3,7 +3,6 @@ package inventory
 import (
 	"errors"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -63,16 +62,16 @@ func (r *Rules) PrepareEntryLookup(header command.Header, lookUpKey func(kv.Read
 
 // executeCompensate gets the evidence of PrepareEntryLookup, without which a command does not execute.
 func (r *Rules) executeCompensate(request *command.Command, owner *holdings.Player) command.Result {
-	sequence, hasVersion2 := topology.GetObjectSequence(request.Target), r.Version >= format.Version2
+	sequence, hasRecords := topology.GetObjectSequence(request.Target), !r.Superseded.OmitsCorrectionRecords
 	isRecorded := r.corrections.Find(sequence) != nil
 	switch {
-	case r.Evidence[0] == entryIsAbsent, hasVersion2 && sequence < r.Holdings.Ledger.GetView().FirstSequence:
+	case r.Evidence[0] == entryIsAbsent, hasRecords && sequence < r.Holdings.Ledger.GetView().FirstSequence:
 		return command.NewResult(command.CodeEntryNotFound)
 	case (isRecorded || r.Evidence[0] == entryIsCorrected) && !request.IsAdditional:
 		return command.NewResult(command.CodeAlreadyCompensated)
 	}
 	result := r.exchangeAmounts(request, owner, sequence)
-	if result.Code == command.CodeOK && hasVersion2 && !isRecorded {
+	if result.Code == command.CodeOK && hasRecords && !isRecorded {
 		r.recordCorrection(sequence)
 	}
 	return result

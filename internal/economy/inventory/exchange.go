@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -20,7 +19,7 @@ func (r *Rules) executeExchange(request *command.Command, owner *holdings.Player
 func (r *Rules) exchangeAmounts(request *command.Command, owner *holdings.Player, corrects uint64) command.Result {
 	debits, claimableDebits := request.Debits, []command.Amount(nil)
 	if result := r.Holdings.CheckDebits(owner, debits, false); result.Code != 0 {
-		if corrects == 0 || r.Version < format.Version2 {
+		if corrects == 0 || r.Superseded.OmitsCorrectionRecords {
 			return result
 		}
 		// An operator takes what is not available from the claimable deliveries.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -17,7 +16,7 @@ import (
 // shard that has applied it has decided those too.
 func (r *Rules) reserveFreeze(request *command.Command, owner *holdings.Player) command.Result {
 	parameters, result := fmt.Sprintf("frozen=%t", request.IsEnabled), command.Succeeded
-	if r.Version < format.Version2 {
+	if r.Superseded.IgnoresRestrictionsInEscrow {
 		r.Holdings.LogOperatorAction(request, owner, 0, parameters)
 	} else {
 		result = r.Holds.Broadcast(request, owner, 0, parameters, message.EncodeFreeze(request.Player, request.IsEnabled))
@@ -39,7 +38,7 @@ func (r *Rules) BroadcastFreezes() {
 // listFreezeDestinations returns, from format.Version3, only the shards that the holds of owner name: a frozen
 // player puts nothing else into escrow. The shard of a trade gets the freeze in answer to its message.KindTradeOffer.
 func (r *Rules) listFreezeDestinations(owner *holdings.Player) (shards []topology.ShardID) {
-	if r.Version < format.Version3 {
+	if r.Superseded.BroadcastsOldFreezes {
 		return r.Layout.ListShards()
 	}
 	for _, index := range [...]holdings.Index{holdings.IndexPendingHolds, holdings.IndexLeadingHolds} {

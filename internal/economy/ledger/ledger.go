@@ -7,6 +7,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/prefetch"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
 
 const (
@@ -73,7 +74,7 @@ type header struct {
 // Ledger is one shard's ledger. It is not safe for concurrent use; a View is.
 type Ledger struct {
 	header
-	version           format.Version
+	superseded        superseded.Rules
 	pageCapacityBytes int
 	// openPage starts at openPageSequence. Its data is nil until it has an entry.
 	openPage         pageEncoder
@@ -101,13 +102,13 @@ func New() *Ledger {
 		header: header{retention: DefaultRetention, firstSequence: 1, nextSequence: 1},
 		writer: checkpointWriter{storedFirstSequence: 1},
 
-		pageCapacityBytes: version1PageCapacityBytes,
+		pageCapacityBytes: version1PageCapacityBytes, superseded: superseded.SelectRules(format.Oldest),
 	}
 }
 
-// SetVersion selects the size of the following pages, and the fields of the header.
-func (l *Ledger) SetVersion(version format.Version) {
-	if l.version = version; version >= format.Version2 {
+// SetRules selects the size of the following pages, and the fields of the header.
+func (l *Ledger) SetRules(rules *superseded.Rules) {
+	if l.superseded = *rules; !rules.HasShortLedgerPages {
 		l.pageCapacityBytes = pageCapacityBytes
 	}
 }
@@ -122,7 +123,7 @@ func (l *Ledger) SetRetention(retention time.Duration, sizeLimitBytes int64) {
 // retentionTime. Call it once for each log entry, before its commands.
 func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 	l.now = now
-	if l.version >= format.Version3 && l.firstSequence > 1 && l.prunedTimestamp == 0 {
+	if !l.superseded.OmitsLedgerCounts && l.firstSequence > 1 && l.prunedTimestamp == 0 {
 		l.prunedTimestamp = l.lastTimestamp // An earlier version did the pruning.
 	}
 	isOld := now >= l.openSegmentStart.Add(min(l.retention/segmentsPerRetention, maxSegmentAge))
@@ -138,7 +139,7 @@ func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 		l.firstSequence = oldest.lastSequence + 1
 		l.sizeBytes -= oldest.sizeBytes
 		l.prunedTotals.AddTotals(oldest.totals)
-		if l.segments = l.segments[1:]; l.version >= format.Version3 {
+		if l.segments = l.segments[1:]; !l.superseded.OmitsLedgerCounts {
 			l.prunedTimestamp = oldest.lastTimestamp
 		}
 	}
@@ -149,7 +150,7 @@ func (l *Ledger) Advance(now, retentionTime hlc.Timestamp) {
 func (l *Ledger) isAboveSizeLimit(oldest segment) bool {
 	maxShortfallBytes := 2 * max(l.sizeLimitBytes/segmentsPerRetention, pageCapacityBytes)
 	return l.sizeLimitBytes > 0 && l.sizeBytes > l.sizeLimitBytes &&
-		(l.version < format.Version3 || l.sizeBytes-oldest.sizeBytes >= l.sizeLimitBytes-maxShortfallBytes)
+		(l.superseded.PrunesLargeSegmentsEarly || l.sizeBytes-oldest.sizeBytes >= l.sizeLimitBytes-maxShortfallBytes)
 }
 
 func (l *Ledger) closeSegment() {
@@ -211,7 +212,7 @@ func (l *Ledger) Append(entry *Entry, head *uint64) {
 		l.itemEncoder.startPage(entry.Sequence, itemCapacityBytes)
 		l.itemEncoder.appendEntry(entry)
 		l.items = append(l.items, itemRecord{serial: entry.Serial, sequence: entry.Sequence, page: l.itemEncoder.data})
-		if l.version >= format.Version3 {
+		if !l.superseded.OmitsLedgerCounts {
 			l.itemRecordCount++
 		}
 	}

@@ -12,10 +12,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
 
 const (
@@ -289,7 +289,7 @@ func TestPruningFollowsAgeAndSize(t *testing.T) {
 func TestNewSizeLimitPrunesOnlyTheExcess(t *testing.T) {
 	const sizeLimitBytes = 200_000
 	ledger, head, now := New(), uint64(0), testStart
-	ledger.SetVersion(format.Version3)
+	ledger.SetRules(&superseded.Rules{})
 	appendEntries := func(count int) {
 		for index := range count {
 			if index%100 == 0 {

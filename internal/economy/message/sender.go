@@ -3,7 +3,6 @@ package message
 import (
 	"fmt"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/apply"
@@ -41,7 +40,7 @@ func NewSender(context *apply.Context, shardHoldings *holdings.Holdings) *Sender
 // CheckCapacity refuses a command that would add to the full outbox of region.
 func (s *Sender) CheckCapacity(region topology.RegionID) command.Result {
 	messageCount := s.Outbox.CountMessages(region)
-	if s.context.Version == format.Version1 {
+	if s.context.Superseded.SharesOutboxLimit {
 		messageCount = s.Outbox.Len()
 	}
 	if messageCount >= maxOutboxMessageCount {

@@ -3,7 +3,6 @@ package trade
 import (
 	"slices"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/flat"
@@ -49,7 +48,7 @@ func subtractAmounts(offer, pool []command.Amount) (missing, remaining []command
 // reserveOffer sends the whole offer if the party has it available, and otherwise
 // what the previous offer lacks, with the whole as Arguments.Details.
 func (s *Set) reserveOffer(request *command.Command, party *holdings.Player) command.Result {
-	if s.Version < format.Version2 {
+	if s.Superseded.OmitsOfferViews {
 		return s.reserveChange(request, party)
 	}
 	if result := s.Holdings.CheckTradable(request.Debits...); result.Code != 0 {
@@ -60,12 +59,12 @@ func (s *Set) reserveOffer(request *command.Command, party *holdings.Player) com
 	if previous := s.findAcceptedView(key); previous != nil && s.Holdings.CheckDebits(party, offer, true).Code != 0 {
 		sending.Debits, _ = subtractAmounts(offer, s.readAmounts(previous.Value.offer))
 		details := offer
-		if s.Version >= format.Version3 {
+		if !s.Superseded.SendsOfferAttributes {
 			details = request.Debits // These lack attributes, which decideOffer takes from the items themselves.
 		}
 		arguments.Details = command.AppendAmounts(nil, details)
 	}
-	if s.Version >= format.Version3 && slices.ContainsFunc(sending.Debits, isUniqueItem) && s.hasLargePendingOffers(party) {
+	if !s.Superseded.SendsOfferAttributes && slices.ContainsFunc(sending.Debits, isUniqueItem) && s.hasLargePendingOffers(party) {
 		return command.NewResult(command.CodeOverloaded)
 	}
 	result := s.sendRequest(&sending, party, arguments)
@@ -112,7 +111,7 @@ func (s *Set) decideOffer(request *message.Request) command.Result {
 	s.putOffer(target, party, holdings.InMessage(request.Player), offer, nil)
 	value.offerVersion = s.GetNextVersion(value.offerVersion)
 	party.isConfirmed, other.isConfirmed = false, false
-	if request.Version == format.Version1 && s.Version >= format.Version3 {
+	if s.lacksOfferView(request) {
 		s.reportOffer(target.Key, party.player, offer)
 	}
 	s.Messages.SendSettlement(&message.Settlement{
@@ -140,7 +139,7 @@ func (s *Set) settleOffer(hold *holds.Hold, settlement *message.Settlement) {
 
 // addAcceptedView adds the view of an offer that is in escrow, and that no request of party has created.
 func (s *Set) addAcceptedView(party *holdings.Player, tradeID uint64, offer []command.Amount) {
-	if s.Version >= format.Version2 && len(offer) > 0 {
+	if !s.Superseded.OmitsOfferViews && len(offer) > 0 {
 		s.Holds.LastID++
 		s.addView(party, s.Holds.LastID, offerView{offerKey: offerKey{party.Key, tradeID}, offer: s.storeAmounts(offer)})
 	}

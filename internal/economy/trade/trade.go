@@ -5,7 +5,6 @@
 package trade
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/apply"
@@ -249,11 +248,11 @@ func (s *Set) closeTradeFor(target *row, state State, confirmer topology.PlayerI
 	hasOffer := [2]bool{len(s.readOffer(&value.sides[0])) > 0, len(s.readOffer(&value.sides[1])) > 0}
 	for index := range value.sides {
 		party, other := &value.sides[index], &value.sides[1-index]
-		endsOffer := state == StateCommitted && hasOffer[1-index] && s.Version >= format.Version2
+		endsOffer := state == StateCommitted && hasOffer[1-index] && !s.Superseded.OmitsOfferViews
 		credit := message.Credit{LedgerKind: ledger.KindRefunded, TradeID: target.Key, Recipient: party.player, Counterparty: other.player}
 		if state == StateCommitted {
 			credit.LedgerKind, credit.Recipient, credit.Counterparty = ledger.KindTraded, other.player, party.player
-			credit.IsUnpaid = !hasOffer[1-index] && s.Version >= format.Version3
+			credit.IsUnpaid = !hasOffer[1-index] && !s.Superseded.OmitsUnpaidMarks
 		}
 		if credit.Amounts = s.takeOffer(target, party, credit.Recipient); len(credit.Amounts) > 0 || endsOffer {
 			if credit.IsUnpaid && credit.Recipient != confirmer {

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/sulvane/sunreach/internal/base/cputime"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/superseded"
 	"github.com/sulvane/sunreach/internal/platform/storage"
 )
 
@@ -32,7 +32,7 @@ func BenchmarkAgedLedgerPage(b *testing.B) {
 	defer disk.Close()
 	store := prefixedStore{disk.Store, string(append(make([]byte, kv.ReplicaPrefixSizeBytes-1), 1))}
 	aged, heads, random := ledger.New(), make([]uint64, playerCount), rand.New(rand.NewPCG(1, 1))
-	aged.SetVersion(format.Latest)
+	aged.SetRules(&superseded.Rules{})
 	reasons, now, startedAt := [][]byte{nil, []byte("loot"), []byte("vendor")}, hlc.Timestamp(1_800_000_000_000_000), getCPUMicroseconds()
 	for range checkpointCount {
 		for index := range entriesPerCheckpoint {

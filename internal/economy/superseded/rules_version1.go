@@ -1,0 +1,47 @@
+package superseded
+
+// untilVersion1 has the rules that format.Version2 has replaced.
+type untilVersion1 struct {
+	// PrunesOpenObjects prunes the archive by the last assigned IDs, after the ledger's retention plus the longest listing.
+	PrunesOpenObjects bool
+	// ComparesLiteralPayloads fingerprints a command as it was encoded, instead of in its canonical form.
+	ComparesLiteralPayloads bool
+	// OmitsKeyOwner records no account and no kind of token with a key.
+	OmitsKeyOwner bool
+	// RetainsKeysFromTheirDate counts a key's retention from the date in the key, instead of from its decision.
+	RetainsKeysFromTheirDate bool
+	// RecordsReceiptRejections records a temporary rejection of a mint under a permanent key, although a retry could succeed.
+	RecordsReceiptRejections bool
+	// IgnoresRestrictionsInEscrow checks freezes and bindings only when value enters escrow, on the player's own shard.
+	IgnoresRestrictionsInEscrow bool
+	// FreezesEscrowReturns rejects a service's write for a frozen player even if it only returns escrow.
+	FreezesEscrowReturns bool
+	// OmitsOperatorLog has no audit log, and no ledger entry for an operator's action that another shard rejects.
+	OmitsOperatorLog bool
+	// OmitsCorrectionRecords finds an earlier compensation only in the ledger, and debits only the inventory.
+	OmitsCorrectionRecords bool
+	// OmitsExtensionsFromDuration limits a listing's duration without its anti-sniping extensions.
+	OmitsExtensionsFromDuration bool
+	// OmitsOfferViews keeps no view of a trade's offer on the party's shard, so each change sends the whole offer.
+	OmitsOfferViews bool
+	// SharesOutboxLimit limits the messages to all regions together.
+	SharesOutboxLimit bool
+	// HasShortLedgerPages seals ledger pages at the first release's size.
+	HasShortLedgerPages bool
+}
+
+var rulesOfVersion1 = untilVersion1{
+	PrunesOpenObjects:           true,
+	ComparesLiteralPayloads:     true,
+	OmitsKeyOwner:               true,
+	RetainsKeysFromTheirDate:    true,
+	RecordsReceiptRejections:    true,
+	IgnoresRestrictionsInEscrow: true,
+	FreezesEscrowReturns:        true,
+	OmitsOperatorLog:            true,
+	OmitsCorrectionRecords:      true,
+	OmitsExtensionsFromDuration: true,
+	OmitsOfferViews:             true,
+	SharesOutboxLimit:           true,
+	HasShortLedgerPages:         true,
+}

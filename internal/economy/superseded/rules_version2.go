@@ -1,0 +1,59 @@
+package superseded
+
+// untilVersion2 has the rules that format.Version3 has replaced.
+type untilVersion2 struct {
+	// OmitsKeyVariants looks up a key only as it is spelled, and under the player's ID.
+	OmitsKeyVariants bool
+	// ComparesOnlyFingerprints takes two writes with one fingerprint as the same, whatever their operation and digest.
+	ComparesOnlyFingerprints bool
+	// AbandonsPlayersKeysDirectly answers abandon_key from a player's record without consulting the service's.
+	AbandonsPlayersKeysDirectly bool
+	// OmitsFailedAttempts records no attempt ID for an operator's action that fails.
+	OmitsFailedAttempts bool
+	// OmitsFutureKeys does not find the record of a key that is in the future after the clock was set back.
+	OmitsFutureKeys bool
+	// DeletesPartialKeyBuckets deletes expired keys by generation, so the counts of a bucket can exceed its records.
+	DeletesPartialKeyBuckets bool
+	// OmitsLedgerCounts stores neither the ledger's pruned timestamp nor its count of item records.
+	OmitsLedgerCounts bool
+	// PrunesLargeSegmentsEarly prunes a ledger segment for the size limit, however far below the limit that leads.
+	PrunesLargeSegmentsEarly bool
+	// OmitsQuotas applies no quota to a player's own writes.
+	OmitsQuotas bool
+	// RejectsUnreceivedAssets answers unknown_asset, instead of unavailable, before the shard has a catalog update.
+	RejectsUnreceivedAssets bool
+	// IgnoresLeaseIfUnrestricted executes every unrestricted operation with a stale lease, not only an operator's.
+	IgnoresLeaseIfUnrestricted bool
+	// IgnoresSwitchesAtOwner checks a switch only on the player's shard.
+	IgnoresSwitchesAtOwner bool
+	// BroadcastsOldFreezes sends the freezes of format.Version1 to every shard, not only to those with the player's escrow.
+	BroadcastsOldFreezes bool
+	// OmitsRefundLimits makes a refund claimable if a lowered limit leaves no room for it.
+	OmitsRefundLimits bool
+	// SendsOfferAttributes repeats items' attributes in a changed offer, and does not limit a party's pending offers.
+	SendsOfferAttributes bool
+	// OmitsUnpaidMarks does not mark a trade's offer for which the recipient has given nothing.
+	OmitsUnpaidMarks bool
+	// OmitsEpochClock derives a restore's epoch from the entry's time alone, and does not record the IDs that it skips.
+	OmitsEpochClock bool
+}
+
+var rulesOfVersion2 = untilVersion2{
+	OmitsKeyVariants:            true,
+	ComparesOnlyFingerprints:    true,
+	AbandonsPlayersKeysDirectly: true,
+	OmitsFailedAttempts:         true,
+	OmitsFutureKeys:             true,
+	DeletesPartialKeyBuckets:    true,
+	OmitsLedgerCounts:           true,
+	PrunesLargeSegmentsEarly:    true,
+	OmitsQuotas:                 true,
+	RejectsUnreceivedAssets:     true,
+	IgnoresLeaseIfUnrestricted:  true,
+	IgnoresSwitchesAtOwner:      true,
+	BroadcastsOldFreezes:        true,
+	OmitsRefundLimits:           true,
+	SendsOfferAttributes:        true,
+	OmitsUnpaidMarks:            true,
+	OmitsEpochClock:             true,
+}
