@@ -4,7 +4,7 @@
 //	manifest.toml  the cut, and each shard's index, record count and checksum
 //	world.toml     the topology at the time of the backup
 //	REGION.INDEX.zst  one shard's records
-//	REGION.INDEX.ledger-N.zst  in a backup with a base, the shard's ledger up to sequence N
+//	REGION.INDEX.ledger-N.zst  the shard's ledger up to sequence N
 package backup
 
 import (
@@ -30,8 +30,8 @@ import (
 )
 
 const (
-	// A format version covers the manifest and the framing of the files. Only a
-	// backup with a base has ledger files, so the first release reads any other.
+	// A format version covers the manifest and the framing of the files. In the first, which
+	// only releases up to cluster version 3 write, a shard's file also has its ledger.
 	fullFormatVersion        = 1
 	incrementalFormatVersion = 2
 	manifestName             = "manifest.toml"
@@ -117,26 +117,22 @@ func Create(ctx context.Context, client *admin.Client, world *topology.World, di
 }
 
 func writeContents(ctx context.Context, client *admin.Client, world *topology.World, directory string, base *Backup, reportShard func(ShardFile)) (Manifest, error) {
-	manifest := Manifest{FormatVersion: fullFormatVersion}
+	manifest := Manifest{FormatVersion: incrementalFormatVersion}
 	options := admin.ExportOptions{IncludeHistory: true, FirstLedgerSequences: map[topology.ShardID]uint64{}}
-	writeShard := func(file *ShardFile, source recordSource) error { return file.write(directory, source) }
+	var baseShards map[topology.ShardID]baseShard
 	if base != nil {
-		shards, err := base.listBaseShards(ctx, world)
-		if err != nil {
+		var err error
+		if baseShards, err = base.listBaseShards(ctx, world); err != nil {
 			return Manifest{}, err
 		}
-		for id, shard := range shards {
+		for id, shard := range baseShards {
 			options.FirstLedgerSequences[id] = shard.pages.LastSequence + 1
-		}
-		manifest.FormatVersion = incrementalFormatVersion
-		writeShard = func(file *ShardFile, source recordSource) error {
-			return file.writeIncrement(directory, shards[file.Shard], source)
 		}
 	}
 	var mutex sync.Mutex
 	cut, err := client.ExportWorld(ctx, world, options, func(export *admin.ShardExport) error {
 		file := ShardFile{Shard: export.Shard, DataFormatVersion: export.FormatVersion, AppliedIndex: export.AppliedIndex}
-		if err := writeShard(&file, export.ReadRecords); err != nil {
+		if err := file.writeIncrement(directory, baseShards[file.Shard], export.ReadRecords); err != nil {
 			return err
 		}
 		mutex.Lock()

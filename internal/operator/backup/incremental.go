@@ -12,13 +12,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sulvane/sunreach/internal/base/durable"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
 
 // LedgerFile describes a file with consecutive pages of a shard's ledger, which later
-// backups share as a hard link. One that was a full backup's shard file has other records too.
+// backups share as a hard link. One that was a shard file of fullFormatVersion has other records too.
 type LedgerFile struct {
 	// LastSequence ends the file's last page.
 	LastSequence uint64 `toml:"last_sequence"`
@@ -103,13 +104,17 @@ func (f *ShardFile) writeIncrement(directory string, base baseShard, readRecords
 	files, paths := append(slices.Clone(base.files), added), append(slices.Clone(base.paths), addedPath)
 	for index, file := range files {
 		if file.LastSequence >= f.FirstSequence {
-			if err := linkLedgerFile(paths[index], getLedgerPath(directory, f.Shard, file)); err != nil {
+			addFile := linkLedgerFile
+			if paths[index] == addedPath {
+				addFile = durable.Rename // A backup without a base needs no hard links.
+			}
+			if err := addFile(paths[index], getLedgerPath(directory, f.Shard, file)); err != nil {
 				return err
 			}
 			f.LedgerFiles = append(f.LedgerFiles, file)
 		}
 	}
-	return os.Remove(addedPath)
+	return os.RemoveAll(addedPath)
 }
 
 // linkLedgerFile leaves the sync of the directory to the manifest's write.

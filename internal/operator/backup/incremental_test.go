@@ -65,6 +65,14 @@ func TestBackupWithBaseEqualsFullBackup(t *testing.T) {
 		if latest = createBackup(fmt.Sprint(round), base); base != nil {
 			requireNoError(t, os.RemoveAll(base.directory))
 		}
+		for _, file := range latest.Shards[0].LedgerFiles {
+			requireNoError(t, file.read(getLedgerPath(latest.directory, 0, file), func(key, _ []byte) error {
+				if !ledger.IsPageKey(key) {
+					return fmt.Errorf("backup %d shares key=%x, which is not a ledger page", round, key)
+				}
+				return nil
+			}))
+		}
 	}
 	latest = createBackup("unchanged", latest)
 	shard, expected := latest.Shards[0], listPages(t, createBackup("full", nil))
