@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,11 +24,12 @@ const (
 
 type importCommand struct {
 	connectionFlags
-	File     string `arg:"" type:"existingfile" help:"CSV file with the columns player, asset, quantity and, optionally, attributes. A player's rows are adjacent."`
-	Name     string `default:"initial" help:"Name of the import. A player is imported once for each name."`
-	FromLine int    `placeholder:"N" help:"Skip the players that start before this line, to resume faster."`
-	Window   int    `default:"8192" help:"Outstanding requests. Lower it to leave capacity for live traffic."`
-	DryRun   bool   `help:"Check the file and change nothing."`
+	File         string   `arg:"" type:"existingfile" help:"CSV file with the columns player, asset, quantity and, optionally, attributes. A player's rows are adjacent."`
+	Name         string   `default:"initial" help:"Name of the import. A player is imported once for each name."`
+	IgnoreColumn []string `placeholder:"HEADING" help:"Skip the column with this heading. Repeatable."`
+	FromLine     int      `placeholder:"N" help:"Skip the players that start before this line, to resume faster."`
+	Window       int      `default:"8192" help:"Outstanding requests. Lower it to leave capacity for live traffic."`
+	DryRun       bool     `help:"Check the file and change nothing."`
 }
 
 func (c *importCommand) Help() string {
@@ -51,12 +53,12 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	defer adminClient.Close()
 	job := importer.Importer{
-		Layout: world.Regions, Name: c.Name, FromLine: c.FromLine, WindowSize: c.Window,
+		Layout: world.Regions, Name: c.Name, FromLine: c.FromLine, WindowSize: c.Window, IgnoredColumns: c.IgnoreColumn,
 	}
 	if job.Catalog, err = adminClient.ReadShardCatalog(ctx, world, selectCatalogShard(adminClient.GetBriefStatus(ctx, world))); err != nil {
 		return err
 	}
-	file, err := os.Open(c.File)
+	file, err := openSeekableFile(c.File)
 	if err != nil {
 		return err
 	}
@@ -73,6 +75,32 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.importFile(ctx, &job, file, summary)
+}
+
+// openSeekableFile opens path, or a temporary copy of it if it is a pipe, since an import reads its file twice.
+func openSeekableFile(path string) (*os.File, error) {
+	source, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := source.Seek(0, io.SeekStart); err == nil {
+		return source, nil
+	}
+	defer source.Close()
+	temporary, err := os.CreateTemp("", "sunreach-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(temporary.Name()); err == nil {
+		_, err = io.Copy(temporary, source)
+	}
+	if err == nil {
+		_, err = temporary.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("copy %s to a temporary file: %w", path, err), temporary.Close())
+	}
+	return temporary, nil
 }
 
 // selectCatalogShard returns the shard that executes catalog updates or, while that has no leader, the first that has one.

@@ -23,6 +23,18 @@ func TestImportCountsPaidAndSkippedPlayers(t *testing.T) {
 	}
 }
 
+func TestImportReadsAPipe(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	sunreach.startDev("--region europe")
+	command := sunreach.createCommand(t.Context(), "import", "/dev/stdin", "--ignore-column", "note")
+	command.Stdin = strings.NewReader("player,asset,quantity,Note\neurope:70,gold,70,paid\n")
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	sunreach.waitForOutput("player show europe:70", `"70"`)
+}
+
 func TestExportAfterPruningStartsWithOpeningTotals(t *testing.T) {
 	t.Parallel()
 	sunreach := newShell(t)

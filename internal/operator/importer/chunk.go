@@ -3,6 +3,7 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +20,8 @@ const chunkSizeBytes = 256 << 10
 type chunk struct {
 	text      []byte
 	firstLine int
-	// isTruncated means that text is only the start of one row.
-	isTruncated bool
+	// endErr says why no chunk follows, although the file continues.
+	endErr error
 
 	// parsed is closed once the following fields are set.
 	parsed chan struct{}
@@ -38,6 +39,8 @@ type chunkReader struct {
 	finish   func(*inventory) *lineError
 	nextLine int
 	isAtEnd  bool
+	// hasCarriageReturnLineEnds makes peekText replace them.
+	hasCarriageReturnLineEnds bool
 	// started has the chunks that were read but not yet returned, in file order.
 	started []*chunk
 }
@@ -51,6 +54,9 @@ func (i *Importer) readInventories(source io.Reader, finish func(*inventory) *li
 	prefix, _, err := reader.peekText()
 	if err != nil {
 		return err
+	}
+	if reader.hasCarriageReturnLineEnds = hasCarriageReturnLineEnds(prefix); reader.hasCarriageReturnLineEnds {
+		replaceCarriageReturns(prefix)
 	}
 	var headerSizeBytes int
 	if reader.format, headerSizeBytes, err = i.parseHeader(prefix); err != nil {
@@ -111,15 +117,10 @@ func (r *chunkReader) readChunk() (*chunk, error) {
 			return nil, err
 		}
 		added := &chunk{firstLine: r.nextLine, parsed: make(chan struct{})}
-		if !isLast {
-			end := findLastRowEnd(text)
-			if added.isTruncated = end == 0; !added.isTruncated {
-				text = text[:end]
-			}
-		}
+		text, added.endErr = r.selectRows(text, isLast)
 		added.text = bytes.Clone(text)
 		r.discardText(text)
-		r.started, r.isAtEnd = append(r.started, added), isLast || added.isTruncated
+		r.started, r.isAtEnd = append(r.started, added), isLast || added.endErr != nil
 		go added.parse(r.format, r.finish)
 	}
 	if len(r.started) == 0 {
@@ -132,7 +133,10 @@ func (r *chunkReader) readChunk() (*chunk, error) {
 }
 
 func (r *chunkReader) peekText() (text []byte, isLast bool, err error) {
-	if text, err = r.text.Peek(chunkSizeBytes); errors.Is(err, io.EOF) {
+	if text, err = r.text.Peek(chunkSizeBytes); r.hasCarriageReturnLineEnds {
+		replaceCarriageReturns(text)
+	}
+	if errors.Is(err, io.EOF) {
 		return text, true, nil
 	}
 	return text, false, err
@@ -144,25 +148,28 @@ func (r *chunkReader) discardText(prefix []byte) {
 	_, _ = r.text.Discard(len(prefix)) // Discarding buffered bytes cannot fail.
 }
 
-// findLastRowEnd returns the offset after the last line end outside quotes, or
-// zero. In valid CSV, those are the line ends after an even number of quotes.
-func findLastRowEnd(text []byte) int {
-	quoteCount := bytes.Count(text, []byte{'"'})
-	for {
-		index := bytes.LastIndexByte(text, '\n')
-		if quoteCount -= bytes.Count(text[index+1:], []byte{'"'}); quoteCount%2 == 0 {
-			return index + 1
-		}
-		text = text[:index]
+// selectRows returns the whole rows that text starts with. If a row cannot follow them, it also returns why.
+func (r *chunkReader) selectRows(text []byte, isLast bool) (rows []byte, err error) {
+	end := len(text)
+	if r.format.separator == '\t' {
+		end, err = scanTabSeparatedRows(text, isLast)
+	} else if !isLast {
+		end = findLastRowEnd(text)
 	}
+	if err == nil && end == 0 && !isLast {
+		// The parser may find a misplaced quote in the start of the row, which is the better message.
+		return text, &lineError{r.nextLine, fmt.Errorf("the row exceeds the limit of %d bytes", chunkSizeBytes)}
+	}
+	if err != nil {
+		return text[:end], &lineError{r.nextLine + bytes.Count(text[:end], []byte{'\n'}), err}
+	}
+	return text[:end], nil
 }
 
 func (c *chunk) parse(format *fileFormat, finish func(*inventory) *lineError) {
 	defer close(c.parsed)
 	c.inventories, c.problems, c.err = format.parseRows(c.text, c.firstLine)
-	if c.isTruncated && c.err == nil {
-		c.err = fmt.Errorf("line %d: the row exceeds the limit of %d bytes", c.firstLine, chunkSizeBytes)
-	}
+	c.err = cmp.Or(c.err, c.endErr)
 	for index := 1; index < len(c.inventories)-1; index++ {
 		if problem := finish(&c.inventories[index]); problem != nil {
 			c.problems = append(c.problems, problem)

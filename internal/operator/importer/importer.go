@@ -35,6 +35,8 @@ type Importer struct {
 	Catalog *catalog.Catalog
 	// Name scopes the idempotency keys. A player is imported once for each name.
 	Name string
+	// IgnoredColumns has the headings of the columns that are not read.
+	IgnoredColumns []string
 	// FromLine skips the players that start before this line.
 	FromLine int
 	// StartTimestamps has a timestamp for each shard of the file's players that follows its earlier writes and

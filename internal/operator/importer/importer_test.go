@@ -25,7 +25,7 @@ type recorder struct {
 func newRecorder() *recorder {
 	r := &recorder{Importer: Importer{
 		Layout:  topology.Layout{{Name: "europe", ShardCount: 2}, {Name: "oceania", ShardCount: 2}},
-		Catalog: catalog.GetDefault(), Name: "test", WindowSize: 2, ReportProgress: func(Progress) {},
+		Catalog: catalog.GetDefault(), Name: "test", WindowSize: 2, IgnoredColumns: []string{"Remarks"}, ReportProgress: func(Progress) {},
 	}}
 	r.Submit = func(_ topology.RegionID, call *client.Call) {
 		description := call.Write.Player + " " + call.Write.IdempotencyKey
@@ -62,6 +62,11 @@ func TestEquivalentFilesSendTheSameRequests(t *testing.T) {
 		"clean":            cleanFile,
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
 		"semicolons":       strings.Replace(strings.ReplaceAll(cleanFile, ",", ";"), "+1;", "+1,", 1),
+		"CR line ends":     strings.ReplaceAll(cleanFile, "\n", "\r"),
+		"separator line":   "\ufeffsep=,\r\n" + cleanFile,
+		"vertical bars":    strings.Replace(strings.ReplaceAll(cleanFile, ",", "|"), "+1|", "+1,", 1),
+		"ignored column":   strings.Replace(strings.ReplaceAll(cleanFile, "\n", ",a remark\n"), "a remark", "REMARKS", 1),
+		"database export":  "player\tasset\tquantity\tattributes\neurope:1\tgold\t100.00\t\\N\neurope:1\tsunblade\t1.0\t+1,fire\noceania:2\tcopper_ore\t5.0000\tNULL\neurope:3\tgold\t0\t",
 		"blank rows":       "\n,,,\n" + strings.ReplaceAll(cleanFile, "\n", ",\n ,,\n"),
 		"case and spaces":  strings.NewReplacer("player", " Player ", "europe", "Europe", "gold", " GOLD").Replace(cleanFile),
 		"reordered, split": "quantity,attributes,asset,player\n1,\"+1,fire\",sunblade,europe:1\n60,,gold,europe:1\n40,,gold,europe:1\n5,,copper_ore,oceania:2\n0,,gems,europe:3",
@@ -73,20 +78,46 @@ func TestEquivalentFilesSendTheSameRequests(t *testing.T) {
 	}
 }
 
+const tabHeader = "player\tasset\tquantity\tattributes\n"
+
+// The file has several chunks, and rows with an odd number of quotes.
+func TestTabSeparatedFieldsNeedNoQuotes(t *testing.T) {
+	fields := [][2]string{{`{"level":3}`, `{"level":3}`}, {`"{""level"":3}"`, `{"level":3}`}, {`5" blade`, `5" blade`}, {"\"a\\n\n\tb\"", "a\\n\n\tb"}, {`\N`, ""}}
+	for _, lineEnd := range []string{"\n", "\r\n", "\r"} {
+		var text strings.Builder
+		var expected []string
+		for index := range 30_000 {
+			field := fields[index%len(fields)]
+			fmt.Fprintf(&text, "europe:%d\tsunblade\t1\t%s\n", index+1, field[0])
+			expected = append(expected, fmt.Sprintf("europe:%d import:test:0 sunblade=1%s", index+1, field[1]), fmt.Sprintf("europe:%d import:test:1", index+1))
+		}
+		r := newRecorder()
+		if _, err := r.importText(t, strings.ReplaceAll(tabHeader+text.String(), "\n", lineEnd)); err != nil || !slices.Equal(r.requests, expected) {
+			t.Errorf("line end %q: error = %v, and the %d requests differ from the expected %d", lineEnd, err, len(r.requests), len(expected))
+		}
+	}
+}
+
 func TestInvalidFileSendsNothing(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                                     "the file is empty",
-		"player|asset|quantity\n":              `heading "player|asset|quantity"`,
-		"player,asset\n":                       `no column "quantity"`,
-		"player,asset,quantity,asset\n":        "unknown or repeated",
-		cleanFile + "mars:1,gold,1":            `line 6: player "mars:1" names unknown region`,
-		cleanFile + "europe:9,glod,1":          `line 6: asset "glod"`,
-		cleanFile + "europe:9,gold,-1":         `line 6: quantity "-1"`,
-		cleanFile + "europe:9,gold,1.000":      `line 6: quantity "1.000"`,
-		cleanFile + "europe:9,gold,1,000":      `cannot have attributes "000"`,
-		cleanFile + "europe:9,gold,1,,x":       "field 5",
-		cleanFile + "europe:1,gems,1":          `player "europe:1" are not adjacent`,
-		cleanFile + "europe:9,sunblade,1,\xff": "must be UTF-8",
+		"":                              "the file is empty",
+		"player asset quantity\n":       `["player asset quantity"] has no column "player"`,
+		"player,asset,quantity,attrs\n": `--ignore-column="attrs"`,
+		"sep=,\n" + cleanFile + "europe:9,glod,1":                                           `line 7: asset "glod"`,
+		cleanFile + "europe:9,gold,1.50":                                                    `line 6: quantity "1.50"`,
+		tabHeader + "europe:1\tsunblade\t1\t\"Dawn\" blade\neurope:2\tsunblade\t1\t5\"\n":   "line 2: a field starts with a quote",
+		tabHeader + "europe:1\tgold\t1\neurope:1\tsunblade\t1\t\"Dawn\neurope:2\tgold\t1\n": "line 3: a field starts with a quote",
+		tabHeader + "europe:1\tsunblade\t1\t" + `{"name":"\\u00e9"}`:                        "line 2: \\\\ may be a database's escape sequence",
+		"player,asset\n":                                                 `no column "quantity"`,
+		"player,asset,quantity,asset\n":                                  `heading "asset" is repeated`,
+		cleanFile + "mars:1,gold,1":                                      `line 6: player "mars:1" names unknown region`,
+		cleanFile + "europe:9,glod,1":                                    `line 6: asset "glod"`,
+		cleanFile + "europe:9,gold,-1":                                   `line 6: quantity "-1"`,
+		cleanFile + "europe:9,gold,1.000":                                `line 6: quantity "1.000"`,
+		cleanFile + "europe:9,gold,1,000":                                `cannot have attributes "000"`,
+		cleanFile + "europe:9,gold,1,,x":                                 "field 5",
+		cleanFile + "europe:1,gems,1":                                    `player "europe:1" are not adjacent`,
+		cleanFile + "europe:9,sunblade,1,\xff":                           "must be UTF-8",
 		cleanFile + strings.Repeat("europe:9,gold,900000000000000\n", 2): "exceeds its balance_limit",
 	} {
 		r := newRecorder()

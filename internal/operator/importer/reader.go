@@ -22,6 +22,8 @@ const (
 	columnQuantity
 	columnAttributes // Optional.
 	columnCount
+	// columnIgnored is that of a heading in Importer.IgnoredColumns.
+	columnIgnored = -2
 )
 
 var columnNames = [columnCount]string{"player", "asset", "quantity", "attributes"}
@@ -38,8 +40,8 @@ type fileFormat struct {
 	layout topology.Layout
 	// assets is keyed by the name in lower case.
 	assets    map[string]*catalog.Asset
-	separator rune
-	// columns maps a field's index to its column, or to -1 if its heading is empty.
+	separator byte
+	// columns maps a field's index to its column, to columnIgnored, or to -1 if its heading is empty.
 	columns []int
 }
 
@@ -55,42 +57,9 @@ type rowReader struct {
 
 func (f *fileFormat) newRowReader(text []byte, firstLine int) *rowReader {
 	records := csv.NewReader(bytes.NewReader(text))
-	records.Comma, records.FieldsPerRecord, records.ReuseRecord = f.separator, -1, true
+	records.Comma, records.FieldsPerRecord, records.ReuseRecord = rune(f.separator), -1, true
+	records.LazyQuotes = f.separator == '\t' // scanTabSeparatedRows checks the quoted fields.
 	return &rowReader{fileFormat: f, records: records, lineOffset: firstLine - 1}
-}
-
-// parseHeader takes the start of a file, and returns the offset of its first row.
-func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int, err error) {
-	format = &fileFormat{layout: i.Layout, assets: map[string]*catalog.Asset{}, separator: ','}
-	for _, asset := range i.Catalog.ListAssets() {
-		format.assets[strings.ToLower(asset.Name)] = i.Catalog.GetAsset(asset.ID)
-	}
-	// No heading contains a separator, so the first one in the file is the file's.
-	if index := bytes.IndexAny(prefix, ",;\t"); index >= 0 {
-		format.separator = rune(prefix[index])
-	}
-	reader := format.newRowReader(prefix, 1)
-	header, line, err := reader.readRecord()
-	if errors.Is(err, io.EOF) {
-		return nil, 0, errors.New("the file is empty; expected the header player,asset,quantity")
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-	for _, heading := range header {
-		column := slices.Index(columnNames[:], strings.ToLower(strings.TrimSpace(heading)))
-		if column < 0 && !isBlank(heading) || column >= 0 && slices.Contains(format.columns, column) {
-			return nil, 0, fmt.Errorf("line %d: heading %.80q is unknown or repeated; expected %s",
-				line, heading, strings.Join(columnNames[:], ", "))
-		}
-		format.columns = append(format.columns, column)
-	}
-	for column, name := range columnNames[:columnAttributes] {
-		if !slices.Contains(format.columns, column) {
-			return nil, 0, fmt.Errorf("line %d: the header has no column %q", line, name)
-		}
-	}
-	return format, int(reader.records.InputOffset()), nil
 }
 
 // parseRows groups the valid rows of text by player, up to the first error of CSV syntax.
@@ -120,6 +89,14 @@ func (f *fileFormat) parseRows(text []byte, firstLine int) (inventories []invent
 	}
 }
 
+// trimZeroFraction removes the decimals of a whole number. Three zeros stay, since they may be a group of thousands.
+func trimZeroFraction(number string) string {
+	if whole, fraction, _ := strings.Cut(number, "."); len(fraction) != 3 && strings.Trim(fraction, "0") == "" {
+		return whole
+	}
+	return number
+}
+
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 
 // readRecord skips records whose fields are all blank.
@@ -144,7 +121,7 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 	for index, field := range record {
 		if index < len(r.columns) && r.columns[index] >= 0 {
 			fields[r.columns[index]] = strings.TrimSpace(field)
-		} else if !isBlank(field) {
+		} else if !isBlank(field) && (index >= len(r.columns) || r.columns[index] != columnIgnored) {
 			return row{}, fmt.Errorf("field %d has the value %.80q but no heading", index+1, field)
 		}
 	}
@@ -162,12 +139,15 @@ func (r *rowReader) parseRecord(record []string) (parsed row, err error) {
 	if parsed.asset.Kind == catalog.KindUnique {
 		maxQuantity = min(maxQuantity, command.MaxUniqueMintCount)
 	}
-	quantity, err := strconv.ParseInt(fields[columnQuantity], 10, 64)
+	quantity, err := strconv.ParseInt(trimZeroFraction(fields[columnQuantity]), 10, 64)
 	if err != nil || quantity < 0 || quantity > maxQuantity {
 		return row{}, fmt.Errorf("quantity %.80q must be an integer from 0 to %d, without separators or decimals",
 			fields[columnQuantity], maxQuantity)
 	}
 	attributes := fields[columnAttributes]
+	if attributes == `\N` || attributes == "NULL" { // Databases export a missing value in these forms.
+		attributes = ""
+	}
 	if attributes != "" && parsed.asset.Kind != catalog.KindUnique {
 		return row{}, fmt.Errorf("asset %q is not a unique item, so it cannot have attributes %.80q", parsed.asset.Name, attributes)
 	}

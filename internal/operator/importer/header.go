@@ -1,0 +1,74 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/sulvane/sunreach/internal/base/catalog"
+)
+
+// separatorLine is the first line with which Excel names a file's separator.
+var separatorLine = regexp.MustCompile(`^(?i)"?sep=([,;\t|])"?\r?\n`)
+
+// parseHeader takes the start of a file, and returns the offset of its first row.
+func (i *Importer) parseHeader(prefix []byte) (format *fileFormat, sizeBytes int, err error) {
+	format = &fileFormat{layout: i.Layout, assets: map[string]*catalog.Asset{}, separator: ','}
+	for _, asset := range i.Catalog.ListAssets() {
+		format.assets[strings.ToLower(asset.Name)] = i.Catalog.GetAsset(asset.ID)
+	}
+	firstLine := 1
+	if match := separatorLine.FindSubmatch(prefix); match != nil {
+		format.separator, sizeBytes, firstLine = match[1][0], len(match[0]), 2
+	} else if index := bytes.IndexAny(prefix, ",;\t|"); index >= 0 {
+		// No heading contains a separator, so the first one in the file is the file's.
+		format.separator = prefix[index]
+	}
+	reader := format.newRowReader(prefix[sizeBytes:], firstLine)
+	header, line, err := reader.readRecord()
+	if errors.Is(err, io.EOF) {
+		return nil, 0, errors.New("the file is empty; expected the header player,asset,quantity")
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if format.columns, err = i.mapColumns(header); err != nil {
+		return nil, 0, fmt.Errorf("line %d: %w", line, err)
+	}
+	return format, sizeBytes + int(reader.records.InputOffset()), nil
+}
+
+// mapColumns returns the column of each heading. It never guesses that an unknown one is a comment,
+// because a misspelled "attributes" would then lose every item's attributes.
+func (i *Importer) mapColumns(headings []string) (columns []int, err error) {
+	var unknownHeading string
+	for _, heading := range headings {
+		heading = strings.TrimSpace(heading)
+		isHeading := func(name string) bool { return strings.EqualFold(name, heading) }
+		column := slices.IndexFunc(columnNames[:], isHeading)
+		switch {
+		case slices.ContainsFunc(i.IgnoredColumns, isHeading):
+			column = columnIgnored
+		case column >= 0 && slices.Contains(columns, column):
+			return nil, fmt.Errorf("heading %.80q is repeated", heading)
+		case column < 0 && unknownHeading == "":
+			unknownHeading = heading
+		}
+		columns = append(columns, column)
+	}
+	for column, name := range columnNames[:columnAttributes] {
+		if !slices.Contains(columns, column) {
+			return nil, fmt.Errorf("the header %.200q has no column %q; the first row that is not blank must name the columns %s",
+				headings, name, strings.Join(columnNames[:], ", "))
+		}
+	}
+	if unknownHeading != "" {
+		return nil, fmt.Errorf("heading %.80q is not one of %s; correct it, or skip its column with --ignore-column=%.80q",
+			unknownHeading, strings.Join(columnNames[:], ", "), unknownHeading)
+	}
+	return columns, nil
+}
