@@ -15,8 +15,8 @@ func (s *State) HasBidBeforeOpening(batch outbox.Batch, deadline hlc.Timestamp) 
 		if sequence++; sequence <= highWaterMark || incoming.Decode(batch.Source, encoded) != nil || incoming.Kind != message.KindRequest {
 			continue
 		}
-		if request := &incoming.Request; request.Operation == command.OperationBid && s.drops.HasAuction(request.Target) &&
-			s.drops.CheckOpen(request.Target).Code == command.CodeDropNotOpen && s.drops.GetOpensAt(request.Target) <= deadline {
+		if request := &incoming.Request; request.Operation == command.OperationBid && s.drops.Auctions.HasAuction(request.Target) &&
+			s.drops.Auctions.CheckOpen(request.Target).Code == command.CodeDropNotOpen && s.drops.Auctions.GetOpensAt(request.Target) <= deadline {
 			return true
 		}
 	}

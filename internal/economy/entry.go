@@ -162,7 +162,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	s.fireTimers(previousTime)
 
 	s.applyParts(entry[entryHeaderSizeBytes:])
-	s.drops.PublishChanges()
+	s.drops.EndEntry()
 	s.deliverLocalMessages()
 	for index := 0; s.trail.HasPendingActions() && index < len(s.holds.Completions); index++ {
 		s.trail.CompleteAction(s.holds.Completions[index].KeyID, s.holds.Completions[index].Result)

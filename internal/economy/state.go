@@ -48,7 +48,7 @@ type State struct {
 
 	inventory *inventory.Rules
 	listings  *market.Listings
-	drops     *drop.Set
+	drops     *drop.Module
 	trades    *trade.Set
 	settings  *settings.Registers
 	trail     *trail.Trail
@@ -83,7 +83,7 @@ func newState(shard topology.ShardID) *State {
 	services := module.NewServices(&s.context)
 	s.holdings, s.holds, s.messages = services.Holdings, services.Holds, services.Messages
 	s.inventory, s.listings = inventory.NewRules(services), market.NewListings(services)
-	s.drops, s.trades, s.settings = drop.NewSet(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
+	s.drops, s.trades, s.settings = drop.NewModule(services, s.listings), trade.NewSet(services), settings.NewRegisters(services)
 	s.settings.OnTradingSwitch, s.settings.OnTradingChange = s.listings.SetTradingEnabled, s.recordTradingChange
 	s.settings.AppendTradingHistory, s.listings.Switch = s.listings.AppendSwitchHistory, s.settings
 	s.trail = trail.New(&s.context)
@@ -109,7 +109,7 @@ type View struct {
 	Holdings *holdings.Holdings
 	Holds    *holds.Table
 	Listings *market.Listings
-	Drops    *drop.Set
+	Drops    *drop.Module
 	Trades   *trade.Set
 	Settings *settings.Registers
 	Trail    *trail.Trail

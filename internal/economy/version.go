@@ -82,6 +82,7 @@ func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 		s.precedingVersion = s.context.Version
 	}
 	s.context.SetVersion(version)
+	s.drops.SelectRules(version)
 	s.context.Keys.SetRules(&s.context.Superseded)
 	s.holdings.Ledger.SetRules(&s.context.Superseded)
 	if isUpgrade {

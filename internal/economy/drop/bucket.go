@@ -6,9 +6,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
-	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/escrow"
-	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
@@ -62,49 +60,41 @@ func (d *Drop) getStockRegions() (regions topology.RegionSet) {
 	return regions
 }
 
-func (s *Set) markBucketChanged(target *Drop) {
-	s.markDirty(target)
+func (f *firstComeSale) markBucketChanged(target *Drop) {
+	f.markDirty(target)
 	if !target.isChanged {
-		target.isChanged, s.changed = true, append(s.changed, target)
+		target.isChanged, f.changed = true, append(f.changed, target)
 	}
 }
 
-// setTimer replaces the drop's timer. A zero deadline means none.
-func (s *Set) setTimer(target *Drop, deadline hlc.Timestamp) {
-	s.Timers.Remove(target.timer)
-	if target.timer, target.rebalanceAt = 0, deadline; deadline != 0 {
-		target.timer = s.Timers.Add(flat.Timer{Deadline: deadline, ID: target.ID, Kind: apply.TimerDrop})
-	}
+func (f *firstComeSale) fireTimer(id uint64) {
+	f.setTimer(f.byID[id], 0)
+	f.serveWaitlist(f.byID[id])
 }
 
-func (s *Set) fireTimer(id uint64) {
-	s.setTimer(s.byID[id], 0)
-	s.serveWaitlist(s.byID[id])
-}
-
-// PublishChanges runs at the end of an entry, so that a bucket sends each peer
+// publishChanges runs at the end of an entry, so that a bucket sends each peer
 // one report and one hint per entry, however many requests it decided.
-func (s *Set) PublishChanges() {
-	for _, target := range s.changed {
-		deadline := s.rebalanceBucket(target)
+func (f *firstComeSale) publishChanges() {
+	for _, target := range f.changed {
+		deadline := f.rebalanceBucket(target)
 		if saleAt := target.queue.getNextSaleTime(); saleAt != 0 && (deadline == 0 || saleAt < deadline) {
 			deadline = saleAt
 		}
-		s.setTimer(target, deadline)
+		f.setTimer(target, deadline)
 		if target.hasUnsentReport {
 			for index := range target.Buckets {
 				if index != target.ownBucket {
-					s.sendBucketReport(target, target.Buckets[index].Shard, escrow.Copies{})
+					f.sendBucketReport(target, target.Buckets[index].Shard, escrow.Copies{})
 				}
 			}
-			if creator := s.Shards.GetObjectShard(target.ID); target.findBucket(creator) == escrow.NoBucket {
-				s.sendBucketReport(target, creator, escrow.Copies{})
+			if creator := f.Shards.GetObjectShard(target.ID); target.findBucket(creator) == escrow.NoBucket {
+				f.sendBucketReport(target, creator, escrow.Copies{})
 			}
 		}
-		s.sendHint(target)
+		f.sendHint(target)
 		target.isChanged, target.hasUnsentReport, target.wasSoldOut = false, false, false
 	}
-	s.changed = s.changed[:0]
+	f.changed = f.changed[:0]
 }
 
 func (d *Drop) getReservationEnd() hlc.Timestamp {
@@ -115,21 +105,21 @@ func (d *Drop) getReservationEnd() hlc.Timestamp {
 }
 
 // rebalanceBucket donates copies, and returns when to do so again, or zero.
-func (s *Set) rebalanceBucket(target *Drop) hlc.Timestamp {
+func (f *firstComeSale) rebalanceBucket(target *Drop) hlc.Timestamp {
 	if target.Phase == PhaseCancelled || !target.Stock.HasUnmetDemand() {
 		return 0
 	}
-	if reservationEnd := target.getReservationEnd(); s.Clock.Now < reservationEnd {
+	if reservationEnd := target.getReservationEnd(); f.Clock.Now < reservationEnd {
 		return reservationEnd
 	}
 	target.Stock.Donate(
-		func(index int) bool { return s.IsReachable(target.Buckets[index].Shard.Region()) },
+		func(index int) bool { return f.IsReachable(target.Buckets[index].Shard.Region()) },
 		func(index int, copies escrow.Copies) {
 			target.hasUnsentReport = true
-			s.sendBucketReport(target, target.Buckets[index].Shard, copies)
+			f.sendBucketReport(target, target.Buckets[index].Shard, copies)
 		})
 	if target.Stock.HasUnmetDemand() {
-		return s.Clock.Now.Add(retryInterval)
+		return f.Clock.Now.Add(retryInterval)
 	}
 	return 0
 }
@@ -144,49 +134,49 @@ func decodeDonation(encoded message.Arguments) escrow.Copies {
 
 // sendBucketReport includes the definition, because a report can overtake the
 // broadcast, which travels in another channel.
-func (s *Set) sendBucketReport(target *Drop, destination topology.ShardID, donation escrow.Copies) {
-	s.Messages.SendNotice(destination, &message.Notice{
+func (f *firstComeSale) sendBucketReport(target *Drop, destination topology.ShardID, donation escrow.Copies) {
+	f.Messages.SendNotice(destination, &message.Notice{
 		Kind: message.KindBucketReport, Target: target.ID, Arguments: encodeDonation(donation),
 		Payload: target.Stock.BuildReport(target.findBucket(destination)).Append(target.append(nil)),
 	})
 }
 
-func (s *Set) applyBucketReport(notice *message.Notice) error {
+func (f *firstComeSale) applyBucketReport(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
-	definition := readDefinition(&decoder, s.Layout)
+	definition := readDefinition(&decoder, f.Layout)
 	var report escrow.Report
 	if report.Decode(&decoder); decoder.Err() != nil {
 		return decoder.Err()
 	}
-	target, donation := s.learnDrop(definition), decodeDonation(notice.Arguments)
+	target, donation := f.deadlines.learnDrop(definition), decodeDonation(notice.Arguments)
 	target.Stock.ApplyReport(target.findBucket(notice.Source), report, donation)
 	target.hasUnsentReport = target.hasUnsentReport || donation.Count > 0
-	s.markDirty(target)
-	s.serveWaitlist(target)
+	f.markDirty(target)
+	f.serveWaitlist(target)
 	return nil
 }
 
-func (s *Set) sendHint(target *Drop) {
+func (f *firstComeSale) sendHint(target *Drop) {
 	hint := stockHint{target.wasSoldOut || target.Stock.IsSoldOut(), target.getStockRegions(), target.queue.getLastArrival()}
 	if target.sentHint.isSoldOut || !hint.isSoldOut && hint.stockRegions == target.sentHint.stockRegions {
 		return
 	}
 	target.sentHint = hint
 	payload := hint.append(target.append(nil))
-	for index := range s.Layout[s.Shard.Region()].ShardCount {
-		if shard := topology.NewShardID(s.Shard.Region(), index); target.getBucketShard(s.Layout, shard) == s.Shard {
-			s.Messages.SendNotice(shard, &message.Notice{Kind: message.KindDropHint, Target: target.ID, Payload: payload})
+	for index := range f.Layout[f.Shard.Region()].ShardCount {
+		if shard := topology.NewShardID(f.Shard.Region(), index); target.getBucketShard(f.Layout, shard) == f.Shard {
+			f.Messages.SendNotice(shard, &message.Notice{Kind: message.KindDropHint, Target: target.ID, Payload: payload})
 		}
 	}
 }
 
-func (s *Set) applyHint(notice *message.Notice) error {
+func (f *firstComeSale) applyHint(notice *message.Notice) error {
 	decoder := wire.NewDecoder(notice.Payload)
-	definition, hint := readDefinition(&decoder, s.Layout), readStockHint(&decoder)
+	definition, hint := readDefinition(&decoder, f.Layout), readStockHint(&decoder)
 	if decoder.Err() == nil {
-		target := s.learnDrop(definition)
+		target := f.deadlines.learnDrop(definition)
 		target.hint = hint
-		s.markDirty(target)
+		f.markDirty(target)
 	}
 	return decoder.Err()
 }

@@ -69,15 +69,9 @@ type Definition struct {
 
 	// Only the rules of format.Version3 set the remaining fields.
 
-	// round is positive in a sealed draw; see rounds.go.
+	// round is positive in a sealed draw; see secrets.go.
 	round uint64
-	// actions is empty unless the drop has deadlines.
-	actions actionHistory
-	// wasAnnounced says that players knew of the drop before it was closed or cancelled.
-	wasAnnounced bool
-	// announcementVersion orders the values of wasAnnounced. The creator increments it when the drop ends unannounced
-	// there, which overrides a shard that announced it meanwhile, and again if it is a draw that gets winners.
-	announcementVersion uint64
+	supersededDefinition
 	// restoredAt is the creator's apply.EpochClock.RestoredAt at the drop's creation.
 	restoredAt hlc.Timestamp
 }
@@ -96,11 +90,8 @@ func (d *Definition) merge(other *Definition) (merged Definition, isChanged bool
 		prevailing = other
 	}
 	merged.Phase, merged.phaseChangedAt = prevailing.Phase, prevailing.phaseChangedAt
-	merged.actions, merged.announcementVersion = d.actions.merge(other.actions...), max(d.announcementVersion, other.announcementVersion)
-	merged.wasAnnounced = d.wasAnnounced && d.announcementVersion == merged.announcementVersion ||
-		other.wasAnnounced && other.announcementVersion == merged.announcementVersion
-	return merged, other.Version > d.Version || prevailing == other || !slices.Equal(merged.actions, d.actions) ||
-		merged.wasAnnounced != d.wasAnnounced || merged.announcementVersion != d.announcementVersion
+	merged.supersededDefinition, isChanged = d.mergeHistory(&other.supersededDefinition)
+	return merged, isChanged || other.Version > d.Version || prevailing == other
 }
 
 // IsOfVersion1 reports whether the drop was created under the rules of format.Version1.
@@ -191,18 +182,14 @@ func (d *Definition) append(buffer []byte) []byte {
 
 func (d *Definition) appendExtension(buffer []byte) []byte {
 	buffer = wire.AppendOptional(buffer, definitionTagRound, d.round)
-	if buffer = d.actions.append(buffer); d.wasAnnounced {
-		buffer = append(buffer, definitionTagAnnounced)
-	}
-	buffer = wire.AppendOptional(buffer, definitionTagAnnouncementVersion, d.announcementVersion)
+	buffer = d.appendHistory(buffer)
 	return wire.AppendOptional(buffer, definitionTagRestoredAt, uint64(d.restoredAt))
 }
 
 func (d *Definition) readExtension(decoder *wire.Decoder) {
 	fields := wire.NewDecoder(decoder.ReadBytes())
-	d.round, d.actions = fields.ReadOptional(definitionTagRound), readActionHistory(&fields)
-	d.wasAnnounced = fields.SkipTag(definitionTagAnnounced)
-	d.announcementVersion = fields.ReadOptional(definitionTagAnnouncementVersion)
+	d.round = fields.ReadOptional(definitionTagRound)
+	d.readHistory(&fields)
 	d.restoredAt = hlc.Timestamp(fields.ReadOptional(definitionTagRestoredAt))
 	if fields.Err() != nil || fields.Len() != 0 {
 		decoder.Fail()
@@ -257,4 +244,12 @@ func readLayout(decoder *wire.Decoder, worldLayout topology.Layout) (layout topo
 		layout = append(layout, topology.Region{ShardCount: int(shardCount)})
 	}
 	return layout
+}
+
+// GetAnnouncementTime returns the announces_at that reads show, which is never negative.
+func (d *Definition) GetAnnouncementTime() hlc.Timestamp {
+	if d.Options.AnnouncesAt < 0 {
+		return d.createdAt
+	}
+	return d.Options.AnnouncesAt
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -13,6 +12,19 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
+
+// EntryBook has the entries of this shard's players in draws, and settles them.
+type EntryBook struct {
+	*admission
+	sales  *SaleBook
+	chunks records.Table[entryChunk]
+}
+
+func newEntryBook(players *admission, sales *SaleBook) *EntryBook {
+	e := &EntryBook{admission: players, sales: sales}
+	e.chunks.Register(&e.Records, recordEntries, records.Codec[entryChunk]{Append: appendEntryChunk, Load: e.loadEntryChunk})
+	return e
+}
 
 const (
 	chunkEntryCount = 64
@@ -36,8 +48,8 @@ func (d *Draw) getChunkKey(entryIndex uint32) uint64 {
 	return uint64(d.number)<<32 | uint64(entryIndex/chunkEntryCount)
 }
 
-func (s *Set) allocateDrawNumber() (number uint32) {
-	for _, known := range s.byID {
+func (e *EntryBook) allocateDrawNumber() (number uint32) {
+	for _, known := range e.byID {
 		if known.Draw != nil {
 			number = max(number, known.Draw.number)
 		}
@@ -46,58 +58,52 @@ func (s *Set) allocateDrawNumber() (number uint32) {
 }
 
 // ReadEntry returns the account of one of this shard's entries, and the copy that it won or zero.
-func (s *Set) ReadEntry(target *Drop, index uint32) (account, serial uint64) {
-	account = s.entries.Find(target.Draw.getChunkKey(index)).Value.accounts[index%chunkEntryCount]
+func (e *EntryBook) ReadEntry(target *Drop, index uint32) (account, serial uint64) {
+	account = e.chunks.Find(target.Draw.getChunkKey(index)).Value.accounts[index%chunkEntryCount]
 	return account, target.Draw.serials[account]
 }
 
 // IsPruned reports whether the shard no longer has the draw's entries.
 func (d *Draw) IsPruned() bool { return d.stage == stagePruned }
 
-func (s *Set) getEntryPosition(target *Drop, account uint64) holdings.Position {
-	return holdings.InEscrow(holdings.LocationDraw, s.GetPlayerID(account), target.ID)
+func (e *EntryBook) getEntryPosition(target *Drop, account uint64) holdings.Position {
+	return holdings.InEscrow(holdings.LocationDraw, e.GetPlayerID(account), target.ID)
 }
 
-func (s *Set) getEntryPayment(target *Drop, account uint64) holdings.Holding {
-	return holdings.NewHolding(s.getEntryPosition(target, account), command.Amount{Asset: target.Currency, Quantity: target.Price})
+func (e *EntryBook) getEntryPayment(target *Drop, account uint64) holdings.Holding {
+	return holdings.NewHolding(e.getEntryPosition(target, account), command.Amount{Asset: target.Currency, Quantity: target.Price})
 }
 
 // executeEntry needs no other shard, so no key is hot.
-func (s *Set) executeEntry(request *command.Command, entrant *holdings.Player) command.Result {
-	target, result := s.findOpenDrop(request.Target, true)
+func (e *EntryBook) executeEntry(request *command.Command, entrant *holdings.Player) command.Result {
+	target, result := e.findOpenDrop(request.Target, true)
 	if result.Code != 0 {
 		return result
 	}
 	state := target.Draw
-	if s.updateEntryWindow(target); !state.IsOpen() {
-		if s.Version >= format.Version3 && !target.Options.IncludesRegion(s.Shard.Region()) {
-			return command.NewResult(command.CodeNotEligible) // No round reopens this shard's window, so it may differ from the draw's.
-		}
-		if s.hasClosedEarly(target) || s.mayHaveClosedEarly(target) {
-			return command.NewResult(command.CodeUnavailable) // The shard awaits the next round, or the responses that may start one.
-		}
-		return command.NewResult(command.CodeDropClosed)
+	if result := e.deadlines.checkEntryWindow(target); result.Code != 0 {
+		return result
 	}
-	for id := range s.Holdings.IndexedIDs(entrant, holdings.IndexDrawEntries, target.ID) {
+	for id := range e.Holdings.IndexedIDs(entrant, holdings.IndexDrawEntries, target.ID) {
 		if id == target.ID {
 			return command.Result{Code: command.CodePlayerLimit, Value: 1}
 		}
 		break
 	}
-	if result := s.checkBuyer(target, request, entrant); result.Code != 0 {
+	if result := e.checkBuyer(target, request, entrant); result.Code != 0 {
 		return result
 	}
 
 	cause := holdings.Cause{Kind: ledger.KindHeld, Reference: target.ID}
-	s.Holdings.MoveAll(holdings.InInventory(s.Holdings.ChangePlayer(entrant)), s.getEntryPosition(target, entrant.Key), request.Debits, &cause)
-	s.ChangeClaimCount(entrant, target.ID, 1)
-	s.countRequest(target)
-	s.indexEntry(target, entrant)
-	chunk := s.entries.Find(state.getChunkKey(state.EntryCount))
+	e.Holdings.MoveAll(holdings.InInventory(e.Holdings.ChangePlayer(entrant)), e.getEntryPosition(target, entrant.Key), request.Debits, &cause)
+	e.ChangeClaimCount(entrant, target.ID, 1)
+	e.countRequest(target)
+	e.indexEntry(target, entrant)
+	chunk := e.chunks.Find(state.getChunkKey(state.EntryCount))
 	if chunk == nil {
-		chunk = s.entries.Insert(state.getChunkKey(state.EntryCount))
+		chunk = e.chunks.Insert(state.getChunkKey(state.EntryCount))
 	}
-	value := s.entries.Edit(chunk)
+	value := e.chunks.Edit(chunk)
 	value.dropID, value.accounts[value.count] = target.ID, entrant.Key
 	value.count++
 	state.EntryCount++
@@ -105,72 +111,72 @@ func (s *Set) executeEntry(request *command.Command, entrant *holdings.Player) c
 }
 
 // indexEntry adds an unsettled entry to the views that are not stored.
-func (s *Set) indexEntry(target *Drop, entrant *holdings.Player) {
-	s.Holdings.ChangeHeldFunds(entrant, target.Currency, target.Price)
-	s.Holdings.AddToIndex(entrant, holdings.IndexDrawEntries, target.ID)
+func (e *EntryBook) indexEntry(target *Drop, entrant *holdings.Player) {
+	e.Holdings.ChangeHeldFunds(entrant, target.Currency, target.Price)
+	e.Holdings.AddToIndex(entrant, holdings.IndexDrawEntries, target.ID)
 	if state := target.Draw; state.IsOpen() && !target.isSealed() {
-		added := s.computeTicket(target, s.GetPlayerID(entrant.Key))
+		added := e.computeTicket(target, e.GetPlayerID(entrant.Key))
 		if index, _ := slices.BinarySearchFunc(state.lowest, added, compareTickets); index < int(target.Terms.StockCount) {
 			state.lowest = slices.Insert(state.lowest[:min(len(state.lowest), int(target.Terms.StockCount)-1)], index, added)
 		}
 	}
 }
 
-func (s *Set) beginSettlement(target *Drop) {
+func (e *EntryBook) beginSettlement(target *Drop) {
 	state := target.Draw
-	state.stage, state.settledFrom, state.lowest = stageSettling, s.Clock.Now, nil
-	s.markDirty(target)
-	s.settleEntries(target)
+	state.stage, state.settledFrom, state.lowest = stageSettling, e.Clock.Now, nil
+	e.markDirty(target)
+	e.settleEntries(target)
 }
 
 // settleEntries gives the entries that are due their copies or refunds.
-func (s *Set) settleEntries(target *Drop) {
+func (e *EntryBook) settleEntries(target *Drop) {
 	state := target.Draw
-	dueCount := int64(s.Clock.Now.Sub(state.settledFrom)/settlementInterval) - int64(state.settledCount)
+	dueCount := int64(e.Clock.Now.Sub(state.settledFrom)/settlementInterval) - int64(state.settledCount)
 	for range min(uint32(min(max(dueCount, minStepEntryCount), maxStepEntryCount)), state.EntryCount-state.settledCount) {
-		account, serial := s.ReadEntry(target, state.settledCount)
-		s.settleEntry(target, s.Holdings.ChangePlayer(s.Holdings.FindPlayer(account)), serial)
+		account, serial := e.ReadEntry(target, state.settledCount)
+		e.settleEntry(target, e.Holdings.ChangePlayer(e.Holdings.FindPlayer(account)), serial)
 		state.settledCount++
 	}
 	if state.settledCount < state.EntryCount {
-		s.setDrawTimer(target, max(s.Clock.Now+1, state.settledFrom.Add(time.Duration(state.settledCount)*settlementInterval)))
+		e.setDrawTimer(target, max(e.Clock.Now+1, state.settledFrom.Add(time.Duration(state.settledCount)*settlementInterval)))
 		return
 	}
 	state.stage = stageSettled
-	s.setDrawTimer(target, s.Clock.Now.Add(entryRetention))
-	s.Messages.SendNotice(topology.GetObjectCreator(target.ID), &message.Notice{Kind: message.KindDrawSettled, Target: target.ID})
+	e.setDrawTimer(target, e.Clock.Now.Add(entryRetention))
+	e.Messages.SendNotice(topology.GetObjectCreator(target.ID), &message.Notice{Kind: message.KindDrawSettled, Target: target.ID})
 }
 
 // settleEntry takes a zero serial for an entry that has lost.
-func (s *Set) settleEntry(target *Drop, entrant *holdings.Player, serial uint64) {
-	s.Holdings.ChangeHeldFunds(entrant, target.Currency, -target.Price)
-	s.Holdings.RemoveFromIndex(entrant, holdings.IndexDrawEntries, target.ID)
-	payment := s.getEntryPosition(target, entrant.Key)
+func (e *EntryBook) settleEntry(target *Drop, entrant *holdings.Player, serial uint64) {
+	e.Holdings.ChangeHeldFunds(entrant, target.Currency, -target.Price)
+	e.Holdings.RemoveFromIndex(entrant, holdings.IndexDrawEntries, target.ID)
+	payment := e.getEntryPosition(target, entrant.Key)
 	if serial != 0 {
-		s.sellCopy(entrant, target.ID, payment, serial, target.Price)
+		e.sales.sellCopy(entrant, target.ID, payment, serial, target.Price)
 		return
 	}
 	refund := command.Amount{Asset: target.Currency, Quantity: target.Price}
-	s.Holdings.Move(payment, holdings.InInventory(entrant), &refund, &holdings.Cause{Kind: ledger.KindRefunded, Reference: target.ID})
-	s.ChangeClaimCount(entrant, target.ID, -1)
+	e.Holdings.Move(payment, holdings.InInventory(entrant), &refund, &holdings.Cause{Kind: ledger.KindRefunded, Reference: target.ID})
+	e.ChangeClaimCount(entrant, target.ID, -1)
 }
 
 // pruneEntries waits while the shard's retention time is held back by a clock step.
-func (s *Set) pruneEntries(target *Drop) {
+func (e *EntryBook) pruneEntries(target *Drop) {
 	state := target.Draw
-	if remaining := state.settledFrom.Add(entryRetention).Sub(s.Clock.GetRetentionTime()); remaining > 0 {
-		s.setDrawTimer(target, s.Clock.Now.Add(remaining))
+	if remaining := state.settledFrom.Add(entryRetention).Sub(e.Clock.GetRetentionTime()); remaining > 0 {
+		e.setDrawTimer(target, e.Clock.Now.Add(remaining))
 		return
 	}
 	for index := uint32(0); index < state.EntryCount; index += chunkEntryCount {
-		s.entries.Remove(s.entries.Find(state.getChunkKey(index)))
+		e.chunks.Remove(e.chunks.Find(state.getChunkKey(index)))
 	}
 	state.stage, state.serials = stagePruned, nil
-	s.setDrawTimer(target, 0)
+	e.setDrawTimer(target, 0)
 }
 
-func (s *Set) visitUnsettledEntries(chunk *records.Row[entryChunk], visit func(parent *Drop, account uint64)) {
-	parent, firstIndex := s.byID[chunk.Value.dropID], uint32(chunk.Key)*chunkEntryCount
+func (e *EntryBook) visitUnsettledEntries(chunk *records.Row[entryChunk], visit func(parent *Drop, account uint64)) {
+	parent, firstIndex := e.byID[chunk.Value.dropID], uint32(chunk.Key)*chunkEntryCount
 	for offset, account := range chunk.Value.accounts[:chunk.Value.count] {
 		if firstIndex+uint32(offset) >= parent.Draw.settledCount {
 			visit(parent, account)
@@ -183,18 +189,18 @@ func appendEntryChunk(buffer []byte, source *records.Row[entryChunk]) []byte {
 	return records.AppendIntegers(records.AppendIntegers(buffer, value.dropID, uint64(value.count)), value.accounts[:value.count]...)
 }
 
-func (s *Set) loadEntryChunk(decoder *wire.Decoder, target *records.Row[entryChunk]) {
+func (e *EntryBook) loadEntryChunk(decoder *wire.Decoder, target *records.Row[entryChunk]) {
 	value := &target.Value
 	value.dropID, value.count = decoder.ReadUvarint(), uint32(decoder.ReadCount())
-	if parent := s.byID[value.dropID]; parent == nil || parent.Draw == nil || value.count > chunkEntryCount {
+	if parent := e.byID[value.dropID]; parent == nil || parent.Draw == nil || value.count > chunkEntryCount {
 		decoder.Fail()
 		return
 	}
 	for index := range value.count {
 		value.accounts[index] = decoder.ReadUvarint()
 	}
-	s.visitUnsettledEntries(target, func(parent *Drop, account uint64) {
-		s.Holdings.LoadEscrow(s.getEntryPayment(parent, account))
-		s.indexEntry(parent, s.Holdings.FindLoadedPlayer(decoder, account))
+	e.visitUnsettledEntries(target, func(parent *Drop, account uint64) {
+		e.Holdings.LoadEscrow(e.getEntryPayment(parent, account))
+		e.indexEntry(parent, e.Holdings.FindLoadedPlayer(decoder, account))
 	})
 }

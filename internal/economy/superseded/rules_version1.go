@@ -28,6 +28,10 @@ type untilVersion1 struct {
 	SharesOutboxLimit bool
 	// HasShortLedgerPages seals ledger pages at the first release's size.
 	HasShortLedgerPages bool
+	// SkipsDropTimeChecks accepts a drop's time in the past, and its auctions of any duration.
+	SkipsDropTimeChecks bool
+	// OmitsDropOptions creates a drop without its layout and options, and with any number of buckets in a region.
+	OmitsDropOptions bool
 }
 
 var rulesOfVersion1 = untilVersion1{
@@ -44,4 +48,6 @@ var rulesOfVersion1 = untilVersion1{
 	OmitsOfferViews:             true,
 	SharesOutboxLimit:           true,
 	HasShortLedgerPages:         true,
+	SkipsDropTimeChecks:         true,
+	OmitsDropOptions:            true,
 }

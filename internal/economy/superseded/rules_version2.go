@@ -36,6 +36,20 @@ type untilVersion2 struct {
 	OmitsUnpaidMarks bool
 	// OmitsEpochClock derives a restore's epoch from the entry's time alone, and does not record the IDs that it skips.
 	OmitsEpochClock bool
+	// SharesDrawSeeds gives every shard a draw's seed at its creation, and no totals with its outcome.
+	SharesDrawSeeds bool
+	// KeepsRestoredSerials sells the unsold copies of a restored drop under their first serials.
+	KeepsRestoredSerials bool
+	// OmitsOlderAuctionCounts does not report the auctions of a drop of format.Version1 to its creator.
+	OmitsOlderAuctionCounts bool
+	// OmitsDrawChanges keeps a draw's version when a shard reports or its close moves.
+	OmitsDrawChanges bool
+	// RejectsHiddenDropsLocally answers for an unannounced drop without asking its creator.
+	RejectsHiddenDropsLocally bool
+	// IgnoresBuyDatesAtOpening rejects a buy as drop_not_open by the shard's time alone.
+	IgnoresBuyDatesAtOpening bool
+	// ReopensSoldOutBuckets admits buyers while a donated copy passes through a bucket that was sold out.
+	ReopensSoldOutBuckets bool
 }
 
 var rulesOfVersion2 = untilVersion2{
@@ -56,4 +70,11 @@ var rulesOfVersion2 = untilVersion2{
 	SendsOfferAttributes:        true,
 	OmitsUnpaidMarks:            true,
 	OmitsEpochClock:             true,
+	SharesDrawSeeds:             true,
+	KeepsRestoredSerials:        true,
+	OmitsOlderAuctionCounts:     true,
+	OmitsDrawChanges:            true,
+	RejectsHiddenDropsLocally:   true,
+	IgnoresBuyDatesAtOpening:    true,
+	ReopensSoldOutBuckets:       true,
 }

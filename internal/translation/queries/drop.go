@@ -181,7 +181,7 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 		response.Version++
 	}
 	if r.Drops.CountsAuctions(source) {
-		endedCount := r.Drops.GetConfirmedEndCount(source)
+		endedCount := r.Drops.Auctions.GetConfirmedEndCount(source)
 		response.OpenAuctionCount, response.SoldAuctionCount = terms.AuctionCount-endedCount, source.SoldAuctionCount
 		if response.Version += uint64(endedCount); source.IsOfVersion1() {
 			response.Version += uint64(source.SoldAuctionCount) // A sale from before the upgrade is reported separately.
@@ -207,7 +207,7 @@ func (r *Reader) getDropState(source *drop.Drop, progress *sunreachv1.Drop) stri
 		return "cancelled"
 	case source.Draw != nil && !source.Draw.IsDecided && source.Phase == drop.PhasePaused:
 		return "paused" // This shard may have closed, but the others wait for the resumption.
-	case source.Draw != nil && !source.Draw.IsOpen() && (!r.Drops.IsDrawSettled(source) || lacksOutcome):
+	case source.Draw != nil && !source.Draw.IsOpen() && (!r.Drops.Draws.IsDrawSettled(source) || lacksOutcome):
 		return "drawing"
 	case isExhausted && source.SoldAuctionCount == source.EndedAuctionCount:
 		return "sold_out"

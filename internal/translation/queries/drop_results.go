@@ -15,7 +15,7 @@ import (
 func (r *Reader) addDraw(source *drop.Drop, response *sunreachv1.Drop) {
 	state := source.Draw
 	response.Terms.Mode, response.Terms.EntryDurationMs = sunreachv1.DropMode_DROP_MODE_DRAW, source.Options.EntryDurationMilliseconds
-	response.SoldCount, response.Draw = state.Tally.WinnerCount, &sunreachv1.Draw{ClosesAt: int64(r.Drops.GetClosingTime(source)), EntryCount: state.Tally.EntryCount}
+	response.SoldCount, response.Draw = state.Tally.WinnerCount, &sunreachv1.Draw{ClosesAt: int64(r.Drops.Draws.GetClosingTime(source)), EntryCount: state.Tally.EntryCount}
 	if response.Draw.SeedHash, response.Draw.Seed = source.GetSeed(); state.IsOpen() {
 		return
 	}
@@ -26,7 +26,7 @@ func (r *Reader) addDraw(source *drop.Drop, response *sunreachv1.Drop) {
 			response.Draw.AwaitedRegions = append(response.Draw.AwaitedRegions, r.Layout[region].Name)
 		}
 	}
-	if r.Drops.IsDrawSettled(source) {
+	if r.Drops.Draws.IsDrawSettled(source) {
 		response.Version++
 	}
 }
@@ -57,7 +57,7 @@ func (r *Reader) queryDrawEntries(query *sunreachv1.ListDrawEntriesRequest) *sun
 	}
 	page := &sunreachv1.DrawEntryPage{}
 	for end := min(index+uint64(cmp.Or(query.GetPageSize(), protocol.MaxPageSize)), uint64(source.Draw.EntryCount)); index < end; index++ {
-		account, serial := r.Drops.ReadEntry(source, uint32(index))
+		account, serial := r.Drops.Entries.ReadEntry(source, uint32(index))
 		page.Entries = append(page.Entries, &sunreachv1.DrawEntry{Player: r.Layout.FormatPlayer(r.GetPlayerID(account)), Serial: serial})
 	}
 	if index < uint64(source.Draw.EntryCount) {
@@ -86,7 +86,7 @@ func (r *Reader) queryDropWinners(query *sunreachv1.ListDropWinnersRequest) *sun
 	if source.Phase != drop.PhaseCancelled {
 		page.UncancelledRegions = []string{r.Layout[r.Shard.Region()].Name}
 	}
-	for serial, sold := range r.Drops.Sales(source, firstSerial) {
+	for serial, sold := range r.Drops.Sales.Iterate(source, firstSerial) {
 		if len(page.GetWinners()) == int(cmp.Or(query.GetPageSize(), protocol.MaxPageSize)) {
 			page.NextPageToken = formatPageToken(serial)
 			break

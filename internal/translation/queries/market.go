@@ -63,10 +63,10 @@ func buildAuctionTerms(terms *command.AuctionTerms) *sunreachv1.AuctionTerms {
 }
 
 func (r *Reader) queryListing(id uint64) (*sunreachv1.ReadResponse, DiskQuery) {
-	if objectid.IsDropAuction(id) && r.Drops.IsHidden(id) {
+	if objectid.IsDropAuction(id) && r.Drops.Auctions.IsHidden(id) {
 		return r.queryHiddenAuction(id)
 	}
-	if objectid.IsDropAuction(id) && !r.Drops.HasAuction(id) {
+	if objectid.IsDropAuction(id) && !r.Drops.Auctions.HasAuction(id) {
 		if refusal := r.checkVisibility(id); refusal != nil {
 			return refusal, nil
 		}

@@ -3,7 +3,6 @@ package drop
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -11,8 +10,46 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/message"
 	"github.com/sulvane/sunreach/internal/economy/records"
 )
+
+// SaleBook delivers the copies that this shard's players have bought, and records and reverses those sales.
+type SaleBook struct {
+	*admission
+	rows records.Table[Sale]
+}
+
+func newSaleBook(players *admission) *SaleBook {
+	s := &SaleBook{admission: players}
+	s.rows.Register(&s.Records, recordSale, records.Codec[Sale]{Append: appendSale, Load: s.loadSale})
+	return s
+}
+
+// reasonDrop is the ledger reason of a copy's mint and of its price's sink.
+var reasonDrop = []byte("drop")
+
+// DeliverCopy sinks the price out of the settlement's refund and mints the copy,
+// on the buyer's shard, so that both are in the buyer's ledger.
+func (s *SaleBook) DeliverCopy(buyer *holdings.Player, target uint64, settlement *message.Settlement) {
+	settlement.Refund[0].Quantity -= settlement.Result.GetPrice()
+	s.sellCopy(buyer, target, holdings.InMessage(settlement.Player), settlement.Result.GetSerial(), settlement.Result.GetPrice())
+	s.olderAuctions.countDelivery(target, settlement)
+}
+
+// sellCopy sinks price out of payment, and mints a copy. target is the drop or its auction.
+func (s *SaleBook) sellCopy(buyer *holdings.Player, target uint64, payment holdings.Position, serial uint64, price int64) {
+	parent := s.findByTarget(target)
+	cause := holdings.Cause{Kind: ledger.KindSink, Reference: target, Reason: reasonDrop}
+	s.Holdings.Move(payment, holdings.InSupply(buyer), &command.Amount{Asset: parent.Currency, Quantity: price}, &cause)
+	cause.Kind = ledger.KindMint
+	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Terms.Item, Quantity: 1, Serial: serial}, &cause)
+	sold := Sale{Account: buyer.Key, Price: price}
+	if target != parent.findTargetOfSerial(s.Layout, serial) {
+		sold.auctionID = target
+	}
+	s.recordSale(parent, serial, sold)
+}
 
 // reasonReversal is the ledger reason of a reversal's sink and mint.
 var reasonReversal = []byte("drop_reversal")
@@ -39,16 +76,9 @@ func (d *Definition) findTargetOfSerial(worldLayout topology.Layout, serial uint
 	return d.ID
 }
 
-func (s *Set) countRequest(target *Drop) {
-	if !target.IsOfVersion1() && target.RequestCount < math.MaxUint32 {
-		target.RequestCount++
-		s.markDirty(target)
-	}
-}
-
-func (s *Set) recordSale(parent *Drop, serial uint64, sold Sale) {
+func (s *SaleBook) recordSale(parent *Drop, serial uint64, sold Sale) {
 	if sold.dropID = parent.ID; !parent.IsOfVersion1() {
-		s.sales.Insert(serial).Value = sold
+		s.rows.Insert(serial).Value = sold
 		parent.indexSale(serial)
 	}
 }
@@ -61,12 +91,12 @@ func (d *Drop) indexSale(serial uint64) {
 // CountSales returns the number of copies that this shard's players have received.
 func (d *Drop) CountSales() int { return len(d.soldSerials) }
 
-// Sales iterates over the sales to this shard's players, by serial, from firstSerial on.
-func (s *Set) Sales(target *Drop, firstSerial uint64) iter.Seq2[uint64, Sale] {
+// Iterate iterates over the sales to this shard's players, by serial, from firstSerial on.
+func (s *SaleBook) Iterate(target *Drop, firstSerial uint64) iter.Seq2[uint64, Sale] {
 	return func(yield func(uint64, Sale) bool) {
 		index, _ := slices.BinarySearch(target.soldSerials, firstSerial)
 		for _, serial := range target.soldSerials[index:] {
-			if !yield(serial, s.sales.Find(serial).Value) {
+			if !yield(serial, s.rows.Find(serial).Value) {
 				return
 			}
 		}
@@ -74,8 +104,8 @@ func (s *Set) Sales(target *Drop, firstSerial uint64) iter.Seq2[uint64, Sale] {
 }
 
 // executeReversal sinks a copy and mints its price. The copy does not return to the stock.
-func (s *Set) executeReversal(request *command.Command, buyer *holdings.Player) command.Result {
-	sold := s.sales.Find(request.Serial)
+func (s *SaleBook) executeReversal(request *command.Command, buyer *holdings.Player) command.Result {
+	sold := s.rows.Find(request.Serial)
 	if sold == nil || sold.Value.dropID != request.Target || sold.Value.Account != buyer.Key || sold.Value.IsReversed {
 		return command.NewResult(command.CodeSaleNotFound)
 	}
@@ -92,7 +122,7 @@ func (s *Set) executeReversal(request *command.Command, buyer *holdings.Player) 
 	s.Holdings.Move(from, holdings.InSupply(buyer), &item, &cause)
 	cause.Kind = ledger.KindMint
 	s.Holdings.Move(holdings.InSupply(buyer), holdings.InInventory(buyer), &command.Amount{Asset: parent.Currency, Quantity: sold.Value.Price}, &cause)
-	s.sales.Edit(sold).IsReversed = true
+	s.rows.Edit(sold).IsReversed = true
 	s.ChangeClaimCount(buyer, cmp.Or(sold.Value.auctionID, parent.findTargetOfSerial(s.Layout, request.Serial)), -1)
 	return command.NewGoodsResult(request.Serial, sold.Value.Price)
 }
@@ -103,7 +133,7 @@ func appendSale(buffer []byte, source *records.Row[Sale]) []byte {
 	return wire.AppendOptional(buffer, saleTagAuction, value.auctionID)
 }
 
-func (s *Set) loadSale(decoder *wire.Decoder, target *records.Row[Sale]) {
+func (s *SaleBook) loadSale(decoder *wire.Decoder, target *records.Row[Sale]) {
 	target.Value = Sale{decoder.ReadUvarint(), decoder.ReadUvarint(), int64(decoder.ReadUvarint()), decoder.ReadBool(), decoder.ReadOptional(saleTagAuction)}
 	if parent := s.byID[target.Value.dropID]; parent != nil {
 		parent.indexSale(target.Key)

@@ -1,0 +1,151 @@
+package drop
+
+import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/kv"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// recordSet stores the drops of a registry.
+type recordSet struct{ *registry }
+
+const (
+	recordDrop    = 'd'
+	recordEntries = 'n'
+	recordSale    = 's'
+	// recordSecretSeed is used from format.Version3.
+	recordSecretSeed = 'j'
+)
+
+// The tags of a drop record's optional fields.
+const (
+	tagHidden = 1
+	// tagFirstCount and the following tags are those of listOptionalCounts.
+	tagFirstCount = 16
+	// appendSupersededState has the tags from 32 to 48.
+
+	tagRoundEntryCount = 49
+	tagSeed            = 50
+)
+
+func (d *Drop) appendState(buffer []byte) []byte {
+	buffer = d.sentHint.append(d.hint.append(d.Stock.Append(d.append(buffer))))
+	if buffer = records.AppendIntegers(buffer, uint64(d.rebalanceAt)); !d.IsOfVersion1() {
+		buffer = d.queue.append(records.AppendIntegers(buffer, uint64(d.activeSince)))
+	}
+	if d.Draw != nil {
+		buffer = d.Draw.append(buffer)
+	}
+	if d.isHidden {
+		buffer = append(buffer, tagHidden)
+	}
+	for index, count := range d.listOptionalCounts() {
+		buffer = wire.AppendOptional(buffer, tagFirstCount+uint8(index), uint64(*count))
+	}
+	if buffer = d.appendSupersededState(buffer); d.Draw == nil {
+		return buffer
+	}
+	if buffer = wire.AppendOptional(buffer, tagRoundEntryCount, d.Draw.Tally.roundEntryCount); d.Draw.hasSeed {
+		buffer = append(append(buffer, tagSeed), d.Draw.seed[:]...)
+	}
+	return buffer
+}
+
+func (d *Drop) listOptionalCounts() []*uint32 {
+	return []*uint32{
+		&d.EndedAuctionCount, &d.SoldAuctionCount, &d.PhaseChangeCount, &d.RequestCount,
+		&d.upgrade.bidCount, &d.upgrade.reportedShardCount, &d.upgrade.biddingShardCount,
+	}
+}
+
+// LoadRecord implements records.Set.
+func (s *recordSet) LoadRecord(_ []byte, decoder *wire.Decoder) {
+	definition := readDefinition(decoder, s.Layout)
+	if decoder.Err() != nil {
+		return
+	}
+	loaded := s.insertDrop(definition)
+	loaded.Stock.Decode(decoder)
+	loaded.hint, loaded.sentHint = readStockHint(decoder), readStockHint(decoder)
+	s.setTimer(loaded, hlc.Timestamp(decoder.ReadUvarint()))
+	if !loaded.IsOfVersion1() {
+		records.ReadInteger(decoder, &loaded.activeSince)
+		loaded.queue.decode(decoder)
+	}
+	if loaded.Draw != nil {
+		s.loadDraw(loaded, decoder)
+	}
+	loaded.visitWaitlist(s.Holdings.LoadEscrow)
+	loaded.isHidden = decoder.SkipTag(tagHidden)
+	for index, count := range loaded.listOptionalCounts() {
+		*count = uint32(decoder.ReadOptional(tagFirstCount + uint8(index)))
+	}
+	if loaded.readSupersededState(decoder); loaded.Draw != nil {
+		s.finishLoadingDraw(loaded, decoder)
+	}
+	s.deadlines.loadTimers(loaded)
+}
+
+// BeginCheckpoint implements records.Set.
+func (s *recordSet) BeginCheckpoint(batch *kv.Batch) {
+	for _, dirty := range s.dirty {
+		dirty.isDirty = false
+		batch.Set(s.Records.FormatKey(recordDrop, dirty.ID), dirty.appendState(nil))
+	}
+	s.dirty = s.dirty[:0]
+}
+
+// VisitRecords implements records.Set.
+func (s *recordSet) VisitRecords(visit func(key, value []byte)) {
+	for id, known := range s.byID {
+		visit(s.Records.FormatKey(recordDrop, id), known.appendState(nil))
+	}
+}
+
+func (d *Draw) listStoredFields() (counts []*uint32, times []*hlc.Timestamp) {
+	counts = []*uint32{&d.number, &d.EntryCount, &d.settledCount, &d.Tally.WinnerCount, &d.Tally.settledShardCount}
+	for region := range d.Tally.reportCounts {
+		counts = append(counts, &d.Tally.reportCounts[region])
+	}
+	return counts, []*hlc.Timestamp{&d.ClosesAt, &d.updatedAt, &d.outageDuration, &d.settledFrom, &d.dueAt}
+}
+
+func (d *Draw) append(buffer []byte) []byte {
+	counts, times := d.listStoredFields()
+	for _, count := range counts {
+		buffer = records.AppendIntegers(buffer, uint64(*count))
+	}
+	for _, timestamp := range times {
+		buffer = records.AppendIntegers(buffer, uint64(*timestamp))
+	}
+	buffer = wire.AppendBool(wire.AppendBool(records.AppendIntegers(buffer, uint64(d.stage), d.Tally.EntryCount), d.IsDecided), d.Tally.hasOutcome)
+	return appendPlayers(appendSerials(buffer, d.serials), d.Tally.lowest)
+}
+
+func (s *recordSet) loadDraw(target *Drop, decoder *wire.Decoder) {
+	state := target.Draw
+	counts, times := state.listStoredFields()
+	for _, count := range counts {
+		records.ReadInteger(decoder, count)
+	}
+	for _, timestamp := range times {
+		records.ReadInteger(decoder, timestamp)
+	}
+	records.ReadInteger(decoder, &state.stage)
+	state.Tally.EntryCount, state.IsDecided, state.Tally.hasOutcome = decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()
+	state.serials, state.Tally.lowest = readSerials(decoder), s.readTickets(target, decoder, nil)
+	s.setDrawTimer(target, state.dueAt)
+}
+
+// finishLoadingDraw reads the optional fields. The seed of a sealed draw follows the players whose tickets depend on it.
+func (s *recordSet) finishLoadingDraw(target *Drop, decoder *wire.Decoder) {
+	state := target.Draw
+	state.Tally.roundEntryCount = decoder.ReadOptional(tagRoundEntryCount)
+	if state.hasSeed = decoder.SkipTag(tagSeed); state.hasSeed {
+		copy(state.seed[:], decoder.ReadFixed(len(state.seed)))
+		for index, loaded := range state.Tally.lowest {
+			state.Tally.lowest[index] = s.computeTicket(target, loaded.player)
+		}
+	}
+}

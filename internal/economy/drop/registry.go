@@ -1,0 +1,257 @@
+package drop
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/sulvane/sunreach/internal/base/draw"
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/apply"
+	"github.com/sulvane/sunreach/internal/economy/escrow"
+	"github.com/sulvane/sunreach/internal/economy/flat"
+	"github.com/sulvane/sunreach/internal/economy/market"
+	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/module"
+	"github.com/sulvane/sunreach/internal/economy/objectid"
+)
+
+// Bucket locates one escrow bucket.
+type Bucket struct {
+	Shard          topology.ShardID
+	AllocatedCount uint32
+}
+
+// Drop is one shard's state of a drop. Drops are few, so they may have pointers.
+// Only this package changes it.
+type Drop struct {
+	Definition
+	// Buckets is ordered by region. ownBucket indexes it, or is escrow.NoBucket.
+	Buckets   []Bucket
+	ownBucket int
+	Stock     *escrow.Stock
+	queue     arrivalQueue
+	// activeSince is when this shard learned of the drop, or of its last resumption.
+	activeSince hlc.Timestamp
+
+	// hint is the latest from the bucket that this shard buys from.
+	hint stockHint
+	// sentHint is what the own bucket last sent to the shards that buy from it.
+	sentHint    stockHint
+	rebalanceAt hlc.Timestamp
+	timer       flat.Handle
+	// isHidden is set until this shard announces the drop. That is final only on the creator; see retractAnnouncement.
+	isHidden          bool
+	announcementTimer flat.Handle
+	supersededState
+	// Draw is nil unless the drop is a draw.
+	Draw *Draw
+	// RequestCount is the demand of this shard's players. soldSerials has the keys of their sales, in order.
+	RequestCount uint32
+	soldSerials  []uint64
+	// PhaseChangeCount counts the changes that Version does not.
+	PhaseChangeCount uint32
+	// Only the creator counts the auctions that have ended, and those of them that sold.
+	EndedAuctionCount, SoldAuctionCount uint32
+	upgrade                             supersededCounts
+	// isDirty is for the next checkpoint. isChanged is for publishChanges,
+	// which sends reports only if hasUnsentReport.
+	isDirty, isChanged, hasUnsentReport bool
+	// wasSoldOut says that the own bucket has been sold out during the current entry.
+	wasSoldOut bool
+}
+
+func (d *Drop) findBucket(shard topology.ShardID) int {
+	return slices.IndexFunc(d.Buckets, func(bucket Bucket) bool { return bucket.Shard == shard })
+}
+
+// registry has every drop of the world that the shard has heard of, and the rules that are in force.
+type registry struct {
+	module.Services
+	listings          *market.Listings
+	deadlines         deadlineRules
+	byID, byListingID map[uint64]*Drop
+	dirty             []*Drop
+	settingBuffer     []byte
+}
+
+// IsCreator reports whether this shard has created target.
+func (r *registry) IsCreator(target *Drop) bool {
+	return r.Shard == topology.GetObjectCreator(target.ID)
+}
+
+// IsAnnounced reports whether players may know of target. A drop that ends first is never announced.
+func (r *registry) IsAnnounced(target *Drop) bool { return r.deadlines.isAnnounced(target) }
+
+// applyDefinition handles a message.SettingDrop.
+func (r *registry) applyDefinition(setting []byte) error {
+	decoder := wire.NewDecoder(setting)
+	if definition := readDefinition(&decoder, r.Layout); decoder.Err() == nil {
+		r.deadlines.learnDrop(definition)
+	}
+	return decoder.Err()
+}
+
+// Find returns the drop with id, or nil.
+func (r *registry) Find(id uint64) *Drop { return r.byID[id] }
+
+// ListIDs returns the ID of every drop that the shard has heard of, in ascending order.
+func (r *registry) ListIDs() []uint64 { return slices.Sorted(maps.Keys(r.byID)) }
+
+// ListCreated returns the drops that this shard created, by ID.
+func (r *registry) ListCreated() (created []*Drop) {
+	for id, known := range r.byID {
+		if r.Shards.GetObjectShard(id) == r.Shard {
+			created = append(created, known)
+		}
+	}
+	slices.SortFunc(created, func(a, b *Drop) int { return cmp.Compare(a.ID, b.ID) })
+	return created
+}
+
+// findByTarget returns the drop that is, or auctions, target, or nil.
+func (r *registry) findByTarget(target uint64) *Drop {
+	switch objectid.GetKind(target) {
+	case objectid.DropAuction:
+		return r.byListingID[target]
+	case objectid.Drop:
+		return r.byID[target]
+	}
+	return nil
+}
+
+func (r *registry) markDirty(target *Drop) {
+	if !target.isDirty {
+		target.isDirty, r.dirty = true, append(r.dirty, target)
+	}
+}
+
+// insertDrop derives the buckets and listing IDs, identically on every shard.
+func (r *registry) insertDrop(definition *Definition) *Drop {
+	created := &Drop{Definition: *definition}
+	var allocations []uint32
+	layout := definition.getLayout(r.Layout)
+	for regionIndex, regionCount := range escrow.Allocate(definition.Terms.StockCount, definition.Terms.RegionWeights[:len(layout)]) {
+		if definition.Options.IsDraw() {
+			created.Draw = &Draw{}
+			break
+		}
+		equalWeights := slices.Repeat([]uint32{1}, definition.countBuckets(layout[regionIndex]))
+		for index, count := range escrow.Allocate(regionCount, equalWeights) {
+			shard := definition.getBucketShard(r.Layout, topology.NewShardID(topology.RegionID(regionIndex), index))
+			created.Buckets, allocations = append(created.Buckets, Bucket{shard, count}), append(allocations, count)
+		}
+	}
+	created.ownBucket = created.findBucket(r.Shard)
+	created.Stock = escrow.NewStock(allocations, created.ownBucket, definition.FirstSerial)
+	created.hint = stockHint{stockRegions: created.getStockRegions()}
+	created.sentHint = created.hint
+	r.byID[definition.ID] = created
+	for copyIndex := range int(definition.Terms.AuctionCount) {
+		r.byListingID[definition.GetAuctionListingID(r.Layout, copyIndex)] = created
+	}
+	return created
+}
+
+// sendDefinition sends definition to every other shard.
+func (r *registry) sendDefinition(definition *Definition) {
+	r.sendSetting(definition.appendSetting(nil))
+}
+
+func (r *registry) sendSetting(setting []byte) {
+	for _, shard := range r.Layout.ListShards() {
+		if shard != r.Shard {
+			r.Messages.SendNotice(shard, &message.Notice{Kind: message.KindSetting, Payload: setting})
+		}
+	}
+}
+
+// encodeTargetSetting returns the setting of the drop that is, or auctions,
+// target, or nil. A request carries it, because the request can overtake the
+// broadcast, which reaches decider in another channel.
+func (r *registry) encodeTargetSetting(target uint64, decider topology.ShardID) []byte {
+	parent := r.findByTarget(target)
+	if parent == nil || decider == r.Shard || decider == r.Shards.GetObjectShard(parent.ID) {
+		return nil
+	}
+	r.settingBuffer = parent.appendSetting(r.settingBuffer[:0])
+	return r.settingBuffer
+}
+
+// isFromBackup reports whether target was created before the last restore. The shards start at different
+// times and by different clocks, so createdAt decides only after a restore by an earlier release, which has no RestoredAt.
+func (r *registry) isFromBackup(target *Drop) bool {
+	if r.EpochClock.RestoredAt == 0 {
+		return r.IsBeforeEpoch(target.createdAt)
+	}
+	return target.restoredAt != r.EpochClock.RestoredAt
+}
+
+// getUnusedSerial returns the serial for a copy of target that has not been sold. The world may
+// have sold it after its backup, so after a restore it gets one from this shard's new range.
+func (r *registry) getUnusedSerial(target *Drop, serial uint64) uint64 {
+	if !r.Superseded.KeepsRestoredSerials && r.isFromBackup(target) {
+		return r.IDs.AllocateIDs(objectid.Serial, 1)
+	}
+	return serial
+}
+
+func (r *registry) countRequest(target *Drop) {
+	if !target.IsOfVersion1() && target.RequestCount < math.MaxUint32 {
+		target.RequestCount++
+		r.markDirty(target)
+	}
+}
+
+// CountsAuctions reports whether the auctions of target report their end to its creator.
+func (r *registry) CountsAuctions(target *Drop) bool {
+	return !target.IsOfVersion1() || !r.Superseded.OmitsOlderAuctionCounts
+}
+
+func (r *registry) sendAuctionReport(parent *Drop, report uint64) {
+	r.Messages.SendNotice(r.Shards.GetObjectShard(parent.ID), &message.Notice{
+		Kind: message.KindDropAuctionEnd, Target: parent.ID, Arguments: message.Arguments{Unsigned: report},
+	})
+}
+
+// countDrawChange increases the version that reads of target show, so that watches return. Only
+// the creator counts, because another shard's view must not have a higher version than the creator's.
+func (r *registry) countDrawChange(target *Drop) {
+	if !r.Superseded.OmitsDrawChanges && r.IsCreator(target) {
+		target.PhaseChangeCount++
+		r.markDirty(target)
+	}
+}
+
+func (r *registry) setDrawTimer(target *Drop, deadline hlc.Timestamp) {
+	state := target.Draw
+	r.Timers.Remove(state.timer)
+	if state.timer, state.dueAt = 0, deadline; deadline != 0 {
+		state.timer = r.Timers.Add(flat.Timer{Deadline: deadline, ID: target.ID, Kind: apply.TimerDraw})
+	}
+}
+
+func (r *registry) computeTicket(target *Drop, player topology.PlayerID) ticket {
+	return ticket{draw.ComputeTicket(target.getTicketSeed(), r.Layout.FormatPlayer(player)), player}
+}
+
+// CountEndedAuctions returns the number of this shard's auctions of target that have ended.
+func (r *registry) CountEndedAuctions(target *Drop) (count uint32) {
+	target.visitAuctions(r.Shard, r.Layout, func(_ int, id uint64) {
+		if !r.listings.IsOpenAndDueBy(id, math.MaxInt64) {
+			count++
+		}
+	})
+	return count
+}
+
+// setTimer replaces the drop's timer. A zero deadline means none.
+func (r *registry) setTimer(target *Drop, deadline hlc.Timestamp) {
+	r.Timers.Remove(target.timer)
+	if target.timer, target.rebalanceAt = 0, deadline; deadline != 0 {
+		target.timer = r.Timers.Add(flat.Timer{Deadline: deadline, ID: target.ID, Kind: apply.TimerDrop})
+	}
+}
