@@ -40,13 +40,13 @@ type Module struct {
 func NewModule(services module.Services, listings *market.Listings) *Module {
 	drops := &registry{Services: services, listings: listings, byID: map[uint64]*Drop{}, byListingID: map[uint64]*Drop{}}
 	m := &Module{registry: drops, admission: &admission{drops, &supersededReports{drops}}}
+	m.Records.Register(recordDrop, &recordSet{drops}) // The drops load before their sales and entries.
 	m.Sales = newSaleBook(m.admission)
 	m.Entries = newEntryBook(m.admission, m.Sales)
 	m.Draws = newDrawProtocol(drops, m.Entries)
 	m.Auctions = &AuctionSet{m.admission, m.Sales}
 	m.firstCome, m.creation = &firstComeSale{admission: m.admission, sales: m.Sales}, &creation{drops, m.Draws}
 	m.ruleSets = newRuleSets(m)
-	m.Records.Register(recordDrop, &recordSet{drops})
 	listings.Drops, m.Holds.EncodeTargetSetting = marketView{m.Auctions, supersededAuctions{m.version3}}, drops.encodeTargetSetting
 	return m
 }
