@@ -14,8 +14,7 @@ had never shown this, and neither can the simulator, whose store is not Pebble.
 | Verify in the background, and withhold readiness until then | Chosen |
 
 A scan alone is not enough: it reads no Bloom filter, and skips blocks under a range deletion. So the scrub validates every block of
-every table, and scans for the values in blob files. At first it scanned the whole store, so a start read the players three times. Now it
-scans only the key ranges of tables that refer to blob files, two tasks at a time. The second read stays, because loading skips the filters too.
+every table and blob file, two files at a time. A start therefore reads the players twice, because loading skips the filters too.
 
 With the scrub, the same seed ran its 30 minutes and 895 faults with every cell recovering, and so did seed 72.
 
@@ -36,6 +35,20 @@ The scrub reached the first at every start. The second was found by reading Pebb
 
 The wrapper verifies the footer at each open and classifies read errors. Pebble finds a missing blob file in its own directory listing, without
 opening it, so a read-only open first compares the files with the manifest; that reads the manifest twice per start. Before a rewrite, its input's blocks are
-verified, while Pebble holds its mutex. Neither cost has been measured on a large store.
+verified. Neither cost has been measured on a large store.
 
 `EACCES`, `EMFILE` and `ENOSPC` are not corruption: they tend to affect all nodes of a cell at once, and a rebuild would then discard every replica.
+
+## Wrong assumptions about Pebble and the kernel
+
+Each was checked against Pebble 2.1.7's source. All tests but the last failed before their fix; that one checks the mechanism, because a duration would depend on the machine.
+
+| Assumption | Fact | Fix | Test |
+| --- | --- | --- | --- |
+| A scan reads the blob files | It is served from Pebble's block cache | The scrub verifies each blob file's blocks itself | `TestScrubFindsDamageUnderCachedValues` |
+| A read reaches the device | The page cache hides damage until its eviction | `POSIX_FADV_DONTNEED` before each file. Direct reads would need aligned buffers under Pebble's readers | `TestScrubReadsTheDeviceAndNotThePageCache` |
+| A missing file was compacted away | Pebble keeps reading a deleted file through its open descriptor | The scrub checks whether the manifest still has it | `TestScrubFindsMissingFileThatIsStillOpen` |
+| `BlobFileRewriteBegin` may block | Pebble holds `DB.mu` there, so snapshots and flushes waited: 2.7 s for 8 MB at 1 ms a read | The verification runs when the rewrite creates its output. In `ReadAt`, other readers of that file would have waited | `TestStoreWorksWhileABlobFileIsVerifiedForItsRewrite` |
+| `BackgroundError` is fatal | It also reports a failed `statfs` and failed table statistics | Only corruption and the errors of flushes, compactions and rewrites stop the node | `TestStoreWorksWithoutStatistics` |
+| `BackgroundError` has every failed job | A failed rewrite returns nil, and is repeated at once | `BlobFileRewriteEnd` reports it | `TestFailedBlobRewriteStopsTheNode` |
+| `Close` stops pacing deletions, as its comment says | It drains them at 16 MiB/s, which delayed SIGTERM | While closing, the store reports a full disk, at which the pacer allows 1 GiB/s. With 80 MB obsolete, `Close` took 0.13 s instead of 3.4 s (one run each) | `TestDeletionsAreNotPacedDuringClose` |

@@ -164,21 +164,3 @@ func TestCorruptionIsRememberedAcrossAPowerLossAndSetAsideEachTime(t *testing.T)
 		requireNoError(t, err)
 	}
 }
-
-// A compaction can delete a table after the scrub has listed it.
-func TestScrubSkipsADeletedTable(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	var isDeleted atomic.Bool
-	disk := openDisk(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isDeleted.Load() && operation.Kind == errorfs.OpOpen {
-			return syscall.ENOENT
-		}
-		return nil
-	})))
-	var batch kv.Batch
-	batch.Set([]byte("key"), []byte("value"))
-	requireNoError(t, errors.Join(disk.Store.Write(nil, &batch), disk.Store.Flush()))
-	_, err := readAll(disk.Store) // Pebble keeps the table open.
-	isDeleted.Store(true)
-	requireNoError(t, errors.Join(err, disk.Scrub(t.Context()), disk.Close()))
-}

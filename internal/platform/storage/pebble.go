@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,9 +30,6 @@ const (
 	// when the disk has less than unpacedFreeSpaceBytes free.
 	deletionBytesPerSecond = 16 << 20
 	unpacedFreeSpaceBytes  = 1 << 30
-	// backgroundRetryDelay keeps Pebble from retrying a failed flush or
-	// compaction in a busy loop while the node shuts down.
-	backgroundRetryDelay = 10 * time.Millisecond
 )
 
 // blobRewriteMinimumAge is a variable so that a test can provoke a rewrite.
@@ -42,6 +40,32 @@ type pebbleStore struct {
 	pebbleReader
 	database      *pebble.DB
 	readerOptions sstable.ReaderOptions
+	fileSystem    *closingFileSystem
+}
+
+// closingFileSystem reports a full disk once the store is closing. Pebble's Close waits
+// for the paced deletions, and only the free space can raise their rate: to unpacedFreeSpaceBytes a second.
+type closingFileSystem struct {
+	vfs.FS
+	isClosing atomic.Bool
+}
+
+// GetDiskUsage implements vfs.FS.
+func (c *closingFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := c.FS.GetDiskUsage(path)
+	if c.isClosing.Load() {
+		usage.AvailBytes = 0
+	}
+	return usage, err
+}
+
+// Unwrap implements vfs.FS.
+func (c *closingFileSystem) Unwrap() vfs.FS { return c.FS }
+
+// Close closes the database.
+func (s *pebbleStore) Close() error {
+	s.fileSystem.isClosing.Store(true)
+	return s.database.Close()
 }
 
 func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) (*pebbleStore, error) {
@@ -58,8 +82,9 @@ func openPebble(fileSystem vfs.FS, directory string, logger *slog.Logger, failur
 // compressing them saves a fifth of the disk for a quarter more CPU.
 // journal/store-tuning.md has the measurements.
 func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, failure *failure) *pebble.Options {
+	verifier := &rewriteVerifier{FS: fileSystem, directory: directory}
 	options := &pebble.Options{
-		FS:                          fileSystem,
+		FS:                          verifier,
 		Logger:                      pebbleLogger{logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -73,22 +98,8 @@ func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, 
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
 		TargetByteDeletionRate:      deletionBytesPerSecond,
 		FreeSpaceThresholdBytes:     unpacedFreeSpaceBytes,
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				failure.report(fileError{info.Path, info.Details.Error()})
-			},
-			BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
-				if err := verifyBlobFile(fileSystem, getBlobPath(fileSystem, directory, info.Input.DiskFileNum)); errors.Is(err, ErrCorrupt) {
-					failure.report(err)
-				}
-			},
-			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					failure.report(classifyPebbleError(err))
-					time.Sleep(backgroundRetryDelay)
-				}
-			},
-		},
+		FreeSpaceTimeframe:          time.Second,
+		EventListener:               newEventListener(verifier, logger, failure),
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	// Blob files have this block size too, and reading one ledger page allocates a block.
@@ -107,12 +118,15 @@ func newPebbleOptions(fileSystem vfs.FS, directory string, logger *slog.Logger, 
 }
 
 func openPebbleWith(directory string, options *pebble.Options, failure *failure) (*pebbleStore, error) {
+	fileSystem := &closingFileSystem{FS: options.FS}
+	options.FS = fileSystem
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
 	options.EnsureDefaults()
-	return &pebbleStore{pebbleReader: pebbleReader{database, failure, &filterPolicy{database: database}}, database: database, readerOptions: options.MakeReaderOptions()}, nil
+	reader := pebbleReader{database, failure, &filterPolicy{database: database}}
+	return &pebbleStore{pebbleReader: reader, database: database, readerOptions: options.MakeReaderOptions(), fileSystem: fileSystem}, nil
 }
 
 // getSpanPolicy gives a replica's state, and each kind of its history, tables of

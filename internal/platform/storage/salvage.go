@@ -101,7 +101,7 @@ func (d *Disk) salvageStore() error {
 	options := newPebbleOptions(fileSystem, d.getPath(storeName), d.options.Logger, failure)
 	// Nothing may read the damaged files.
 	options.DisableAutomaticCompactions, options.DisableTableStats, options.DisableConsistencyCheck, options.ErrorIfNotExists = true, true, true, true
-	options.TargetByteDeletionRate = 0 // Close would wait for the paced deletions.
+	options.TargetByteDeletionRate = 0 // The node serves nothing meanwhile.
 	store, err := openPebbleWith(d.getPath(storeName), options, failure)
 	if err != nil {
 		return classifyOpenError(err)

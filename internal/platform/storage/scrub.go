@@ -5,9 +5,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -21,11 +22,10 @@ const (
 	// rate that leaves the disk to the log.
 	scrubBurstBytes     = 8 << 30
 	scrubBytesPerSecond = 64 << 20
-	scrubStepBytes      = 1 << 20
 	scrubConcurrency    = 2
 )
 
-// Scrub verifies the checksums of the whole store, and reports damage as any
+// Scrub reads the whole store from the device, verifies its checksums, and reports damage as any
 // read does, through Options.OnFailure. Without it, damage to data that is not
 // read stays hidden until a peer is rebuilt from this disk, and then the cell has
 // two bad disks at once. It must return before Close is called.
@@ -34,60 +34,87 @@ func (d *Disk) Scrub(ctx context.Context) error { return d.ScrubExcept(ctx, nil)
 // IsScrubPaced reports whether the store is too large for Scrub to read it at full speed.
 func (d *Disk) IsScrubPaced() bool { return d.GetStoreSizeBytes() > scrubBurstBytes }
 
-// ScrubExcept is Scrub without the tables whose keys are all in skipped.
+// ScrubExcept is Scrub without the tables whose keys are all in skipped, and the blob files that only those need.
 func (d *Disk) ScrubExcept(ctx context.Context, skipped kv.Ranges) error {
 	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes)
-	levels, err := d.store.database.SSTables()
+	files, err := d.store.listDataFiles(skipped)
 	if err != nil {
 		return err
 	}
-	tables := slices.Concat(levels...)
-	slices.SortFunc(tables, func(left, right pebble.SSTableInfo) int {
-		return bytes.Compare(left.Smallest.UserKey, right.Smallest.UserKey)
-	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(scrubConcurrency)
-	// scannedEnd is the end of the keys whose values have a task.
-	var scannedEnd []byte
-	for _, table := range tables {
-		upper := append(bytes.Clone(table.Largest.UserKey), 0)
-		if len(kv.Ranges{{Lower: table.Smallest.UserKey, Upper: upper}}.Subtract(skipped...)) == 0 {
-			continue
-		}
-		group.Go(func() error { return d.scrubTable(ctx, limiter, &table) })
-		lower := slices.MaxFunc([][]byte{table.Smallest.UserKey, scannedEnd}, bytes.Compare)
-		if len(table.GetBlobReferenceFiles()) > 0 && bytes.Compare(lower, upper) < 0 {
-			scannedEnd = upper
-			group.Go(func() error { return d.scrubValues(ctx, limiter, lower, upper) })
-		}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		group.Go(func() error {
+			if err := limiter.WaitN(ctx, int(min(files[name], scrubBurstBytes))); err != nil {
+				return err
+			}
+			return d.scrubFile(name)
+		})
 	}
 	return group.Wait()
 }
 
-func (d *Disk) scrubTable(ctx context.Context, limiter *rate.Limiter, table *pebble.SSTableInfo) error {
-	if err := limiter.WaitN(ctx, int(table.Size)); err != nil {
-		return err
+// listDataFiles maps the names of the tables that have a key outside skipped, and of their blob files, to their sizes.
+func (s *pebbleStore) listDataFiles(skipped kv.Ranges) (map[string]uint64, error) {
+	for {
+		// An iterator keeps the version that is current at its creation from being released.
+		version := s.database.DebugCurrentVersion()
+		iterator, err := s.database.NewIter(nil)
+		if err != nil {
+			return nil, err
+		} else if version != s.database.DebugCurrentVersion() {
+			if err := iterator.Close(); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		files, neededBlobs := map[string]uint64{}, map[uint64]bool{}
+		for _, level := range version.Levels {
+			for table := range level.All() {
+				keys := kv.Range{Lower: table.Smallest().UserKey, Upper: append(bytes.Clone(table.Largest().UserKey), 0)}
+				if len(kv.Ranges{keys}.Subtract(skipped...)) == 0 {
+					continue
+				}
+				files[table.TableBacking.DiskFileNum.String()+tableSuffix] = table.TableBacking.Size
+				for _, reference := range table.BlobReferences {
+					neededBlobs[uint64(reference.FileID)] = true
+				}
+			}
+		}
+		for file := range version.BlobFiles.All() {
+			if neededBlobs[uint64(file.FileID)] {
+				files[file.Physical.FileNum.String()+blobSuffix] = file.Physical.Size
+			}
+		}
+		return files, iterator.Close()
 	}
-	name := table.BackingSSTNum.String() + tableSuffix
-	// A compaction may have deleted the table since it was listed.
-	if err := d.verifyTable(d.store, name); err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
-		return d.store.checkError(classifyFileError(name, err))
-	}
-	return ctx.Err()
 }
 
-// scrubValues reads the keys in [lower, upper), because only a scan reaches the
-// values in blob files.
-func (d *Disk) scrubValues(ctx context.Context, limiter *rate.Limiter, lower, upper []byte) error {
-	var waitError error
-	unpacedBytes := 0
-	err := d.store.Scan(lower, upper, func(key, value []byte) bool {
-		if unpacedBytes += len(key) + len(value); unpacedBytes >= scrubStepBytes {
-			waitError, unpacedBytes = limiter.WaitN(ctx, unpacedBytes), 0
+func (d *Disk) scrubFile(name string) error {
+	err := d.verifyFileOnDevice(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		// A compaction may have deleted the file since it was listed.
+		files, listError := d.store.listDataFiles(nil)
+		if _, isNeeded := files[name]; !isNeeded {
+			return listError
 		}
-		return waitError == nil
-	})
-	return errors.Join(err, waitError, limiter.WaitN(ctx, unpacedBytes))
+	}
+	return d.store.checkError(classifyFileError(name, err))
+}
+
+// verifyFileOnDevice uses no cache of Pebble or of the kernel, which may have an intact copy of a damaged block.
+func (d *Disk) verifyFileOnDevice(name string) error {
+	fileSystem := d.options.FileSystem
+	file, err := fileSystem.Open(fileSystem.PathJoin(d.getPath(storeName), name))
+	if err != nil {
+		return err
+	}
+	if err = evictCachedPages(file); err == nil && strings.HasSuffix(name, blobSuffix) {
+		err = readBlobFile(file, verifyBlobBlocks)
+	} else if err == nil {
+		err = d.verifyTable(d.store, name)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // verifyTable covers the filters and shadowed keys, which a scan can skip.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,6 +99,35 @@ func TestScrubExceptSkipsOnlyTablesWithinTheRanges(t *testing.T) {
 		disk = openDisk(t, fileSystem)
 		if err := disk.ScrubExcept(t.Context(), kv.Ranges{testCase.skipped}); errors.Is(err, storage.ErrCorrupt) != testCase.expectedToFind {
 			t.Errorf("%+v: ScrubExcept returned %v", testCase, err)
+		}
+		requireNoError(t, disk.Close())
+	}
+}
+
+func TestScrubFindsDamageUnderCachedValues(t *testing.T) {
+	t.Parallel()
+	fileSystem := newPopulatedFileSystem(t)
+	disk := openDisk(t, fileSystem)
+	_, err := readAll(disk.Store)
+	requireNoError(t, err)
+	getFileContents(t, fileSystem, "data/replicas/store", ".blob")[20] ^= 1
+	if err := disk.Scrub(t.Context()); !errors.Is(err, storage.ErrCorrupt) {
+		t.Errorf("Scrub returned %v, expected ErrCorrupt", err)
+	}
+	requireNoError(t, disk.Close())
+}
+
+func TestScrubFindsMissingFileThatIsStillOpen(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{".sst", ".blob"} {
+		fileSystem := newPopulatedFileSystem(t)
+		disk := openDisk(t, fileSystem)
+		_, readError := readAll(disk.Store)
+		names, err := fileSystem.List("data/replicas/store")
+		name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })]
+		requireNoError(t, errors.Join(readError, err, fileSystem.Remove("data/replicas/store/"+name)))
+		if err := disk.Scrub(t.Context()); !errors.Is(err, storage.ErrCorrupt) {
+			t.Errorf("without file=%s Scrub returned %v, expected ErrCorrupt", name, err)
 		}
 		requireNoError(t, disk.Close())
 	}
