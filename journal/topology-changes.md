@@ -32,3 +32,17 @@ majority for good. The dead node itself could not be replaced, because learners 
 
 A snapshot of the voters is not enough, since the leader may have proposed a change, or act on an older topology. The check refuses in both cases.
 A leader of the first release does not report a proposed change.
+
+## A removed node stayed a voter
+
+`replace-node` printed "removed" once the topology lacked the node, but each shard kept that voter until its successor had caught up. A restarted replica awaits every
+voter, so one restart stopped the cell for as long as it took to obtain a machine.
+
+| Option | Result |
+| --- | --- |
+| A restarted replica skips the nodes that its topology has removed | Not built: that is the rule `one-report-of-two`, which loses an entry. The removed node may have committed it with the old disk |
+| Demote any voter that has been silent for long | Not built: a timeout would then lower the number of copies without an operator |
+| The leader demotes and removes the voters of removed nodes at once | Chosen. It uses the existing steps, so the released binaries follow it, and promote the successor |
+
+A cell of three is left with two voters. Each write is then on both disks, as it was with the dead voter. The model checks each pair of steps with an old disk
+(`TestProductRuleIsSafeWithoutARemovedNodesSuccessor`). The command reports the removal once every leader has settled such a membership.

@@ -2,9 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
 )
@@ -31,13 +33,42 @@ func TestOverrideContinuesCellFromItsOneIntactDisk(t *testing.T) {
 
 	replace := "topology replace-node europe-1-a " + reserveMachines(t, 1)[0]
 	sunreach.waitForOutput(replace, "has no leader")
-	sunreach.waitForOutput(replace+" --accept-data-loss", "Node europe-1-a is removed")
+	sunreach.waitForOutput(replace+" --accept-data-loss", "Node europe-1-a has lost its access, but may still be a voter: shard europe/0 has no leader")
 	sunreach.waitForOutput("status", "sunreach override --node europe-1-c --shard europe/0")
 	sunreach.waitForOutput(override, "continues without the lost voters")
 	sunreach.deployNode("europe-1-n4")
 	sunreach.runCommand("status --wait 2m")
+	sunreach.waitForOutput(replace, "Node europe-1-a is removed")
 	if result := sunreach.runCommand(grant); result != firstResult {
 		t.Errorf("the repeated grant returned %s, expected %s", result, firstResult)
 	}
+	sunreach.runCommand("audit")
+}
+
+func TestSurvivorsRestartAfterReplaceNodeWithoutTheSuccessor(t *testing.T) {
+	t.Parallel()
+	sunreach := newShell(t)
+	running := clustertest.Start(t, cluster.Config{
+		Directory: sunreach.directory + "/" + defaultWorldDirectory, Regions: []cluster.Region{{Name: "europe", ShardCount: 3}},
+	})
+	const grant = "player grant europe:7 gold=5 --key first"
+	if err := running.Kill(1); err != nil {
+		t.Fatal(err)
+	}
+	firstResult := sunreach.runCommand(grant)
+	sunreach.waitForOutput("topology replace-node europe-1-a "+reserveMachines(t, 1)[0], "Node europe-1-a is removed")
+	for _, restarted := range [][]topology.NodeID{{2}, {2, 3}} {
+		for _, change := range []func(topology.NodeID) error{running.Kill, running.Restart} {
+			for _, id := range restarted {
+				if err := change(id); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		sunreach.waitForOutput(grant, firstResult)
+		sunreach.waitForOutput(fmt.Sprintf("player grant europe:7 gold=1 --key after-%d-restarts", len(restarted)), "OUTCOME_OK")
+	}
+	sunreach.deployNode("europe-1-n4")
+	sunreach.runCommand("status --wait 2m")
 	sunreach.runCommand("audit")
 }

@@ -147,6 +147,9 @@ func (c *replaceNodeCommand) Run(ctx context.Context) error {
 		printNodeDirectories(c.Directory, []topology.Node{*replacement})
 		if previous, _ := editor.GetWorld().FindNodeByName(c.Node); previous != nil {
 			fmt.Printf("Keep node %s running: it votes until node %s does. Then repeat this command to remove it.\n", c.Node, replacement.Name)
+		} else if reason := editor.ConfirmRemoval(ctx, replacement, mode); reason != nil {
+			fmt.Printf("Node %s has lost its access, but may still be a voter: %v. Start node %s, follow `sunreach status`, "+
+				"and restart no other node of the cell until a repetition of this command reports the removal.\n", c.Node, reason, replacement.Name)
 		} else {
 			fmt.Printf("Node %s is removed.\n", c.Node)
 		}

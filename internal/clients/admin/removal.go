@@ -134,3 +134,29 @@ func (s *WorldStatus) addDepartures() {
 		}
 	}
 }
+
+// CheckRemovalsComplete returns an error if a shard of region may still have a member on a node that the
+// topology has removed. A replica that restarts would wait for that node. The status must cover region.
+func (s *WorldStatus) CheckRemovalsComplete(region topology.RegionID) error {
+	isRemoved := func(id uint32) bool {
+		node, _ := s.World.FindNode(topology.NodeID(id))
+		return node == nil
+	}
+	replicas := groupReplicasByShard(s.Nodes)
+	for _, shard := range s.Shards {
+		if shard.ID.Region() != region {
+			continue
+		}
+		switch leader := findLeader(replicas[shard.ID]); {
+		case leader == nil:
+			return fmt.Errorf("shard %s has no leader", shard.Name)
+		case s.findLeaderProblem(leader) != "":
+			return fmt.Errorf("shard %s %s", shard.Name, s.findLeaderProblem(leader))
+		case slices.ContainsFunc(leader.VoterNodeIds, isRemoved):
+			return fmt.Errorf("shard %s still has its voters on nodes %v", shard.Name, leader.VoterNodeIds)
+		case leader.ChangingMembership:
+			return fmt.Errorf("shard %s is changing its membership", shard.Name)
+		}
+	}
+	return nil
+}

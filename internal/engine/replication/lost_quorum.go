@@ -30,7 +30,7 @@ func (g *group) isLost(member replicaID) bool {
 		return false
 	}
 	if node, _ := g.host.world.FindNode(member.getNode()); node == nil {
-		return member.getNode() <= g.host.world.LastNodeID
+		return g.isOnRemovedNode(member)
 	}
 	report := g.findFreshReport(member.getNode())
 	return member.getNode() == g.host.config.Node || report != nil && report.replica != member
@@ -132,8 +132,8 @@ func (g *group) isJointAtLogEnd() bool {
 // hasOneVoter is true only after forceMembership. Such a group serves nothing, because one disk would have its writes.
 func (c configuration) hasOneVoter() bool { return len(c.voters) == 1 && !c.isJoint() }
 
-// listRegrowthChanges promotes the caught-up learners of a group that forceMembership has left
-// with fewer voters than any cell has. No voter leaves, so the promotion need not wait for history.
+// listRegrowthChanges promotes the caught-up learners of a group that forceMembership or a removed
+// node has left with fewer voters than any cell has. No voter leaves, so the promotion need not wait for history.
 func (g *group) listRegrowthChanges() (changes []*raftpb.ConfChangeSingle) {
 	const minCellSize = 3
 	if current := g.data.configuration; len(current.voters) < minCellSize {

@@ -47,6 +47,8 @@ func (g *group) reconcileMembership() {
 	case g.host.world.Version >= current.worldVersion && len(g.placement) > 0:
 		if change := g.findLearnerChange(); change != nil {
 			g.proposeChange(raftpb.ConfChangeTransitionAuto, change)
+		} else if changes := g.listRemovedVoterDemotions(); len(changes) > 0 {
+			g.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
 		} else if changes := g.listVoterChanges(); len(changes) > 0 {
 			g.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes...)
 		}
@@ -92,6 +94,30 @@ func (g *group) findLearnerChange() *raftpb.ConfChangeSingle {
 		}
 	}
 	return nil
+}
+
+// isOnRemovedNode reports whether the topology has removed member's node, which can then never connect again.
+func (g *group) isOnRemovedNode(member replicaID) bool {
+	node, _ := g.host.world.FindNode(member.getNode())
+	return node == nil && member.getNode() <= g.host.world.LastNodeID
+}
+
+// listRemovedVoterDemotions does not wait for the successors of removed nodes, because a restarted replica
+// awaits every voter. No reachable copy is deleted, and every write is still on at least two disks.
+func (g *group) listRemovedVoterDemotions() (changes []*raftpb.ConfChangeSingle) {
+	const minVoterCount = 2
+	var remaining []replicaID
+	for _, voter := range g.data.configuration.voters {
+		if g.isOnRemovedNode(voter) {
+			changes = append(changes, newChange(raftpb.ConfChangeAddLearnerNode, voter))
+		} else {
+			remaining = append(remaining, voter)
+		}
+	}
+	if len(remaining) < minVoterCount || !isMajority(remaining, g.isResponsive) || !g.host.hasVersion2() {
+		return nil
+	}
+	return changes
 }
 
 // listVoterChanges moves to the placement once each of its nodes has a voter

@@ -63,6 +63,59 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 	c.waitUntilBalanced()
 }
 
+// removeNode replaces the first node of the cell, and waits for what replace-node waits for. The successor is not started.
+func (c *cluster) removeNode() (successor *node) {
+	removedID := c.world.Cells[0].Nodes[0].ID
+	c.getNode(removedID).kill()
+	successor = c.replaceNode(0)
+	c.stepUntil("the removed node is no member", func() bool {
+		leader := c.findLeader(c.shards[0])
+		return leader != nil && !leader.getReplicaStatus().IsChangingMembership && !slices.Contains(leader.getReplicaStatus().Voters, removedID)
+	})
+	return successor
+}
+
+// The cluster's comparison of the replicas fails if an applied entry is lost.
+func TestSurvivorsRestartWithoutTheRemovedNode(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		c := newSingleShardCluster(t, nodeCount)
+		oldDisk := c.getNode(2).disk.copySynced()
+		c.runFor(time.Second)
+		successor, survivors := c.removeNode(), c.nodes[1:nodeCount]
+		for _, n := range survivors {
+			n.cutPower()
+		}
+		survivors[0].disk = oldDisk
+		for _, n := range survivors {
+			n.start()
+		}
+		c.waitUntilWritable()
+		for _, n := range survivors {
+			n.kill()
+			n.start()
+			c.waitUntil("the survivor is ready", func() bool { return n.getReplicaStatus().IsReady })
+		}
+		successor.start()
+		c.waitUntilHealthy()
+	}
+}
+
+func TestEitherOfTwoRemainingVotersHasEveryWrite(t *testing.T) {
+	t.Parallel()
+	for lostID, survivorID := range map[topology.NodeID]topology.NodeID{2: 3, 3: 2} {
+		c := newSingleShardCluster(t, 3)
+		successor := c.removeNode()
+		c.isolate(c.getNode(survivorID))
+		c.runFor(2 * time.Second)
+		c.getNode(lostID).restartWithEmptyDisk()
+		clear(c.cutLinks)
+		successor.start()
+		c.continueFrom(c.getNode(survivorID))
+		c.waitUntilHealthy()
+	}
+}
+
 func TestReplacementThatRestartsAsLearnerDoesNotAwaitDeadNode(t *testing.T) {
 	t.Parallel()
 	c := newSingleShardCluster(t, 3)

@@ -75,8 +75,8 @@ type ReplicaStatus struct {
 	LacksHistory bool
 	// IsPlaced means that the membership equals the world's placement.
 	IsPlaced bool
-	// IsChangingMembership means that this replica leads, and that Voters may be
-	// about to change, are in joint consensus, or that a quorum may not have stored their last change.
+	// IsChangingMembership means that this replica leads, and that Voters may be about to change or are in joint
+	// consensus, that a quorum may not have stored their last change, or that a removed node is still a learner.
 	IsChangingMembership bool
 	// IsBlocked means that safety has kept the replica from voting for several
 	// seconds, and will until WaitingFor return or OverrideQuarantine is called.
@@ -160,7 +160,8 @@ func (g *group) getStatus() ReplicaStatus {
 	status.IsBlocked = len(status.WaitingFor) > 0 && !hasPeerAtFloor && g.host.now-g.leaderContactAt >= blockedDelay
 	status.HasLostQuorum = g.host.now-g.leaderContactAt >= blockedDelay && g.hasLostQuorum() && g.checkForcedMembership() == nil
 	if g.leadership != nil {
-		status.IsChangingMembership = !g.isSettled() || configuration.isJoint() || g.lastChangeIndex > g.data.applied.index
+		status.IsChangingMembership = !g.isSettled() || configuration.isJoint() || g.lastChangeIndex > g.data.applied.index ||
+			slices.ContainsFunc(configuration.learners, g.isOnRemovedNode)
 		for _, follower := range g.leadership.followers {
 			status.Followers = append(status.Followers, FollowerStatus{
 				Node:                follower.replica.getNode(),

@@ -41,6 +41,12 @@ var (
 	directRemoval    = plan{{both, voter}, {both, voter}, {outgoing, 0}, {voter, voter}}
 	removalAsLearner = plan{{both, voter, voter}, {both, voter, voter}, {outgoing, learner, 0}, {voter, voter, voter}}
 	removalOfLeader  = plan{{outgoing, learner}, {both, voter}, {both, voter}, {voter, voter}}
+	// A node is removed before its successor starts, which leaves two voters. The successor then joins them.
+	shrinkage         = plan{{voter, both, voter}, {voter, both, voter}, {voter, outgoing, learner}}
+	shrinkageEnd      = plan{{both, voter, voter}, {both, voter, voter}, {outgoing, learner, 0}}
+	shrinkageOfLeader = plan{{outgoing, learner}, {both, voter}, {both, voter}}
+	regrowth          = plan{{voter, both, voter}, {voter, both, voter}, {learner, voter, voter}}
+	shrinkageOfFive   = plan{{both, voter}, {both, voter}, {both, voter}, {both, voter}, {outgoing, learner}}
 	// Two replicas replace two others.
 	partialMove = plan{{voter, both}, {voter, outgoing}, {voter, outgoing}, {learner, voter}, {learner, voter}}
 )
@@ -190,6 +196,26 @@ func TestProductRuleIsSafeDuringMembershipChanges(t *testing.T) {
 	})
 }
 
+func TestProductRuleIsSafeWithoutARemovedNodesSuccessor(t *testing.T) {
+	t.Parallel()
+	oneChange, oneChangeAndEntry := newBounds(3, 2, 1, 1, 0, 0).allowChanges(1), newBounds(3, 2, 2, 1, 0, 0).allowChanges(1)
+	twoChanges := newBounds(3, 2, 3, 1, 0, 0).allowChanges(2)
+	runChecks(t, []check{
+		{name: "shrinkage", rule: product, plan: shrinkage, bounds: oneChange},
+		{name: "demotion", rule: product, plan: shrinkageEnd, bounds: oneChange},
+		{name: "regrowth", rule: product, plan: regrowth, bounds: oneChange},
+		{name: "demotion-of-leader", rule: product, plan: shrinkageOfLeader, bounds: oneChangeAndEntry, isSlow: true},
+		{name: "shrinkage-and-demotion", rule: product, plan: shrinkage, bounds: twoChanges, isSlow: true},
+		{name: "demotion-and-removal", rule: product, plan: shrinkageEnd, bounds: twoChanges, isSlow: true},
+		{name: "whole-regrowth", rule: product, plan: regrowth, bounds: twoChanges, isSlow: true},
+		{name: "demotion-and-restart", rule: product, plan: shrinkageEnd, bounds: newBounds(3, 2, 2, 1, 1, 0).allowChanges(1), isSlow: true},
+		{
+			name: "demotion-of-five", rule: product, plan: shrinkageOfFive, bounds: newBounds(5, 2, 1, 1, 0, 0).allowChanges(1),
+			startsCommitted: true, damaged: []int{0}, isSlow: true,
+		},
+	})
+}
+
 // Each check omits one part of the product's rule.
 func TestWeakerRulesAreUnsafe(t *testing.T) {
 	t.Parallel()
@@ -233,6 +259,7 @@ func TestAvailability(t *testing.T) {
 	runChecks(t, []check{
 		newCheck("3-power-loss", product, outcomeCommit, restarted, restarted, restarted),
 		newCheck("3-restart-and-absent", product, outcomeNone, absent, restarted, running),
+		newCheck("2-restart", product, outcomeCommit, restarted, running),
 		newCheck("5-restart-and-absent", product, outcomeCommit, absent, restarted, running, running, running),
 		newCheck("5-two-restarts-and-absent", product, outcomeNone, absent, restarted, restarted, running, running),
 		newCheck("5-two-restarts-and-absent-vector", vector, outcomeCommit, absent, roleQuerying, roleQuerying, running, running),

@@ -10,7 +10,11 @@ import (
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
-const removalCheckTimeout = 2 * time.Second
+const (
+	removalCheckTimeout = 2 * time.Second
+	// removalTimeout is how long the shards get to drop a removed node from their membership.
+	removalTimeout = 20 * time.Second
+)
 
 // RemovalMode says when a replaced node loses its access.
 type RemovalMode int
@@ -79,7 +83,7 @@ func (e *Editor) checkRemoval(ctx context.Context, node *topology.Node, mode Rem
 	_, cell := e.world.FindNode(node.ID)
 	// The peers report a node as heard for a moment after it has ended.
 	settledAt := time.Now().Add(removalCheckTimeout / 2)
-	err = e.checkRegion(ctx, cell.Region, func(status *admin.WorldStatus) error {
+	err = e.checkRegion(ctx, cell.Region, removalCheckTimeout, func(status *admin.WorldStatus) error {
 		switch isRunning = status.IsRunning(node.ID); {
 		case isRunning && time.Now().Before(settledAt):
 			return fmt.Errorf("node %s may have just stopped", node.Name)
@@ -94,10 +98,20 @@ func (e *Editor) checkRemoval(ctx context.Context, node *topology.Node, mode Rem
 	return isRunning, err
 }
 
-// checkRegion repeats a failed check for removalCheckTimeout, so that an election
+// ConfirmRemoval returns nil once no shard counts on the node that successor has replaced, and otherwise the reason.
+func (e *Editor) ConfirmRemoval(ctx context.Context, successor *topology.Node, mode RemovalMode) error {
+	timeout := removalTimeout
+	if mode == RemovalUnchecked {
+		timeout = removalCheckTimeout // A shard without a majority needs an override first.
+	}
+	_, cell := e.world.FindNode(successor.ID)
+	return e.checkRegion(ctx, cell.Region, timeout, func(status *admin.WorldStatus) error { return status.CheckRemovalsComplete(cell.Region) })
+}
+
+// checkRegion repeats a failed check until timeout, so that an election
 // or a step of a membership change does not fail the command.
-func (e *Editor) checkRegion(ctx context.Context, region topology.RegionID, check func(*admin.WorldStatus) error) error {
-	deadline := time.Now().Add(removalCheckTimeout)
+func (e *Editor) checkRegion(ctx context.Context, region topology.RegionID, timeout time.Duration, check func(*admin.WorldStatus) error) error {
+	deadline := time.Now().Add(timeout)
 	var refusal error
 	err := admin.PollUntil(ctx, func() error {
 		if refusal = check(e.client.GetFreshRegionStatus(ctx, e.world, region)); time.Now().After(deadline) {
@@ -116,7 +130,7 @@ func (e *Editor) checkRegion(ctx context.Context, region topology.RegionID, chec
 func (e *Editor) completeDepartures(ctx context.Context) error {
 	for _, cell := range e.world.Cells {
 		for _, node := range cell.DepartingNodes {
-			if e.checkRegion(ctx, cell.Region, func(status *admin.WorldStatus) error { return status.CheckDeparture(node.ID) }) != nil {
+			if e.checkRegion(ctx, cell.Region, removalCheckTimeout, func(status *admin.WorldStatus) error { return status.CheckDeparture(node.ID) }) != nil {
 				continue
 			}
 			if err := e.removeDepartingNode(ctx, node); err != nil {
