@@ -17,6 +17,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/economy/records"
 	"github.com/sulvane/sunreach/internal/economy/settings"
@@ -32,6 +33,7 @@ const (
 	headerTagPrecedingVersion
 	headerTagEpochClock
 	headerTagSkippedIDs
+	headerTagOpenClock
 )
 
 // recordHeader is the second byte of the header's key. Modules register the
@@ -110,7 +112,7 @@ func (s *State) appendHeader(buffer []byte) []byte {
 	for _, skipped := range s.skippedIDs {
 		buffer = records.AppendIntegers(append(buffer, headerTagSkippedIDs), skipped.first, skipped.end)
 	}
-	return s.context.EpochClock.Append(buffer, headerTagEpochClock)
+	return s.context.OpenClock.Append(s.context.EpochClock.Append(buffer, headerTagEpochClock), headerTagOpenClock)
 }
 
 func (s *State) loadHeader(header []byte) error {
@@ -147,6 +149,7 @@ func (s *State) loadHeader(header []byte) error {
 		s.skippedIDs = append(s.skippedIDs, idRange{decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
 	s.context.EpochClock = apply.ReadEpochClock(&decoder, headerTagEpochClock)
+	s.context.OpenClock = opentime.ReadClock(&decoder, headerTagOpenClock)
 	if decoder.Err() != nil || decoder.Len() != 0 || len(s.context.Layout) > topology.MaxRegionCount || !s.context.Layout.HasShard(s.context.Shard) {
 		return fmt.Errorf("header record: %w", wire.ErrMalformed)
 	}

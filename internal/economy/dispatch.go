@@ -14,10 +14,11 @@ import (
 
 // dispatcher has the handlers of all modules.
 type dispatcher struct {
-	operations [256]module.Operation
-	notices    map[message.Kind]func(*message.Notice) error
-	settings   map[message.SettingKind]func([]byte) error
-	timers     map[uint8]func(uint64)
+	operations  [256]module.Operation
+	notices     map[message.Kind]func(*message.Notice) error
+	settings    map[message.SettingKind]func([]byte) error
+	superseding map[message.SettingKind]func([]byte) hlc.Timestamp
+	timers      map[uint8]func(uint64)
 }
 
 // registerModules panics unless each operation, notice and setting has exactly
@@ -26,12 +27,14 @@ func (s *State) registerModules(modules ...module.Module) {
 	s.modules = modules
 	s.handlers.notices = map[message.Kind]func(*message.Notice) error{message.KindSetting: s.applySettingNotice, message.KindMark: ignoreMark}
 	s.handlers.settings, s.handlers.timers = map[message.SettingKind]func([]byte) error{}, map[uint8]func(uint64){apply.TimerBroadcast: s.holds.ExpireBroadcast}
+	s.handlers.superseding = map[message.SettingKind]func([]byte) hlc.Timestamp{}
 	operations := map[command.Operation]module.Operation{}
 	for _, registered := range modules {
 		handlers := registered.ListHandlers()
 		addHandlers(operations, handlers.Operations)
 		addHandlers(s.handlers.notices, handlers.Notices)
 		addHandlers(s.handlers.settings, handlers.Settings)
+		addHandlers(s.handlers.superseding, handlers.Superseding)
 		addHandlers(s.handlers.timers, handlers.Timers)
 	}
 	for _, operation := range command.ListOperations() {
@@ -134,10 +137,19 @@ func (s *State) applySettingNotice(notice *message.Notice) error {
 	if s.context.SettingDecidedAt = 0; err != nil {
 		return err
 	}
-	if !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
-		s.holds.AcknowledgeSetting(notice)
+	supersededBy := s.findSupersedingVersion(notice.Payload)
+	if supersededBy != 0 || !settings.IsTradingSwitch(notice.Payload) || !s.listings.DeferAcknowledgement(notice) {
+		s.holds.AcknowledgeSetting(notice, supersededBy)
 	}
 	return nil
+}
+
+// findSupersedingVersion calls the module.Handlers.Superseding of an applied setting, if its kind has one.
+func (s *State) findSupersedingVersion(setting []byte) hlc.Timestamp {
+	if find := s.handlers.superseding[message.SettingKind(setting[0])]; find != nil && !s.context.Superseded.ConfirmsSupersededControls {
+		return find(setting[1:])
+	}
+	return 0
 }
 
 func (s *State) applySetting(setting []byte) error {

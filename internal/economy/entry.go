@@ -156,6 +156,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	}
 	s.messages.Outbox.ReleaseStaged(previousTime, s.context.Clock.Now, s.context.Unreachable)
 	s.pruneArchive()
+	s.context.OpenClock.Advance(s.context.Clock.Now, s.context.Clock.Now.Sub(previousTime) > time.Second)
 	s.listings.BeginEntry(previousTime)
 	s.drops.BeginEntry(transition)
 	s.deliverLocalMessages()

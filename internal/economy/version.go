@@ -81,6 +81,10 @@ func (s *State) raiseVersion(version format.Version) (isUpgrade bool) {
 	if s.context.Version < format.Version3 && version >= format.Version3 && s.context.Clock.Timestamp != 0 {
 		s.precedingVersion = s.context.Version
 	}
+	if s.context.Version < format.Version4 && version >= format.Version4 {
+		s.context.OpenClock.Start(s.context.Clock.Now)
+		s.context.OpenClock.SetRunning(!s.settings.IsRequestBlocked(command.OperationBuy))
+	}
 	s.context.SetVersion(version)
 	s.drops.SelectRules(version)
 	s.context.Keys.SetRules(&s.context.Superseded)

@@ -23,9 +23,11 @@ const (
 
 // GetSwitchesRequest reads the switches from every shard.
 type GetSwitchesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also lists each mint reason that has been switched on again, for its changed_at.
+	IncludeEnabledReasons bool `protobuf:"varint,1,opt,name=include_enabled_reasons,json=includeEnabledReasons,proto3" json:"include_enabled_reasons,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetSwitchesRequest) Reset() {
@@ -56,6 +58,13 @@ func (x *GetSwitchesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetSwitchesRequest.ProtoReflect.Descriptor instead.
 func (*GetSwitchesRequest) Descriptor() ([]byte, []int) {
 	return file_sunreach_v1_controls_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetSwitchesRequest) GetIncludeEnabledReasons() bool {
+	if x != nil {
+		return x.IncludeEnabledReasons
+	}
+	return false
 }
 
 // Switches has the switches that are in force in each region.
@@ -173,7 +182,7 @@ type SwitchState struct {
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// "on", "off", or "changing" while the region's shards differ.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// The time of the latest change, in microseconds since the Unix epoch, or zero.
+	// The version of the latest change, or zero: its control_version, or else its time, in microseconds since the Unix epoch.
 	ChangedAt     int64 `protobuf:"varint,4,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -482,8 +491,9 @@ var File_sunreach_v1_controls_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_controls_proto_rawDesc = "" +
 	"\n" +
-	"\x1asunreach/v1/controls.proto\x12\vsunreach.v1\x1a\x17sunreach/v1/write.proto\"\x14\n" +
-	"\x12GetSwitchesRequest\"A\n" +
+	"\x1asunreach/v1/controls.proto\x12\vsunreach.v1\x1a\x17sunreach/v1/write.proto\"L\n" +
+	"\x12GetSwitchesRequest\x126\n" +
+	"\x17include_enabled_reasons\x18\x01 \x01(\bR\x15includeEnabledReasons\"A\n" +
 	"\bSwitches\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.sunreach.v1.RegionSwitchesR\aregions\"\x80\x01\n" +
 	"\x0eRegionSwitches\x12\x16\n" +

@@ -591,11 +591,19 @@ func local_request_EconomyService_ListPlayerBids_0(ctx context.Context, marshale
 	return msg, metadata, err
 }
 
+var filter_EconomyService_GetSwitches_0 = &utilities.DoubleArray{Encoding: map[string]int{}, Base: []int(nil), Check: []int(nil)}
+
 func request_EconomyService_GetSwitches_0(ctx context.Context, marshaler runtime.Marshaler, client EconomyServiceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq GetSwitchesRequest
 		metadata runtime.ServerMetadata
 	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_GetSwitches_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
 	}
@@ -608,6 +616,12 @@ func local_request_EconomyService_GetSwitches_0(ctx context.Context, marshaler r
 		protoReq GetSwitchesRequest
 		metadata runtime.ServerMetadata
 	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_EconomyService_GetSwitches_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
 	msg, err := server.GetSwitches(ctx, &protoReq)
 	return msg, metadata, err
 }

@@ -502,8 +502,10 @@ type Listing struct {
 	Auction       *AuctionTerms `protobuf:"bytes,8,opt,name=auction,proto3" json:"auction,omitempty"`
 	HighestBid    int64         `protobuf:"varint,9,opt,name=highest_bid,json=highestBid,proto3" json:"highest_bid,omitempty"`
 	HighestBidder string        `protobuf:"bytes,10,opt,name=highest_bidder,json=highestBidder,proto3" json:"highest_bidder,omitempty"`
-	ClosesAt      int64         `protobuf:"varint,11,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`
-	DropId        uint64        `protobuf:"varint,12,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
+	// The listing is open at least until then, unless it is bought or cancelled. Time for which its shard accepts no
+	// requests is added, and shows here at the latest when closes_at passes while the listing is not suspended.
+	ClosesAt int64  `protobuf:"varint,11,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`
+	DropId   uint64 `protobuf:"varint,12,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
 	// The most recent events, newest first. Search results omit it.
 	History []*ListingEvent `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`
 	// In search results: the owning region is unreachable, so this may be stale.
@@ -511,7 +513,9 @@ type Listing struct {
 	// Set by the unary GetListing and by watches. Pass it to later searches.
 	ConsistencyToken string `protobuf:"bytes,20,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// Set if the auction has a reserve: whether the highest bid meets it.
-	ReserveMet    *bool `protobuf:"varint,200,opt,name=reserve_met,json=reserveMet,proto3,oneof" json:"reserve_met,omitempty"`
+	ReserveMet *bool `protobuf:"varint,200,opt,name=reserve_met,json=reserveMet,proto3,oneof" json:"reserve_met,omitempty"`
+	// Set by get_listing, from cluster version 4, while an open listing's time is stopped: trading is off, or its drop is paused or has yet to open.
+	Suspended     bool `protobuf:"varint,201,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +658,13 @@ func (x *Listing) GetConsistencyToken() string {
 func (x *Listing) GetReserveMet() bool {
 	if x != nil && x.ReserveMet != nil {
 		return *x.ReserveMet
+	}
+	return false
+}
+
+func (x *Listing) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
 	}
 	return false
 }
@@ -2324,7 +2335,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"ownerShard\"2\n" +
 	"\x11GetListingRequest\x12\x1d\n" +
 	"\n" +
-	"listing_id\x18\x01 \x01(\x04R\tlistingId\"\xdd\x04\n" +
+	"listing_id\x18\x01 \x01(\x04R\tlistingId\"\xfc\x04\n" +
 	"\aListing\x12\x1d\n" +
 	"\n" +
 	"listing_id\x18\x01 \x01(\x04R\tlistingId\x12\x18\n" +
@@ -2346,7 +2357,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\vunreachable\x18\x0e \x01(\bR\vunreachable\x12+\n" +
 	"\x11consistency_token\x18\x14 \x01(\tR\x10consistencyToken\x12%\n" +
 	"\vreserve_met\x18\xc8\x01 \x01(\bH\x00R\n" +
-	"reserveMet\x88\x01\x01B\x0e\n" +
+	"reserveMet\x88\x01\x01\x12\x1d\n" +
+	"\tsuspended\x18\xc9\x01 \x01(\bR\tsuspendedB\x0e\n" +
 	"\f_reserve_met\"\x8a\x01\n" +
 	"\fListingEvent\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1c\n" +

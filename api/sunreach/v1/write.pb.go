@@ -210,6 +210,11 @@ type WriteRequest struct {
 	// timestamp is refused as unavailable, so that a delayed one cannot undo a later action.
 	// It is not part of the payload that key_conflict compares.
 	NotAfter int64 `protobuf:"varint,400,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	// For set_switch and control_drop, from cluster version 4: the control's version, in microseconds since the
+	// Unix epoch. The highest version prevails, so executing a control again, under any key and in any region,
+	// undoes nothing. Choose one above your clock and above every version that you have read. It may exceed the
+	// shard's time and the prevailing version by 5 minutes. If zero, the shard chooses one above both.
+	ControlVersion int64 `protobuf:"varint,401,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*WriteRequest_Transfer
@@ -312,6 +317,13 @@ func (x *WriteRequest) GetWaitMs() uint32 {
 func (x *WriteRequest) GetNotAfter() int64 {
 	if x != nil {
 		return x.NotAfter
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetControlVersion() int64 {
+	if x != nil {
+		return x.ControlVersion
 	}
 	return 0
 }
@@ -764,13 +776,16 @@ type WriteResponse struct {
 	// drop's sequencer had committed earlier.
 	RejectedByFact bool `protobuf:"varint,12,opt,name=rejected_by_fact,json=rejectedByFact,proto3" json:"rejected_by_fact,omitempty"`
 	// For an operator's action on the whole world: the regions that had not confirmed
-	// it when it was answered. Each applies it as soon as it is reachable.
+	// it when it was answered. Each applies it as soon as it is reachable, unless it is superseded there.
 	UnconfirmedRegions []string `protobuf:"bytes,200,rep,name=unconfirmed_regions,json=unconfirmedRegions,proto3" json:"unconfirmed_regions,omitempty"`
 	// For a control_drop that postpones a drop or ends it unannounced, from cluster
 	// version 3: the time at which a region without the action announces or opens it.
 	ConfirmationDeadline int64 `protobuf:"varint,201,opt,name=confirmation_deadline,json=confirmationDeadline,proto3" json:"confirmation_deadline,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For set_switch and control_drop, from cluster version 4: zero, or the highest version with another value
+	// that prevails over this control on some shard. Such a shard's region is in unconfirmed_regions.
+	SupersededBy  int64 `protobuf:"varint,202,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -904,6 +919,13 @@ func (x *WriteResponse) GetUnconfirmedRegions() []string {
 func (x *WriteResponse) GetConfirmationDeadline() int64 {
 	if x != nil {
 		return x.ConfirmationDeadline
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetSupersededBy() int64 {
+	if x != nil {
+		return x.SupersededBy
 	}
 	return 0
 }
@@ -2652,7 +2674,7 @@ var File_sunreach_v1_write_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xe3\x0e\n" +
+	"\x17sunreach/v1/write.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\x8d\x0f\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12.\n" +
@@ -2660,7 +2682,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\vlease_epoch\x18\x04 \x01(\x04R\n" +
 	"leaseEpoch\x12\x1c\n" +
 	"\await_ms\x18\x05 \x01(\rH\x02R\x06waitMs\x88\x01\x01\x12\x1c\n" +
-	"\tnot_after\x18\x90\x03 \x01(\x03R\bnotAfter\x123\n" +
+	"\tnot_after\x18\x90\x03 \x01(\x03R\bnotAfter\x12(\n" +
+	"\x0fcontrol_version\x18\x91\x03 \x01(\x03R\x0econtrolVersion\x123\n" +
 	"\btransfer\x18\x06 \x01(\v2\x15.sunreach.v1.TransferH\x00R\btransfer\x123\n" +
 	"\bexchange\x18\a \x01(\v2\x15.sunreach.v1.ExchangeH\x00R\bexchange\x12'\n" +
 	"\x04mint\x18\b \x01(\v2\x11.sunreach.v1.MintH\x00R\x04mint\x12'\n" +
@@ -2700,7 +2723,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xa5\x04\n" +
+	"\b_wait_ms\"\xcb\x04\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2718,7 +2741,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\adeposit\x18\v \x01(\x03R\adeposit\x12(\n" +
 	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\x120\n" +
 	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\x124\n" +
-	"\x15confirmation_deadline\x18\xc9\x01 \x01(\x03R\x14confirmationDeadline\"@\n" +
+	"\x15confirmation_deadline\x18\xc9\x01 \x01(\x03R\x14confirmationDeadline\x12$\n" +
+	"\rsuperseded_by\x18\xca\x01 \x01(\x03R\fsupersededBy\"@\n" +
 	"\n" +
 	"AbandonKey\x122\n" +
 	"\x15include_player_writes\x18\x01 \x01(\bR\x13includePlayerWrites\"\x0e\n" +

@@ -59,6 +59,13 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ControlVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlVersion))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.NotAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotAfter))
 		i--
@@ -816,6 +823,13 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupersededBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededBy))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ConfirmationDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmationDeadline))
@@ -2612,6 +2626,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.NotAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotAfter))
 	}
+	if m.ControlVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ControlVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3049,6 +3066,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 	}
 	if m.ConfirmationDeadline != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmationDeadline))
+	}
+	if m.SupersededBy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupersededBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4915,6 +4935,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlVersion", wireType)
+			}
+			m.ControlVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5291,6 +5330,25 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfirmationDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededBy", wireType)
+			}
+			m.SupersededBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededBy |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10069,6 +10127,25 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlVersion", wireType)
+			}
+			m.ControlVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10453,6 +10530,25 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfirmationDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededBy", wireType)
+			}
+			m.SupersededBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededBy |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
 	"github.com/sulvane/sunreach/internal/economy/objectid"
+	"github.com/sulvane/sunreach/internal/economy/opentime"
 	"github.com/sulvane/sunreach/internal/economy/records"
 	"github.com/sulvane/sunreach/internal/economy/superseded"
 )
@@ -45,7 +46,9 @@ type Context struct {
 	Epoch      uint64
 	EpochClock EpochClock
 	Clock      hlc.LogClock
-	Catalog    *catalog.Catalog
+	// OpenClock has the time of every deadline of a listing or draw. It advances before any module's BeginEntry.
+	OpenClock opentime.Clock
+	Catalog   *catalog.Catalog
 	// Currencies caches the catalog's currency IDs.
 	Currencies []catalog.AssetID
 	// IsCatalogDirty means that a patch has changed Catalog since the last checkpoint began.

@@ -20,6 +20,7 @@ const (
 	// RuleCatalogChangeIsUnconfirmed has a catalog.Refusal, or zero before format.Version3.
 	RuleCatalogChangeIsUnconfirmed
 	RuleMergedCatalogDiffers
+	RuleControlVersionIsAhead
 )
 
 // ruleFormats have one verb, for the field's value.
@@ -29,6 +30,7 @@ var ruleFormats = map[ArgumentRule]string{
 	RuleAnnouncementIsLate:    "announces_at=%d is after opens_at",
 	RuleEligibilityIsTradable: "eligibility_asset with id=%d must be soulbound, or players could pass it on",
 	RuleMergedCatalogDiffers:  "catalog_toml with the other assets of catalog revision=%d does not have merged_sha256; after a concurrent update, start again with a new key",
+	RuleControlVersionIsAhead: "control_version=%d is over 5 minutes above both the shard's time and the prevailing version; its unit is microseconds since the Unix epoch",
 }
 
 // NewArgumentResult returns CodeInvalidArgument for a value that breaks rule.

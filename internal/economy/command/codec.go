@@ -27,6 +27,9 @@ const (
 // tagDebits precedes fieldOptionalDebits.
 const tagDebits = 100
 
+// tagControlVersion precedes the ControlVersion of a fieldControl.
+const tagControlVersion = 101
+
 // tagAdditional ends a compensation that has IsAdditional.
 const tagAdditional = 1
 
@@ -224,6 +227,7 @@ func (c *Command) appendPayload(buffer []byte) []byte {
 	}
 	if fields.contains(fieldControl) {
 		buffer = wire.AppendBool(append(buffer, byte(c.DropAction), byte(c.Feature)), c.IsEnabled)
+		buffer = wire.AppendOptional(buffer, tagControlVersion, uint64(c.ControlVersion))
 	}
 	if fields.contains(fieldAdditional) && c.IsAdditional {
 		buffer = append(buffer, tagAdditional)
@@ -298,8 +302,9 @@ func (c *Command) Decode(encoded []byte) error {
 	if fields.contains(fieldDrop) {
 		c.Drop.Decode(&decoder)
 	}
-	if fields.contains(fieldControl) {
+	if c.ControlVersion = 0; fields.contains(fieldControl) {
 		c.DropAction, c.Feature, c.IsEnabled = DropAction(decoder.ReadUint8()), Feature(decoder.ReadUint8()), decoder.ReadBool()
+		c.ControlVersion = hlc.Timestamp(decoder.ReadOptional(tagControlVersion))
 	}
 	c.IsAdditional = fields.contains(fieldAdditional) && decoder.SkipTag(tagAdditional)
 	if fields.contains(fieldOptionalDebits) && decoder.SkipTag(tagDebits) {

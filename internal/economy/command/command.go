@@ -145,13 +145,15 @@ type Command struct {
 	OfferVersion         uint64
 	Drop                 DropTerms
 	// Serial is a copy of the drop Target.
-	Serial       uint64
-	DropOptions  DropOptions
-	DropAction   DropAction
-	Feature      Feature
-	IsEnabled    bool
-	Text         []byte
-	IsAdditional bool
+	Serial      uint64
+	DropOptions DropOptions
+	DropAction  DropAction
+	Feature     Feature
+	IsEnabled   bool
+	// ControlVersion is zero, or the version that the caller has chosen for a switch or a drop's control.
+	ControlVersion hlc.Timestamp
+	Text           []byte
+	IsAdditional   bool
 
 	// The next three fields are outside the fingerprint, so that a retry is the same
 	// request before and after format.Version2, which has them.

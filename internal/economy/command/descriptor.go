@@ -230,7 +230,7 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationControlDrop, Name: "control_drop", MinVersion: format.Version1, Roles: RoleOperator,
-		Player: PlayerIsOptional, IsUnrestricted: true, Target: TargetDrop, Result: ResultConfirmationDeadline,
+		Player: PlayerIsOptional, IsUnrestricted: true, Target: TargetDrop, Result: ResultControl,
 		fields: fieldControl | fieldDrop, isValid: func(c *Command) bool { return c.DropAction.String() != "" },
 	},
 	{
@@ -244,7 +244,7 @@ var descriptors = []Descriptor{
 	},
 	{
 		Code: OperationSetSwitch, Name: "set_switch", MinVersion: format.Version1, Roles: RoleOperator,
-		Player: PlayerIsOptional, IsUnrestricted: true,
+		Player: PlayerIsOptional, IsUnrestricted: true, Result: ResultControl,
 		fields: fieldControl | fieldReason, isValid: func(c *Command) bool { return c.Feature.String() != "" },
 	},
 	{

@@ -26,8 +26,8 @@ const (
 	ResultLeaseEpoch
 	// ResultOfferVersion is a trade's version after an offer.
 	ResultOfferVersion
-	// ResultConfirmationDeadline is the time by which a region had to confirm a broadcast, or zero.
-	ResultConfirmationDeadline
+	// ResultControl is the version that supersedes a control, and the time by which a region had to confirm it. Both may be zero.
+	ResultControl
 )
 
 // A check returns Passed, which has no code, or the result that ends the command.
@@ -136,12 +136,20 @@ func (r *Result) GetUnconfirmedRegions() topology.RegionSet {
 	return topology.RegionSet(selectIf(r.Code == CodeOK, uint64(r.Asset)))
 }
 
-// SetConfirmationDeadline sets the time of a ResultConfirmationDeadline.
+// SetConfirmationDeadline sets the time of a ResultControl.
 func (r *Result) SetConfirmationDeadline(deadline hlc.Timestamp) { r.Value = int64(deadline) }
 
 // GetConfirmationDeadline reverses SetConfirmationDeadline.
 func (r *Result) GetConfirmationDeadline() hlc.Timestamp {
-	return hlc.Timestamp(selectIf(r.hasKind(ResultConfirmationDeadline), r.Value))
+	return hlc.Timestamp(selectIf(r.hasKind(ResultControl), r.Value))
+}
+
+// SetSupersededBy sets the version of a ResultControl.
+func (r *Result) SetSupersededBy(version hlc.Timestamp) { r.Reference = uint64(version) }
+
+// GetSupersededBy reverses SetSupersededBy.
+func (r *Result) GetSupersededBy() hlc.Timestamp {
+	return hlc.Timestamp(selectIf(r.hasKind(ResultControl), r.Reference))
 }
 
 // MarkPlayerWrite says, in key_abandoned or key_not_found, that a player token has used the key.

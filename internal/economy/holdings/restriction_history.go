@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -65,7 +64,7 @@ func (h *Holdings) RecordBindingChange(asset catalog.AssetID, decidedAt hlc.Time
 
 // recordRestrictionChange omits a change whose decidedAt is zero, which therefore applies to every open listing.
 func (h *Holdings) recordRestrictionChange(subject restrictionSubject, isRestricted bool, decidedAt hlc.Timestamp) {
-	if history, now := &h.Restrictions, h.context.Clock.Now; h.context.Version >= format.Version3 && decidedAt != 0 {
+	if history, now := &h.Restrictions, h.context.Clock.Now; !h.context.Superseded.OmitsRestrictionHistory && decidedAt != 0 {
 		history.addChange(restrictionChange{min(decidedAt, now), now, subject, isRestricted})
 		history.isStored, history.isDirty = true, true
 	}

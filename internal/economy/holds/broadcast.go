@@ -3,7 +3,6 @@ package holds
 import (
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -20,7 +19,12 @@ const recordBroadcast = 'b'
 // broadcastTimeout bounds the wait for a region that seemed reachable. It exceeds a failover and a round trip.
 const broadcastTimeout = 5 * time.Second
 
-const broadcastTagConfirmationDeadline = 1
+// The tags of a broadcast record's optional fields.
+const (
+	broadcastTagConfirmationDeadline = iota + 1
+	broadcastTagSuperseded
+	broadcastTagSupersededBy
+)
 
 // broadcast has the acknowledgements of one setting, from format.Version2. It is
 // keyed by the ID of its hold, and outlives the hold until the last one has arrived.
@@ -28,6 +32,9 @@ type broadcast struct {
 	outstandingCounts [topology.MaxRegionCount]uint32
 	// unreachable has the regions from which no acknowledgement was requested.
 	unreachable topology.RegionSet
+	// superseded has the regions in which a shard has acknowledged with another value, and supersededBy the highest version of those.
+	superseded   topology.RegionSet
+	supersededBy hlc.Timestamp
 	// deadline is zero after the timeout.
 	deadline hlc.Timestamp
 	timer    flat.Handle
@@ -64,7 +71,7 @@ func (t *Table) sendSetting(hold *Hold, setting []byte) {
 	sent := broadcast{deadline: t.context.Clock.Now.Add(broadcastTimeout)}
 	for _, shard := range t.context.Layout.ListShards() {
 		notice := message.Notice{Kind: message.KindSetting, Player: t.context.GetPlayerID(hold.Value.Account), Payload: setting}
-		if t.context.Version >= format.Version3 {
+		if !t.context.Superseded.OmitsSettingDates {
 			// The receiver compares it with deadlines, which are in cell time. A timestamp includes any region's lead.
 			notice.Arguments.Signed = int64(t.context.Clock.Now)
 		}
@@ -77,7 +84,7 @@ func (t *Table) sendSetting(hold *Hold, setting []byte) {
 		}
 		t.messages.SendNotice(shard, &notice)
 	}
-	if t.context.Version >= format.Version2 {
+	if !t.context.Superseded.OmitsBroadcastTimeout {
 		created := t.broadcasts.Insert(hold.Key)
 		created.Value = sent
 		t.startBroadcastTimer(created)
@@ -88,10 +95,10 @@ func (t *Table) startBroadcastTimer(target *records.Row[broadcast]) {
 	target.Value.timer = t.context.Timers.Add(flat.Timer{Deadline: target.Value.deadline, ID: target.Key, Kind: apply.TimerBroadcast})
 }
 
-// AcknowledgeSetting answers a message.KindSetting that this shard has applied.
-func (t *Table) AcknowledgeSetting(notice *message.Notice) {
+// AcknowledgeSetting answers a message.KindSetting that this shard has applied. supersededBy is message.Settlement.SupersededBy.
+func (t *Table) AcknowledgeSetting(notice *message.Notice, supersededBy hlc.Timestamp) {
 	if notice.HoldID != 0 {
-		t.messages.SendSettlement(&message.Settlement{Player: notice.Player, HoldID: notice.HoldID, Result: command.Succeeded})
+		t.messages.SendSettlement(&message.Settlement{Player: notice.Player, HoldID: notice.HoldID, Result: command.Succeeded, SupersededBy: supersededBy})
 	}
 }
 
@@ -108,13 +115,16 @@ func (t *Table) SettleBroadcast(hold *Hold, settlement *message.Settlement) {
 	}
 	remaining, isTracked := t.countAcknowledgement(settlement)
 	if isTracked {
-		settlement.Result.SetUnconfirmedRegions(remaining.unreachable | remaining.getOutstandingRegions())
+		settlement.Result.SetUnconfirmedRegions(remaining.unreachable | remaining.superseded | remaining.getOutstandingRegions())
+	}
+	if remaining.supersededBy != 0 {
+		settlement.Result.SetSupersededBy(remaining.supersededBy)
 	}
 	if remaining.confirmationDeadline != 0 {
 		settlement.Result.SetConfirmationDeadline(remaining.confirmationDeadline)
 	}
 	if value.acknowledgementCount == 0 || isTracked && remaining.deadline == 0 {
-		if t.context.Version >= format.Version3 {
+		if !t.context.Superseded.OmitsSettingDates {
 			// The last acknowledgement to arrive may be older than another. The result's consistency token must cover all.
 			settlement.Result.SetDecision(&t.context.Clock, t.context.Shard.Region())
 		}
@@ -138,7 +148,10 @@ func (t *Table) countAcknowledgement(settlement *message.Settlement) (remaining 
 	if target == nil {
 		return remaining, false
 	}
-	t.broadcasts.Edit(target).outstandingCounts[settlement.Result.Region]--
+	value, region := t.broadcasts.Edit(target), settlement.Result.Region
+	if value.outstandingCounts[region]--; settlement.SupersededBy != 0 {
+		value.superseded, value.supersededBy = value.superseded.With(region), max(value.supersededBy, settlement.SupersededBy)
+	}
 	if remaining = target.Value; remaining.getOutstandingRegions() == 0 {
 		t.context.Timers.Remove(remaining.timer)
 		t.broadcasts.Remove(target)
@@ -153,7 +166,7 @@ func (t *Table) ExpireBroadcast(holdID uint64) {
 	t.context.Timers.Remove(value.timer)
 	value.deadline, value.timer = 0, 0
 	value.outstandingCounts[t.context.Shard.Region()]++
-	t.AcknowledgeSetting(&message.Notice{Player: t.context.GetPlayerID(hold.Account), HoldID: holdID})
+	t.AcknowledgeSetting(&message.Notice{Player: t.context.GetPlayerID(hold.Account), HoldID: holdID}, 0)
 }
 
 func appendBroadcast(buffer []byte, source *records.Row[broadcast]) []byte {
@@ -161,7 +174,9 @@ func appendBroadcast(buffer []byte, source *records.Row[broadcast]) []byte {
 		buffer = records.AppendIntegers(buffer, uint64(count))
 	}
 	buffer = records.AppendIntegers(buffer, uint64(source.Value.unreachable), uint64(source.Value.deadline))
-	return wire.AppendOptional(buffer, broadcastTagConfirmationDeadline, uint64(source.Value.confirmationDeadline))
+	buffer = wire.AppendOptional(buffer, broadcastTagConfirmationDeadline, uint64(source.Value.confirmationDeadline))
+	buffer = wire.AppendOptional(buffer, broadcastTagSuperseded, uint64(source.Value.superseded))
+	return wire.AppendOptional(buffer, broadcastTagSupersededBy, uint64(source.Value.supersededBy))
 }
 
 func (t *Table) loadBroadcast(decoder *wire.Decoder, target *records.Row[broadcast]) {
@@ -174,4 +189,6 @@ func (t *Table) loadBroadcast(decoder *wire.Decoder, target *records.Row[broadca
 		t.startBroadcastTimer(target)
 	}
 	value.confirmationDeadline = hlc.Timestamp(decoder.ReadOptional(broadcastTagConfirmationDeadline))
+	value.superseded = topology.RegionSet(decoder.ReadOptional(broadcastTagSuperseded))
+	value.supersededBy = hlc.Timestamp(decoder.ReadOptional(broadcastTagSupersededBy))
 }

@@ -78,7 +78,7 @@ func (l *Listings) decideBid(request *message.Request) command.Result {
 	value := l.rows.Edit(target)
 	l.refundHighestBid(value, ledger.KindOutbid, 0)
 	value.HighestBid, value.HighestBidder, value.bidHoldID = amount, request.Player, request.HoldID
-	if l.Version >= format.Version2 {
+	if !l.Superseded.OmitsBidSource {
 		value.bidSource = uint64(request.Source) + 1
 	}
 	if value.Auction.BuyoutPrice > 0 && amount >= value.Auction.BuyoutPrice {

@@ -125,6 +125,7 @@ type blockState struct {
 
 // SetTradingEnabled tells the market the state of the shard's trading switch.
 func (l *Listings) SetTradingEnabled(isEnabled bool) {
+	l.OpenClock.SetRunning(isEnabled)
 	switch outages := &l.outages; {
 	case l.Version < format.Version2, isEnabled == (outages.startedAt == 0):
 	case isEnabled:
@@ -155,7 +156,7 @@ func (l *Listings) DeferAcknowledgement(notice *message.Notice) bool {
 func (l *Listings) stopSweep() {
 	l.outages.scheduleSweep(0)
 	for index := range l.outages.unacknowledged {
-		l.Holds.AcknowledgeSetting(&l.outages.unacknowledged[index])
+		l.Holds.AcknowledgeSetting(&l.outages.unacknowledged[index], 0)
 	}
 	l.outages.sweepIDs, l.outages.unacknowledged = nil, nil
 }

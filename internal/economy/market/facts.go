@@ -3,7 +3,6 @@ package market
 import (
 	"math"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -62,7 +61,7 @@ func (c *factCache) checkRequest(request *command.Command, decider topology.Shar
 // The shard has one such bid in flight at most, and its settlement updates the fact.
 func (l *Listings) needsConfirmation(rejection *command.Result, listingID uint64, decider topology.ShardID) bool {
 	switch {
-	case rejection.Code != command.CodeBidTooLow || l.Version < format.Version3:
+	case rejection.Code != command.CodeBidTooLow || l.Superseded.KeepsFloorOfClosedAuction:
 		return false
 	case decider == l.Shard:
 		return l.ExpireIfDue(listingID) == nil

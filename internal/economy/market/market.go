@@ -10,7 +10,6 @@ import (
 	"math/bits"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -187,7 +186,7 @@ func (l *Listings) ExpireIfDue(id uint64) *Row {
 	}
 	if l.addBlockedTime(target); l.Clock.Now >= target.Value.ClosesAt && !target.Value.block.isSuspended {
 		caller := l.Caller
-		if l.Version >= format.Version3 {
+		if !l.Superseded.AttributesExpiryToCaller {
 			l.Caller = nil // The ledger has no caller for the effect of a timer.
 		}
 		l.expireListing(target)

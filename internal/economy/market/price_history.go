@@ -3,7 +3,6 @@ package market
 import (
 	"iter"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/flat"
 	"github.com/sulvane/sunreach/internal/economy/prices"
@@ -66,7 +65,7 @@ func (l *Listings) getPriceKey(value *record) priceKey {
 func (l *Listings) recordSalePrice(value *record, sold *sale) {
 	key := l.getPriceKey(value)
 	changed := l.prices.rows.Edit(l.prices.findOrInsertRow(key))
-	if changed.Add(prices.NewSale(sold.quantity, sold.price)); l.Version < format.Version2 {
+	if changed.Add(prices.NewSale(sold.quantity, sold.price)); l.Superseded.SaturatesPriceSums {
 		changed.Saturate()
 	}
 	changes := l.PriceChanges

@@ -1,7 +1,6 @@
 package market
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/holds"
@@ -28,7 +27,7 @@ func decodeRaiseArguments(encoded message.Arguments) raiseArguments {
 // checkBidPayment is Holdings.CheckPayment that counts the bidder's leading bid.
 func (l *Listings) checkBidPayment(request *command.Command, bidder *holdings.Player) (raiseArguments, command.Result) {
 	result := l.Holdings.CheckPayment(request, bidder, request.Currency, request.Price)
-	if result.Code != command.CodeInsufficientFunds || l.Version < format.Version2 {
+	if result.Code != command.CodeInsufficientFunds || l.Superseded.OmitsRaisedBids {
 		return raiseArguments{}, result
 	}
 	leading := l.Holds.FindLeadingBid(bidder.Key, request.Target)

@@ -1,7 +1,6 @@
 package market
 
 import (
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -119,7 +118,7 @@ func (l *Listings) completeSale(target *Row, sold *sale) {
 		l.Holdings.Move(sold.payment, holdings.InMessage(sold.buyer), &refund[0], nil)
 		settlement.Refund = refund[:]
 	}
-	if value.IsAuction() && l.Version >= format.Version3 {
+	if value.IsAuction() && !l.Superseded.KeepsFloorOfClosedAuction {
 		settlement.BidFloor = closedFloor
 	}
 	l.Messages.SendSettlement(&settlement)
@@ -133,7 +132,7 @@ func (l *Listings) completeSale(target *Row, sold *sale) {
 // getSaleFee returns the fee of a sale that value.Quantity already reflects. The fees of a listing
 // sum to its rate of all its sales, rounded up, so neither smaller purchases nor smaller listings pay less.
 func (l *Listings) getSaleFee(value *record, sold *sale) int64 {
-	if l.Version < format.Version2 {
+	if l.Superseded.RoundsEachFeeDown {
 		return value.saleFee.ApplyTo(sold.price)
 	}
 	earlierSales := (value.initialQuantity - value.Quantity - sold.quantity) * value.UnitPrice

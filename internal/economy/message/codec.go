@@ -3,6 +3,7 @@ package message
 import (
 	"encoding/binary"
 
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -12,6 +13,9 @@ import (
 
 // The tags of a request's optional fields.
 const requestTagDetails = 100
+
+// The tags of a settlement's optional fields.
+const settlementTagSupersededBy = 1
 
 // creditTagUnpaid ends a credit that has IsUnpaid.
 const creditTagUnpaid = 1
@@ -49,7 +53,8 @@ func (r *Request) append(buffer []byte) []byte {
 func (s *Settlement) append(buffer []byte) []byte {
 	buffer = appendHead(s.Envelope.append(buffer, KindSettlement), s.RefundKind, s.Player, s.Seller, 0)
 	buffer = appendTail(command.AppendAmounts(buffer, s.Refund), 0, s.HoldID, Arguments{Unsigned: s.BidFloor})
-	return wire.AppendBytes(command.AppendAmounts(s.Result.Append(buffer), s.Goods), s.Setting)
+	buffer = wire.AppendBytes(command.AppendAmounts(s.Result.Append(buffer), s.Goods), s.Setting)
+	return wire.AppendOptional(buffer, settlementTagSupersededBy, uint64(s.SupersededBy))
 }
 
 func (n *Notice) append(buffer []byte) []byte {
@@ -100,6 +105,7 @@ func (m *Incoming) Decode(source topology.ShardID, encoded []byte) error {
 		s.Result.Decode(&decoder)
 		s.Goods = command.ReadAmounts(&decoder, s.Goods[:0])
 		s.Setting = decoder.ReadBytes()
+		s.SupersededBy = hlc.Timestamp(decoder.ReadOptional(settlementTagSupersededBy))
 	default:
 		n := &m.Notice
 		if amountCount := decoder.ReadCount(); amountCount != 0 || !m.Kind.isKnown() {

@@ -6,6 +6,7 @@
 package message
 
 import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -120,6 +121,9 @@ type Settlement struct {
 	BidFloor uint64
 	// Setting is empty, or one for the player's shard to broadcast.
 	Setting []byte
+	// SupersededBy is zero, or the version of another value that prevails over the acknowledged setting.
+	// A negative value leaves the region unconfirmed without naming a version. It needs format.Version4.
+	SupersededBy hlc.Timestamp
 }
 
 // Notice is a message without value, whose Payload a module defines.

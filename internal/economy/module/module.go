@@ -3,6 +3,7 @@
 package module
 
 import (
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/economy/apply"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
@@ -50,6 +51,9 @@ type Handlers struct {
 	Notices    map[message.Kind]func(notice *message.Notice) error
 	// Settings get a setting without its kind.
 	Settings map[message.SettingKind]func(setting []byte) error
+	// Superseding gets a setting that Settings has applied. It returns the prevailing version if its value is not the setting's, and otherwise zero.
+	// See message.Settlement.SupersededBy.
+	Superseding map[message.SettingKind]func(setting []byte) hlc.Timestamp
 	// Timers get the ID of a due timer, which they must remove or replace.
 	Timers map[uint8]func(id uint64)
 }

@@ -2,17 +2,13 @@ package settings
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 	"github.com/sulvane/sunreach/internal/economy/message"
-	"github.com/sulvane/sunreach/internal/economy/outbox"
 )
 
 const recordCatalog = 'c'
@@ -33,16 +29,16 @@ func (r *Registers) reserveCatalog(request *command.Command, operator *holdings.
 	if len(request.PartialCatalog) > 0 && !bytes.Equal(next.ComputeDigest(), request.Text) {
 		return command.NewArgumentResult(command.RuleMergedCatalogDiffers, int64(r.Catalog.GetRevision()))
 	}
-	if r.Version >= format.Version2 && len(request.CatalogOmissions) > 0 {
+	if !r.Superseded.AcceptsCatalogResets && len(request.CatalogOmissions) > 0 {
 		switch refusal, asset := r.Catalog.SummarizeRefusal(r.Catalog.ListChanges(stated, request.CatalogOmissions, r.Version), request.IsPruningConfirmed); {
 		case refusal == 0:
-		case r.Version < format.Version3:
+		case r.Superseded.OmitsCatalogRefusalCause:
 			return command.NewCatalogRefusalResult(0, 0)
 		default:
 			return command.NewCatalogRefusalResult(refusal, asset)
 		}
 	}
-	if r.Version < format.Version3 {
+	if r.Superseded.OmitsSettingRelay {
 		return r.Holds.Broadcast(request, operator, 0, "", append([]byte{byte(message.SettingCatalog)}, request.Text...))
 	}
 	return r.Holds.Broadcast(request, operator, 0, "", r.Catalog.AppendPatch([]byte{byte(message.SettingCatalogPatch)}, next, r.mayHaveUndeliveredCatalog()))
@@ -60,25 +56,13 @@ func (r *Registers) decodeUpdate(request *command.Command) (stated, next *catalo
 	return stated, next, err
 }
 
-// mayHaveUndeliveredCatalog reports whether a shard may lack an update from before format.Version3, which a relayed patch can overtake.
-func (r *Registers) mayHaveUndeliveredCatalog() bool {
-	return r.Catalog.GetRevision() == 0 && slices.ContainsFunc(r.Layout.ListShards(), func(shard topology.ShardID) bool {
-		for encoded := range r.Messages.Outbox.Read(shard, outbox.LaneMarket, 0, 0).Messages() {
-			if version, _ := outbox.SplitMessageVersion(encoded); version < format.Version3 {
-				return true
-			}
-		}
-		return false
-	})
-}
-
 // applyCatalogPatch gets each revision from several channels, each of which has them all in order.
 func (r *Registers) applyCatalogPatch(patch []byte) error {
 	patched, hasLowerLimit, err := r.Catalog.ApplyPatch(patch)
 	if patched == nil {
 		return err
 	}
-	r.relaySetting(GetCatalogShard(r.Layout), message.SettingCatalogPatch, patch)
+	Relay(r.Services, GetCatalogShard(r.Layout), message.SettingCatalogPatch, patch)
 	previous := r.Catalog
 	r.setCatalog(patched)
 	r.IsCatalogDirty = true
@@ -89,19 +73,6 @@ func (r *Registers) applyCatalogPatch(patch []byte) error {
 		r.Holds.KeepRefundLimits(previous)
 	}
 	return nil
-}
-
-// applyCatalog ignores an update from before format.Version3 that a patch has overtaken.
-func (r *Registers) applyCatalog(encoded []byte) error {
-	if r.Catalog.GetRevision() > 0 {
-		return nil
-	}
-	return r.storeCatalog(encoded)
-}
-
-func (r *Registers) storeCatalog(encoded []byte) error {
-	r.Records.Next.Set(CatalogKey, encoded)
-	return r.installCatalog(encoded)
 }
 
 func (r *Registers) installCatalog(encoded []byte) error {

@@ -3,6 +3,7 @@ package settings
 import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/message"
+	"github.com/sulvane/sunreach/internal/economy/module"
 )
 
 // From format.Version3 a shard that applies a new catalog revision or switch passes it on: to shard 0 of its
@@ -17,16 +18,16 @@ func isRelayLink(source, destination topology.ShardID) bool {
 	return isSourceFirst && isDestinationFirst
 }
 
-// relaySetting passes on a setting that has changed this shard's copy, unless origin, which has broadcast it, is this shard.
-func (r *Registers) relaySetting(origin topology.ShardID, kind message.SettingKind, setting []byte) {
-	if origin == r.Shard {
+// Relay passes on a setting that has changed this shard's copy, unless origin, which has broadcast it, is this shard.
+func Relay(services module.Services, origin topology.ShardID, kind message.SettingKind, setting []byte) {
+	if origin == services.Shard {
 		return
 	}
 	notice := message.Notice{Kind: message.KindSetting, Payload: append([]byte{byte(kind)}, setting...)}
-	notice.Arguments.Signed = int64(r.SettingDecidedAt)
-	for _, shard := range r.Layout.ListShards() {
-		if shard != origin && isRelayLink(r.Shard, shard) {
-			r.Messages.SendNotice(shard, &notice)
+	notice.Arguments.Signed = int64(services.SettingDecidedAt)
+	for _, shard := range services.Layout.ListShards() {
+		if shard != origin && isRelayLink(services.Shard, shard) {
+			services.Messages.SendNotice(shard, &notice)
 		}
 	}
 }

@@ -55,5 +55,6 @@ func (r *Registers) ListHandlers() module.Handlers {
 		Settings: map[message.SettingKind]func([]byte) error{
 			message.SettingCatalog: r.applyCatalog, message.SettingCatalogPatch: r.applyCatalogPatch, message.SettingSwitch: r.applySwitch,
 		},
+		Superseding: map[message.SettingKind]func([]byte) hlc.Timestamp{message.SettingSwitch: r.findSupersedingVersion},
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/topology"
@@ -22,8 +22,29 @@ const recordSwitch = 'w'
 // switch during a partition, and all converge after it.
 type switchValue struct {
 	isEnabled bool
-	timestamp hlc.Timestamp
+	version   hlc.Timestamp
 	writer    topology.ShardID
+	// hasControlVersion says that the caller has chosen version, so any writer may execute the same control again.
+	hasControlVersion bool
+}
+
+// switchTagControlVersion ends a value that has hasControlVersion.
+const switchTagControlVersion = 1
+
+// getRank orders the values of one version. The rank of a caller's version does not depend on its writer, and "off" has the highest.
+func (v switchValue) getRank() int {
+	switch {
+	case !v.hasControlVersion:
+		return int(v.writer)
+	case v.isEnabled:
+		return math.MaxUint16 + 1
+	default:
+		return math.MaxUint16 + 2
+	}
+}
+
+func (v switchValue) prevailsOver(other switchValue) bool {
+	return cmp.Or(cmp.Compare(v.version, other.version), cmp.Compare(v.getRank(), other.getRank())) > 0
 }
 
 // switchSet is keyed by the feature's byte, followed by the reason if it has one.
@@ -53,7 +74,11 @@ func (w switchSet) isBlocked(request *command.Command) bool {
 
 func (r *Registers) reserveSwitch(request *command.Command, operator *holdings.Player) command.Result {
 	key := appendSwitchKey(nil, request.Feature, request.Reason)
-	value := switchValue{request.IsEnabled, max(r.Clock.Timestamp, r.switches[string(key)].timestamp+1), r.Shard}
+	version, result := r.ChooseControlVersion(request, r.switches[string(key)].version)
+	if result.Code != 0 {
+		return result
+	}
+	value := switchValue{request.IsEnabled, version, r.Shard, request.ControlVersion != 0}
 	parameters := fmt.Sprintf("enabled=%t feature=%s", request.IsEnabled, request.Feature)
 	if request.Feature == command.FeatureMintReason {
 		parameters += " reason=" + string(request.Reason)
@@ -89,19 +114,27 @@ func (r *Registers) MergeTradingSwitch(setting []byte) error {
 func (r *Registers) applySwitch(setting []byte) error {
 	decoder := wire.NewDecoder(setting)
 	key, value := string(decoder.ReadBytes()), readSwitchValue(&decoder)
-	current := r.switches[key]
-	isNewer := cmp.Or(cmp.Compare(value.timestamp, current.timestamp), cmp.Compare(value.writer, current.writer)) > 0
+	isNewer := value.prevailsOver(r.switches[key])
 	if key == string(appendSwitchKey(nil, command.FeatureTrading, nil)) {
-		r.OnTradingChange(TradingChange{value.timestamp, value.isEnabled, isNewer && value.writer.Region() == r.Shard.Region(), &decoder})
+		r.OnTradingChange(TradingChange{value.version, value.isEnabled, isNewer && value.writer.Region() == r.Shard.Region(), &decoder})
 	}
 	if isNewer {
 		r.switches[key] = value
 		r.Records.Next.Set(formatSwitchRecordKey(key), value.append(nil))
-		if r.ReportTradingSwitch(); r.Version >= format.Version3 {
-			r.relaySetting(value.writer, message.SettingSwitch, setting)
+		if r.ReportTradingSwitch(); !r.Superseded.OmitsSettingRelay {
+			Relay(r.Services, value.writer, message.SettingSwitch, setting)
 		}
 	}
 	return decoder.Err()
+}
+
+// findSupersedingVersion implements module.Handlers.Superseding.
+func (r *Registers) findSupersedingVersion(setting []byte) hlc.Timestamp {
+	decoder := wire.NewDecoder(setting)
+	if prevailing, value := r.switches[string(decoder.ReadBytes())], readSwitchValue(&decoder); prevailing.isEnabled != value.isEnabled {
+		return prevailing.version
+	}
+	return 0
 }
 
 // IsTradingSwitch reports whether setting, the payload of a message.KindSetting, sets the trading switch.
@@ -123,7 +156,7 @@ func (r *Registers) ReportTradingSwitch() {
 // Without it an earlier "off" that arrives after the upgrade to format.Version3 would have no end.
 func (r *Registers) ReportLastTradingChange() {
 	if value, isSet := r.switches[string(appendSwitchKey(nil, command.FeatureTrading, nil))]; isSet {
-		r.OnTradingChange(TradingChange{Timestamp: value.timestamp, IsEnabled: value.isEnabled, History: &wire.Decoder{}})
+		r.OnTradingChange(TradingChange{Timestamp: value.version, IsEnabled: value.isEnabled, History: &wire.Decoder{}})
 	}
 }
 
@@ -138,17 +171,20 @@ type Switch struct {
 // ListSwitches returns the shard's switches, in no order.
 func (r *Registers) ListSwitches() (switches []Switch) {
 	for key, value := range r.switches {
-		switches = append(switches, Switch{command.Feature(key[0]), key[1:], value.isEnabled, value.timestamp})
+		switches = append(switches, Switch{command.Feature(key[0]), key[1:], value.isEnabled, value.version})
 	}
 	return switches
 }
 
 func (v switchValue) append(buffer []byte) []byte {
-	return records.AppendIntegers(wire.AppendBool(buffer, v.isEnabled), uint64(v.timestamp), uint64(v.writer))
+	if buffer = records.AppendIntegers(wire.AppendBool(buffer, v.isEnabled), uint64(v.version), uint64(v.writer)); v.hasControlVersion {
+		buffer = append(buffer, switchTagControlVersion)
+	}
+	return buffer
 }
 
 func readSwitchValue(decoder *wire.Decoder) switchValue {
-	return switchValue{decoder.ReadBool(), hlc.Timestamp(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint())}
+	return switchValue{decoder.ReadBool(), hlc.Timestamp(decoder.ReadUvarint()), topology.ShardID(decoder.ReadUvarint()), decoder.SkipTag(switchTagControlVersion)}
 }
 
 func formatSwitchRecordKey(key string) []byte {

@@ -32,6 +32,18 @@ type untilVersion1 struct {
 	SkipsDropTimeChecks bool
 	// OmitsDropOptions creates a drop without its layout and options, and with any number of buckets in a region.
 	OmitsDropOptions bool
+	// OmitsBroadcastTimeout waits for every acknowledgement of a broadcast, and names no unconfirmed region.
+	OmitsBroadcastTimeout bool
+	// AcceptsCatalogResets applies a catalog update that resets an omitted key or deletes history without confirmation.
+	AcceptsCatalogResets bool
+	// OmitsRaisedBids needs the funds of a whole new bid from the leading bidder.
+	OmitsRaisedBids bool
+	// OmitsBidSource does not store the shard that sent the highest bid.
+	OmitsBidSource bool
+	// RoundsEachFeeDown rounds each sale's fee down, instead of the sum of a listing's fees up.
+	RoundsEachFeeDown bool
+	// SaturatesPriceSums limits the sums of an hour's sales to 64 bits.
+	SaturatesPriceSums bool
 }
 
 var rulesOfVersion1 = untilVersion1{
@@ -50,4 +62,10 @@ var rulesOfVersion1 = untilVersion1{
 	HasShortLedgerPages:         true,
 	SkipsDropTimeChecks:         true,
 	OmitsDropOptions:            true,
+	OmitsBroadcastTimeout:       true,
+	AcceptsCatalogResets:        true,
+	OmitsRaisedBids:             true,
+	OmitsBidSource:              true,
+	RoundsEachFeeDown:           true,
+	SaturatesPriceSums:          true,
 }

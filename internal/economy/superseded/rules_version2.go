@@ -50,6 +50,18 @@ type untilVersion2 struct {
 	IgnoresBuyDatesAtOpening bool
 	// ReopensSoldOutBuckets admits buyers while a donated copy passes through a bucket that was sold out.
 	ReopensSoldOutBuckets bool
+	// OmitsSettingRelay sends a switch, and a whole catalog instead of a patch, only from the shard that has decided it.
+	OmitsSettingRelay bool
+	// OmitsCatalogRefusalCause does not record why a catalog update was refused.
+	OmitsCatalogRefusalCause bool
+	// OmitsSettingDates sends no cell time with a setting, and dates a broadcast's result by its last acknowledgement.
+	OmitsSettingDates bool
+	// OmitsRestrictionHistory judges a listing that is settled late by the freezes and bindings in force at the settlement.
+	OmitsRestrictionHistory bool
+	// AttributesExpiryToCaller names in the ledger the caller whose request has settled a due listing.
+	AttributesExpiryToCaller bool
+	// KeepsFloorOfClosedAuction rejects a bid on the known floor of an auction that may have closed, and sends no fact with a won one.
+	KeepsFloorOfClosedAuction bool
 }
 
 var rulesOfVersion2 = untilVersion2{
@@ -77,4 +89,10 @@ var rulesOfVersion2 = untilVersion2{
 	RejectsHiddenDropsLocally:   true,
 	IgnoresBuyDatesAtOpening:    true,
 	ReopensSoldOutBuckets:       true,
+	OmitsSettingRelay:           true,
+	OmitsCatalogRefusalCause:    true,
+	OmitsSettingDates:           true,
+	OmitsRestrictionHistory:     true,
+	AttributesExpiryToCaller:    true,
+	KeepsFloorOfClosedAuction:   true,
 }

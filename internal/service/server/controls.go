@@ -62,18 +62,18 @@ func (s *Server) newWorldReadHandler(fullMethod string, merge func(*sunreachv1.R
 	}}
 }
 
-func mergeSwitches(_ *sunreachv1.ReadRequest, regions []regionAnswers) *sunreachv1.ReadResponse {
+func mergeSwitches(request *sunreachv1.ReadRequest, regions []regionAnswers) *sunreachv1.ReadResponse {
 	merged := &sunreachv1.Switches{}
 	for _, region := range regions {
 		built := &sunreachv1.RegionSwitches{Region: region.name, Unreachable: region.isIncomplete}
 		if merged.Regions = append(merged.Regions, built); !region.isIncomplete {
-			built.Switches = mergeRegionSwitches(region.responses)
+			built.Switches = mergeRegionSwitches(region.responses, request.GetGetSwitches().GetIncludeEnabledReasons())
 		}
 	}
 	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Switches{Switches: merged}}
 }
 
-func mergeRegionSwitches(responses []*sunreachv1.ReadResponse) (merged []*sunreachv1.SwitchState) {
+func mergeRegionSwitches(responses []*sunreachv1.ReadResponse, includesEnabledReasons bool) (merged []*sunreachv1.SwitchState) {
 	type switchKey struct {
 		feature sunreachv1.Feature
 		reason  string
@@ -94,7 +94,7 @@ func mergeRegionSwitches(responses []*sunreachv1.ReadResponse) (merged []*sunrea
 		return cmp.Or(cmp.Compare(a.feature, b.feature), cmp.Compare(a.reason, b.reason))
 	}) {
 		state := cmp.Or(map[int]string{0: "on", len(responses): "off"}[disabledCounts[key]], "changing")
-		if state != "on" || key.feature != sunreachv1.Feature_FEATURE_MINT_REASON {
+		if includesEnabledReasons || state != "on" || key.feature != sunreachv1.Feature_FEATURE_MINT_REASON {
 			merged = append(merged, &sunreachv1.SwitchState{Feature: key.feature, Reason: key.reason, State: state, ChangedAt: changeTimes[key]})
 		}
 	}

@@ -19,6 +19,9 @@ import (
 // GetMinVersion returns the first cluster version whose binaries all know the fields that request sets.
 // It ignores the operation itself, because a node executes nothing of one that it does not know.
 func GetMinVersion(request *sunreachv1.WriteRequest) format.Version {
+	if request.GetControlVersion() != 0 {
+		return format.Version4
+	}
 	if request.GetNotAfter() != 0 || request.GetUpdateCatalog().GetMergedSha256() != "" {
 		return format.Version3
 	}

@@ -82,7 +82,7 @@ func fillOperationResult(response *sunreachv1.WriteResponse, result *command.Res
 	response.Id, response.Deposit = result.GetCreatedID(), result.GetDeposit()
 	response.Serial, response.Price = result.GetSerial(), result.GetPrice()
 	response.LeaseEpoch, response.OfferVersion = result.GetLeaseEpoch(), result.GetOfferVersion()
-	response.ConfirmationDeadline = int64(result.GetConfirmationDeadline())
+	response.ConfirmationDeadline, response.SupersededBy = int64(result.GetConfirmationDeadline()), int64(result.GetSupersededBy())
 }
 
 // heldStepRetryAfterMilliseconds suits a refusal that an operator ends.

@@ -25,6 +25,15 @@ func GetWait(request *sunreachv1.WriteRequest) time.Duration {
 	return time.Duration(request.GetWaitMs()) * time.Millisecond
 }
 
+// checkControlTimestamp validates a field that only set_switch and control_drop use.
+func (t *Translator) checkControlTimestamp(field string, value int64) hlc.Timestamp {
+	checked := hlc.Timestamp(checkRange(t, field, value, 0, int64(command.MaxOpensAt)))
+	if operation := t.command.Operation; checked != 0 && operation.GetDescriptor().Result != command.ResultControl {
+		t.failField(field, "=%d is set, but %s does not use it", value, operation)
+	}
+	return checked
+}
+
 // TranslateWrite validates request and returns its command, which is valid
 // until the next call. The shard of the command's Player executes it.
 // An error comes with a command only if it has SparesRetry.
@@ -46,10 +55,8 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 	}
 	t.checkRequiredText("idempotency_key", request.GetIdempotencyKey(), command.MaxKeySizeBytes)
 	checkRange(t, "wait_ms", request.GetWaitMs(), 0, maxWaitMilliseconds)
-	c.NotAfter = hlc.Timestamp(checkRange(t, "not_after", request.GetNotAfter(), 0, int64(command.MaxOpensAt)))
-	if c.NotAfter != 0 && c.Operation != command.OperationSetSwitch && c.Operation != command.OperationControlDrop {
-		t.failField("not_after", "=%d is set, but %s does not use it", request.GetNotAfter(), c.Operation)
-	}
+	c.NotAfter = t.checkControlTimestamp("not_after", request.GetNotAfter())
+	c.ControlVersion = t.checkControlTimestamp("control_version", request.GetControlVersion())
 	if t.failure != nil {
 		return nil, t.failure
 	}

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sunreach/v1/controls.proto.
  */
 export const file_sunreach_v1_controls: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdW5yZWFjaC92MS9jb250cm9scy5wcm90bxILc3VucmVhY2gudjEiFAoSR2V0U3dpdGNoZXNSZXF1ZXN0IjgKCFN3aXRjaGVzEiwKB3JlZ2lvbnMYASADKAsyGy5zdW5yZWFjaC52MS5SZWdpb25Td2l0Y2hlcyJhCg5SZWdpb25Td2l0Y2hlcxIOCgZyZWdpb24YASABKAkSEwoLdW5yZWFjaGFibGUYAiABKAgSKgoIc3dpdGNoZXMYAyADKAsyGC5zdW5yZWFjaC52MS5Td2l0Y2hTdGF0ZSJnCgtTd2l0Y2hTdGF0ZRIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDQoFc3RhdGUYAyABKAkSEgoKY2hhbmdlZF9hdBgEIAEoAyJ2ChpMaXN0T3BlcmF0b3JBY3Rpb25zUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSEQoJb3BlcmF0aW9uGAIgASgJEg4KBmNhbGxlchgDIAEoCRIRCglwYWdlX3NpemUYBCABKA0SEgoKcGFnZV90b2tlbhgFIAEoCSJ0ChJPcGVyYXRvckFjdGlvblBhZ2USLAoHYWN0aW9ucxgBIAMoCzIbLnN1bnJlYWNoLnYxLk9wZXJhdG9yQWN0aW9uEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYAyADKAkivAEKDk9wZXJhdG9yQWN0aW9uEgoKAmlkGAEgASgJEhEKCXRpbWVzdGFtcBgCIAEoAxIOCgZjYWxsZXIYAyABKAkSDgoGcGxheWVyGAQgASgJEhEKCW9wZXJhdGlvbhgFIAEoCRIqCgdyZXF1ZXN0GAYgASgLMhkuc3VucmVhY2gudjEuV3JpdGVSZXF1ZXN0EiwKCHJlc3BvbnNlGAcgASgLMhouc3VucmVhY2gudjEuV3JpdGVSZXNwb25zZUI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_write]);
+  fileDesc("ChpzdW5yZWFjaC92MS9jb250cm9scy5wcm90bxILc3VucmVhY2gudjEiNQoSR2V0U3dpdGNoZXNSZXF1ZXN0Eh8KF2luY2x1ZGVfZW5hYmxlZF9yZWFzb25zGAEgASgIIjgKCFN3aXRjaGVzEiwKB3JlZ2lvbnMYASADKAsyGy5zdW5yZWFjaC52MS5SZWdpb25Td2l0Y2hlcyJhCg5SZWdpb25Td2l0Y2hlcxIOCgZyZWdpb24YASABKAkSEwoLdW5yZWFjaGFibGUYAiABKAgSKgoIc3dpdGNoZXMYAyADKAsyGC5zdW5yZWFjaC52MS5Td2l0Y2hTdGF0ZSJnCgtTd2l0Y2hTdGF0ZRIlCgdmZWF0dXJlGAEgASgOMhQuc3VucmVhY2gudjEuRmVhdHVyZRIOCgZyZWFzb24YAiABKAkSDQoFc3RhdGUYAyABKAkSEgoKY2hhbmdlZF9hdBgEIAEoAyJ2ChpMaXN0T3BlcmF0b3JBY3Rpb25zUmVxdWVzdBIOCgZwbGF5ZXIYASABKAkSEQoJb3BlcmF0aW9uGAIgASgJEg4KBmNhbGxlchgDIAEoCRIRCglwYWdlX3NpemUYBCABKA0SEgoKcGFnZV90b2tlbhgFIAEoCSJ0ChJPcGVyYXRvckFjdGlvblBhZ2USLAoHYWN0aW9ucxgBIAMoCzIbLnN1bnJlYWNoLnYxLk9wZXJhdG9yQWN0aW9uEhcKD25leHRfcGFnZV90b2tlbhgCIAEoCRIXCg9taXNzaW5nX3JlZ2lvbnMYAyADKAkivAEKDk9wZXJhdG9yQWN0aW9uEgoKAmlkGAEgASgJEhEKCXRpbWVzdGFtcBgCIAEoAxIOCgZjYWxsZXIYAyABKAkSDgoGcGxheWVyGAQgASgJEhEKCW9wZXJhdGlvbhgFIAEoCRIqCgdyZXF1ZXN0GAYgASgLMhkuc3VucmVhY2gudjEuV3JpdGVSZXF1ZXN0EiwKCHJlc3BvbnNlGAcgASgLMhouc3VucmVhY2gudjEuV3JpdGVSZXNwb25zZUI4WjZnaXRodWIuY29tL3N1bHZhbmUvc3VucmVhY2gvYXBpL3N1bnJlYWNoL3YxO3N1bnJlYWNodjFiBnByb3RvMw", [file_sunreach_v1_write]);
 
 /**
  * GetSwitchesRequest reads the switches from every shard.
@@ -20,6 +20,12 @@ export const file_sunreach_v1_controls: GenFile = /*@__PURE__*/
  * @generated from message sunreach.v1.GetSwitchesRequest
  */
 export type GetSwitchesRequest = Message<"sunreach.v1.GetSwitchesRequest"> & {
+  /**
+   * Also lists each mint reason that has been switched on again, for its changed_at.
+   *
+   * @generated from field: bool include_enabled_reasons = 1;
+   */
+  includeEnabledReasons: boolean;
 };
 
 /**
@@ -105,7 +111,7 @@ export type SwitchState = Message<"sunreach.v1.SwitchState"> & {
   state: string;
 
   /**
-   * The time of the latest change, in microseconds since the Unix epoch, or zero.
+   * The version of the latest change, or zero: its control_version, or else its time, in microseconds since the Unix epoch.
    *
    * @generated from field: int64 changed_at = 4;
    */

@@ -1,0 +1,125 @@
+// Package opentime measures the time for which a shard accepts requests. Every
+// deadline of a listing or draw is in that time, so only its owner's log decides it.
+package opentime
+
+import (
+	"time"
+
+	"github.com/sulvane/sunreach/internal/base/hlc"
+	"github.com/sulvane/sunreach/internal/base/wire"
+	"github.com/sulvane/sunreach/internal/economy/records"
+)
+
+// Time is an instant or a duration of open time, in microseconds.
+type Time int64
+
+const (
+	// GracePeriod is the open time after a gap in which no deadline becomes due, so that queued controls and bids arrive first.
+	GracePeriod = Time(10 * time.Second / time.Microsecond)
+	// MaxCutoffLag limits the renewals of a grace period. Without it, a gap every GracePeriod keeps an auction open forever.
+	MaxCutoffLag = Time(60 * time.Second / time.Microsecond)
+)
+
+// FromMilliseconds converts a duration.
+func FromMilliseconds(milliseconds uint64) Time { return Time(milliseconds * 1000) }
+
+// Clock is a shard's open time. It follows the cell time, except during gaps between
+// entries and while trading is off. The zero value ignores Advance until Start.
+type Clock struct {
+	// Now never decreases.
+	Now Time
+	// Cutoff equals Now, except that it is constant during a grace period. A deadline is due once Cutoff reaches it.
+	Cutoff   Time
+	graceEnd Time
+	// previous is Now as of the previous entry.
+	previous Time
+	// cellTime is that of the current entry.
+	cellTime             hlc.Timestamp
+	isStarted, isStopped bool
+}
+
+// Start makes the open time equal to cellTime, that of the shard's last entry, and starts a grace period.
+// cellTime is zero for a shard without entries, which starts at its first one and has no queued request to wait for.
+func (c *Clock) Start(cellTime hlc.Timestamp) {
+	*c = Clock{isStarted: true}
+	if cellTime != 0 {
+		c.setOrigin(cellTime)
+		c.startGracePeriod()
+	}
+}
+
+func (c *Clock) setOrigin(cellTime hlc.Timestamp) {
+	c.Now, c.Cutoff, c.previous, c.cellTime = Time(cellTime), Time(cellTime), Time(cellTime), cellTime
+}
+
+func (c *Clock) startGracePeriod() { c.graceEnd = min(c.Now+GracePeriod, c.Cutoff+MaxCutoffLag) }
+
+// IsStarted reports whether Start has been called.
+func (c *Clock) IsStarted() bool { return c.isStarted }
+
+// Advance applies the time of the next entry, and reports whether it follows a gap. A backward step of cellTime is one too.
+func (c *Clock) Advance(cellTime hlc.Timestamp, followsGap bool) (isGap bool) {
+	if !c.isStarted {
+		return false
+	}
+	if c.cellTime == 0 {
+		c.setOrigin(cellTime)
+		return false
+	}
+	elapsed := Time(cellTime - c.cellTime)
+	c.previous, c.cellTime = c.Now, cellTime
+	if isGap = followsGap || elapsed < 0; isGap {
+		c.startGracePeriod()
+	} else if !c.isStopped {
+		c.Now += elapsed
+	}
+	if c.Now >= c.graceEnd {
+		c.Cutoff = c.Now
+	}
+	return isGap
+}
+
+// SetRunning resumes or stops the clock at the current entry.
+func (c *Clock) SetRunning(isRunning bool) { c.isStopped = !isRunning }
+
+// IsRunning reports whether the time until the next entry counts, unless it is a gap.
+func (c *Clock) IsRunning() bool { return !c.isStopped }
+
+// GetTimeAt returns the open time at cellTime, which is clamped to the interval from the previous entry to the current one.
+func (c *Clock) GetTimeAt(cellTime hlc.Timestamp) Time {
+	return max(c.previous, c.Now-Time(max(0, c.cellTime-cellTime)))
+}
+
+// IsDue reports whether deadline has passed.
+func (c *Clock) IsDue(deadline Time) bool { return deadline <= c.Cutoff }
+
+// GetEarliestClose returns the cell time at which deadline becomes due if the clock runs from now on without a gap.
+// That is after the current entry's time, unless deadline is due.
+func (c *Clock) GetEarliestClose(deadline Time) hlc.Timestamp {
+	if !c.IsDue(deadline) {
+		deadline = max(deadline, c.graceEnd)
+	}
+	return c.cellTime + hlc.Timestamp(deadline-c.Now)
+}
+
+// Append appends tag and the clock to buffer, unless the clock has not started.
+func (c *Clock) Append(buffer []byte, tag uint8) []byte {
+	if !c.isStarted {
+		return buffer
+	}
+	// Only the current entry uses previous, and the next Advance overwrites it.
+	return wire.AppendBool(records.AppendIntegers(append(buffer, tag), uint64(c.Now), uint64(c.Cutoff), uint64(c.graceEnd), uint64(c.cellTime)), c.isStopped)
+}
+
+// ReadClock reads a value written by Clock.Append.
+func ReadClock(decoder *wire.Decoder, tag uint8) (clock Clock) {
+	if clock.isStarted = decoder.SkipTag(tag); !clock.isStarted {
+		return clock
+	}
+	records.ReadInteger(decoder, &clock.Now)
+	records.ReadInteger(decoder, &clock.Cutoff)
+	records.ReadInteger(decoder, &clock.graceEnd)
+	records.ReadInteger(decoder, &clock.cellTime)
+	clock.previous, clock.isStopped = clock.Now, decoder.ReadBool()
+	return clock
+}
