@@ -38,7 +38,7 @@ type ledgerStream = grpc.ServerStreamingClient[sunreachv1.LedgerBatch]
 // the error of ctx or of handle, or an *Error if the request is invalid or no
 // node has served it for Options.Timeout.
 func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEventsRequest, handle LedgerHandler) error {
-	return c.followLedger(ctx, request.GetCursor(), true, false, handle,
+	return c.followLedger(ctx, request.GetCursor(), handle,
 		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
 			return service.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: request.GetPlayers(), Cursor: cursor})
 		})
@@ -47,7 +47,7 @@ func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEve
 // ExportLedger is like StreamEvents for all retained entries. Unless request
 // has Follow set, it returns nil after the last one.
 func (c *Client) ExportLedger(ctx context.Context, request *sunreachv1.ExportLedgerRequest, handle LedgerHandler) error {
-	return c.followLedger(ctx, request.GetCursor(), request.GetFollow(), true, handle,
+	return c.followLedger(ctx, request.GetCursor(), handle,
 		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
 			return service.ExportLedger(ctx, &sunreachv1.ExportLedgerRequest{Regions: request.GetRegions(), Follow: request.GetFollow(), Cursor: cursor})
 		})
@@ -59,9 +59,6 @@ type ledgerFollower struct {
 	open    func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error)
 	handle  LedgerHandler
 	cursor  string
-	// isEndless is true for a stream that has no last batch.
-	isEndless bool
-	isExport  bool
 	// hasProgressed says that the last connection moved the cursor, or outlasted its first batch, which any node sends.
 	hasProgressed bool
 	// mayMove is false if the region has no other node.
@@ -71,13 +68,13 @@ type ledgerFollower struct {
 	handlerErr error
 }
 
-func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isExport bool, handle LedgerHandler,
+func (c *Client) followLedger(ctx context.Context, cursor string, handle LedgerHandler,
 	open func(context.Context, sunreachv1.HistoryServiceClient, string) (ledgerStream, error),
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, isEndless: isEndless, isExport: isExport, missingTimeout: minMissingTimeout}
+	follower := ledgerFollower{options: c.options, open: open, handle: handle, cursor: cursor, missingTimeout: minMissingTimeout}
 	deadline := c.getTime() + c.options.Timeout
 	wasUnauthenticated := false
 	for nodeIndex := rand.IntN(1 << 16); ; nodeIndex++ {
@@ -105,7 +102,7 @@ func (c *Client) followLedger(ctx context.Context, cursor string, isEndless, isE
 		if ctx.Err() == nil && (isFinal || c.getTime() >= deadline) {
 			return newError(ctx, outcome, detail, "")
 		}
-		c.requestRefresh() // The nodes may have been removed. Those of earlier releases do not announce that.
+		c.requestRefresh() // The nodes may have been removed.
 		if !sleep(ctx, max(getRetryAfter(detail), maxBackoff)) {
 			return ctx.Err()
 		}
@@ -129,9 +126,9 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 		return false, status.Convert(err).Err()
 	}
 	openedAt := time.Now()
-	for mayEnd, completeAt := false, openedAt; ; {
+	for completeAt := openedAt; ; {
 		batch, err := batches.Recv()
-		if errors.Is(err, io.EOF) && !mayEnd {
+		if errors.Is(err, io.EOF) {
 			return hasReceived, errors.New("the stream ended before its last batch")
 		}
 		if err != nil {
@@ -142,11 +139,6 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 			return hasReceived, err
 		}
 		silence.Stop()
-		if f.isExport {
-			if err := checkOpeningTotals(f.cursor, batch); err != nil {
-				return hasReceived, err
-			}
-		}
 		f.hasProgressed = hasReceived || batch.GetCursor() != f.cursor
 		if f.handlerErr = f.handle(batch); f.handlerErr != nil {
 			return true, f.handlerErr
@@ -154,8 +146,7 @@ func (f *ledgerFollower) receiveBatches(ctx context.Context, address string) (ha
 		if batch.GetIsLast() {
 			return true, io.EOF
 		}
-		// A node of version 1 does not mark the last batch.
-		f.cursor, hasReceived, mayEnd = batch.GetCursor(), true, batch.IsLast == nil && !f.isEndless
+		f.cursor, hasReceived = batch.GetCursor(), true
 		switch now := time.Now(); {
 		case len(batch.GetMissingRegions()) == 0:
 			if completeAt = now; now.Sub(openedAt) >= completeConnectionAge {

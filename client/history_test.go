@@ -62,9 +62,9 @@ func TestExportResumesUntilItsLastBatch(t *testing.T) {
 		follow          bool
 		expectedCursors []string
 	}{
-		"truncated":            {new(false), false, []string{"1", "2"}},
-		"version 1":            {nil, false, []string{"1"}},
-		"version 1, following": {nil, true, []string{"1", "2"}},
+		"truncated":           {new(false), false, []string{"1", "2"}},
+		"unmarked":            {nil, false, []string{"1", "2"}},
+		"unmarked, following": {nil, true, []string{"1", "2"}},
 	} {
 		connected := connectToMock(t, &mockNode{history: mockHistory{nextBatches: map[string]*sunreachv1.LedgerBatch{
 			"": {Cursor: "1", IsLast: testCase.firstIsLast}, "1": {Cursor: "2", IsLast: new(true)},

@@ -38,3 +38,19 @@ Nothing reads the keys, a bid's source shard or a key's account yet: they are th
 - The upgrade under load (upgrade, rollback, second upgrade, finalization, with an audit of all replicas after each) takes 9 s on six nodes, and passed at its first run.
 - Finalizing in every fourth simulator seed exposed, at seed 176 of the first 300, a stale learner that a leader on the same node never removed.
 - Not covered: a connection with an old binary that was opened between the two phases stays open. That node stops at the first entry or message of version 2.
+
+## Versions 1 and 2 no longer serve
+
+Serving by three sets of rules left four known wrong answers that no fix could reach, because the frozen formats lacked receipts, marks, phases and entry ages. It also
+cost a second halt mechanism, a guard against a command that stopped 7db0073, two kinds of frame, and a cursor parser in each client. So a world now serves only from version 3.
+
+| How an older world gets there | Verdict |
+| --- | --- |
+| **Each node raises itself at its start**, before it has a transport or an engine | Chosen. The handshake already keeps a finalized node from an older binary, so the node is merely down for those. It needs no new message, and no code below it sees an older world |
+| The nodes exchange promises first, as `upgrade finalize` does | Rejected. One absent node would keep the whole world down, and the engine would need a state in which it runs at an old version |
+| An offline command converts each directory | Rejected. It is a second step on every machine that does the same, and can be forgotten |
+| Raising to the latest version | Rejected. Version 3 keeps the rollback to 959f11a, and leaves the new rules to the operator |
+
+The price is that one mistaken start cannot be undone on that directory. The node is then rebuilt from its cell, as after a lost disk.
+
+The simulator can no longer write entries of versions 1 and 2, so its upgrade goes from 3 to 4. The golden replays and the released data directories still cover the older ones.

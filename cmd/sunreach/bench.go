@@ -90,7 +90,7 @@ func (c *benchCommand) newOptions() (options bench.Options, err error) {
 		Part: bench.Part{Index: c.PartIndex, Count: c.PartCount, Region: c.PartRegion}, CoordinatorAddress: c.Coordinator, HasPartAffinity: c.PartAffinity,
 	}
 	if c.ClusterVersion != 0 {
-		if err := c.ClusterVersion.Check(); err != nil {
+		if err := c.ClusterVersion.CheckServing(); err != nil {
 			return options, err
 		}
 	}

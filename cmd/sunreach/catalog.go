@@ -80,7 +80,7 @@ func (c *catalogUpdateCommand) Run(ctx context.Context) error {
 	// The request is built from the catalog that was checked, so that the shard notices any later update.
 	getCurrent := sync.OnceValues(func() (*catalog.Catalog, error) { return c.getCatalog(ctx) })
 	// A retry gets its recorded result, whatever the catalog is now. Any other
-	// request is checked here, because a node of cluster version 1 checks less.
+	// request is checked here, which also prints its changes.
 	if err := c.checkFile(content, getCurrent); err != nil && (c.DryRun || !c.isKeyRecorded(ctx)) {
 		return fmt.Errorf("catalog %s: %w", c.File, err)
 	}

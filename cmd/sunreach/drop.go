@@ -44,7 +44,7 @@ type dropCreateCommand struct {
 	Regions          []string          `name:"only-region" placeholder:"REGION" help:"Admit only players of these regions."`
 	LimitGroup       string            `placeholder:"NAME" help:"Apply --player-limit to all drops with this name together."`
 	Weights          map[string]uint32 `name:"weight" mapsep:"," placeholder:"REGION=N" help:"Every region's share of the stock (default: equal)."`
-	BucketsPerRegion uint32            `default:"1" hidden:"" help:"Escrow buckets in each region, until the upgrade from version 1 is finalized."`
+	BucketsPerRegion uint32            `default:"1" hidden:"" help:"Ignored: each region has one escrow bucket."`
 	Auctions         uint32            `placeholder:"N" help:"Further copies that are auctioned."`
 	StartingBid      int64             `placeholder:"AMOUNT" help:"Starting bid of each auction."`
 	AuctionDuration  time.Duration     `default:"10m" help:"Time from the opening until the auctions close."`

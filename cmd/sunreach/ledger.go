@@ -15,7 +15,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 type ledgerCommand struct {
@@ -122,13 +121,6 @@ func (f *ledgerStreamFlags) printStream(ctx context.Context, region, selection s
 	}
 	if err := endIncompleteLine(os.Stdout); err != nil {
 		return err
-	}
-	if f.CursorFile != "" {
-		// The token of an event stream may not permit GetWorld, and the file then keeps its form.
-		if adminClient, world, err := f.connectAdmin(ctx); err == nil {
-			adminClient.Close()
-			cursor.isSelectionInline = world.GetClusterVersion() >= format.Version2
-		}
 	}
 	economy, err := f.connectClient(ctx, region)
 	if err != nil {

@@ -14,18 +14,14 @@ import (
 // cursorSaveInterval keeps the syncs from limiting an export's rate.
 const cursorSaveInterval = 250 * time.Millisecond
 
-// selectionSuffix names the file with the selection while the cursor's file must
-// have one line, because the world may roll back to a binary of cluster version 1.
+// selectionSuffix names the file in which earlier releases kept the selection of a cursor file with one line.
 const selectionSuffix = ".selection"
 
-// cursorFile has a stream's cursor on its first line, and on its second, or in a
-// second file, the selection that the cursor is for. A cursor without one fits any selection.
+// cursorFile has a stream's cursor on its first line, and on its second
+// the selection that the cursor is for. A cursor without one fits any selection.
 type cursorFile struct {
 	// path is empty if the cursor is not stored.
-	path, selection   string
-	isSelectionInline bool
-	// isSelectionSaved says that this run has written the second file.
-	isSelectionSaved bool
+	path, selection string
 	// output has the entries before cursor.
 	output              *os.File
 	cursor, savedCursor string
@@ -38,8 +34,7 @@ func loadCursorFile(path, selection string, output *os.File) (*cursorFile, error
 		return nil, err
 	}
 	cursor, savedSelection, _ := strings.Cut(strings.TrimSpace(string(content)), "\n")
-	isSelectionInline := savedSelection != ""
-	if cursor != "" && !isSelectionInline {
+	if cursor != "" && savedSelection == "" {
 		if content, err = os.ReadFile(path + selectionSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -49,7 +44,7 @@ func loadCursorFile(path, selection string, output *os.File) (*cursorFile, error
 		return nil, fmt.Errorf("--cursor-file=%q belongs to %q, not to %q; repeat those arguments, or use another file", path, savedSelection, selection)
 	}
 	cursor = strings.TrimSpace(cursor)
-	return &cursorFile{path: path, selection: selection, isSelectionInline: isSelectionInline, output: output, cursor: cursor, savedCursor: cursor}, nil
+	return &cursorFile{path: path, selection: selection, output: output, cursor: cursor, savedCursor: cursor}, nil
 }
 
 // advanceCursor takes the cursor of a batch that has been written to output.
@@ -70,14 +65,5 @@ func (c *cursorFile) saveCursor() error {
 	if err := durable.SyncOutput(c.output); err != nil {
 		return err
 	}
-	if c.isSelectionInline {
-		return durable.WriteFile(c.path, []byte(c.cursor+"\n"+c.selection+"\n"), 0o600)
-	}
-	if !c.isSelectionSaved {
-		if err := durable.WriteFile(c.path+selectionSuffix, []byte(c.selection+"\n"), 0o600); err != nil {
-			return err
-		}
-		c.isSelectionSaved = true
-	}
-	return durable.WriteFile(c.path, []byte(c.cursor+"\n"), 0o600)
+	return durable.WriteFile(c.path, []byte(c.cursor+"\n"+c.selection+"\n"), 0o600)
 }

@@ -20,6 +20,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -328,6 +329,12 @@ func checkReleasedDirectories(t *testing.T, archive fs.FS, answers fixtureAnswer
 	startFixtureWorld(sunreach, original, func(member *topology.Node, config node.Config) error {
 		return copySubdirectory(archive, member.Name, config.DataDirectory)
 	})
+	for _, replica := range getReplicas(sunreach) {
+		if actual, expected := format.Version(replica.ClusterVersion), max(original.GetClusterVersion(), format.OldestServing); actual > expected {
+			t.Errorf("shard=%d has cluster version=%d before the finalization, expected %d", replica.Shard, actual, expected)
+		}
+	}
+	sunreach.waitForOutput("status", fmt.Sprint("cluster version: ", max(original.GetClusterVersion(), format.OldestServing)))
 	replayer := connectFixtureClient(sunreach, defaultWorldDirectory)
 	for _, commandLine := range []string{"status", "upgrade finalize"} {
 		sunreach.runCommand(commandLine)

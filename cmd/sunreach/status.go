@@ -101,7 +101,7 @@ func printNodes(status *admin.WorldStatus) {
 		if node.Status.Draining {
 			state = "draining"
 		} else if node.Status.Slow {
-			state = cmp.Or(node.Status.Condition, "slow") // A binary of version 1 reports no condition.
+			state = cmp.Or(node.Status.Condition, "slow")
 		}
 		output.addRow(node.Name, node.GRPCAddress, state, len(node.Status.Replicas), leaderCount, messageCount,
 			fmt.Sprintf("%d MiB", node.Status.RssBytes>>20), node.GetVersions().FormatRange())

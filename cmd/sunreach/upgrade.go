@@ -40,6 +40,9 @@ func (c *upgradeStatusCommand) Run(ctx context.Context) error {
 		printReasons("It has not reached every node:", status.CheckFinalized(status.ClusterVersion))
 		return nil
 	}
+	if err := status.ClusterVersion.CheckServing(); err != nil {
+		return err
+	}
 	fmt.Printf("The cluster version is %d. `sunreach upgrade finalize` raises it to %d.\n", status.ClusterVersion, format.Latest)
 	if promisedCount > 0 {
 		fmt.Printf("An earlier run was interrupted, and %d nodes can no longer roll back.\n", promisedCount)

@@ -54,18 +54,6 @@ func checkFinalization(t *testing.T, release clustertest.Release) {
 	restartLast(released.executable)
 	sunreach.runCommand("status --wait 2m")
 	sunreach.expectFailure("upgrade finalize", oldBinaryProblem)
-	game := connectFixtureClient(sunreach, defaultWorldDirectory)
-	abandonment := "player: 'europe:77' idempotency_key: 'never-sent' abandon_key {}"
-	connection, err := running.GetAdmin().GetConnection(first.GRPCAddress)
-	requireNoError(t, err)
-	response, err := sunreachv1.NewEconomyServiceClient(connection).Write(t.Context(), parseRequest(t, abandonment, &sunreachv1.WriteRequest{}))
-	expectedCode := "key_abandoned"
-	if release.Version < format.Version2 {
-		expectedCode = "upgrade_not_finalized"
-	}
-	if response.GetError().GetCode() != expectedCode {
-		t.Errorf("an operation of version 2 returned {%v} and error %v, expected %s", response, err, expectedCode)
-	}
 	released.runCommand("audit")
 
 	// A run that is interrupted after one promise leaves a world that both binaries serve.
@@ -85,8 +73,6 @@ func checkFinalization(t *testing.T, release clustertest.Release) {
 	for range 2 {
 		sunreach.runCommand("upgrade finalize")
 	}
-	_, err = game.sendCall("write", abandonment)
-	requireNoError(t, err)
 	sunreach.runCommand("player grant europe:77 gold=2")
 
 	// An old copy of a node's directory has forgotten the promise, so its peers must refuse the old binary.
@@ -111,7 +97,7 @@ func TestDevFinalizesReleasedWorld(t *testing.T) {
 	clustertest.RunForEachRelease(t, func(t *testing.T, release clustertest.Release) {
 		_, sunreach := createReleasedWorld(t, release)
 		sunreach.startDev("")
-		if output := sunreach.runCommand("upgrade status"); !strings.HasSuffix(output, "Cluster version 3 is finalized.\n") {
+		if output := sunreach.runCommand("upgrade status"); !strings.HasSuffix(output, fmt.Sprintf("Cluster version %d is finalized.\n", format.Latest)) {
 			t.Errorf("upgrade status printed:\n%s", output)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -75,7 +76,16 @@ func (w *world) translateWrite(player, key, text string) (*command.Command, *pro
 	}
 	translator := protocol.Translator{Layout: w.layout, Catalog: w.shards[0].leader.state.GetCatalog()}
 	translator.FillSeed = func(seed []byte) { copy(seed, key) }
-	return translator.TranslateWrite(request)
+	translated, failure := translator.TranslateWrite(request)
+	if failure == nil {
+		// The first release had none of these fields, and the tests that need one set it.
+		translated.CanonicalKey, translated.VariantKey, translated.IsVariantKnown = command.KeyID{}, command.KeyID{}, false
+		translated.OperatorRequest = nil
+		if len(translated.PartialCatalog) == 0 {
+			translated.CatalogOmissions, translated.IsPruningConfirmed = catalog.Omissions{}, false
+		}
+	}
+	return translated, failure
 }
 
 // queueWrite adds a valid write to its shard's next entry.

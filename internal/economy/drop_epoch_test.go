@@ -112,25 +112,37 @@ func TestUpgradeRenewsSeedOfDrawThatVersion2Restored(t *testing.T) {
 	w.checkDraw(restoredID, players)
 }
 
-// The first release restored the records of a backup unchanged.
-func TestUpgradeRenewsSerialsOfDropThatVersion1Restored(t *testing.T) {
+// checkSerialAfterRestore restores a backup of format.Version1 from before a purchase, and repeats the purchase.
+// The first release restored the records unchanged, and later ones mark them.
+func checkSerialAfterRestore(t *testing.T, marksRecords bool) error {
 	w := newCheckedWorld(t)
 	w.setVersion(format.Version1)
 	buyer, id := w.addPlayer(southShard, 1000), w.createDrop("stock_count: 3")
 	var backups []*kv.Batch
 	for _, shard := range w.shards {
-		backups = append(backups, w.copyRecords(shard, false))
+		backups = append(backups, w.copyRecords(shard, marksRecords))
 	}
 	lostSerial := w.buyDropCopy(buyer, id)
 	for index, shard := range w.shards {
 		w.installRecords(shard, backups[index])
 	}
-	w.advanceWithEntries(time.Second)
-	w.setVersion(format.Version3)
-	w.advanceWithEntries(time.Second)
-	var failure error
-	if w.buyDropCopy(buyer, id) == lostSerial {
-		failure = fmt.Errorf("serial=%d was issued before the restore too", lostSerial)
+	if !marksRecords {
+		w.advanceWithEntries(time.Second)
 	}
-	expectedfailure.Require(t, "changes-4", failure)
+	w.setVersion(format.Latest)
+	w.advanceWithEntries(time.Second)
+	if w.buyDropCopy(buyer, id) == lostSerial {
+		return fmt.Errorf("serial=%d was issued before the restore too", lostSerial)
+	}
+	return nil
+}
+
+func TestRestoreRenewsSerialsOfDropOfVersion1(t *testing.T) {
+	t.Parallel()
+	requireNoError(t, checkSerialAfterRestore(t, true))
+}
+
+func TestUpgradeRenewsSerialsOfDropThatVersion1Restored(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Require(t, "changes-4", checkSerialAfterRestore(t, false))
 }

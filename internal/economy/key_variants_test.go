@@ -47,7 +47,9 @@ func TestMixedCaseKeyOfVersion1IsFoundInLowerCase(t *testing.T) {
 	w.setVersion(format.Version1)
 	ana := w.addPlayer(0, 1000)
 	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "9B" + lowerCaseUUID[2:], text: chargeText, isFromOldNode: true})
-	w.setVersion(format.Version3)
+	w.setVersion(format.Latest)
+	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "9B" + lowerCaseUUID[2:], text: chargeText})
+	w.requireAssets(ana, "gold=900")
 	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: lowerCaseUUID, text: chargeText})
 	var failure error
 	if balance := w.readOwnership(ana, "gold").total; balance != 900 {

@@ -79,25 +79,6 @@ func (s *State) sendMark(witness topology.ShardID) {
 
 func ignoreMark(*message.Notice) error { return nil }
 
-// FindUnknownHolds reports whether a settlement of batch that the shard has not applied names a hold which it has never
-// had, or one which it has released. A hold lasts until its last settlement, so the second takes a loss of entries at
-// either end of the channel, even if this replica lags.
-func (s *State) FindUnknownHolds(batch outbox.Batch) (hasUnallocated, hasReleased bool) {
-	var incoming message.Incoming
-	sequence, highWaterMark := batch.FirstSequence-1, s.inbox.GetHighWaterMark(batch.Source, batch.Lane)
-	for encoded := range batch.Messages() {
-		if sequence++; sequence <= highWaterMark || incoming.Decode(batch.Source, encoded) != nil || incoming.Kind != message.KindSettlement {
-			continue
-		}
-		if id := incoming.Settlement.HoldID; id > s.holds.LastID {
-			hasUnallocated = true
-		} else if !s.holds.IsSettlementAwaited(id) {
-			hasReleased = true
-		}
-	}
-	return hasUnallocated, hasReleased
-}
-
 // IsHalted reports whether the shard has lost entries that another shard depends on.
 // It then refuses every command, and no entry changes anything but its time.
 func (s *State) IsHalted() bool { return s.haltCause != 0 }

@@ -70,7 +70,7 @@ func TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint(t *testing.T) {
 	for _, testCase := range []struct {
 		version   format.Version
 		operation command.Operation
-	}{{format.Version3, command.OperationSink}, {format.Version3, command.OperationMint}, {format.Version2, command.OperationMint}} {
+	}{{format.Latest, command.OperationSink}, {format.Version3, command.OperationSink}, {format.Version3, command.OperationMint}, {format.Version2, command.OperationMint}} {
 		for _, delay := range []time.Duration{0, 2 * time.Minute} {
 			w := newCheckedWorld(t)
 			w.setVersion(testCase.version)
@@ -78,7 +78,7 @@ func TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint(t *testing.T) {
 			w.requireRedirectedWrite("ok", keyedWrite{
 				player: ana, key: "order-1002", text: conditionalChargeText, isByPlayer: true, modify: forgeFingerprint(t, testCase.operation),
 			})
-			w.setVersion(format.Version3)
+			w.setVersion(format.Latest)
 			for range 3 {
 				w.advanceTime(delay)
 				w.mintAsset(ana, "gems", 1)
@@ -88,6 +88,17 @@ func TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint(t *testing.T) {
 			w.requireRedirectedWrite("version_mismatch", keyedWrite{player: ana, key: "order-1002", text: conditionalChargeText})
 		}
 	}
+}
+
+func TestServiceSharesAnHonestPlayerWriteFromVersion2(t *testing.T) {
+	t.Parallel()
+	w := newCheckedWorld(t)
+	w.setVersion(format.Version2)
+	ana := w.addPlayer(0, 1000)
+	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "order-1002", text: chargeText, isByPlayer: true})
+	w.setVersion(format.Latest)
+	w.requireRedirectedWrite("ok", keyedWrite{player: ana, key: "order-1002", text: chargeText})
+	w.requireAssets(ana, "gold=900")
 }
 
 func TestServiceDoesNotShareAForgedWriteOfItsOwnOperationFromVersion2(t *testing.T) {

@@ -9,8 +9,6 @@
 **Fix.** The first needs a voter that is removed while it runs. The `topology` commands move no shard in version 1, and replace a running node only with `--immediately`.
 Demoting voters one at a time would fit the format, but a restarted node of 0328a7b does not ask learners.
 
-The second is **open**, and has no fix but the upgrade: the rule is in the released binary, and holds when all five nodes run that.
+The second had no fix but the upgrade: the rule is in the released binary, and holds when all five nodes run that.
 
-**Cost.** A world of version 1 must be finalized before it grows or shrinks.
-
-**Tests.** `TestNoShardMovesInVersion1`; `TestFirstReleaseAwaitsEveryMemberOfACellOfFive` is the expected failure.
+**Ended** in cluster version 4's release: [an older world no longer serves](../cluster-version.md#versions-1-and-2-no-longer-serve). Its checks went, with the test that ran the first release.

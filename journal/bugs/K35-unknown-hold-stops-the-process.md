@@ -24,10 +24,11 @@ settlement, so a healthy world has no such segment, whatever the replica's lag. 
 
 **Cost.** Before version 3 the leader decodes each arriving message once more. Market messages from a source on old disks stall behind a dropped segment.
 
-**Open.** In version 1 that source does not halt, because the acknowledgement is of a sequence number that it has assigned again. And before version 3 a cell on old disks that serves new
+**What that fix left.** In version 1 that source does not halt, because the acknowledgement is of a sequence number that it has assigned again. And before version 3 a cell on old disks that serves new
 requests first assigns a lost hold ID again. The settlement then meets another request's hold: in the test it releases a leading bid. By reading, that auction's close then
 stops the process if it is on the same shard, and stalls its channel otherwise. Comparing the player would only narrow this: the frozen settlement has no target or key, so it cannot be
 told from that of the same player's new request to the same shard. Both are the part of [K2](K2-cell-on-old-disks.md) that only version 3 closes.
 
-**Tests.** `TestShardOnOldDisksHaltsAtASettlementOfALostHold`, `TestSettlementFromOldDisksDoesNotCrashItsDestination` and `TestRetransmittedSettlementNamesNoUnknownHold`.
-`TestSettlementOfLostHoldLeavesOtherHoldsBeforeVersion3` is an expected failure.
+**Ended** in cluster version 4's release: [an older world no longer serves](../cluster-version.md#versions-1-and-2-no-longer-serve). Receipts always come first, so the fix above was deleted.
+
+**Tests.** `TestShardOnOldDisksHaltsAtASettlementOfALostHold`, `TestSettlementFromOldDisksDoesNotCrashItsDestination` and `TestSettlementOfLostHoldLeavesOtherHolds`.

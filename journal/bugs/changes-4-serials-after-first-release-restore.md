@@ -22,4 +22,4 @@ Neither undoes the repeats between the restore and the upgrade. The attempt was 
 
 **What changed.** docs/drops.md and docs/backup.md state the limit. A later release restores the same backup without repeats.
 
-**Test.** `TestUpgradeRenewsSerialsOfDropThatVersion1Restored`, an expected failure.
+**Test.** `TestUpgradeRenewsSerialsOfDropThatVersion1Restored`, an expected failure, and `TestRestoreRenewsSerialsOfDropOfVersion1`.

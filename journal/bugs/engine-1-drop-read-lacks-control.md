@@ -6,5 +6,5 @@
 - **Fix.** Each shard's view has its phase. The read [asks the other shards](reader-3-control-of-another-shard.md), waits up to 750 ms for all phases to agree, and is otherwise `stale`. A silent region marks it too, because that region can still cancel a drop that has ended.
   The views' `state` cannot serve instead: a bucket that has sold the whole stock shows `sold_out`, whatever its phase.
 - **Cost.** One field between nodes, `shard_phase`, from cluster version 3. A read of a draw, or of a drop without unsold copies, takes a round trip to the farthest region. Every drop that is not cancelled is `stale` during a cut.
-- **Open before version 3,** whose views lack the field.
-- **Tests.** `TestGetDropShowsAControlOfAnotherRegionOrIsStale`. `TestGetDropOfVersion2ShowsAControlOfAnotherRegionOrIsStale` is the expected failure.
+- Before version 3 the views lacked the field. **Ended** in cluster version 4's release: [an older world no longer serves](../cluster-version.md#versions-1-and-2-no-longer-serve).
+- **Tests.** `TestGetDropShowsAControlOfAnotherRegionOrIsStale`.

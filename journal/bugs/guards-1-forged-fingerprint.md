@@ -15,4 +15,4 @@ not sharing it would execute a game server's honest retry twice. A player token 
 
 **Cost.** 17 bytes in each record of a player token, 16 in each pending key, and one SHA-256 for each such write. Services' new writes compute none.
 
-**Test.** `TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint`, which computes a real collision.
+**Test.** `TestServiceDoesNotShareAPlayerWriteWithAForgedFingerprint`, which computes a real collision, and `TestServiceSharesAnHonestPlayerWriteFromVersion2`.

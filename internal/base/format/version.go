@@ -17,8 +17,11 @@ const (
 	// Version4 has every format and rule that was added after the third release.
 	Version4 Version = 4
 
-	// Oldest is the lowest version that this binary supports.
+	// Oldest is the lowest version whose data this binary opens.
 	Oldest = Version1
+	// OldestServing is the lowest version at which this binary serves, and runs beside other binaries.
+	// A node raises an older world to it when it starts.
+	OldestServing = Version3
 	// Latest is the highest version that this binary supports.
 	Latest = Version4
 )
@@ -29,4 +32,12 @@ func (v Version) Check() error {
 		return fmt.Errorf("cluster version=%d is not supported: this binary supports versions %d to %d", v, Oldest, Latest)
 	}
 	return nil
+}
+
+// CheckServing returns an error unless this binary runs and operates a world of the version.
+func (v Version) CheckServing() error {
+	if v < OldestServing {
+		return fmt.Errorf("cluster version=%d is below %d, the oldest that this binary serves: stop all nodes, and start them with this binary", v, OldestServing)
+	}
+	return v.Check()
 }

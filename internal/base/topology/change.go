@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // Each change returns the next version of the world and leaves the receiver unchanged.
@@ -124,7 +122,7 @@ func (w *World) MoveShard(move Move) (*World, error) {
 		source.Shards = slices.DeleteFunc(source.Shards, func(shard ShardID) bool { return shard == move.Shard })
 		destination.Shards = append(destination.Shards, move.Shard)
 		slices.Sort(destination.Shards)
-		source.IsDrained = source.IsDrained || move.IsDrain && next.GetClusterVersion() >= format.Version3
+		source.IsDrained = source.IsDrained || move.IsDrain
 		destination.IsDrained = false
 		return nil
 	})

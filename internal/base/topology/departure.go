@@ -3,8 +3,6 @@ package topology
 import (
 	"fmt"
 	"slices"
-
-	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // ListPeers returns the nodes that may connect to others: the cell's own, and then the departing ones.
@@ -39,9 +37,6 @@ func (w *World) IsDeparting(id NodeID) bool {
 
 // ReplaceRunningNode is ReplaceNode that keeps the old node as a departing one.
 func (w *World) ReplaceRunningNode(name string, machine Machine) (*World, error) {
-	if version := w.GetClusterVersion(); version < format.Version3 {
-		return nil, fmt.Errorf("cluster version %d cannot keep a replaced node; run `sunreach upgrade finalize` first", version)
-	}
 	next, err := w.ReplaceNode(name, machine)
 	if err != nil {
 		return nil, err

@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-
-	"github.com/sulvane/sunreach/internal/base/format"
 )
 
 // Names become directory names, metric labels and parts of player IDs.
@@ -73,9 +71,6 @@ func (w *World) Validate() error {
 		nodeIDs: map[NodeID]bool{}, shards: map[ShardID]bool{},
 	}
 	for index := range w.Cells {
-		if version := w.GetClusterVersion(); version < format.Version3 && (len(w.Cells[index].DepartingNodes) > 0 || w.Cells[index].IsDrained) {
-			return fmt.Errorf("cell %q: departing_nodes and drained need cluster_version=%d, got %d", w.Cells[index].Name, format.Version3, version)
-		}
 		if err := validator.validateCell(&w.Cells[index]); err != nil {
 			return fmt.Errorf("cell %q: %w", w.Cells[index].Name, err)
 		}

@@ -33,9 +33,9 @@ type Cell struct {
 	Shards []ShardID `toml:"shards" json:"shards"`
 	Nodes  []Node    `toml:"nodes" json:"nodes"`
 	// DepartingNodes were replaced while they ran. No shard is placed on them, but they stay
-	// peers, so that they vote until their successors do. They exist from format.Version3.
+	// peers, so that they vote until their successors do.
 	DepartingNodes []Node `toml:"departing_nodes,omitempty" json:"departing_nodes,omitempty"`
-	// IsDrained is set from the first move of a drain until a shard moves to the cell, from format.Version3.
+	// IsDrained is set from the first move of a drain until a shard moves to the cell.
 	IsDrained bool `toml:"drained,omitempty" json:"drained,omitempty"`
 }
 
@@ -52,13 +52,6 @@ type Node struct {
 // GetClusterVersion returns the latest version whose formats a node may write
 // and send. A peer may have learned of a later one, so a node reads them all.
 func (w *World) GetClusterVersion() format.Version { return max(w.ClusterVersion, format.Version1) }
-
-// SetInitialClusterVersion sets the version of a world that has not started yet, as the release of that version stores it.
-func (w *World) SetInitialClusterVersion(version format.Version) {
-	if w.ClusterVersion = version; version == format.Version1 {
-		w.ClusterVersion = 0
-	}
-}
 
 // WithClusterVersion returns the same version of the topology with a cluster
 // version of at least version. The two advance independently.

@@ -23,7 +23,7 @@ import (
 
 func TestEveryVersionRecordsAKeyAsARejection(t *testing.T) {
 	layout := topology.Layout{{Name: "europe", ShardCount: 1}}
-	for version := format.Version1; version <= format.Latest; version++ {
+	for version := format.OldestServing; version <= format.Latest; version++ {
 		translator := protocol.Translator{Layout: layout, Catalog: catalog.GetDefault(), Version: version}
 		translated, failure := translator.TranslateWrite(newKeyRecordRequest(version, "europe:0", "start"))
 		if failure != nil || translated.GetMinVersion() > version {

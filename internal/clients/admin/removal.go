@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -72,10 +71,10 @@ func (s *WorldStatus) findRemovalProblem(node topology.NodeID, cell *topology.Ce
 
 // getRequiredVoterCount returns how many voters are certain to be a quorum. In joint
 // consensus they are the union of two sets that each need a majority, and a set of
-// three tolerates the loss of one. A binary before format.Version3 does not report that state.
+// three tolerates the loss of one.
 func getRequiredVoterCount(leader *replicaReport) int {
 	majority := len(leader.VoterNodeIds)/2 + 1
-	if leader.Placed || !leader.ChangingMembership && leader.node.GetVersions().Latest >= format.Version3 {
+	if leader.Placed || !leader.ChangingMembership {
 		return majority
 	}
 	return max(majority, len(leader.VoterNodeIds)-1)

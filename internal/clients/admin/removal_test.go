@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -39,7 +38,7 @@ func (c removalCase) createStatus(t *testing.T) *WorldStatus {
 	for _, node := range world.ListNodes() {
 		status := &sunreachv1.NodeStatus{TopologyVersion: world.Version}
 		if slices.Contains(c.voters, uint32(node.ID)) {
-			status.Replicas = []*sunreachv1.ReplicaStatus{{State: "follower", Ready: true, Placed: isPlaced, Term: 2, VoterNodeIds: c.voters}}
+			status.Replicas = []*sunreachv1.ReplicaStatus{{State: "follower", Ready: true, Placed: isPlaced, ChangingMembership: len(c.voters) > 5, Term: 2, VoterNodeIds: c.voters}}
 		}
 		if uint32(node.ID) == c.voters[0] {
 			if status.Replicas[0].State = StateLeader; c.changeLeader != nil {
@@ -57,7 +56,6 @@ func (c removalCase) createStatus(t *testing.T) *WorldStatus {
 func TestNodeRemovalIsJudgedByMembership(t *testing.T) {
 	const removedEarlier, noMajority, noLeader = 99, "not a majority of each cell", "has no leader"
 	three, five, joint := []uint32{1, 2, 3}, []uint32{4, 5, 6, 7, 8}, []uint32{1, 2, 3, 4, 5, 6, 7, 8}
-	upgradeBinary := func(status *sunreachv1.NodeStatus) { status.MaxClusterVersion = uint32(format.Version3) }
 	for _, test := range []removalCase{
 		{name: "dead node", voters: three, down: []uint32{3}, removed: 3},
 		{name: "survivor", voters: three, down: []uint32{3}, removed: 2, expectedProblem: noMajority},
@@ -69,11 +67,11 @@ func TestNodeRemovalIsJudgedByMembership(t *testing.T) {
 		{name: "second source in joint consensus", placementIndex: 1, voters: joint, down: []uint32{3}, removed: 2, expectedProblem: noMajority},
 		{name: "cell without a replica", voters: three, down: []uint32{2, 3}, removed: 4},
 		{name: "leaderless shard of another cell", voters: three, down: three, removed: 4, expectedProblem: noLeader},
-		{name: "replacement that never started", placementIndex: 1, voters: []uint32{4, 5, 6, removedEarlier, 8}, down: []uint32{7, 8}, removed: 7, changeLeader: upgradeBinary},
-		{name: "dead voter beside such a replacement", placementIndex: 1, voters: []uint32{4, 5, 6, removedEarlier, 8}, down: []uint32{7, 8}, removed: 8, changeLeader: upgradeBinary},
+		{name: "replacement that never started", placementIndex: 1, voters: []uint32{4, 5, 6, removedEarlier, 8}, down: []uint32{7, 8}, removed: 7},
+		{name: "dead voter beside such a replacement", placementIndex: 1, voters: []uint32{4, 5, 6, removedEarlier, 8}, down: []uint32{7, 8}, removed: 8},
 		{
 			name: "survivor beside such a replacement", placementIndex: 1, voters: []uint32{4, 5, 6, removedEarlier, 8}, down: []uint32{7, 8}, removed: 6,
-			changeLeader: upgradeBinary, expectedProblem: noMajority,
+			expectedProblem: noMajority,
 		},
 		{name: "leaderless source", placementIndex: 1, voters: three, down: []uint32{1}, removed: 1, expectedProblem: noLeader},
 		{name: "silent source", placementIndex: 1, voters: three, down: three, removed: 1, expectedProblem: noLeader},

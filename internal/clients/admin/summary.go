@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -145,6 +146,8 @@ func (s *WorldStatus) addNode(node *NodeReport) {
 	case s.hasIncompatibleBinary(node):
 		s.addProblem("node %s has a binary for cluster versions %s, but the world is finalized at version %d; install a later binary on it",
 			node.Name, node.GetVersions().FormatRange(), s.ClusterVersion)
+	case s.ClusterVersion < format.OldestServing:
+		s.addProblem("node %s runs an earlier binary: %v", node.Name, s.ClusterVersion.CheckServing())
 	case node.Status.Draining:
 		s.addProblem("node %s is shutting down", node.Name)
 	case node.Status.DiskNearlyFull:

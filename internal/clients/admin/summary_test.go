@@ -135,3 +135,13 @@ func TestRegionIsNotReadyUntilItsMembershipIsSettled(t *testing.T) {
 		t.Error("the region is ready although its leader has changing_membership=true")
 	}
 }
+
+func TestWorldOfAnEarlierBinaryGetsTheUpgradeStep(t *testing.T) {
+	t.Parallel()
+	world, reports := createHealthyReports(t)
+	world.ClusterVersion = format.Version2
+	const expected = "node east-1-a runs an earlier binary: cluster version=2 is below 3, the oldest that this binary serves: stop all nodes"
+	if problems := SummarizeStatus(world, reports).Problems; len(problems) != len(reports) || !strings.HasPrefix(problems[0], expected) {
+		t.Errorf("problems = %q, expected one for each node, like %q", problems, expected)
+	}
+}

@@ -10,14 +10,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
 )
 
 func TestOnlyTheDestinationOfAMoveNeedsDiskSpace(t *testing.T) {
 	t.Parallel()
-	address := serveStatus(t, scriptedStatusService{status: &sunreachv1.NodeStatus{DiskNearlyFull: true}, respond: func(context.Context) error { return nil }})
-	world := &topology.World{Regions: topology.Layout{{Name: "europe"}}, Cells: []topology.Cell{{Name: "full", Nodes: []topology.Node{{ID: 1, GRPCAddress: address}}}}}
+	address := serveStatus(t, scriptedStatusService{status: &sunreachv1.NodeStatus{DiskNearlyFull: true, MaxClusterVersion: uint32(format.Latest)}, respond: func(context.Context) error { return nil }})
+	world := &topology.World{ClusterVersion: format.Latest, Regions: topology.Layout{{Name: "europe"}}, Cells: []topology.Cell{{Name: "full", Nodes: []topology.Node{{ID: 1, GRPCAddress: address}}}}}
 	client := NewClient(&profile.Profile{})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

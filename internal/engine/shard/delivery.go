@@ -71,7 +71,6 @@ func (e *Engine) routeSegment(segment unroutedSegment) {
 		case leader.replica.IsHalted():
 		case segment.Count > 0 && !leader.mayExchangeMessages(segment.Source), leader.hasUndecidableBid(segment.Batch):
 			e.deferSegment(segment)
-		case !leader.checkSettlements(&segment.Segment):
 		default:
 			leader.receiver.Receive(segment.Segment, segment.previousHop)
 		}

@@ -138,6 +138,9 @@ type Engine struct {
 // Its monotonic time starts at zero.
 func NewEngine(config Config) (*Engine, error) {
 	hostConfig := config.Replication
+	if err := hostConfig.World.GetClusterVersion().CheckServing(); err != nil {
+		return nil, err
+	}
 	e := &Engine{
 		config:      config,
 		self:        hostConfig.Node,

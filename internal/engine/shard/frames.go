@@ -33,19 +33,17 @@ const (
 	recordLeader
 	recordPing
 	recordWorld
-	// recordTimestamp is sent from format.Version2.
 	recordTimestamp
-	// These are a checksum and then the fields of the plain record. A checksum is zero in format.Version1.
+	// These are a checksum and then the fields of the plain record, which is sent if the checksum is zero.
 	recordChecksumSegment
 	recordChecksumAcknowledgement
+	// Only format.Version2 sent these two kinds.
+	_
+	_
+	// recordStableRegions is sent inside a cell.
+	recordStableRegions
 	recordReceiptRequest
 	recordReceipts
-	// recordStableRegions is sent inside a cell, from format.Version2.
-	recordStableRegions
-	// These replace recordReceiptRequest and recordReceipts from format.Version3.
-	recordRoutedReceiptRequest
-	recordRoutedReceipts
-	// These are sent from format.Version3.
 	recordDateRequest
 	recordDate
 )
@@ -188,11 +186,7 @@ func (e *Engine) receiveRecord(from *peer, decoder *wire.Decoder) {
 	case recordReceiptRequest:
 		e.receiveReceiptRequest(from, decoder)
 	case recordReceipts:
-		e.receiveReceipts(from, decoder)
-	case recordRoutedReceiptRequest:
-		e.receiveRoutedReceiptRequest(from, decoder)
-	case recordRoutedReceipts:
-		e.receiveRoutedReceipts(decoder)
+		e.receiveReceipts(decoder)
 	case recordDateRequest:
 		e.answerDateRequest(from)
 	case recordDate:

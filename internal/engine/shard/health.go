@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -39,12 +38,7 @@ func (e *Engine) checkHealth() {
 
 // sendUrgentPing uses the connection of transport.ClassRaft, which has no other frames between regions.
 func (e *Engine) sendUrgentPing(node topology.NodeID, ping health.Ping) {
-	if e.world.GetClusterVersion() >= format.Version2 {
-		e.config.Send(node, transport.ClassRaft, ping.Append(nil))
-		return
-	}
-	e.scheduleFrame(e.peers[node], e.now)
-	e.appendPing(e.peers[node], ping)
+	e.config.Send(node, transport.ClassRaft, ping.Append(nil))
 }
 
 func (e *Engine) receiveUrgentPing(from *peer, frame []byte) {
@@ -62,7 +56,7 @@ func (e *Engine) receiveUrgentPing(from *peer, frame []byte) {
 }
 
 func (e *Engine) appendStableRegions(to *peer) {
-	if to.cell == e.cell && e.world.GetClusterVersion() >= format.Version2 {
+	if to.cell == e.cell {
 		to.live = binary.AppendUvarint(append(to.live, byte(recordStableRegions)), uint64(e.health.GetStableRegions(e.now)))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -45,7 +44,7 @@ func (r *replica) recordChange(previousLedgerSequence uint64) {
 // with unacknowledged messages gets none, which bounds the marks that wait for a heal.
 func (l *leader) logMarks(builder *economy.EntryBuilder) {
 	engine := l.engine
-	if builder.Version < format.Version3 || engine.now < l.nextMarkAt {
+	if engine.now < l.nextMarkAt {
 		return
 	}
 	var changedAt hlc.Timestamp

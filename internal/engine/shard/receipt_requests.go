@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -33,12 +32,6 @@ func (e *Engine) isCurrent(r *replica) bool {
 	return r.leader != nil || r.servedTerm.Load() != status.Term || e.hybridClock.Now().Sub(hlc.Timestamp(r.appliedTimestamp.Load())) < maxCurrentLag
 }
 
-// canRequestReceipts is false for the cells behind a gateway before format.Version3.
-func (e *Engine) canRequestReceipts(cell *topology.Cell) bool {
-	gateway := e.gateways[cell.Region]
-	return gateway == nil || gateway.cell == cell || e.world.GetClusterVersion() >= format.Version3
-}
-
 // requestReceipts asks one node of each cell that has yet to answer.
 func (e *Engine) requestReceipts(r *replica) {
 	check := &r.receipts
@@ -52,7 +45,7 @@ func (e *Engine) requestReceipts(r *replica) {
 		check.isComplete = false
 		_, isPending := check.pendingAnswers[cell.Name]
 		switch {
-		case isPending || e.unreachable.Contains(cell.Region) || !e.canRequestReceipts(cell):
+		case isPending || e.unreachable.Contains(cell.Region):
 		case cell == e.cell:
 			// The own cell's shards differ only after an override.
 			answer := receiptAnswer{sources: cell.Shards}
@@ -72,20 +65,16 @@ func (e *Engine) sendReceiptRequest(cell *topology.Cell, request receiptRequest)
 	if to == nil {
 		to = e.peers[cell.Nodes[(uint64(e.self)+request.attempt)%uint64(len(cell.Nodes))].ID]
 	}
-	if e.world.GetClusterVersion() < format.Version3 {
-		to.live = binary.AppendUvarint(e.beginRecord(to, recordReceiptRequest), uint64(request.shard))
-		return
-	}
 	if request.attempt%2 == 0 {
 		to = e.getNextHop(request.source, true)
 	}
-	e.sendRoutedReceiptRequest(to, request)
+	e.forwardReceiptRequest(to, request)
 }
 
-// sendRoutedReceiptRequest does nothing if to is nil.
-func (e *Engine) sendRoutedReceiptRequest(to *peer, request receiptRequest) {
+// forwardReceiptRequest does nothing if to is nil.
+func (e *Engine) forwardReceiptRequest(to *peer, request receiptRequest) {
 	if to != nil {
-		to.live = e.beginRecord(to, recordRoutedReceiptRequest)
+		to.live = e.beginRecord(to, recordReceiptRequest)
 		for _, field := range [...]uint64{uint64(request.shard), uint64(request.source), uint64(request.origin), request.attempt} {
 			to.live = binary.AppendUvarint(to.live, field)
 		}
@@ -124,18 +113,6 @@ func (e *Engine) readReceipts(decoder *wire.Decoder) (shard topology.ShardID, re
 }
 
 func (e *Engine) receiveReceiptRequest(from *peer, decoder *wire.Decoder) {
-	if shard := e.readShard(decoder); decoder.Err() == nil && e.cell != nil && len(e.replicas) >= len(e.cell.Shards) {
-		from.live = appendReceipts(e.beginRecord(from, recordReceipts), shard, e.listReceipts(shard))
-	}
-}
-
-func (e *Engine) receiveReceipts(from *peer, decoder *wire.Decoder) {
-	if shard, receipts := e.readReceipts(decoder); decoder.Err() == nil {
-		e.acceptReceiptAnswer(shard, from.cell, receiptAnswer{from.cell.Shards, receipts})
-	}
-}
-
-func (e *Engine) receiveRoutedReceiptRequest(from *peer, decoder *wire.Decoder) {
 	request := receiptRequest{e.readShard(decoder), e.readShard(decoder), topology.NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()}
 	if decoder.Err() != nil {
 		return
@@ -148,24 +125,24 @@ func (e *Engine) receiveRoutedReceiptRequest(from *peer, decoder *wire.Decoder) 
 				answer.sources = append(answer.sources, replica.shard)
 			}
 		}
-		e.sendRoutedReceipts(from, request.origin, request.shard, answer)
+		e.sendReceipts(from, request.origin, request.shard, answer)
 	case from.id != request.origin:
 	case request.attempt%2 == 0 && e.peers[route.leader] != nil:
-		e.sendRoutedReceiptRequest(e.peers[route.leader], request)
+		e.forwardReceiptRequest(e.peers[route.leader], request)
 	case len(route.candidates) > 0:
-		e.sendRoutedReceiptRequest(e.peers[route.candidates[request.attempt/2%uint64(len(route.candidates))]], request)
+		e.forwardReceiptRequest(e.peers[route.candidates[request.attempt/2%uint64(len(route.candidates))]], request)
 	}
 }
 
-func (e *Engine) sendRoutedReceipts(to *peer, origin topology.NodeID, shard topology.ShardID, answer receiptAnswer) {
-	to.live = appendReceipts(binary.AppendUvarint(e.beginRecord(to, recordRoutedReceipts), uint64(origin)), shard, answer.receipts)
+func (e *Engine) sendReceipts(to *peer, origin topology.NodeID, shard topology.ShardID, answer receiptAnswer) {
+	to.live = appendReceipts(binary.AppendUvarint(e.beginRecord(to, recordReceipts), uint64(origin)), shard, answer.receipts)
 	to.live = binary.AppendUvarint(to.live, uint64(len(answer.sources)))
 	for _, source := range answer.sources {
 		to.live = binary.AppendUvarint(to.live, uint64(source))
 	}
 }
 
-func (e *Engine) receiveRoutedReceipts(decoder *wire.Decoder) {
+func (e *Engine) receiveReceipts(decoder *wire.Decoder) {
 	origin := topology.NodeID(decoder.ReadUvarint())
 	shard, receipts := e.readReceipts(decoder)
 	answer := receiptAnswer{receipts: receipts}
@@ -177,7 +154,7 @@ func (e *Engine) receiveRoutedReceipts(decoder *wire.Decoder) {
 	case origin == e.self:
 		e.acceptReceiptAnswer(shard, e.world.FindShardCell(answer.sources[0]), answer)
 	case e.peers[origin] != nil:
-		e.sendRoutedReceipts(e.peers[origin], origin, shard, answer)
+		e.sendReceipts(e.peers[origin], origin, shard, answer)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/economy/outbox"
@@ -44,7 +43,6 @@ type receiptCheck struct {
 	timeoutStartedAt [topology.MaxRegionCount]time.Duration
 	// clearedRegions have been reachable at a time when no answer was awaited from any region.
 	clearedRegions topology.RegionSet
-	localHalt      localHalt
 }
 
 // receiptAnswer is a node's receipts for one shard, which are complete for sources.
@@ -91,19 +89,14 @@ func (l *leader) restartReceiptCheck() {
 func (l *leader) isAwaitingReceipts() bool {
 	replica := l.replica
 	return !replica.hasSeenService && len(l.suspectReceipts) == 0 && !replica.IsHalted() &&
-		!replica.receipts.clearedRegions.Contains(replica.shard.Region()) && l.engine.world.GetClusterVersion() >= format.Version2
+		!replica.receipts.clearedRegions.Contains(replica.shard.Region())
 }
 
 // mayExchangeMessages reports whether the shard may send messages to remote and apply those from it.
 // A shard that serves an isolated region from old disks thus keeps its forked history inside its cell.
 func (l *leader) mayExchangeMessages(remote topology.ShardID) bool {
-	check, version := &l.replica.receipts, l.engine.world.GetClusterVersion()
-	if check.localHalt.isConfirmed {
-		return false
-	}
-	// Before format.Version3 a cell that can be sent messages may be unable to answer.
-	return check.clearedRegions.Contains(remote.Region()) && (check.confirmedShards[remote] || version < format.Version3) ||
-		version < format.Version2 || l.replica.hasSeenService && l.engine.isOwnShard(remote)
+	check := &l.replica.receipts
+	return check.clearedRegions.Contains(remote.Region()) && check.confirmedShards[remote] || l.replica.hasSeenService && l.engine.isOwnShard(remote)
 }
 
 func (e *Engine) isOwnShard(shard topology.ShardID) bool {
@@ -124,12 +117,6 @@ func (l *leader) releaseWithheldMessages() {
 // checkReceipts runs on every tick.
 func (e *Engine) checkReceipts(r *replica) {
 	check := &r.receipts
-	if r.leader != nil {
-		r.leader.checkLocalHalt()
-	}
-	if e.world.GetClusterVersion() < format.Version2 {
-		return
-	}
 	if !check.isComplete && e.now >= check.nextRequestAt {
 		e.requestReceipts(r)
 	}
@@ -177,7 +164,7 @@ func (e *Engine) updateClearedRegions(r *replica) {
 func (e *Engine) isAnswerAwaited(check *receiptCheck) bool {
 	for index := range e.world.Cells {
 		cell := &e.world.Cells[index]
-		if !e.unreachable.Contains(cell.Region) && e.now-check.timeoutStartedAt[cell.Region] < receiptTimeout && e.canRequestReceipts(cell) &&
+		if !e.unreachable.Contains(cell.Region) && e.now-check.timeoutStartedAt[cell.Region] < receiptTimeout &&
 			slices.ContainsFunc(cell.Shards, func(shard topology.ShardID) bool { return !check.confirmedShards[shard] }) {
 			return true
 		}
@@ -186,9 +173,7 @@ func (e *Engine) isAnswerAwaited(check *receiptCheck) bool {
 }
 
 func (l *leader) suspectReceipt(receipt outbox.Receipt) {
-	if l.engine.world.GetClusterVersion() < format.Version2 {
-		l.suspectReceiptLocally(receipt)
-	} else if len(l.suspectReceipts) < maxSuspectReceiptCount {
+	if len(l.suspectReceipts) < maxSuspectReceiptCount {
 		l.suspectReceipts = append(l.suspectReceipts, receipt)
 	}
 }

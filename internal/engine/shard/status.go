@@ -161,7 +161,7 @@ func (e *Engine) describeReplica(source replication.ReplicaStatus) *sunreachv1.R
 	if state := e.GetState(source.Shard); state != nil {
 		status.Outbox = e.describeOutbox(state.Outbox())
 		status.ClusterVersion, status.Ready = uint32(state.GetVersion()), status.Ready && !state.IsInitial()
-		if peer, isHalted := e.getRoute(source.Shard).replica.findHaltCause(); isHalted {
+		if peer, isHalted := state.GetHaltCause(); isHalted {
 			status.HaltReason = fmt.Sprintf("it has lost entries whose effects shard %s has applied", e.world.Regions.FormatShard(peer))
 		}
 		clock := state.GetClock()

@@ -37,7 +37,7 @@ type keyLookup struct {
 // acceptCall queues a call that has reached its shard's leader.
 func (l *leader) acceptCall(call *Call) {
 	switch {
-	case l.replica.hasHaltCause():
+	case l.replica.IsHalted():
 		l.engine.failCall(call, command.CodeUnavailable)
 		return
 	case !l.replica.hasSeenService || l.engine.date.isUnchecked:
@@ -80,7 +80,7 @@ func (l *leader) enqueueWrite(write acceptedWrite) {
 	lacksDiskSpace := l.engine.host.IsDiskNearlyFull() || l.replica.needsNearlyFullFollower
 	if write.isOverLimit || lacksDiskSpace && !mayUseDiskReserve(command.Peek(write.call.Command)) {
 		l.shedCall(write.call)
-	} else if l.checkKeyTime(write.call) && l.checkReschedule(write.call) {
+	} else if l.checkKeyTime(write.call) {
 		l.queue.Enqueue(write.call, write.fairnessKey, write.cost, l.engine.now)
 	}
 }

@@ -81,7 +81,7 @@ func parsePlayerState(words []string, assets *catalog.Catalog) *history.PlayerSt
 // checkText checks a history in the format of testdata/history.txt. Further
 // kinds of line are "initial", which precedes a player or object line, "audit
 // MESSAGE", "in_transit PLAYER GOLD", "operator_action", "clock_step DURATION AFTER" and "bystander_p99_ms VALUE".
-func checkText(text string) *Report { return checkTextAtVersion(format.Version1, text) }
+func checkText(text string) *Report { return checkTextAtVersion(format.OldestServing, text) }
 
 func checkTextAtVersion(version format.Version, text string) *Report {
 	var output bytes.Buffer
@@ -254,7 +254,7 @@ write 4499000 4501000 | player:"east:8" idempotency_key:"b" buy{listing_id:8 qua
 read %[1]d %[1]d | search_listings{assets:"ore" max_unit_price:1} | consistency_token:"%[2]s" listing_page{watermarks:4000000}
 clock_step %[3]s
 object | listing{listing_id:8 state:LISTING_STATE_EXPIRED item{quantity:1} closes_at:8000000}
-player east:7 6 ore=1 gold=1
+player east:7 6 ore=1
 player east:8 4 ore=1
 `
 	for _, testCase := range []struct {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
@@ -21,9 +20,6 @@ type controls struct {
 }
 
 type correctionCounts struct{ acceptedCount, firstCount, rejectedCount int }
-
-// hasOnlyVersion2 reports whether the whole run had the rules of format.Version2.
-func (c *checker) hasOnlyVersion2() bool { return c.history.Setup.ClusterVersion >= format.Version2 }
 
 func (c *checker) addControl(decided operation) {
 	request, unconfirmed := decided.Request, decided.Response.UnconfirmedRegions
@@ -62,11 +58,11 @@ func (c *checker) addControl(decided operation) {
 
 func (c *checker) checkControls() error {
 	// The history does not tell which grants were made with an operator's token.
-	if c.hasOnlyVersion2() && c.final.OperatorActionCount < c.actionCount {
+	if c.final.OperatorActionCount < c.actionCount {
 		c.addViolation(Durability, "the operator trail has %d actions, but %d were decided", c.final.OperatorActionCount, c.actionCount)
 	}
 	for entryID, counts := range c.corrections {
-		if counts.firstCount > 1 && c.hasOnlyVersion2() {
+		if counts.firstCount > 1 {
 			c.addViolation(Rules, "entry=%d has %d compensations that are not additional", entryID, counts.firstCount)
 		}
 		if counts.rejectedCount > 0 && counts.acceptedCount == 0 && c.findDump(history.PhaseInitial) == nil {
@@ -81,14 +77,13 @@ func (r *listingReplay) mayBeBlocked() bool {
 	return r.auction != nil && (r.hasTradingOutage || r.drop != nil && r.hasPausedDrop)
 }
 
-// getSaleFee returns the fee of a sale from a listing in state, and whether every version that the run may have had charges it.
-func (r *listingReplay) getSaleFee(state listingState, price int64) (fee int64, isCertain bool) {
+// getSaleFee returns the fee of a sale from a listing in state.
+func (r *listingReplay) getSaleFee(state listingState, price int64) int64 {
 	var earlierSales int64
 	if r.auction == nil {
 		earlierSales = r.askingPrice - state.quantity*r.unitPrice
 	}
 	rate := r.rules[0].SaleFee
 	// The division of applyRate rounds toward negative infinity.
-	fee = applyRate(rate, -earlierSales) - applyRate(rate, -earlierSales-price)
-	return fee, r.hasOnlyVersion2() || fee == applyRate(rate, price)
+	return applyRate(rate, -earlierSales) - applyRate(rate, -earlierSales-price)
 }

@@ -22,6 +22,9 @@ player east:0 2
 player east:1 6 gold=993 sword#90
 player east:2 3 gold=950 sword#81
 player west:1 3 gold=1000
+operator_action
+operator_action
+operator_action
 `
 
 func TestPlantedDefectsOfADrawAreFound(t *testing.T) {

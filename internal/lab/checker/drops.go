@@ -7,7 +7,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -56,10 +55,6 @@ func (c *checker) mayBeHidden(target *drop, call history.Call) bool {
 	}
 	// A reschedule moves only a pending announcement, so the final state has the time of the creator's.
 	announcesAt := hlc.Timestamp(target.final.GetTerms().GetAnnouncesAt())
-	if c.history.Setup.ClusterVersion < format.Version3 {
-		// Each shard decides by itself, and a cut can hold back the action that moved the announcement.
-		return len(target.reschedules) > 0 || len(target.endings) > 0 || target.isCancelled || call.Invoked < announcesAt.Add(maxCloseDelay)
-	}
 	if target.firstAnnounced.Completed != 0 && c.isBefore(target.firstAnnounced, call) {
 		return false
 	}

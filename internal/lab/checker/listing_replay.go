@@ -158,7 +158,7 @@ func (r *listingReplay) applyBid(state listingState, request listingRequest) lis
 }
 
 func (r *listingReplay) sellUnits(state listingState, request listingRequest, quantity, price int64) listingState {
-	fee, isFeeCertain := r.getSaleFee(state, price)
+	fee := r.getSaleFee(state, price)
 	if state.quantity -= quantity; state.quantity <= 0 {
 		state.phase = phaseSold
 	}
@@ -182,7 +182,7 @@ func (r *listingReplay) sellUnits(state listingState, request listingRequest, qu
 	}
 	r.creditPlayer(r.seller, amount{asset: r.currency, quantity: proceeds})
 	// A client cannot tell when a new rate reached the seller's shard.
-	if !isFeeCertain || slices.ContainsFunc(r.rules, func(rules catalog.Rules) bool {
+	if slices.ContainsFunc(r.rules, func(rules catalog.Rules) bool {
 		return rules.SaleFee != r.rules[0].SaleFee || r.isInitial && rules.ListingDeposit != r.rules[0].ListingDeposit
 	}) {
 		r.markUndetermined(r.seller)

@@ -5,7 +5,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/lab/history"
@@ -79,7 +78,7 @@ func (c *checker) listFreezes(player topology.PlayerID) []toggle {
 
 // isImposedThroughout reports whether a restriction was in force on every shard for the whole of call.
 func (c *checker) isImposedThroughout(toggles []toggle, call history.Call) bool {
-	return c.hasOnlyVersion2() && slices.ContainsFunc(toggles, func(imposing toggle) bool {
+	return slices.ContainsFunc(toggles, func(imposing toggle) bool {
 		return imposing.isImposed && imposing.isConfirmed && c.isBefore(imposing.Call, call) && !slices.ContainsFunc(toggles, func(lifting toggle) bool {
 			return !lifting.isImposed && !c.isBefore(lifting.Call, imposing.Call) && !c.isBefore(call, lifting.Call)
 		})
@@ -104,21 +103,9 @@ func (r *listingReplay) mayBeRestricted(state listingState) bool {
 		r.drop == nil && len(r.listFreezes(r.seller))+len(r.bindings[r.item.asset])+len(r.bindings[r.currency]) > 0
 }
 
-// isLiftedFrom reports whether no shard has had a restriction since call was invoked.
-func (c *checker) isLiftedFrom(toggles []toggle, call history.Call) bool {
-	return len(toggles) == 0 || c.hasOnlyVersion2() && slices.ContainsFunc(toggles, func(lifting toggle) bool {
-		return !lifting.isImposed && lifting.isConfirmed && c.isBefore(lifting.Call, call) && !slices.ContainsFunc(toggles, func(imposing toggle) bool {
-			return imposing.isImposed && !c.isBefore(imposing.Call, lifting.Call)
-		})
-	})
-}
-
 // mayBeBoundOnArrival reports whether asset may be soulbound at the destination of what a shard of region has sent during call.
-// From format.Version3 the destination's catalog is as recent as the source's, so only an update that the source may have lacked counts.
+// The destination's catalog is as recent as the source's, so only an update that the source may have lacked counts.
 func (c *checker) mayBeBoundOnArrival(asset catalog.AssetID, region topology.RegionID, call history.Call) bool {
-	if c.history.Setup.ClusterVersion < format.Version3 {
-		return !c.isLiftedFrom(c.bindings[asset], call)
-	}
 	return slices.ContainsFunc(c.bindings[asset], func(imposing toggle) bool {
 		return imposing.isImposed && !slices.ContainsFunc(c.catalogUpdates, func(known catalogUpdate) bool {
 			return (known.Call == imposing.Call || c.isBefore(imposing.Call, known.Call)) &&
@@ -245,7 +232,7 @@ func (c *checker) checkHeldFunds(view *sunreachv1.Player) {
 			difference -= c.parseAmount(escrow.Amounts[0]).getFingerprint()
 		}
 	}
-	if difference != 0 && c.hasOnlyVersion2() {
+	if difference != 0 {
 		c.addViolation(Rules, "held is not the sum of the pending requests and the bids in escrow: {%v}", view)
 	}
 }

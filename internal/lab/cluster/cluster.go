@@ -166,7 +166,7 @@ func (c *Cluster) initializeWorld() (err error) {
 	if c.world, err = topology.BuildWorld(specifications); err != nil {
 		return err
 	}
-	c.world.SetInitialClusterVersion(cmp.Or(c.config.ClusterVersion, format.Latest))
+	c.world.ClusterVersion = cmp.Or(c.config.ClusterVersion, format.Latest)
 	options := provision.Options{ConfigureNode: c.configureNode, BootstrapNode: c.config.BootstrapNode}
 	if options.BootstrapNode == nil {
 		options.BootstrapNode = provision.BootstrapEmpty(c.world, cmp.Or(c.config.Catalog, catalog.GetDefault()))

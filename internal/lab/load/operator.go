@@ -2,7 +2,6 @@ package load
 
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
@@ -45,7 +44,7 @@ func buildCompensation(w *worker, r *request) {
 			if entries := response.GetLedgerEntryPage().GetEntries(); len(entries) > 0 {
 				w.sendWrite(w.newFollowUp("compensate", r.player, &sunreachv1.WriteRequest{Operation: &sunreachv1.WriteRequest_Compensate{
 					Compensate: &sunreachv1.Compensate{
-						CorrectedEntryId: entries[0].GetId(), Reason: "support", Additional: w.config.World.GetClusterVersion() >= format.Version2 && w.random.IntN(2) == 0,
+						CorrectedEntryId: entries[0].GetId(), Reason: "support", Additional: w.random.IntN(2) == 0,
 						Sink: newAmounts(w.drawOwnedItem(r.player), 1), Mint: newAmounts(currency, w.drawGoldAmount()),
 					},
 				}}))

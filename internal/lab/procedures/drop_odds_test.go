@@ -13,7 +13,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
@@ -175,14 +174,15 @@ func (w *oddsWorld) listUnequalGroups() (names []string) {
 	return names
 }
 
-func listUnequalGroupsOfFirstCome(t *testing.T, config cluster.Config) []string {
-	config.Regions = []cluster.Region{{Name: "europe", ShardCount: 6}}
-	w := startOddsWorld(t, config, 1)
+// listUnequalGroupsOfFirstCome calls adjustWinners with the participants of each drop before it counts them.
+func listUnequalGroupsOfFirstCome(t *testing.T, adjustWinners func([]*participant)) []string {
+	w := startOddsWorld(t, cluster.Config{Regions: []cluster.Region{{Name: "europe", ShardCount: 6}}}, 1)
 	for range oddsDropCount {
 		drop := w.createDrop(&sunreachv1.CreateDrop{})
 		participants := w.sendTogether(drop, func(request *sunreachv1.WriteRequest) {
 			request.Operation = &sunreachv1.WriteRequest_BuyDrop{BuyDrop: &sunreachv1.BuyDrop{DropId: drop.GetDropId()}}
 		})
+		adjustWinners(participants)
 		w.addSamples(participants, func(current *participant) bool { return current.isOK })
 	}
 	return w.listUnequalGroups()
@@ -236,6 +236,17 @@ func (w *oddsWorld) finishDraw(id uint64) map[string]uint64 {
 	return serials
 }
 
+// favorBucketShard gives other buyers' copies to the losers on the bucket's shard, which the first release served first.
+func favorBucketShard(participants []*participant) {
+	isFavored := func(current *participant) bool { return slices.Contains(current.groups, "on_bucket_shard=true") }
+	for _, loser := range participants {
+		index := slices.IndexFunc(participants, func(winner *participant) bool { return winner.isOK && !isFavored(winner) })
+		if index >= 0 && !loser.isOK && isFavored(loser) {
+			loser.isOK, participants[index].isOK = true, false
+		}
+	}
+}
+
 func TestDropOddsAreEqual(t *testing.T) {
 	t.Run("draw", func(t *testing.T) {
 		if names := listUnequalGroupsOfDraw(t); len(names) > 0 {
@@ -243,12 +254,12 @@ func TestDropOddsAreEqual(t *testing.T) {
 		}
 	})
 	t.Run("first_come", func(t *testing.T) {
-		if names := listUnequalGroupsOfFirstCome(t, cluster.Config{}); len(names) > 0 {
+		if names := listUnequalGroupsOfFirstCome(t, func([]*participant) {}); len(names) > 0 {
 			t.Errorf("the odds of %s are unequal", strings.Join(names, ", "))
 		}
 	})
-	t.Run("detects_the_rule_of_version_1", func(t *testing.T) {
-		names := listUnequalGroupsOfFirstCome(t, cluster.Config{ClusterVersion: format.Version1})
+	t.Run("detects_an_advantage_of_the_bucket_shard", func(t *testing.T) {
+		names := listUnequalGroupsOfFirstCome(t, favorBucketShard)
 		if !slices.Contains(names, "on_bucket_shard=true") {
 			t.Errorf("the unequal groups are %q, expected on_bucket_shard=true among them", names)
 		}

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -36,10 +35,10 @@ type editedWorld struct {
 	world *topology.World
 }
 
-func startEditedWorld(t *testing.T, replicaCount int, version format.Version) *editedWorld {
+func startEditedWorld(t *testing.T, replicaCount int) *editedWorld {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.Config{
-		Directory: t.TempDir(), ClusterVersion: version, Regions: []cluster.Region{{Name: "europe", ReplicaCount: replicaCount, ShardCount: 2}},
+		Directory: t.TempDir(), Regions: []cluster.Region{{Name: "europe", ReplicaCount: replicaCount, ShardCount: 2}},
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), procedureTimeout)
 	t.Cleanup(cancel)
@@ -138,7 +137,7 @@ func (w *editedWorld) waitForVoter(node topology.NodeID) {
 }
 
 func TestRunningNodeVotesUntilItsSuccessorDoes(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	replaced := w.nodes[0]
 	w.requireReplacement(replaced.Name, provision.RemovalDeferred)
 	w.requireNoError(w.editTopology(func(*provision.Editor) error { return nil }))
@@ -174,18 +173,9 @@ func TestRunningNodeVotesUntilItsSuccessorDoes(t *testing.T) {
 	})
 }
 
-func TestRunningNodeIsNotRemovedByDefaultBeforeVersion3(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Version1)
-	machine := w.allocateMachines(1)[0]
-	w.waitForError("is running", func() error { return w.replaceNode(w.nodes[0].Name, machine, provision.RemovalDeferred) })
-	w.requireReplacement(w.nodes[0].Name, provision.RemovalImmediate)
-	w.startAddedNodes()
-	w.requireNoError(w.WaitUntilHealthy(w.ctx))
-}
-
 // A command that is killed between recording a version and publishing it leaves this directory.
 func TestRecordedRemovalIsWithdrawn(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	recorded, err := w.world.ReplaceNode(w.nodes[0].Name, w.allocateMachines(1)[0])
 	w.requireNoError(errors.Join(err, topology.SaveWorld(w.GetDirectory().GetWorldPath(), recorded), w.Kill(w.nodes[1].ID)))
 	w.requireNoError(w.editTopology(func(*provision.Editor) error { return nil }))
@@ -204,7 +194,7 @@ func TestRemovalThatMayHaveTakenEffectIsNotWithdrawn(t *testing.T) {
 		"two versions are ahead": {2, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := startEditedWorld(t, 3, format.Latest)
+			w := startEditedWorld(t, 3)
 			recorded := w.world
 			for index, machine := range w.allocateMachines(testCase.replacementCount) {
 				next, err := recorded.ReplaceNode(w.nodes[index].Name, machine)
@@ -244,7 +234,7 @@ func (w *editedWorld) acceptLossOfNode(lost topology.Node) error {
 }
 
 func TestUnpublishedRemovalOfTheOnlySurvivorIsWithdrawn(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	survivor, machine := w.nodes[0], w.allocateMachines(1)[0]
 	w.waitForError("no node accepted", func() error {
 		return w.editTopology(func(editor *provision.Editor) error {
@@ -271,7 +261,7 @@ func TestUnpublishedRemovalOfTheOnlySurvivorIsWithdrawn(t *testing.T) {
 }
 
 func TestCellRecoversFromItsDepartingNode(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	w.requireReplacement(w.nodes[0].Name, provision.RemovalDeferred)
 	w.requireNoError(errors.Join(w.Kill(w.nodes[1].ID), w.Kill(w.nodes[2].ID)))
 	for _, lost := range w.nodes[1:] {
@@ -284,7 +274,7 @@ func TestCellRecoversFromItsDepartingNode(t *testing.T) {
 
 // The removed node starts again, and another has its first copy of the topology.
 func TestPublishedRemovalIsNeverWithdrawn(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	initial := w.world
 	w.requireNoError(w.Kill(w.nodes[0].ID))
 	w.requireReplacement(w.nodes[0].Name, provision.RemovalImmediate)
@@ -300,7 +290,7 @@ func TestPublishedRemovalIsNeverWithdrawn(t *testing.T) {
 }
 
 func TestRecordedRemovalIsWithdrawnWhileItsSuccessorRuns(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	initial, machine := w.world, w.allocateMachines(1)[0]
 	w.requireNoError(w.Kill(w.nodes[0].ID))
 	// EditTopology starts the successor, which is then the only node with the new version.
@@ -352,7 +342,7 @@ func (w *editedWorld) serveAdminService(service sunreachv1.AdminServiceServer) (
 }
 
 func TestSuccessorThatAnswersLateWithDataIsNotWithdrawn(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	recorded, err := w.world.ReplaceNode(w.nodes[0].Name, w.allocateMachines(1)[0])
 	w.requireNoError(err)
 	recorded.FindLatestSuccessor().GRPCAddress = w.serveAdminService(&startedSuccessor{replicas: []*sunreachv1.ReplicaStatus{{AppliedIndex: 1}}})
@@ -371,7 +361,7 @@ func TestRepeatedReplacementKeepsItsRunningSuccessor(t *testing.T) {
 }
 
 func testRepeatedReplacement(t *testing.T, mode provision.RemovalMode, stoppedCount int) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	replaced, machine, successor := w.nodes[0], w.allocateMachines(1)[0], new(startedSuccessor)
 	for _, stopped := range w.nodes[:stoppedCount] {
 		w.requireNoError(w.Kill(stopped.ID))
@@ -397,7 +387,7 @@ func testRepeatedReplacement(t *testing.T, mode provision.RemovalMode, stoppedCo
 }
 
 func TestSuccessorWithReplicasProvesPublication(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	w.requireNoError(w.Kill(w.nodes[0].ID))
 	w.requireReplacement(w.nodes[0].Name, provision.RemovalImmediate)
 	w.startAddedNodes()
@@ -407,7 +397,7 @@ func TestSuccessorWithReplicasProvesPublication(t *testing.T) {
 }
 
 func TestInterruptedReplacementRecordsNothing(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	w.requireNoError(w.Pause(w.nodes[0].ID))
 	w.waitUntil(func() error { return w.GetAdmin().GetRegionStatus(w.ctx, w.world, 0).CheckNodeRemoval(w.nodes[0].Name) })
 	err := w.editTopology(func(editor *provision.Editor) error {
@@ -424,7 +414,7 @@ func TestInterruptedReplacementRecordsNothing(t *testing.T) {
 }
 
 func TestReplacementThatNeverStartedIsReplaced(t *testing.T) {
-	w := startEditedWorld(t, 5, format.Latest)
+	w := startEditedWorld(t, 5)
 	w.requireNoError(errors.Join(w.Kill(w.nodes[3].ID), w.Kill(w.nodes[4].ID)))
 	w.waitUntilSilent(w.nodes[3])
 	w.requireReplacement(w.nodes[3].Name, provision.RemovalDeferred)
@@ -446,7 +436,7 @@ func (w *editedWorld) rebalanceRegion() error {
 }
 
 func TestCellThatNeverStartedIsRemoved(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	w.requireNoError(w.addCell(w.allocateMachines(3)))
 	w.waitForError("has not started", w.rebalanceRegion)
 	// As if the cell had been lost when a move to it began.
@@ -457,15 +447,8 @@ func TestCellThatNeverStartedIsRemoved(t *testing.T) {
 	w.requireNoError(w.GetAdmin().WaitUntilHealthy(w.ctx, w.world))
 }
 
-func TestNoShardMovesInVersion1(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Version1)
-	w.requireNoError(w.addCell(w.allocateMachines(3)))
-	w.startAddedNodes()
-	w.waitForError("upgrade finalize", w.rebalanceRegion)
-}
-
 func TestDirectoryAdoptsAnotherCopysTopologyOfTheSameVersion(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	unpublished, err := w.world.AddCell(0, w.allocateMachines(3))
 	w.requireNoError(errors.Join(err, w.addCell(w.allocateMachines(3))))
 	published := w.world
@@ -477,7 +460,7 @@ func TestDirectoryAdoptsAnotherCopysTopologyOfTheSameVersion(t *testing.T) {
 }
 
 func TestExportIncludesADepartingNode(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	w.requireReplacement(w.nodes[0].Name, provision.RemovalDeferred)
 	w.waitUntil(func() error {
 		var exportCount atomic.Int64
@@ -495,7 +478,7 @@ func TestExportIncludesADepartingNode(t *testing.T) {
 }
 
 func TestRepeatedReplacementRejectsTheAddressOfAnotherNode(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	name, machine := w.nodes[0].Name, w.allocateMachines(1)[0]
 	other := topology.Machine{Host: machine.Host, Port: w.nodes[1].GetFirstPort()}
 	// The first mode leaves the node departing, and the second removes it.
@@ -509,7 +492,7 @@ func TestRepeatedReplacementRejectsTheAddressOfAnotherNode(t *testing.T) {
 }
 
 func TestReplacementIsRepeatableWithoutTheReplacedNodesDirectory(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	replaced, machine := w.nodes[0], w.allocateMachines(1)[0]
 	w.requireNoError(errors.Join(w.Kill(replaced.ID), os.RemoveAll(w.GetDirectory().GetNodePath(replaced.Name))))
 	replaceNode := func() error { return w.replaceNode(replaced.Name, machine, provision.RemovalImmediate) }
@@ -518,7 +501,7 @@ func TestReplacementIsRepeatableWithoutTheReplacedNodesDirectory(t *testing.T) {
 }
 
 func TestRollingRestartFollowsAReplacement(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	var restartedIDs []topology.NodeID
 	restart := admin.RollingRestart{ReportProgress: func(message string) { t.Log(message) }, RestartNode: func(ctx context.Context, node topology.Node) error {
 		restartedIDs = append(restartedIDs, node.ID)

@@ -8,14 +8,13 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/operator/provision"
 	"github.com/sulvane/sunreach/internal/process/node"
 )
 
 func TestAddedNodeCanStartOnlyOnceItsTopologyIsRecorded(t *testing.T) {
-	w := startEditedWorld(t, 3, format.Latest)
+	w := startEditedWorld(t, 3)
 	machines := w.allocateMachines(3)
 	next, err := w.world.AddCell(0, machines)
 	w.requireNoError(err)

@@ -80,7 +80,7 @@ func runRollbackCases(t *testing.T, versions []format.Version, body func(*testin
 	}
 }
 
-var versionsWithReceipts, versionsWithMarks = []format.Version{format.Version2, format.Latest}, []format.Version{format.Latest}
+var versionsWithReceipts, versionsWithMarks = allVersions, []format.Version{format.Latest}
 
 func (s *script) getState(shard topology.ShardID) *economy.State {
 	return s.findLeader(shard).process.engine.GetState(shard)
@@ -266,27 +266,6 @@ func TestEveryCellOfLargeRegionIsAsked(t *testing.T) {
 	})
 }
 
-// Version 1 has only sequence numbers, so the first transfer's acknowledgement is the first evidence.
-func TestShardOfVersion1OnOldDisksStopsAtItsFirstAcknowledgement(t *testing.T) {
-	runRollbackCases(t, []format.Version{format.Version1}, func(t *testing.T, c rollbackCase) {
-		c.runUntilHalted(t, 3, func(s *script) {
-			s.loseThreeTransfers(func() {})
-			s.requireTransfers(s.sender, 1)
-			for range 2 {
-				s.runFor(5 * time.Second)
-				s.requireNoError(s.checkWriteRefused())
-				leader := s.findLeader(s.shard)
-				if leader.process.engine.GetStatus().Replicas[0].HaltReason == "" {
-					s.failRun("node=%d reports no halt", leader.id)
-				}
-				// The next leader must find it too.
-				s.restartAfterDowntime([]*machine{leader}, 2*time.Second, func() {})
-			}
-			s.raiseClusterVersion()
-		})
-	})
-}
-
 func TestIsolatedRegionServesAfterRestartOnItsCurrentDisks(t *testing.T) {
 	reportFailures(t, runCaseVariant(2, func(s *script) {
 		heal := s.cutRegions()
@@ -330,15 +309,5 @@ func TestIsolatedShardOnOldDisksRefusesWrites(t *testing.T) {
 	newRollbackCase(directSeed, format.Latest, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
 		s.loseThreeTransfers(func() { s.isolateFirstCell() })
 		expectedfailure.Require(t, "K2", s.checkWriteRefused())
-	})
-}
-
-// Marks are messages, which the rules of the released versions do not have.
-func TestShardWithoutMessagesOnOldDisksRefusesWritesBeforeVersion3(t *testing.T) {
-	runRollbackCases(t, []format.Version{format.Version1, format.Version2}, func(t *testing.T, c rollbackCase) {
-		c.runWithoutAudit(t, func(s *script) {
-			s.loseMint(func() {})
-			expectedfailure.Require(t, "K2", s.checkWriteRefused())
-		})
 	})
 }

@@ -234,17 +234,13 @@ func newRegion(index, machineCount, shardCount int) topology.RegionSpecification
 }
 
 // drawRegions returns one to three regions, or rarely five. The first may have a
-// cell of five, or two cells to move shards between. A world that starts at
-// format.Version1 has at most four, since those rules misread the ID of an auction
-// of a drop from a later region.
+// cell of five, or two cells to move shards between.
 func (o Options) drawRegions(random source) []topology.RegionSpecification {
 	machineCount := drawElement(random, []int{3, 3, 5, 6})
 	regions := []topology.RegionSpecification{newRegion(0, machineCount, machineCount/3+random.IntN(2))}
 	otherCount := drawElement(random, []int{0, 0, 1, 1, 1, 2})
 	if random.drawBool(0.06) {
-		if otherCount = 4; o.initialVersion == format.Version1 {
-			otherCount--
-		}
+		otherCount = 4
 	}
 	for range otherCount {
 		regions = append(regions, newRegion(len(regions), 3, 1+random.IntN(2)))
@@ -257,7 +253,7 @@ func (s *simulation) buildWorld(regions []topology.RegionSpecification, initialV
 	s.world, err = topology.BuildWorld(regions)
 	s.requireNoError(err)
 	s.world.Epoch = 1
-	s.world.SetInitialClusterVersion(initialVersion)
+	s.world.ClusterVersion = initialVersion
 	s.catalogFile = []byte(s.drawCatalogFile())
 	s.catalog, err = catalog.Parse(s.catalogFile)
 	s.requireNoError(err)

@@ -1,15 +1,12 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
-	"github.com/sulvane/sunreach/internal/economy/outbox"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 )
 
@@ -92,32 +89,9 @@ func TestSettlementFromOldDisksDoesNotCrashItsDestination(t *testing.T) {
 	})
 }
 
-func TestRetransmittedSettlementNamesNoUnknownHold(t *testing.T) {
-	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
-		c.runWithoutAudit(t, func(s *script) {
-			rival, listingID, destination := s.createPlayer(s.shard, 2000), s.requireAuction(time.Hour), s.getShard(s.receiver)
-			s.requireBid(s.receiver, listingID, 20)
-			s.awaitRecovery()
-			s.network.cutLinks(s.machines[3:], s.machines[:3], true)
-			s.requireBid(rival, listingID, 50)
-			s.runFor(time.Second)
-			messages, state := s.getState(s.shard).Outbox(), s.getState(destination)
-			_, last := messages.GetRange(destination, outbox.LaneMarket)
-			refund := messages.Read(destination, outbox.LaneMarket, last, 1<<10)
-			if hasUnallocated, hasReleased := state.FindUnknownHolds(refund); hasUnallocated || hasReleased {
-				s.failRun("the applied refund has hasUnallocated=%t hasReleased=%t", hasUnallocated, hasReleased)
-			}
-			refund.FirstSequence++
-			if hasUnallocated, hasReleased := state.FindUnknownHolds(refund); hasUnallocated || !hasReleased {
-				s.failRun("a second refund has hasUnallocated=%t hasReleased=%t", hasUnallocated, hasReleased)
-			}
-		})
-	})
-}
-
 // A settlement names its hold only by ID, which the old disks assign again, here to a bid on a local auction.
-func TestSettlementOfLostHoldLeavesOtherHoldsBeforeVersion3(t *testing.T) {
-	newRollbackCase(directSeed, format.Version1, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
+func TestSettlementOfLostHoldLeavesOtherHolds(t *testing.T) {
+	newRollbackCase(directSeed, format.OldestServing, newRegion(0, 3, 1), newRegion(1, 3, 1)).runWithoutAudit(t, func(s *script) {
 		bidder, listingID := s.createPlayer(s.shard, 2000), s.requireAuction(time.Hour)
 		var heal func()
 		s.loseBid(func() { heal = s.isolateFirstCell() })
@@ -128,10 +102,8 @@ func TestSettlementOfLostHoldLeavesOtherHoldsBeforeVersion3(t *testing.T) {
 		}
 		heal()
 		s.runFor(10 * time.Second)
-		var failure error
 		if countHolds() == 0 {
-			failure = fmt.Errorf("the settlement of a lost bid of player=%s has released the leading bid of player=%s", s.sender, bidder)
+			s.failRun("the settlement of a lost bid of player=%s has released the leading bid of player=%s", s.sender, bidder)
 		}
-		expectedfailure.Require(t, "K35", failure)
 	})
 }

@@ -7,11 +7,12 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 )
 
-// upgradeSeedInterval is the share of the seeds whose world starts at each released version.
-const upgradeSeedInterval = 4
-
+// getInitialVersion starts every fourth seed at the released version, from which it upgrades.
 func getInitialVersion(seed uint64) format.Version {
-	return [upgradeSeedInterval]format.Version{format.Version1, format.Latest, format.Version2, format.Latest}[seed%upgradeSeedInterval]
+	if seed%4 == 0 {
+		return format.OldestServing
+	}
+	return format.Latest
 }
 
 // findShardOutside returns a description of a running replica whose version is outside [oldest, latest], or "".
@@ -33,7 +34,7 @@ func (s *simulation) findShardOutside(oldest, latest format.Version) string {
 // operator's topology keeps the old cluster version, as a world directory does.
 func (s *simulation) scheduleFinalization(duration time.Duration) {
 	s.scheduleAfter(s.random.drawDuration(0, duration), func() {
-		if problem := s.findShardOutside(format.Version1, s.world.GetClusterVersion()); problem != "" {
+		if problem := s.findShardOutside(format.Oldest, s.world.GetClusterVersion()); problem != "" {
 			s.failRun("before the finalization, %s", problem)
 		}
 		s.result.FaultCounts["finalization"]++

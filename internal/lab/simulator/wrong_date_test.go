@@ -13,7 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
 
-var allVersions = []format.Version{format.Version1, format.Version2, format.Latest}
+var allVersions = []format.Version{format.OldestServing, format.Latest}
 
 // runDateCases runs body in worlds of two and of three regions.
 func runDateCases(t *testing.T, versions []format.Version, body func(*testing.T, *script)) {
@@ -207,14 +207,13 @@ func TestIsolatedCellWithWrongDateKeepsItsAuctionOpen(t *testing.T) {
 	})
 }
 
-// An entry of version 1 has one time for new keys and for retention.
-func TestIsolatedCellOfVersion1WithWrongDateKeepsItsLedger(t *testing.T) {
-	runRollbackCases(t, []format.Version{format.Version1}, func(t *testing.T, c rollbackCase) {
+func TestIsolatedCellWithWrongDateKeepsItsLedger(t *testing.T) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
 			s.setDefaultLedgerRetention()
 			s.startIsolatedWithWrongDate()
 			s.runFor(time.Minute)
-			expectedfailure.Require(t, "K5", s.checkLedgerRetained(s.sender))
+			s.requireNoError(s.checkLedgerRetained(s.sender))
 		})
 	})
 }
@@ -238,15 +237,15 @@ func TestCellWithWrongDateTakesTheTimeOfTheOnlyOtherRegion(t *testing.T) {
 	}
 }
 
-func TestWrongDateOfOneOfTwoRegionsPrunesNoLedgerOfVersion1(t *testing.T) {
-	runRollbackCases(t, []format.Version{format.Version1}, func(t *testing.T, c rollbackCase) {
+func TestWrongDateOfOneOfTwoRegionsPrunesNoLedger(t *testing.T) {
+	runRollbackCases(t, allVersions, func(t *testing.T, c rollbackCase) {
 		c.runWithoutAudit(t, func(s *script) {
 			s.setDefaultLedgerRetention()
 			s.cellClockLead = clockError
 			s.restartFirstCell(clockError)
 			s.beginWrite(s.sender, transferFormat, s.receiver, 1)
 			s.runFor(time.Minute)
-			expectedfailure.Require(t, "K5", errors.Join(s.checkLedgerRetained(s.sender), s.checkLedgerRetained(s.receiver)))
+			s.requireNoError(errors.Join(s.checkLedgerRetained(s.sender), s.checkLedgerRetained(s.receiver)))
 		})
 	})
 }

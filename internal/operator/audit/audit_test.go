@@ -75,6 +75,9 @@ func (s *testShard) applyWrite(request *sunreachv1.WriteRequest) command.Result 
 	if failure != nil {
 		s.Fatal(failure)
 	}
+	if s.version == format.Version1 {
+		translated.IsVariantKnown, translated.OperatorRequest = false, nil // The first release had neither field.
+	}
 	var evidence []byte
 	if lookUpKey := s.state.PrepareLookup(command.Peek(translated.Append(nil))); lookUpKey != nil {
 		var err error

@@ -54,8 +54,12 @@ func TestLostKeyIsFoundUntilItExpires(t *testing.T) {
 // Version 1 recorded nothing from which one replica could tell how many keys it should have.
 func TestPartialLossOfVersion1KeysIsFound(t *testing.T) {
 	records := newAgedShard(t, format.Version1, 1)
+	west, damaged := newTestShard(t, 1).takeCheckpoint(), deleteRecords(t, records, listRecordKeys(t, records, "hT")[0])
+	if violations := runAudit(t, west, records, damaged).Violations; len(violations) != 1 || !strings.Contains(violations[0], "replicas differ") {
+		t.Errorf("the audit of two replicas has violations=%q, expected that they differ", violations)
+	}
 	var failure error
-	if runAudit(t, newTestShard(t, 1).takeCheckpoint(), deleteRecords(t, records, listRecordKeys(t, records, "hT")[0])).ViolationCount == 0 {
+	if runAudit(t, west, damaged).ViolationCount == 0 {
 		failure = errors.New("the audit of one replica passes without one key of version 1")
 	}
 	expectedfailure.Require(t, "K22", failure)

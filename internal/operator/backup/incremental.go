@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sulvane/sunreach/internal/base/durable"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 )
@@ -43,8 +42,8 @@ func (b *Backup) listBaseShards(ctx context.Context, world *topology.World) (map
 	if world.Epoch != b.World.Epoch {
 		return nil, fmt.Errorf("base %q is a backup of epoch=%d, but the world has epoch=%d; take a backup without a base", b.directory, b.World.Epoch, world.Epoch)
 	}
-	if version := world.GetClusterVersion(); version < format.Version2 {
-		return nil, fmt.Errorf("a backup with a base needs cluster version %d, but the world has version %d", format.Version2, version)
+	if err := world.GetClusterVersion().CheckServing(); err != nil {
+		return nil, err
 	}
 	summaries := make([]ledger.PageSummary, len(b.Shards))
 	readers, ctx := errgroup.WithContext(ctx)

@@ -88,6 +88,9 @@ func TestRowsAppendedToImportOfEarlierReleaseConflict(t *testing.T) {
 		failure = fmt.Errorf("%d items are minted, expected 256 and key_conflict", world.mintedCount)
 	}
 	expectedfailure.Require(t, "restore-2", failure)
+	if _, err := world.importText(t, fileHeader+formatRows(item, 1, 300)); err != nil || world.mintedCount != 300 {
+		t.Errorf("after a repetition: %d items, error = %v, expected one for each of 300 rows", world.mintedCount, err)
+	}
 }
 
 func TestStoppedImportCountsOutstandingPlayers(t *testing.T) {

@@ -100,6 +100,8 @@ func (e *Editor) reconcileWorld(ctx context.Context) (err error) {
 	switch {
 	case err != nil:
 		return err
+	case running.GetClusterVersion() < format.OldestServing:
+		return running.GetClusterVersion().CheckServing()
 	case running.Epoch != e.world.Epoch:
 		return fmt.Errorf("directory %q has epoch %d, but the running world has epoch %d", e.directory, e.world.Epoch, running.Epoch)
 	case running.Version < e.world.Version:
@@ -378,10 +380,6 @@ func (e *Editor) moveShards(ctx context.Context, region topology.RegionID, planM
 
 // checkDestination returns an error if no shard may move to cell, or if it is unused and its nodes do not start.
 func (e *Editor) checkDestination(ctx context.Context, cell *topology.Cell) error {
-	// In version 1 a voter leaves without becoming a learner, so a restarted replica does not wait for its report.
-	if version := e.world.GetClusterVersion(); version < format.Version2 {
-		return fmt.Errorf("in cluster version %d a move can lose acknowledged writes; run `sunreach upgrade finalize` first", version)
-	}
 	if len(cell.Shards) > 0 {
 		return nil
 	}

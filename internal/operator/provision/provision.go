@@ -23,7 +23,6 @@ import (
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
 	"github.com/sulvane/sunreach/internal/base/durable"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/tomlfile"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/clients/profile"
@@ -106,7 +105,7 @@ func (d Directory) writeWorld(world *topology.World, options Options) error {
 		return err
 	}
 	clientProfile := &profile.Profile{AuthorityCertificate: string(authority.GetCertificatePEM())}
-	if err := d.issueProfileTokens(clientProfile, world.GetClusterVersion() >= format.Version2); err != nil {
+	if err := d.issueProfileTokens(clientProfile, true); err != nil {
 		return err
 	}
 	return d.saveWorld(world, clientProfile)

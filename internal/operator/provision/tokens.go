@@ -48,7 +48,7 @@ func (d Directory) VerifyToken(token string) (*auth.Principal, error) {
 	return verifier.Verify(token)
 }
 
-// issueProfileTokens sets the tokens of target. The first release cannot read a profile that has a game server's.
+// issueProfileTokens sets the tokens of target. A renewal adds no game server's token to a profile that has none.
 func (d Directory) issueProfileTokens(target *profile.Profile, includesGameServer bool) (err error) {
 	target.Token, err = d.IssueToken(auth.Claims{Role: auth.RoleOperator, Subject: "operator"}, profileTokenLifetime)
 	if err == nil && includesGameServer {

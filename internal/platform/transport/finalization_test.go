@@ -16,7 +16,7 @@ import (
 func TestFinalizationClosesConnectionsThatOpenedAfterThePromise(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	n.configs[0].World.ClusterVersion = 0
+	n.configs[0].World.ClusterVersion = format.OldestServing
 	first, second := n.startEndpoints(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()

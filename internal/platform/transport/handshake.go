@@ -84,7 +84,7 @@ func (t *Transport) validateHello(message hello) error {
 // does not, it has adopted the version from this node's hello, and its redial succeeds.
 func (t *Transport) adoptPeerVersion(current *connection, message hello) error {
 	if own := t.raiseClusterVersion(uint32(message.Version), current); uint32(message.Version) < own {
-		return fmt.Errorf("%w: node %d has cluster version=%d, but the world is finalized at version %d",
+		return fmt.Errorf("%w: node %d has cluster version=%d, but the world is finalized at version %d; if this repeats, install a later binary on that node",
 			errIncompatiblePeer, message.From, message.Version, own)
 	}
 	return nil
@@ -103,7 +103,7 @@ func (t *Transport) startHandshake(ctx context.Context, dialed *connection, remo
 	if !stopAbort() {
 		err = ctx.Err()
 	}
-	if err == nil && remote.isRemoteRegion && class <= classStream && t.clusterVersion.Load() >= uint32(format.Version2) {
+	if err == nil && remote.isRemoteRegion && class <= classStream {
 		address.ConnectionID = rand.Uint64()
 		t.startChunks(dialed, remote, class, address.ConnectionID)
 		class |= flagChunked

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// From format.Version2, a connection between regions is a sequence of chunks. Each
+// A connection between regions is a sequence of chunks. Each
 // has a header on the connection itself, and its content either after the header or
 // on a stripe: a further, one-way connection that the sender has dialed. The headers
 // give the order, so the receiver has no reordering buffer besides the kernel's.

@@ -8,18 +8,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/lab/wan"
 	"github.com/sulvane/sunreach/internal/platform/transport"
 )
 
 // newNarrowNetwork returns a network whose writes block, and whose nodes keep the host's congestion control.
-func newNarrowNetwork(t *testing.T, version format.Version) *network {
+func newNarrowNetwork(t *testing.T) *network {
 	n := newNetwork(t)
 	n.enableTLS(t)
 	n.emulator.SetConditions(0, 1, wan.Conditions{RoundTrip: 10 * time.Millisecond, Jitter: 10 * time.Millisecond, LossRatio: 0.01, BitsPerSecond: 16e6})
 	for index := range n.configs {
-		n.configs[index].World.ClusterVersion, n.configs[index].UsesHostCongestionControl = version, true
+		n.configs[index].UsesHostCongestionControl = true
 	}
 	return n
 }
@@ -48,7 +47,7 @@ func exchangeFrames(t *testing.T, from, to *endpoint, firstIndex, count int) {
 
 func TestFramesKeepTheirOrderWhileStripesOpenAndClose(t *testing.T) {
 	t.Parallel()
-	first, second := newNarrowNetwork(t, format.Version2).startEndpoints(t)
+	first, second := newNarrowNetwork(t).startEndpoints(t)
 	const batchCount = 40
 	index := 0
 	for deadline := time.Now().Add(testTimeout); first.GetStatistics().StripeCount == 0; index += batchCount {
@@ -69,18 +68,10 @@ func TestFramesKeepTheirOrderWhileStripesOpenAndClose(t *testing.T) {
 	}
 }
 
-func TestVersion1OpensNoStripe(t *testing.T) {
-	t.Parallel()
-	first, second := newNarrowNetwork(t, format.Version1).startEndpoints(t)
-	if exchangeFrames(t, first, second, 0, 60); first.GetStatistics().StripeCount != 0 {
-		t.Errorf("stripe_count=%d; expected none, because a binary of version 1 refuses them", first.GetStatistics().StripeCount)
-	}
-}
-
 // A feed's source writes on a stream that its subscriber has dialed.
 func TestAcceptorOfAStreamOpensStripesAndClosesThemWithIt(t *testing.T) {
 	t.Parallel()
-	first, second := newNarrowNetwork(t, format.Version2).startEndpoints(t)
+	first, second := newNarrowNetwork(t).startEndpoints(t)
 	dialed, err := first.DialStream(t.Context(), 2)
 	if err != nil {
 		t.Fatal(err)

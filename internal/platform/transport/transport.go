@@ -41,7 +41,7 @@ const (
 	// classSpare marks a connection that only prepares a spare session.
 	classSpare = classStream + 1
 
-	// From format.Version2, a dialer may add one of these flags to the class in its
+	// A dialer may add one of these flags to the class in its
 	// hello. They mark a connection that carries chunks, and a stripe of one.
 	flagChunked Class = 1 << 7
 	flagStripe  Class = 1 << 6

@@ -7,7 +7,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/service/synchronous"
@@ -35,7 +34,7 @@ func (n *Node) pollCatalog(ctx context.Context, knownChecksum uint64) uint64 {
 	world, hasReplica := n.GetWorld(), false
 	_, cell := world.FindNode(n.config.NodeID)
 	err := n.loop.execute(ctx, func() { hasReplica = n.loop.engine.HasReplica() })
-	if err != nil || hasReplica || cell == nil || world.GetClusterVersion() < format.Version2 {
+	if err != nil || hasReplica || cell == nil {
 		return 0
 	}
 	fetched, checksum, err := fetchCatalog(knownChecksum, func(request *sunreachv1.ReadCatalogRequest) *sunreachv1.CatalogPart {

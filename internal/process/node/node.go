@@ -116,7 +116,7 @@ func runOnce(ctx context.Context, config Config, governor *parallelism.Governor,
 		return err
 	}
 	defer disk.Close()
-	if err := disk.Log.RaiseVersion(world.GetClusterVersion()); err != nil {
+	if world, err = openClusterVersion(world, disk.Log, config.WorldFile, logger); err != nil {
 		return err
 	}
 

@@ -10,7 +10,6 @@ import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/client"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/clients/admin"
 	"github.com/sulvane/sunreach/internal/lab/cluster"
 	"github.com/sulvane/sunreach/internal/lab/cluster/clustertest"
@@ -21,10 +20,10 @@ const assetsWithAdditions = `assets = [
   { id = 9002, name = "rapier", display_name = "Épée of the Bear", kind = "stackable", category = "fencing" },`
 
 // A cut keeps a catalog update from lateRegion, while a third region sends it the new assets.
-// From format.Version3 the third region would relay the update first.
+// That region relays the update first.
 func TestDerivedDataConvergesAfterLateCatalogUpdate(t *testing.T) {
 	const lateRegion, sender, recipient = "oceania", remoteRegion + ":1", "oceania:2"
-	running := clustertest.Start(t, cluster.Config{ClusterVersion: format.Version2, Regions: []cluster.Region{
+	running := clustertest.Start(t, cluster.Config{Regions: []cluster.Region{
 		{Name: homeRegion, ShardCount: 1}, {Name: remoteRegion, ShardCount: 1}, {Name: lateRegion, ShardCount: 1},
 	}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -54,8 +53,8 @@ func TestDerivedDataConvergesAfterLateCatalogUpdate(t *testing.T) {
 	writeUntilAccepted(&sunreachv1.WriteRequest{Player: sender, Operation: &sunreachv1.WriteRequest_Transfer{Transfer: &sunreachv1.Transfer{Recipient: recipient, Amounts: amounts}}})
 	w.requireNoError(admin.PollUntil(ctx, func() error {
 		player, err := w.session.Read(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetPlayer{GetPlayer: &sunreachv1.GetPlayerRequest{Player: recipient}}})
-		if !strings.Contains(player.String(), "#9001") {
-			return fmt.Errorf("player = %v, expected a balance of an asset that its shard does not know: err=%w", player, err)
+		if !strings.Contains(player.String(), "pearls") {
+			return fmt.Errorf("player = %v, expected a balance of a new asset: err=%w", player, err)
 		}
 		return nil
 	}))

@@ -60,16 +60,14 @@ func TestEscapedKeyHeaderHasTheSpellingThatOtherBinariesRecord(t *testing.T) {
 
 func TestCheckThatAReleaseLacksSparesTheRetryOfARecordedWrite(t *testing.T) {
 	const dropFields = `"create_drop": {"item": "sunblade", "currency": "gold", "price": 1, "stock_count": 1, "region_weights": [{"region": "europe", "weight": 1}]}`
-	const catalogFields = `"update_catalog": {"catalog_toml": "assets = [{ id = 1, name = 'gold', kind = 'currency' }]"}`
 	transferFields := transferJSON[1 : len(transferJSON)-1]
 	for _, testCase := range []struct {
 		version             format.Version
 		path, body, message string
 		headers             []string
 	}{
-		{format.Version2, "/v1/write", `{"idempotency_key": %q, ` + dropFields + `}`, "has no weight", nil},
+		{format.OldestServing, "/v1/write", `{"idempotency_key": %q, ` + dropFields + `}`, "has no weight", nil},
 		{format.Latest, "/v1/batch", `{"write_ids": [1], "writes": [{"idempotency_key": %q, ` + dropFields + `}]}`, "has no weight", nil},
-		{format.Version1, "/v1/write", `{"idempotency_key": %q, ` + catalogFields + `}`, "catalog_toml", nil},
 		{format.Latest, "/v1/write?trace=1", `{"idempotency_key": %q, ` + transferFields + `}`, "is unknown", nil},
 		{format.Latest, "/v1/write", `{"idempotency_key": %q, ` + transferFields + `}`, "printable ASCII", []string{"Idempotency-Key", "cl\u00e9"}},
 	} {

@@ -5,19 +5,12 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 )
 
 func TestOnlyAnotherSpellingOfAnOpaqueKeyHasACanonicalKey(t *testing.T) {
-	t.Run("version=2", func(t *testing.T) { checkKeySpellings(t, format.Version2) })
-	t.Run("version=3", func(t *testing.T) { checkKeySpellings(t, format.Version3) })
-}
-
-func checkKeySpellings(t *testing.T, version format.Version) {
-	hasVariants := version >= format.Version3
-	translator := Translator{Layout: topology.Layout{{Name: "east", ShardCount: 1}}, Catalog: catalog.GetDefault(), Version: version}
+	translator := Translator{Layout: topology.Layout{{Name: "east", ShardCount: 1}}, Catalog: catalog.GetDefault()}
 	for _, test := range []struct{ key, expectedCanonicalKey, expectedVariantKey string }{
 		{"0192F0C1-7A2B-4CDE-8F01-23456789ABCD", "0192f0c1-7a2b-4cde-8f01-23456789abcd", ""},
 		{"0192f0c1-7a2b-4cde-8f01-23456789abcd", "", "0192F0C1-7A2B-4CDE-8F01-23456789ABCD"},
@@ -41,10 +34,10 @@ func checkKeySpellings(t *testing.T, version format.Version) {
 		if translated.CanonicalKey != expected {
 			t.Errorf("key=%q has CanonicalKey=%v, expected %v", test.key, translated.CanonicalKey, expected)
 		}
-		if expected = (command.KeyID{}); hasVariants && test.expectedVariantKey != "" {
+		if expected = (command.KeyID{}); test.expectedVariantKey != "" {
 			expected = command.NewKeyID(translated.Player, test.expectedVariantKey)
 		}
-		if translated.VariantKey != expected || translated.IsVariantKnown != (hasVariants && !translated.Key.IsTimed()) {
+		if translated.VariantKey != expected || translated.IsVariantKnown != !translated.Key.IsTimed() {
 			t.Errorf("key=%q has VariantKey=%v and IsVariantKnown=%t, expected %v", test.key, translated.VariantKey, translated.IsVariantKnown, expected)
 		}
 	}

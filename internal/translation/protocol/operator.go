@@ -11,7 +11,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/trail"
@@ -50,7 +49,7 @@ func (t *Translator) encodeOperatorRequest(request *sunreachv1.WriteRequest) []b
 }
 
 // translateUpdateCatalog leaves the comparison with the current catalog to the shard, which orders
-// the updates and knows a retry. A shard of format.Version1 cannot tell which keys were omitted.
+// the updates and knows a retry.
 func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 	c, file := t.beginOperation(command.OperationUpdateCatalog), []byte(update.GetCatalogToml())
 	parseFile := catalog.Parse
@@ -71,12 +70,8 @@ func (t *Translator) translateUpdateCatalog(update *sunreachv1.UpdateCatalog) {
 		if c.Text, err = hex.DecodeString(update.GetMergedSha256()); err != nil || len(c.Text) != sha256.Size {
 			t.failField("merged_sha256", "=%s must have 64 hexadecimal digits", quote(update.GetMergedSha256()))
 		}
-	case t.Version >= format.Version2:
-		c.CatalogOmissions, c.IsPruningConfirmed = omissions, update.GetConfirmPruning()
 	default:
-		if err := catalog.CheckChanges(t.Catalog.ListChanges(next, omissions, t.Version), update.GetConfirmPruning(), confirmationFieldName); err != nil {
-			t.failUnlessRecorded("catalog_toml", ": %v", err)
-		}
+		c.CatalogOmissions, c.IsPruningConfirmed = omissions, update.GetConfirmPruning()
 	}
 }
 

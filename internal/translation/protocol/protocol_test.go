@@ -142,9 +142,15 @@ func TestCatalogUpdateNeitherResetsNorPrunesSilently(t *testing.T) {
 		{CatalogToml: shorter}:                          "confirm with confirm_pruning",
 		{CatalogToml: shorter, ConfirmPruning: true}:    "",
 	} {
-		_, failure := newTranslator().TranslateWrite(&sunreachv1.WriteRequest{IdempotencyKey: "k", Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}})
-		if (failure == nil) != (expected == "") || failure != nil && !strings.Contains(failure.Error(), expected) {
-			t.Errorf("error = %v, expected %q", failure, expected)
+		translator := newTranslator()
+		translated, failure := translator.TranslateWrite(&sunreachv1.WriteRequest{IdempotencyKey: "k", Operation: &sunreachv1.WriteRequest_UpdateCatalog{UpdateCatalog: update}})
+		if failure != nil {
+			t.Fatal(failure)
+		}
+		// The shard makes this comparison, with what the command carries.
+		err := catalog.CheckChanges(translator.listCatalogChanges(translated), translated.IsPruningConfirmed, confirmationFieldName)
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected %q", err, expected)
 		}
 	}
 }

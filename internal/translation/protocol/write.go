@@ -6,7 +6,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -61,17 +60,13 @@ func (t *Translator) TranslateWrite(request *sunreachv1.WriteRequest) (*command.
 		return nil, t.failure
 	}
 	c.Key = command.NewKeyID(c.Player, request.GetIdempotencyKey())
-	if t.Version >= format.Version2 {
-		// Every spelling of a UUIDv7 already has the same ID.
-		if !c.Key.IsTimed() {
-			c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
-			if c.IsVariantKnown = t.Version >= format.Version3; c.IsVariantKnown {
-				c.VariantKey = command.NewVariantKeyID(c.Player, request.GetIdempotencyKey())
-			}
-		}
-		if t.IsOperatorAction(c.Operation) {
-			c.OperatorRequest = t.encodeOperatorRequest(request)
-		}
+	// Every spelling of a UUIDv7 already has the same ID.
+	if !c.Key.IsTimed() {
+		c.CanonicalKey = command.NewCanonicalKeyID(c.Player, request.GetIdempotencyKey())
+		c.VariantKey, c.IsVariantKnown = command.NewVariantKeyID(c.Player, request.GetIdempotencyKey()), true
+	}
+	if t.IsOperatorAction(c.Operation) {
+		c.OperatorRequest = t.encodeOperatorRequest(request)
 	}
 	c.LeaseEpoch = request.GetLeaseEpoch()
 	c.HasExpectedVersion, c.ExpectedVersion = request.ExpectedVersion != nil, request.GetExpectedVersion()

@@ -9,7 +9,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/holdings"
 )
@@ -32,10 +31,6 @@ const (
 
 	// endKey follows the keys of every list.
 	endKey = math.MaxUint64
-
-	// The next page in format.Version1 may come from a leader whose token is only cursorAvailable.
-	// So the first page has all of the other lists, up to a size at which the response still fits in a message.
-	version1ListSizeBytes = 256 << 10
 )
 
 // parsePlayerCursor reads a value written by formatToken.
@@ -85,12 +80,8 @@ func (r *Reader) fillPlayer(response *sunreachv1.Player, owner *holdings.Player,
 	next := playerCursor{endKey, endKey, endKey, endKey, endKey, endKey, endKey, endKey}
 	next[cursorAvailable] = r.encodeInventoryPage(owner, filter, cursor[cursorAvailable], pageSize)
 	response.ProtoReflect().SetUnknown(bytes.Clone(r.encodedRows))
-	claimableBudget, budget := newPageBudget(pageSize), newPageBudget(min(pageSize, defaultPageSize))
-	if r.Version < format.Version2 {
-		claimableBudget = pageBudget{math.MaxInt, version1ListSizeBytes}
-		budget = claimableBudget
-	}
-	response.Claimable = r.buildClaimable(owner, &cursor, &next, claimableBudget)
+	budget := newPageBudget(min(pageSize, defaultPageSize))
+	response.Claimable = r.buildClaimable(owner, &cursor, &next, newPageBudget(pageSize))
 	if len(filter) == 0 {
 		response.PendingRequests, next[cursorPending] = r.buildPendingRequests(owner, cursor[cursorPending], budget)
 		if !request.GetIncludeListings() {

@@ -2,7 +2,6 @@ package queries
 
 import (
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/idempotency"
@@ -31,9 +30,7 @@ func (r *Reader) queryRequestStatus(request *sunreachv1.GetRequestStatusRequest)
 	}
 	formatter, key := r.getFormatter(), request.GetIdempotencyKey()
 	lookups := statusLookup{spelledID: command.NewKeyID(player, key), canonicalID: command.NewCanonicalKeyID(player, key), byID: map[command.KeyID]keyLookup{}}
-	if r.Version >= format.Version3 { // Before that, a write would not find the variant's record.
-		lookups.variantID = command.NewVariantKeyID(player, key)
-	}
+	lookups.variantID = command.NewVariantKeyID(player, key)
 	needsDisk := false
 	for _, spelling := range [...]command.KeyID{lookups.spelledID, lookups.canonicalID, lookups.variantID} {
 		if spelling == (command.KeyID{}) {

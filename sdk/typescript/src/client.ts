@@ -39,12 +39,8 @@ export class Client extends Session {
     request: MessageInitShape<typeof ExportLedgerRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
-    return followLedger(
-      this.caller.transport,
-      options,
-      request.follow ?? false,
-      (cursor = "") => buildCall("GET /v1/ledger", ExportLedgerRequestSchema, { ...request, cursor }),
-      request.cursor ?? "",
+    return followLedger(this.caller.transport, options, request.follow ?? false, (cursor = request.cursor ?? "") =>
+      buildCall("GET /v1/ledger", ExportLedgerRequestSchema, { ...request, cursor }),
     );
   }
 }

@@ -5,7 +5,6 @@ import { type OpenResult, openStream, readMessages, StreamError } from "./messag
 import { parseResponse } from "./routes.js";
 import { sleep } from "./timing.js";
 import { type CallOptions, classifyDetail, describeFailure, type HttpCall, type Transport } from "./transport.js";
-import { checkOpeningTotals } from "./version1-export.js";
 
 /** Allows for a stream's start and for two lost heartbeats. */
 const SILENCE_TIMEOUT_MS = 3000;
@@ -24,18 +23,16 @@ const COMPLETE_CONNECTION_AGE_MS = 5000;
 /**
  * Yields the batches of one logical stream over its successive connections. An endless one ends quietly when
  * aborted, and any other throws, because it is incomplete.
- * exportCursor is the cursor of an export's request, and undefined for an event stream.
  */
 export async function* followLedger(
   transport: Transport,
   options: CallOptions | undefined,
   isEndless: boolean,
   buildCall: (cursor?: string) => HttpCall,
-  exportCursor?: string,
 ): AsyncGenerator<LedgerBatch> {
   const timeoutMs = options?.timeoutMs ?? transport.timeoutMs;
   let deadline = performance.now() + timeoutMs;
-  let cursor = exportCursor;
+  let cursor: string | undefined;
   let mayRefreshToken = transport.refreshesToken;
   let missingTimeoutMs = MIN_MISSING_TIMEOUT_MS;
   while (!options?.signal?.aborted) {
@@ -51,15 +48,11 @@ export async function* followLedger(
       mayRefreshToken = transport.refreshesToken;
       let hasProgressed = false;
       try {
-        let mayEnd = false;
         let hasReceived = false;
         const openedAt = performance.now();
         let completeAt = openedAt;
         for await (const message of readMessages(result.stream, SILENCE_TIMEOUT_MS, options?.signal)) {
           const batch = parseResponse(LedgerBatchSchema, message);
-          if (exportCursor !== undefined) {
-            checkOpeningTotals(cursor ?? "", batch);
-          }
           // Any node sends a first batch, even one that then fails at each attempt.
           hasProgressed = hasReceived || batch.cursor !== cursor;
           cursor = batch.cursor;
@@ -68,8 +61,6 @@ export async function* followLedger(
           if (batch.isLast) {
             return;
           }
-          // A node of version 1 does not mark the last batch.
-          mayEnd = batch.isLast === undefined && !isEndless;
           const now = performance.now();
           if (batch.missingRegions.length === 0) {
             completeAt = now;
@@ -78,9 +69,6 @@ export async function* followLedger(
             missingTimeoutMs = Math.min(missingTimeoutMs * (2 + Math.random() / 2), MAX_MISSING_TIMEOUT_MS);
             throw new Error(`the node has no answer from the regions ${batch.missingRegions.join(", ")}`);
           }
-        }
-        if (mayEnd) {
-          return;
         }
         throw new Error("the stream ended before its last batch");
       } catch (error) {

@@ -296,8 +296,6 @@ test("a stream resumes after a clean end unless its last batch has arrived", asy
   ];
   const cases: [follow: boolean, Reply[], expected: string[]][] = [
     [false, [[200, ""], createReply("1", false), createReply("2", true)], ["1", "2"]],
-    // A node of version 1 omits is_last.
-    [false, [createReply("1")], ["1"]],
     [true, [createReply("1"), createReply("2", true)], ["1", "2"]],
   ];
   for (const [follow, replies, expected] of cases) {
@@ -309,20 +307,15 @@ test("a stream resumes after a clean end unless its last batch has arrived", asy
   }
 });
 
-test("an export refuses a node of version 1 that omits pruned entries, and retries only until its timeout", async () => {
-  const formatCursor = (...positions: number[]) =>
-    Buffer.from([1, 7, 0, 0, 0, 0, 0, 0, 0, ...positions]).toString("base64url");
-  const exportEntries = async (ids: string[]) => {
-    const batches = [{ cursor: formatCursor() }, { cursor: formatCursor(0, 3), entries: ids.map((id) => ({ id })) }];
-    const body = batches.map((result) => `${JSON.stringify({ result })}\n`).join("");
-    let attemptCount = 0;
-    const { client } = createClient([], { fetch: async () => new Response(body) });
+test("an export that always fails after its first batch retries only until its timeout", async () => {
+  const body = `${JSON.stringify({ result: { cursor: "1" } })}\n`;
+  const { client } = createClient([], { fetch: async () => new Response(body) });
+  let attemptCount = 0;
+  await assert.rejects(async () => {
     for await (const _ of client.exportLedger({}, { timeoutMs: 1000 })) {
       assert.ok(++attemptCount < 50, "the export was still retrying");
     }
-  };
-  await exportEntries(["1", "2"]);
-  await assert.rejects(exportEntries(["2"]), /cannot report their opening totals/);
+  }, /ended before its last batch/);
 });
 
 test("aborting ends a stream that is waiting for a batch", async () => {

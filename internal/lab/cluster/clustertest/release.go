@@ -9,7 +9,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/format"
 )
 
-// Release is a released commit, from which a world must upgrade node by node.
+// Release is a released commit, whose data must open whole.
 type Release struct {
 	Commit string
 	// Version is the highest cluster version that its binary supports.
@@ -19,10 +19,12 @@ type Release struct {
 // Releases has every release, oldest first.
 var Releases = []Release{{"0328a7b", format.Version1}, {"7db0073", format.Version2}, {"959f11a", format.Version3}}
 
-// RunForEachRelease runs test as a subtest for each of Releases.
+// RunForEachRelease runs test as a subtest for each of Releases from which a world upgrades node by node.
 func RunForEachRelease(t *testing.T, test func(*testing.T, Release)) {
 	for _, release := range Releases {
-		t.Run(release.Commit, func(t *testing.T) { test(t, release) })
+		if release.Version >= format.OldestServing {
+			t.Run(release.Commit, func(t *testing.T) { test(t, release) })
+		}
 	}
 }
 
