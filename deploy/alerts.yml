@@ -1,6 +1,6 @@
 # Prometheus alert rules. They expect a scrape job named "sunreach".
 # Each range holds several samples at the default scrape interval of 1m.
-# docs/operations.md has a runbook under each alert's name.
+# docs/monitoring.md has a runbook under each alert's name.
 groups:
   - name: sunreach
     rules:

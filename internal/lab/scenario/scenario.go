@@ -1,7 +1,7 @@
 // Package scenario defines, loads and validates benchmark scenarios. A scenario
 // is data: a world, its population, the traffic and a timeline of faults.
 //
-// Every "at" is measured from the end of the warm-up. docs/scenarios.md is the
+// Every "at" is measured from the end of the warm-up. docs/scenario-files.md is the
 // reference for the file format.
 package scenario
 

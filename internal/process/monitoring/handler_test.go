@@ -140,7 +140,7 @@ func readRepositoryFile(t *testing.T, path string) string {
 }
 
 func TestAlertsUseExistingMetricsAndHaveRunbooks(t *testing.T) {
-	rules, manual := readRepositoryFile(t, "deploy/alerts.yml"), readRepositoryFile(t, "docs/operations.md")
+	rules, manual := readRepositoryFile(t, "deploy/alerts.yml"), readRepositoryFile(t, "docs/monitoring.md")
 	metrics := sendRequest(createStatus(), "/metrics").Body.String()
 	for _, name := range regexp.MustCompile(`sunreach_\w+`).FindAllString(rules+manual, -1) {
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `\b`).MatchString(metrics) {
