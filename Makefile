@@ -1,13 +1,13 @@
-# The tools are pinned in tools/*/go.mod, so only Go and make are needed.
+# The tools are pinned in tools/*/go.mod, so a target needs only Go and make unless its comment names more.
 BUF := go tool -modfile=$(CURDIR)/tools/generate/go.mod buf
-GOLANGCI_LINT := go tool -modfile=tools/lint/go.mod golangci-lint
+GOLANGCI_LINT := go tool -modfile=$(CURDIR)/tools/lint/go.mod golangci-lint run --allow-parallel-runners
 PACKAGES ?= ./...
-GENERATED_FILES := find api -name '*.pb.go' -o -name '*.pb.gw.go' -o -name '*.swagger.json'
+GENERATED_SDK_DIRECTORIES := sdk/csharp/src/Generated sdk/typescript/src/generated
 VERSION ?=
 BUILD := CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/sulvane/sunreach/internal/process/version.release=$(VERSION)"
 RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/arm64
 
-.PHONY: build release test test-without-race test-alerts check-model fuzz simulate mutate lint lint-go lint-api generate
+.PHONY: build release test test-without-race test-alerts check-model fuzz simulate mutate lint lint-go lint-api lint-generated lint-shell generate
 
 build:
 	$(BUILD) -o bin/sunreach ./cmd/sunreach
@@ -29,11 +29,11 @@ check-advisories:
 
 # On 2 cores the simulator's tests take longer than the default timeout.
 test:
-	go test -race -timeout 90m $(PACKAGES)
+	go test -race -timeout 90m $(TEST_FLAGS) $(PACKAGES)
 
 # Runs the packages whose tests have the build constraint !race, the model checks among them.
 test-without-race:
-	go test -timeout 90m $$(grep -rl --include='*_test.go' '^//go:build.*!race' api client cmd internal | sed 's|\(.*\)/.*|./\1|' | sort -u)
+	go test -timeout 90m $(TEST_FLAGS) $$(grep -rl --include='*_test.go' '^//go:build.*!race' api client cmd internal | sed 's|\(.*\)/.*|./\1|' | sort -u)
 
 # Needs Prometheus's promtool.
 test-alerts:
@@ -45,7 +45,7 @@ check-model:
 
 # Runs SEED_COUNT seeds of the deterministic simulator. SEED alone replays one.
 simulate:
-	go run ./cmd/sunreach simulate --seed $(or $(SEED),1) --seed-count $(or $(SEED_COUNT),$(if $(SEED),1,10000))
+	go run ./cmd/sunreach simulate $(SIMULATE_FLAGS) --seed $(or $(SEED),1) --seed-count $(or $(SEED_COUNT),$(if $(SEED),1,10000))
 
 # Runs each fuzz test of PACKAGES for FUZZ_TIME. `make test` runs only their seed corpora.
 FUZZ_TIME ?= 30s
@@ -61,21 +61,37 @@ fuzz:
 mutate:
 	go run ./tools/mutate $(MUTATE_FLAGS) $(PACKAGES)
 
-lint: lint-go lint-api
+lint: lint-go lint-api lint-generated
 
 lint-go:
 	go vet $(PACKAGES)
-	$(GOLANGCI_LINT) run --allow-parallel-runners $(PACKAGES)
+	$(GOLANGCI_LINT) $(PACKAGES)
+	cd tools/generate && go vet ./... && $(GOLANGCI_LINT) ./...
 
 lint-api:
 	cd api && $(BUF) lint && $(BUF) format --diff --exit-code
 	cd api && for release in released/*.binpb; do $(BUF) breaking --exclude-imports --against $$release || exit 1; done
-	@before=$$($(GENERATED_FILES) | sort | xargs cksum) && $(MAKE) --no-print-directory generate && \
-	  [ "$$before" = "$$($(GENERATED_FILES) | sort | xargs cksum)" ] || \
-	  { echo "generated code was out of date: commit the result of make generate"; exit 1; }
 
-generate:
-	cd api && $(BUF) format --write && $(BUF) generate
+# Needs ShellCheck.
+lint-shell:
+	shellcheck .ci/run $$(git ls-files '*.sh')
+
+# $(call generate_code,DIRECTORY) writes all generated code to its path under DIRECTORY.
+generate_code = (cd api && $(BUF) generate --output $(1)) && (cd sdk/typescript && $(BUF) generate --output $(1)) && \
+  go run -C tools/generate ./openapi $(1)/bin/openapi.swagger.json $(1)/api/openapi.json && rm $(1)/bin/openapi.swagger.json
+
+# Regenerates the Go, TypeScript and C# code and the OpenAPI document from the schema. Needs Node.js.
+generate: sdk/typescript/node_modules
+	cd api && $(BUF) format --write
+	rm -rf $(GENERATED_SDK_DIRECTORIES)
+	$(call generate_code,$(CURDIR))
+
+# Generates into a temporary directory, so that other targets can run meanwhile. Needs Node.js.
+lint-generated: sdk/typescript/node_modules
+	@output=$$(mktemp -d) && trap 'rm -r "$$output"' EXIT && $(call generate_code,$$output) && \
+	  for path in $$(cd $$output && find api -type f) $(GENERATED_SDK_DIRECTORIES); do \
+	    diff -rq $$output/$$path $$path || { echo "$$path is out of date: commit the result of make generate"; exit 1; }; \
+	  done
 
 # The console's checks need Node.js, and its browser tests need Chromium.
 .PHONY: lint-console test-console console-screenshot
@@ -87,29 +103,39 @@ lint-console: internal/operator/console/node_modules
 	cd internal/operator/console && npx biome ci --error-on-warnings
 
 test-console: build internal/operator/console/node_modules
-	cd internal/operator/console && node --test --test-timeout=600000 --test-concurrency=1 browser/*.test.js
+	cd internal/operator/console && node --test --test-timeout=600000 --test-concurrency=$(or $(BROWSER_COUNT),1) browser/*.test.js
 
 console-screenshot: build internal/operator/console/node_modules
 	node internal/operator/console/browser/screenshot.js docs/images/console.png
 
-# The TypeScript client also needs Node.js and npm, so it has targets of its own.
-.PHONY: generate-typescript lint-typescript test-typescript test-typescript-browser
+# The TypeScript client needs Node.js and npm.
+.PHONY: build-typescript lint-typescript test-typescript test-typescript-browser
 
 sdk/typescript/node_modules: sdk/typescript/package-lock.json
 	cd sdk/typescript && npm ci --no-audit --no-fund && touch node_modules
 
-generate-typescript: sdk/typescript/node_modules
-	cd sdk/typescript && $(BUF) generate
+build-typescript: sdk/typescript/node_modules
+	cd sdk/typescript && npm run build
 
 lint-typescript: sdk/typescript/node_modules
 	cd sdk/typescript && npm run lint
-	@before=$$(cat sdk/typescript/src/generated/sunreach/v1/* | cksum) && $(MAKE) --no-print-directory generate-typescript && \
-	  [ "$$before" = "$$(cat sdk/typescript/src/generated/sunreach/v1/* | cksum)" ] || \
-	  { echo "generated code was out of date: commit the result of make generate-typescript"; exit 1; }
 
-test-typescript: build sdk/typescript/node_modules
-	cd sdk/typescript && npm test
+test-typescript: build build-typescript
+	cd sdk/typescript && node --test dist/test/*.test.js
 
 # Needs Chromium.
-test-typescript-browser: sdk/typescript/node_modules
-	cd sdk/typescript && npm run build && node --test --test-timeout=600000 browser/client.test.js
+test-typescript-browser: build-typescript
+	cd sdk/typescript && node --test --test-timeout=600000 browser/client.test.js
+
+# The C# client needs the .NET 8 SDK. The conformance suite also needs Node.js and Mono.
+.PHONY: lint-csharp test-csharp test-conformance
+
+lint-csharp:
+	cd sdk/csharp && dotnet format whitespace --folder --exclude artifacts --verify-no-changes
+
+# The build treats the warnings of the compiler and its analyzers as errors.
+test-csharp:
+	cd sdk/csharp && dotnet run --disable-build-servers --project test
+
+test-conformance: build-typescript
+	go test -count=1 -timeout 60m $(TEST_FLAGS) ./internal/lab/conformance -all-clients

@@ -5,6 +5,13 @@ go 1.26.0
 // Earlier releases have reachable advisories in the standard library.
 toolchain go1.26.12
 
+// Other tools write to these while ./... is being expanded.
+ignore (
+	./bin
+	./sdk
+	node_modules
+)
+
 require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1

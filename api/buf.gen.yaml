@@ -1,13 +1,14 @@
+# `make generate` runs this. Each `out` is relative to the root of the repository.
 version: v2
 plugins:
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-go]
-    out: .
+    out: api
     opt: paths=source_relative
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-go-grpc]
-    out: .
+    out: api
     opt: paths=source_relative
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-go-vtproto]
-    out: .
+    out: api
     opt:
       - paths=source_relative
       - features=marshal+unmarshal+unmarshal_unsafe+size+pool
@@ -18,10 +19,15 @@ plugins:
       - pool=github.com/sulvane/sunreach/api/sunreach/v1.Mint
       - pool=github.com/sulvane/sunreach/api/sunreach/v1.Sink
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-grpc-gateway]
-    out: .
+    out: api
     opt: [paths=source_relative, grpc_api_configuration=http.yaml]
+  - local: [go, run, -C, ../tools/generate, ./csharp]
+    out: sdk/csharp/src/Generated
+    strategy: all
+    opt: http_rules=../../api/http.yaml
+  # `make generate` converts this document to openapi.json.
   - local: [go, tool, -modfile=../tools/generate/go.mod, protoc-gen-openapiv2]
-    out: .
+    out: bin
     strategy: all
     opt:
       - grpc_api_configuration=http.yaml

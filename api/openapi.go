@@ -4,7 +4,7 @@ package api
 
 import _ "embed" // For the OpenAPI document.
 
-// OpenAPIDocument describes the HTTP/JSON API in OpenAPI 2.0 JSON.
+// OpenAPIDocument describes the HTTP/JSON API in OpenAPI 3.0 JSON.
 //
-//go:embed openapi.swagger.json
+//go:embed openapi.json
 var OpenAPIDocument string

@@ -1,8 +1,8 @@
+# `make generate` runs this. `out` is relative to the root of the repository.
 version: v2
-clean: true
 plugins:
   - local: node_modules/.bin/protoc-gen-es
-    out: src/generated
+    out: sdk/typescript/src/generated
     opt: [target=ts, import_extension=js]
 inputs:
   - directory: ../../api

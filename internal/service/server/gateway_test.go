@@ -147,8 +147,8 @@ func TestNonASCIIKeyHeaderIsRejected(t *testing.T) {
 
 func TestOpenAPIDocumentIsServed(t *testing.T) {
 	result := sendHTTP(t, servertest.Start(t, servertest.Options{NodeCount: 1}), "/openapi.json", "")
-	if result.status != http.StatusOK || !strings.Contains(result.body, `"/v1/write"`) {
-		t.Fatalf("response = %d %.100s, expected the document", result.status, result.body)
+	if result.status != http.StatusOK || !strings.Contains(result.body, `"/v1/write"`) || !strings.Contains(result.body, `"openapi": "3.`) {
+		t.Fatalf("response = %d %.100s, expected an OpenAPI 3 document", result.status, result.body)
 	}
 }
 

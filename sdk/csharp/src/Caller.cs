@@ -1,0 +1,184 @@
+using System;
+using System.Threading;
+using System.Threading.Tasks;
+using Sunreach.V1;
+
+namespace Sunreach
+{
+    /// <summary>Retries calls by the rules of the outcomes.</summary>
+    internal sealed class Caller
+    {
+        private const double MinBackoffMs = 10, MaxBackoffMs = 80;
+        // After "region_unreachable", the first retries find a healed link, and a long cut draws few.
+        private const double UnreachableBackoffStepMs = 25, MaxUnreachableBackoffMs = 500;
+        // Bounds the interval at which a call polls an empty retry budget.
+        private const double MaxBudgetBackoffMs = 1000;
+        // Bounds the calls that wait to retry after "overloaded", so that an overload leaves no backlog.
+        private const int MaxRetryQueueLength = 16_384;
+        // Bounds the running calls that cannot be batched, such as IssuePlayerToken, because each occupies a connection.
+        private const int MaxUnbatchedCallCount = 64;
+        private const int AttemptTimeoutFactor = 4;
+
+        // Writes have batches of their own, so that large responses never delay them.
+        private readonly Batcher _writes, _reads;
+        private readonly RetryBudget _budget = new RetryBudget();
+        private readonly SemaphoreSlim _unbatchedCalls = new SemaphoreSlim(MaxUnbatchedCallCount);
+        private int _retryQueueLength;
+
+        internal Caller(Transport transport) =>
+            (Transport, _writes, _reads) = (transport, new Batcher(transport, isWrite: true), new Batcher(transport, isWrite: false));
+
+        internal Transport Transport { get; }
+
+        /// <summary>Returns a result that is Ok or Rejected, and throws for every other outcome.</summary>
+        internal async Task<AttemptResult> ExecuteAsync(Call call, TimeSpan timeout, CancellationToken cancellationToken)
+        {
+            if (Transport.Lifetime.IsCancellationRequested) throw new ObjectDisposedException(nameof(SunreachClient));
+            using var lifetime = Timing.CreateTimeout(timeout, cancellationToken, Transport.Lifetime);
+            var execution = new Execution(this, call, lifetime.Token, cancellationToken);
+            var last = await (call.BatchElement == null ? RunUnbatchedAsync(execution, lifetime.Token) : execution.RunAttemptsAsync()).ConfigureAwait(false);
+            lifetime.Cancel(); // Ends the superseded attempts.
+            if (last.IsFinal) return last;
+            if (!call.IsWrite) cancellationToken.ThrowIfCancellationRequested();
+            throw execution.CreateException(last);
+        }
+
+        private async Task<AttemptResult> RunUnbatchedAsync(Execution execution, CancellationToken lifetime)
+        {
+            try
+            {
+                await _unbatchedCalls.WaitAsync(lifetime).ConfigureAwait(false);
+            }
+            catch (OperationCanceledException)
+            {
+                return AttemptResult.CreateUnsent();
+            }
+            try
+            {
+                return await execution.RunAttemptsAsync().ConfigureAwait(false);
+            }
+            finally
+            {
+                _unbatchedCalls.Release();
+            }
+        }
+
+        /// <summary>The state of one call over its attempts.</summary>
+        private sealed class Execution
+        {
+            private readonly Caller _caller;
+            private Call _call;
+            // _lifetime also ends at the call's timeout.
+            private readonly CancellationToken _lifetime, _cancellationToken;
+            // The first final result of an attempt that a retry has superseded.
+            private readonly TaskCompletionSource<AttemptResult> _lateResult = new TaskCompletionSource<AttemptResult>();
+            private double _timeoutFactor = 1;
+            // Once an attempt of a write may have taken effect, only a final result replaces this.
+            private Outcome? _uncertainOutcome;
+
+            internal Execution(Caller caller, Call call, CancellationToken lifetime, CancellationToken cancellationToken) =>
+                (_caller, _call, _lifetime, _cancellationToken) = (caller, call, lifetime, cancellationToken);
+
+            /// <summary>Returns a final result, or else that of the last attempt.</summary>
+            internal async Task<AttemptResult> RunAttemptsAsync()
+            {
+                var result = AttemptResult.CreateUnsent();
+                var (firstCall, startedAt) = (_call, Timing.Now);
+                var mayRefreshToken = _caller.Transport.Options.TokenProvider != null;
+                for (var attemptCount = 1; !_lifetime.IsCancellationRequested; attemptCount++)
+                {
+                    var holdsToken = result.Code == "overloaded";
+                    result = await RunAttemptAsync().ConfigureAwait(false);
+                    if (result.Body != null) _caller._budget.RecordAnswer(result.Code == "overloaded", holdsToken);
+                    if (result.IsFinal) return result;
+                    if (_call.IsWrite) RecordUncertainty(result);
+                    var isRetryable = result.Outcome switch
+                    {
+                        Outcome.Error => result.Code == "unauthenticated" && mayRefreshToken,
+                        Outcome.Pending => _call.ServerWait > TimeSpan.Zero,
+                        _ => result.Code != "quota_exceeded", // A quota outlasts a call's timeout.
+                    };
+                    mayRefreshToken &= result.Outcome != Outcome.Error;
+                    if (!isRetryable || !await WaitForRetryAsync(result, attemptCount).ConfigureAwait(false)) break;
+                    _call = firstCall.CreateRetry(Timing.Now - startedAt);
+                }
+                return _lateResult.Task.IsCompleted ? _lateResult.Task.Result : result;
+            }
+
+            /// <summary>An unknown or pending write never has the code of its last attempt's denial.</summary>
+            internal SunreachException CreateException(AttemptResult last)
+            {
+                var cause = _cancellationToken.IsCancellationRequested ? new OperationCanceledException(_cancellationToken) : null;
+                var outcome = _uncertainOutcome ?? (cause != null ? Outcome.Unknown : last.Outcome);
+                var detail = outcome switch
+                {
+                    Outcome.Pending => null,
+                    Outcome.Unknown when cause != null => AttemptResult.CreateUnknown("the call was cancelled").Detail,
+                    Outcome.Unknown when last.Outcome != outcome => AttemptResult.CreateUnknown(
+                        $"an earlier attempt may take effect; the last one got {last.Code}: {last.Detail?.Message}").Detail,
+                    _ => last.Detail,
+                };
+                return new SunreachException(outcome, detail, _call.Key, last.Detail, cause);
+            }
+
+            private void RecordUncertainty(AttemptResult result)
+            {
+                // These denials can answer the second copy of a request whose first copy took effect.
+                var mayAnswerResentCopy = _caller.Transport.Options.ResendsRequests && result.Body != null &&
+                    (result.Outcome == Outcome.Refused || result.Code is "unauthenticated" or "internal");
+                if (result.Outcome == Outcome.Pending) _uncertainOutcome = Outcome.Pending;
+                else if (result.Outcome == Outcome.Unknown || mayAnswerResentCopy) _uncertainOutcome ??= Outcome.Unknown;
+            }
+
+            /// <summary>After its timeout the attempt stays outstanding, and counts as unknown only if the budget allows a retry.</summary>
+            private async Task<AttemptResult> RunAttemptAsync()
+            {
+                var endpointIndex = _caller.Transport.Endpoints.GetIndex();
+                var attempt = (_call.IsWrite ? _caller._writes : _caller._reads).SendAsync(_call, _lifetime);
+                var first = Task.WhenAny(_lateResult.Task, attempt).Unwrap();
+                var timeout = _caller.Transport.GetAttemptTimeout(_call, _timeoutFactor);
+                do
+                {
+                    if (await Timing.TryWaitAsync(first, timeout, _lifetime).ConfigureAwait(false)) break;
+                } while (!_lifetime.IsCancellationRequested && !_caller._budget.TryTakeToken());
+                var isLate = !first.IsCompleted;
+                if (isLate)
+                {
+                    _ = attempt.ContinueWith(late => late.Result.IsFinal && _lateResult.TrySetResult(late.Result), TaskScheduler.Default);
+                    _timeoutFactor *= AttemptTimeoutFactor;
+                }
+                var result = isLate ? AttemptResult.CreateUnknown("no response before the timeout") : first.Result;
+                // Calls whose timeout is shorter than the attempt timeout leave a silent node too.
+                if (!_cancellationToken.IsCancellationRequested) _caller.Transport.Endpoints.RecordResult(endpointIndex, result);
+                return result;
+            }
+
+            /// <summary>Returns false if the call ends before its retry may start.</summary>
+            private async Task<bool> WaitForRetryAsync(AttemptResult result, int attemptCount)
+            {
+                var backoffMs = result.Code == "region_unreachable"
+                    ? Math.Min(attemptCount * UnreachableBackoffStepMs, MaxUnreachableBackoffMs)
+                    : Math.Min(MinBackoffMs * Math.Pow(2, attemptCount - 1), MaxBackoffMs);
+                var delayMs = Math.Max(result.Detail?.RetryAfterMs ?? 0, backoffMs);
+                if (result.Code != "overloaded") return await TrySleepAsync(delayMs).ConfigureAwait(false);
+                try
+                {
+                    if (Interlocked.Increment(ref _caller._retryQueueLength) > MaxRetryQueueLength) return false;
+                    for (; await TrySleepAsync(delayMs).ConfigureAwait(false); delayMs = Math.Min(2 * delayMs, MaxBudgetBackoffMs))
+                    {
+                        if (_caller._budget.TryTakeToken()) return true;
+                    }
+                    return false;
+                }
+                finally
+                {
+                    Interlocked.Decrement(ref _caller._retryQueueLength);
+                }
+            }
+
+            private async Task<bool> TrySleepAsync(double delayMs) =>
+                !await Timing.TryWaitAsync(_lateResult.Task, Timing.AddJitter(delayMs), _lifetime).ConfigureAwait(false) &&
+                !_lifetime.IsCancellationRequested;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+using System;
+using System.Collections.Generic;
+using System.Runtime.CompilerServices;
+using System.Threading;
+using System.Threading.Tasks;
+using Sunreach.V1;
+
+namespace Sunreach
+{
+    /// <summary>One logical stream of ledger batches, over its successive connections.</summary>
+    internal sealed class LedgerStream
+    {
+        private const uint ReconnectDelayMs = 80;
+        // Allows for a stream's start and for two lost heartbeats.
+        private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(3);
+        // A node that is cut off from the others still sends heartbeats. So a stream whose batches have had missing regions for
+        // this long tries another node. The timeout doubles while the others miss regions too, as during a cut between regions.
+        private const double MinMissingTimeoutMs = 2000, MaxMissingTimeoutMs = 16_000;
+        // Exceeds the time that a node takes to report a silent shard.
+        private static readonly TimeSpan CompleteConnectionAge = TimeSpan.FromSeconds(5);
+
+        private readonly Transport _transport;
+        private readonly JsonObject _request;
+        private readonly TimeSpan _maxOutage;
+        private TimeSpan _outageStartedAt = Timing.Now;
+        private TimeSpan _missingTimeout = TimeSpan.FromMilliseconds(MinMissingTimeoutMs);
+        private bool _hasRefreshedToken;
+        private Connection _connection = new Connection();
+
+        private LedgerStream(Transport transport, JsonObject request, TimeSpan maxOutage) =>
+            (_transport, _request, _maxOutage) = (transport, request, maxOutage);
+
+        internal static async IAsyncEnumerable<LedgerBatch> ReadBatchesAsync(
+            Transport transport, Route route, Message request, TimeSpan? timeout, [EnumeratorCancellation] CancellationToken cancellationToken)
+        {
+            using var lifetime = CancellationTokenSource.CreateLinkedTokenSource(cancellationToken, transport.Lifetime);
+            var stream = new LedgerStream(transport, request.ToJson(), timeout ?? transport.Options.Timeout);
+            while (true)
+            {
+                using var exchange = new HttpExchange(transport, () => route.BuildTarget(stream._request), SilenceTimeout);
+                AttemptResult? failure = null;
+                while (failure == null)
+                {
+                    var result = await exchange.ReadMessageAsync(SilenceTimeout, lifetime.Token).ConfigureAwait(false);
+                    lifetime.Token.ThrowIfCancellationRequested();
+                    if (result.Outcome != Outcome.Ok)
+                    {
+                        // A node ends a stream whose token has expired; the next one may have a fresh token.
+                        failure = exchange.StreamError is { Code: not "unauthenticated" } detail ? AttemptResult.FromDetail(detail) : result;
+                        break;
+                    }
+                    var batch = Codecs.LedgerBatch.Decode(result.Body!);
+                    var isLast = batch.IsLast == true;
+                    stream.RecordProgress(batch);
+                    failure = stream.CheckMissingRegions(batch);
+                    yield return batch;
+                    if (isLast) yield break;
+                }
+                exchange.RecordResult(failure);
+                await Task.Delay(stream.PrepareReconnection(failure), lifetime.Token).ConfigureAwait(false);
+            }
+        }
+
+        private void RecordProgress(LedgerBatch batch)
+        {
+            // Any node sends a first batch, even one that then fails at each attempt.
+            _connection.HasProgressed = _connection.HasReceived || batch.Cursor != _request.GetString("cursor");
+            (_connection.HasReceived, _hasRefreshedToken, _request["cursor"]) = (true, false, batch.Cursor);
+        }
+
+        /// <summary>Returns a failure if another node may serve the regions that this one misses.</summary>
+        private AttemptResult? CheckMissingRegions(LedgerBatch batch)
+        {
+            var now = Timing.Now;
+            if (batch.MissingRegions.Count == 0)
+            {
+                _connection.CompleteAt = now;
+                if (now - _connection.OpenedAt >= CompleteConnectionAge) _missingTimeout = TimeSpan.FromMilliseconds(MinMissingTimeoutMs);
+                return null;
+            }
+            if (_transport.Options.Endpoints.Count == 1 || !_connection.HasProgressed || now - _connection.CompleteAt < _missingTimeout) return null;
+            _missingTimeout = Timing.AddJitter(Math.Min(2 * _missingTimeout.TotalMilliseconds, MaxMissingTimeoutMs));
+            return AttemptResult.CreateUnknown($"the node has no answer from the regions {string.Join(", ", batch.MissingRegions)}");
+        }
+
+        /// <summary>Returns the delay before the next connection, or throws if the stream must end.</summary>
+        private TimeSpan PrepareReconnection(AttemptResult failure)
+        {
+            // The time to detect a silence is not part of the outage.
+            if (_connection.HasProgressed) _outageStartedAt = Timing.Now;
+            _connection = new Connection();
+            var needsToken = failure.Code == "unauthenticated" && _transport.Options.TokenProvider != null && !_hasRefreshedToken;
+            _hasRefreshedToken |= needsToken;
+            if (failure.Outcome == Outcome.Error && !needsToken || !Timing.IsInfinite(_maxOutage) && Timing.Now - _outageStartedAt >= _maxOutage)
+            {
+                throw new SunreachException(failure.Outcome, failure.Detail, "", failure.Detail);
+            }
+            return Timing.AddJitter(Math.Max(failure.Detail?.RetryAfterMs ?? 0, ReconnectDelayMs));
+        }
+
+        private sealed class Connection
+        {
+            internal TimeSpan OpenedAt { get; } = Timing.Now;
+            /// <summary>When the last batch without a missing region arrived.</summary>
+            internal TimeSpan CompleteAt { get; set; } = Timing.Now;
+            internal bool HasReceived { get; set; }
+            internal bool HasProgressed { get; set; }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+using System;
+using System.Threading;
+using System.Threading.Tasks;
+using Sunreach.V1;
+
+namespace Sunreach
+{
+    /// <summary>
+    /// A scope of monotonic reads and read-your-writes, typically one player. It carries the consistency token from responses
+    /// to later searches, and is thread-safe. Each method returns the RPC's response or throws a <see cref="SunreachException"/>.
+    /// </summary>
+    public partial class Session
+    {
+        private const uint DefaultWriteWaitMs = 2000, DefaultWatchWaitMs = 1000;
+
+        private readonly object _mutex = new object();
+        // A session that unrelated callers share does not adopt a request's own token, which may be forged.
+        private readonly bool _isShared;
+        private volatile ConsistencyToken _token = ConsistencyToken.Empty;
+
+        internal Session(Caller caller, bool isShared) => (Caller, _isShared) = (caller, isShared);
+
+        /// <summary>The session's consistency token, to hand to another process.</summary>
+        public string Token => _token.ToString();
+
+        private protected Caller Caller { get; }
+
+        /// <summary>Makes later reads of the session at least as recent as token.</summary>
+        /// <exception cref="FormatException">token is malformed.</exception>
+        public void MergeToken(string token) =>
+            MergeToken(ConsistencyToken.ParseOrNull(token) ?? throw new FormatException($"consistency token \"{token}\" is malformed"), null);
+
+        /// <summary>
+        /// Executes request and waits for its final result, retrying with the same key. It generates a key if request has none,
+        /// and does not modify request. With WaitMs = 0 it throws Outcome.Pending instead of waiting.
+        /// </summary>
+        /// <exception cref="SunreachException">The outcome is not Ok. A cancelled write throws this too, because it may still take effect.</exception>
+        public async Task<WriteResponse> WriteAsync(WriteRequest request, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
+        {
+            var json = request.ToJson();
+            // AbandonKey needs the key of another write, so the node reports a missing one.
+            if (string.IsNullOrEmpty(request.IdempotencyKey) && request.AbandonKey == null) json["idempotency_key"] = IdempotencyKeys.NewKey();
+            var call = new Call(Route.Write, json, TimeSpan.FromMilliseconds(request.WaitMs ?? DefaultWriteWaitMs));
+            var body = await ExecuteAsync(call, null, timeout ?? Caller.Transport.Options.Timeout, cancellationToken).ConfigureAwait(false);
+            return Codecs.WriteResponse.Decode(body);
+        }
+
+        private async Task<T> ReadAsync<T>(Route route, Message request, Codec<T> codec, TimeSpan? timeout, CancellationToken cancellationToken)
+        {
+            var json = request.ToJson();
+            // A malformed token stays as it is, for the node to reject.
+            var requestToken = ConsistencyToken.ParseOrNull(json.GetString(ConsistencyToken.FieldName));
+            // With the token of a write, a leaderboard would wait for its next update.
+            if (route.TakesToken && route != Route.GetLeaderboard && requestToken != null)
+            {
+                json.Set(ConsistencyToken.FieldName, Codecs.String, _token.Merge(requestToken).ToString());
+            }
+            var wait = TimeSpan.FromMilliseconds(request is WatchRequest watch ? (watch.WaitMs == 0 ? DefaultWatchWaitMs : watch.WaitMs) : 0);
+            var defaultTimeout = Caller.Transport.Options.Timeout;
+            timeout ??= Timing.IsInfinite(defaultTimeout) ? defaultTimeout : defaultTimeout + wait;
+            var call = new Call(route, json, wait);
+            return codec.Decode(await ExecuteAsync(call, _isShared ? requestToken : null, timeout.Value, cancellationToken).ConfigureAwait(false));
+        }
+
+        private async Task<JsonObject> ExecuteAsync(Call call, ConsistencyToken? untrusted, TimeSpan timeout, CancellationToken cancellationToken)
+        {
+            var result = await Caller.ExecuteAsync(call, timeout, cancellationToken).ConfigureAwait(false);
+            if (result.Body!.GetValue(ConsistencyToken.FieldName) is string text && ConsistencyToken.ParseOrNull(text) is { } observed)
+            {
+                MergeToken(observed, untrusted);
+            }
+            return result.Outcome == Outcome.Ok ? result.Body : throw new SunreachException(result.Outcome, result.Detail, call.Key, result.Detail);
+        }
+
+        private void MergeToken(ConsistencyToken observed, ConsistencyToken? untrusted)
+        {
+            lock (_mutex) _token = _token.Merge(observed, untrusted);
+        }
+    }
+}
