@@ -37,11 +37,33 @@ type ledgerStream = grpc.ServerStreamingClient[sunreachv1.LedgerBatch]
 // once and in order, and resumes on another node after a failure. It returns
 // the error of ctx or of handle, or an *Error if the request is invalid or no
 // node has served it for Options.Timeout.
+//
+// Every batch's cursor includes request's AfterVersions, so omit them when you resume from one.
 func (c *Client) StreamEvents(ctx context.Context, request *sunreachv1.StreamEventsRequest, handle LedgerHandler) error {
-	return c.followLedger(ctx, request.GetCursor(), handle,
+	afterVersions := request.GetAfterVersions()
+	handleBatch := func(batch *sunreachv1.LedgerBatch) error {
+		afterVersions = nil
+		return handle(batch)
+	}
+	return c.followLedger(ctx, request.GetCursor(), handleBatch,
 		func(ctx context.Context, service sunreachv1.HistoryServiceClient, cursor string) (ledgerStream, error) {
-			return service.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: request.GetPlayers(), Cursor: cursor})
+			batches, err := service.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: request.GetPlayers(), Cursor: cursor, AfterVersions: afterVersions})
+			return eventStream{batches, len(afterVersions)}, err
 		})
+}
+
+// eventStream fails if its node has ignored the request's after_versions, as those of earlier releases do.
+type eventStream struct {
+	ledgerStream
+	afterVersionCount int
+}
+
+func (s eventStream) Recv() (*sunreachv1.LedgerBatch, error) {
+	batch, err := s.ledgerStream.Recv()
+	if err == nil && int(batch.GetAfterVersionCount()) != s.afterVersionCount {
+		return nil, errors.New("the node ignores after_versions until it is upgraded")
+	}
+	return batch, err
 }
 
 // ExportLedger is like StreamEvents for all retained entries. Unless request

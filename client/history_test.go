@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +20,8 @@ type mockHistory struct {
 	nextBatches map[string]*sunreachv1.LedgerBatch
 	// checkExport is nil, or returns the error with which an export ends before its batch.
 	checkExport func() error
+	// answerEvents is nil, or returns the only batch of an event stream.
+	answerEvents func(*sunreachv1.StreamEventsRequest) *sunreachv1.LedgerBatch
 }
 
 func (h mockHistory) ExportLedger(request *sunreachv1.ExportLedgerRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
@@ -30,11 +34,37 @@ func (h mockHistory) ExportLedger(request *sunreachv1.ExportLedgerRequest, rpc g
 }
 
 // StreamEvents sends batches until the stream ends.
-func (mockHistory) StreamEvents(_ *sunreachv1.StreamEventsRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) (err error) {
+func (h mockHistory) StreamEvents(request *sunreachv1.StreamEventsRequest, rpc grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) (err error) {
+	if h.answerEvents != nil {
+		return rpc.Send(h.answerEvents(request))
+	}
 	for err == nil {
 		err = rpc.Send(&sunreachv1.LedgerBatch{Cursor: "1"})
 	}
 	return err
+}
+
+func TestAfterVersionsAreSentUntilANodeHasAppliedThem(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	connected := connectToMock(t, &mockNode{history: mockHistory{answerEvents: func(request *sunreachv1.StreamEventsRequest) *sunreachv1.LedgerBatch {
+		if requestCount.Add(1) == 1 {
+			return &sunreachv1.LedgerBatch{Cursor: "of an earlier release"}
+		}
+		count := len(request.GetAfterVersions())
+		return &sunreachv1.LedgerBatch{Cursor: fmt.Sprint(request.GetCursor(), count), AfterVersionCount: uint32(count)}
+	}}})
+	errComplete := errors.New("complete")
+	var cursors []string
+	err := connected.StreamEvents(t.Context(), &sunreachv1.StreamEventsRequest{AfterVersions: map[string]uint64{"europe:1": 7}}, func(batch *sunreachv1.LedgerBatch) error {
+		if cursors = append(cursors, batch.GetCursor()); len(cursors) == 2 {
+			return errComplete
+		}
+		return nil
+	})
+	if expected := []string{"1", "10"}; !errors.Is(err, errComplete) || !slices.Equal(cursors, expected) {
+		t.Errorf("cursors = %q, error = %v; expected %q", cursors, err, expected)
+	}
 }
 
 func TestCancelledStreamDiscardsItsBufferedBatches(t *testing.T) {

@@ -62,7 +62,8 @@ func (c *ledgerItemCommand) Run(ctx context.Context) error {
 
 type ledgerEventsCommand struct {
 	ledgerStreamFlags
-	Players []string `arg:"" help:"Player IDs, such as europe:42."`
+	Players      []string          `arg:"" help:"Player IDs, such as europe:42."`
+	AfterVersion map[string]uint64 `placeholder:"PLAYER=VERSION" help:"Start this player exactly after this version, unless --cursor-file has a cursor. Repeatable."`
 }
 
 func (c *ledgerEventsCommand) Run(ctx context.Context) error {
@@ -73,7 +74,11 @@ func (c *ledgerEventsCommand) Run(ctx context.Context) error {
 		selection += fmt.Sprintf(" and %d more with sha256=%.8x", len(players)-1, sha256.Sum256([]byte(strings.Join(players, " "))))
 	}
 	return c.printStream(ctx, region, selection, func(economy *client.Client, cursor string, handle client.LedgerHandler) error {
-		return ignoreInterrupt(economy.StreamEvents(ctx, &sunreachv1.StreamEventsRequest{Players: c.Players, Cursor: cursor}, handle))
+		request := &sunreachv1.StreamEventsRequest{Players: c.Players, Cursor: cursor}
+		if cursor == "" {
+			request.AfterVersions = c.AfterVersion
+		}
+		return ignoreInterrupt(economy.StreamEvents(ctx, request, handle))
 	})
 }
 

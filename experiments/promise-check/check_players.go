@@ -71,7 +71,7 @@ func (c *checker) checkPlayers() {
 			}), decided)
 		}
 	}
-	ledgers, events := groupByPlayer(c.ledger), groupByPlayer(c.events)
+	ledgers := groupByPlayer(c.ledger)
 	for _, decided := range c.decisions {
 		if amounts := decided.request.GetClaimDeliveries().GetAmounts(); amounts != nil && decided.result.Outcome == outcomeOK {
 			c.checkChosenClaim(decided, amounts, ledgers[decided.request.Player])
@@ -95,8 +95,18 @@ func (c *checker) checkPlayers() {
 	for player, observed := range observations {
 		c.checkVersionOrder(observed)
 		c.replayLedger(ledgers[player], observed)
-		c.expect("G6 event streams deliver each entry once, in order", slices.EqualFunc(events[player], ledgers[player], isSameEntry),
-			player, len(events[player]), "events for", len(ledgers[player]), "entries")
+	}
+	for index, stream := range c.eventStreams {
+		if index < len(regionNames) {
+			// These players did not exist at the opening, so the start is known.
+			stream = &eventStream{players: stream.players, entries: stream.entries, afterVersions: map[string]uint64{}}
+			for _, player := range stream.players {
+				stream.afterVersions[player] = 0
+			}
+		} else if stream.openedAt == 0 {
+			continue
+		}
+		c.checkEventStream(stream, ledgers, observations)
 	}
 	c.checkLedgerTotals()
 }

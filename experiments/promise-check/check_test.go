@@ -71,6 +71,15 @@ func deleteFirstEntry(entries []*sunreachv1.LedgerEntry, kind string) []*sunreac
 	return slices.Delete(slices.Clone(entries), index, index+1)
 }
 
+// addEventStream adds a falsified copy of the first region's stream.
+func addEventStream(falsify func(*eventStream)) func(*testing.T, *record) {
+	return func(_ *testing.T, recorded *record) {
+		stream := *recorded.eventStreams[0]
+		falsify(&stream)
+		recorded.eventStreams = append(slices.Clone(recorded.eventStreams), &stream)
+	}
+}
+
 // TestPlantedDefectsAreFound checks a short real run, and then falsified copies of its record.
 func TestPlantedDefectsAreFound(t *testing.T) {
 	original, err := recordRun(t.Context(), options{
@@ -97,8 +106,14 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 			abandoned := &sunreachv1.WriteResponse{Outcome: outcomeRejected, Error: &sunreachv1.Error{Code: "key_abandoned"}}
 			recorded.writes = append(recorded.writes, &write{request: recorded.writes[0].request, attempts: []attempt{{kind: attemptWrite, end: 1, response: abandoned}}})
 		},
-		"G6 event streams": func(_ *testing.T, recorded *record) { recorded.events = deleteFirstEntry(recorded.events, "mint") },
-		"G7 each transfer": func(_ *testing.T, recorded *record) { recorded.ledger = deleteFirstEntry(recorded.ledger, "received") },
+		"G6 event streams deliver": addEventStream(func(stream *eventStream) { stream.entries = slices.Concat(stream.entries, stream.entries[:1]) }),
+		"G6 event streams start": addEventStream(func(stream *eventStream) {
+			stream.afterVersions = map[string]uint64{stream.entries[0].Player: 0}
+			stream.entries = stream.entries[1:]
+		}),
+		"G6 event streams skip": addEventStream(func(stream *eventStream) { stream.entries = nil }),
+		"G6 event streams mark": addEventStream(func(stream *eventStream) { stream.requestedAt, stream.openedAt = getTime(), getTime() }),
+		"G7 each transfer":      func(_ *testing.T, recorded *record) { recorded.ledger = deleteFirstEntry(recorded.ledger, "received") },
 		"G6 versions follow": func(_ *testing.T, recorded *record) {
 			stale := *recorded.reads[slices.IndexFunc(recorded.reads, func(current *read) bool { return current.response.GetPlayer() != nil })]
 			stale.response = proto.CloneOf(stale.response)

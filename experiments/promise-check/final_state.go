@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,42 +28,6 @@ func runConcurrently[T any](values []T, run func(T) error) error {
 		group.Go(func() error { return run(value) })
 	}
 	return group.Wait()
-}
-
-// startEventStreams follows each region's players, on another node every few seconds.
-func (w *workload) startEventStreams(ctx context.Context, streams *sync.WaitGroup) error {
-	for region := range regionNames {
-		request := &sunreachv1.StreamEventsRequest{
-			Players: slices.DeleteFunc(slices.Clone(w.players), func(player string) bool { return getRegion(player) != region }),
-		}
-		for attemptCount := 1; request.Cursor == ""; attemptCount++ {
-			if err := w.receiveEvents(ctx, region, request, time.Second); attemptCount > finalAttemptCount {
-				return fmt.Errorf("open the event stream of %s: %w", regionNames[region], err)
-			}
-		}
-		streams.Go(func() {
-			for ctx.Err() == nil {
-				_ = w.receiveEvents(ctx, region, request, rand.N(3*time.Second)) // The cursor resumes after any error.
-				time.Sleep(20 * time.Millisecond)
-			}
-		})
-	}
-	return nil
-}
-
-func (w *workload) receiveEvents(ctx context.Context, region int, request *sunreachv1.StreamEventsRequest, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	stream, err := sunreachv1.NewHistoryServiceClient(w.nodes.selectNode(region).connection).StreamEvents(ctx, request)
-	for err == nil {
-		var batch *sunreachv1.LedgerBatch
-		if batch, err = stream.Recv(); err == nil {
-			w.mutex.Lock()
-			w.record.events, request.Cursor = append(w.record.events, batch.Entries...), batch.Cursor
-			w.mutex.Unlock()
-		}
-	}
-	return err
 }
 
 // readFinalState waits for every timer, asks for the status of every key, and reads every object.

@@ -120,6 +120,7 @@ func recordRun(ctx context.Context, parsed options) (_ *record, err error) {
 	}
 	loadContext, stopLoad := context.WithCancel(ctx)
 	workers.Go(func() { load.runWorkers(loadContext, parsed.Seed, parsed.Rate) })
+	workers.Go(func() { load.openLateStreams(loadContext, streamContext, &streams) })
 	if parsed.FloodRate > 0 {
 		workers.Go(func() { load.runFlood(loadContext, parsed.FloodRate) })
 	}

@@ -101,8 +101,10 @@ type record struct {
 	episodes    []episode
 	// finalStart separates the reads of the final state from those of the load.
 	finalStart int64
-	// ledger is the export, and events is what the event streams delivered.
-	ledger, events []*sunreachv1.LedgerEntry
+	// ledger is the export.
+	ledger []*sunreachv1.LedgerEntry
+	// eventStreams begins with one stream for each region, which has all entries of the region's players.
+	eventStreams []*eventStream
 }
 
 // getRegion returns the index of a player's region.

@@ -1,5 +1,7 @@
 # K7 and reports-5: the start of a stream that opened during a cut
 
+**Fixed** by [starting at a log position](../stream-start.md), which has the current tests. The rest describes cluster version 3, whose cursors are still converted this way.
+
 **Found by** a model reading the journal (K7), and a model trying other systems' bug reports (`stream_expires_after_cut.py`).
 
 **Symptoms.** With the remote cell's clock 3 s behind, the stream skipped its first event (reproduced in the test world). If the remote shard had pruned all its earlier entries, the stream ended with a false `cursor_expired`.

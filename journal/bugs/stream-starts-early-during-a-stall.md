@@ -1,5 +1,7 @@
 # A new stream started early while a disk stalled
 
+**Fixed** by [starting at a log position](../stream-start.md), which has the current tests. The rest describes cluster version 3, whose cursors are still converted this way.
+
 - **Found by** a model checking a record of requests. In four of six runs with right clocks, streams delivered events from 1.3 to 3.1 s before their opening. Another reproduced it on real processes: after a pause of 15 s, streams started 15.2 s early in 4 of 8 rounds, and with the fix in none of 5. Promise HI-5.
 - **Cause.** A shard whose disk stalls still answers reads, with the timestamp of its last entry. A stream took that for the shard's clock, in two places:
   at its opening, where the shards that answer bound the start of a silent one, and when it measured the silent shard's lag afterwards.

@@ -1,5 +1,7 @@
 # A stream that opens during a cut starts early if the remote cell's time is behind
 
+**Fixed** by [starting at a log position](../stream-start.md), which has the current tests. The rest describes cluster version 3, whose cursors are still converted this way.
+
 - **Found by** a model testing the fix of [K7](K7-stream-start-during-a-cut.md). With all clocks of the remote cell 120 s behind, a stream delivered events from 33 s before its opening. It skipped none, whereas release 7db0073 skips events.
 - **Cause.** The start moves back by the lag that is measured after the heal. But timestamps follow the other cells until the cut, and only then fall behind, so their lag at the opening may have been less.
 - **Open.** The ledger does not say how far behind each entry was. Without the correction, the expected failure passes and `TestStreamThatOpensDuringACutAllowsForTheRemoteClock` skips an event.

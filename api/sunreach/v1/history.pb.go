@@ -54,8 +54,12 @@ type LedgerEntry struct {
 	ReferenceId uint64 `protobuf:"varint,14,opt,name=reference_id,json=referenceId,proto3" json:"reference_id,omitempty"`
 	// The id of the entry that this one compensates.
 	CorrectedEntryId uint64 `protobuf:"varint,15,opt,name=corrected_entry_id,json=correctedEntryId,proto3" json:"corrected_entry_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In an event stream: the entry may be from before the stream's start, because
+	// the player's shard did not answer then. Compare version with the player's
+	// last known one.
+	MayPrecedeStart bool `protobuf:"varint,16,opt,name=may_precede_start,json=mayPrecedeStart,proto3" json:"may_precede_start,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerEntry) Reset() {
@@ -191,6 +195,13 @@ func (x *LedgerEntry) GetCorrectedEntryId() uint64 {
 		return x.CorrectedEntryId
 	}
 	return 0
+}
+
+func (x *LedgerEntry) GetMayPrecedeStart() bool {
+	if x != nil {
+		return x.MayPrecedeStart
+	}
+	return false
 }
 
 // ListLedgerEntriesRequest reads one page of a player's ledger.
@@ -574,7 +585,11 @@ type StreamEventsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Players []string               `protobuf:"bytes,1,rep,name=players,proto3" json:"players,omitempty"`
 	// The cursor of the last processed batch. Without it, the stream starts now.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// By player: start exactly after this version, whatever the cursor says. Each
+	// key must be in players. The returned cursors include these starts, so omit
+	// the field when you resume.
+	AfterVersions map[string]uint64 `protobuf:"bytes,3,rep,name=after_versions,json=afterVersions,proto3" json:"after_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +636,13 @@ func (x *StreamEventsRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *StreamEventsRequest) GetAfterVersions() map[string]uint64 {
+	if x != nil {
+		return x.AfterVersions
+	}
+	return nil
 }
 
 // ExportLedgerRequest selects the entries to export.
@@ -688,8 +710,8 @@ func (x *ExportLedgerRequest) GetFollow() bool {
 	return false
 }
 
-// LedgerBatch is the next part of a stream. Each shard's entries, and so each
-// player's, come in order. A stream sends a batch, possibly empty, when it
+// LedgerBatch is the next part of a stream. Each player's entries come in order,
+// and in an export each shard's. A stream sends a batch, possibly empty, when it
 // opens and then at least once a second.
 type LedgerBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -707,8 +729,11 @@ type LedgerBatch struct {
 	// does not repeat them. An empty batch fixes where the shard starts before that,
 	// so store the cursor of an empty batch before you process the next batch.
 	OpeningTotals []*OpeningTotals `protobuf:"bytes,5,rep,name=opening_totals,json=openingTotals,proto3" json:"opening_totals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The size of the request's after_versions. A node of an earlier release ignores
+	// that field and omits this one: discard its batch, and use another node.
+	AfterVersionCount uint32 `protobuf:"varint,6,opt,name=after_version_count,json=afterVersionCount,proto3" json:"after_version_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerBatch) Reset() {
@@ -774,6 +799,13 @@ func (x *LedgerBatch) GetOpeningTotals() []*OpeningTotals {
 		return x.OpeningTotals
 	}
 	return nil
+}
+
+func (x *LedgerBatch) GetAfterVersionCount() uint32 {
+	if x != nil {
+		return x.AfterVersionCount
+	}
+	return 0
 }
 
 // OpeningTotals sums one shard's pruned entries of one asset, modulo 2^64.
@@ -1109,7 +1141,7 @@ var File_sunreach_v1_history_proto protoreflect.FileDescriptor
 
 const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xa6\x03\n" +
+	"\x19sunreach/v1/history.proto\x12\vsunreach.v1\x1a\x18sunreach/v1/common.proto\"\xd2\x03\n" +
 	"\vLedgerEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
@@ -1126,7 +1158,8 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\aservice\x18\f \x01(\tR\aservice\x12\"\n" +
 	"\fcounterparty\x18\r \x01(\tR\fcounterparty\x12!\n" +
 	"\freference_id\x18\x0e \x01(\x04R\vreferenceId\x12,\n" +
-	"\x12corrected_entry_id\x18\x0f \x01(\x04R\x10correctedEntryId\"\xd2\x01\n" +
+	"\x12corrected_entry_id\x18\x0f \x01(\x04R\x10correctedEntryId\x12*\n" +
+	"\x11may_precede_start\x18\x10 \x01(\bR\x0fmayPrecedeStart\"\xd2\x01\n" +
 	"\x18ListLedgerEntriesRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12'\n" +
@@ -1155,20 +1188,25 @@ const file_sunreach_v1_history_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06player\x18\x02 \x01(\tR\x06player\x12!\n" +
 	"\freference_id\x18\x03 \x01(\x04R\vreferenceId\x12'\n" +
-	"\x04item\x18\x04 \x01(\v2\x13.sunreach.v1.AmountR\x04item\"G\n" +
+	"\x04item\x18\x04 \x01(\v2\x13.sunreach.v1.AmountR\x04item\"\xe5\x01\n" +
 	"\x13StreamEventsRequest\x12\x18\n" +
 	"\aplayers\x18\x01 \x03(\tR\aplayers\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"_\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12Z\n" +
+	"\x0eafter_versions\x18\x03 \x03(\v23.sunreach.v1.StreamEventsRequest.AfterVersionsEntryR\rafterVersions\x1a@\n" +
+	"\x12AfterVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"_\n" +
 	"\x13ExportLedgerRequest\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06follow\x18\x03 \x01(\bR\x06follow\"\xef\x01\n" +
+	"\x06follow\x18\x03 \x01(\bR\x06follow\"\x9f\x02\n" +
 	"\vLedgerBatch\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.sunreach.v1.LedgerEntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +
 	"\x0fmissing_regions\x18\x03 \x03(\tR\x0emissingRegions\x12\x1c\n" +
 	"\ais_last\x18\x04 \x01(\bH\x00R\x06isLast\x88\x01\x01\x12A\n" +
-	"\x0eopening_totals\x18\x05 \x03(\v2\x1a.sunreach.v1.OpeningTotalsR\ropeningTotalsB\n" +
+	"\x0eopening_totals\x18\x05 \x03(\v2\x1a.sunreach.v1.OpeningTotalsR\ropeningTotals\x12.\n" +
+	"\x13after_version_count\x18\x06 \x01(\rR\x11afterVersionCountB\n" +
 	"\n" +
 	"\b_is_last\"\xa3\x01\n" +
 	"\rOpeningTotals\x12\x14\n" +
@@ -1220,7 +1258,7 @@ func file_sunreach_v1_history_proto_rawDescGZIP() []byte {
 	return file_sunreach_v1_history_proto_rawDescData
 }
 
-var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_sunreach_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_sunreach_v1_history_proto_goTypes = []any{
 	(*LedgerEntry)(nil),              // 0: sunreach.v1.LedgerEntry
 	(*ListLedgerEntriesRequest)(nil), // 1: sunreach.v1.ListLedgerEntriesRequest
@@ -1234,31 +1272,33 @@ var file_sunreach_v1_history_proto_goTypes = []any{
 	(*OpeningTotals)(nil),            // 9: sunreach.v1.OpeningTotals
 	(*ReadShardLedgerRequest)(nil),   // 10: sunreach.v1.ReadShardLedgerRequest
 	(*ShardLedger)(nil),              // 11: sunreach.v1.ShardLedger
-	(*Amount)(nil),                   // 12: sunreach.v1.Amount
+	nil,                              // 12: sunreach.v1.StreamEventsRequest.AfterVersionsEntry
+	(*Amount)(nil),                   // 13: sunreach.v1.Amount
 }
 var file_sunreach_v1_history_proto_depIdxs = []int32{
 	0,  // 0: sunreach.v1.LedgerEntryPage.entries:type_name -> sunreach.v1.LedgerEntry
 	5,  // 1: sunreach.v1.ItemHistory.location:type_name -> sunreach.v1.ItemLocation
 	0,  // 2: sunreach.v1.ItemHistory.entries:type_name -> sunreach.v1.LedgerEntry
-	12, // 3: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
-	0,  // 4: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
-	9,  // 5: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
-	0,  // 6: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
-	0,  // 7: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
-	5,  // 8: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
-	1,  // 9: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
-	3,  // 10: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
-	6,  // 11: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
-	7,  // 12: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
-	2,  // 13: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
-	4,  // 14: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
-	8,  // 15: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
-	8,  // 16: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 3: sunreach.v1.ItemLocation.item:type_name -> sunreach.v1.Amount
+	12, // 4: sunreach.v1.StreamEventsRequest.after_versions:type_name -> sunreach.v1.StreamEventsRequest.AfterVersionsEntry
+	0,  // 5: sunreach.v1.LedgerBatch.entries:type_name -> sunreach.v1.LedgerEntry
+	9,  // 6: sunreach.v1.LedgerBatch.opening_totals:type_name -> sunreach.v1.OpeningTotals
+	0,  // 7: sunreach.v1.ShardLedger.item_entries:type_name -> sunreach.v1.LedgerEntry
+	0,  // 8: sunreach.v1.ShardLedger.last_item_entry:type_name -> sunreach.v1.LedgerEntry
+	5,  // 9: sunreach.v1.ShardLedger.item_location:type_name -> sunreach.v1.ItemLocation
+	1,  // 10: sunreach.v1.HistoryService.ListLedgerEntries:input_type -> sunreach.v1.ListLedgerEntriesRequest
+	3,  // 11: sunreach.v1.HistoryService.GetItemHistory:input_type -> sunreach.v1.GetItemHistoryRequest
+	6,  // 12: sunreach.v1.HistoryService.StreamEvents:input_type -> sunreach.v1.StreamEventsRequest
+	7,  // 13: sunreach.v1.HistoryService.ExportLedger:input_type -> sunreach.v1.ExportLedgerRequest
+	2,  // 14: sunreach.v1.HistoryService.ListLedgerEntries:output_type -> sunreach.v1.LedgerEntryPage
+	4,  // 15: sunreach.v1.HistoryService.GetItemHistory:output_type -> sunreach.v1.ItemHistory
+	8,  // 16: sunreach.v1.HistoryService.StreamEvents:output_type -> sunreach.v1.LedgerBatch
+	8,  // 17: sunreach.v1.HistoryService.ExportLedger:output_type -> sunreach.v1.LedgerBatch
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_sunreach_v1_history_proto_init() }
@@ -1274,7 +1314,7 @@ func file_sunreach_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sunreach_v1_history_proto_rawDesc), len(file_sunreach_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -243,8 +243,10 @@ type PriceHistory struct {
 	// Regions whose sales may be incomplete because the index is behind the request's token.
 	MissingRegions   []string `protobuf:"bytes,2,rep,name=missing_regions,json=missingRegions,proto3" json:"missing_regions,omitempty"`
 	ConsistencyToken string   `protobuf:"bytes,3,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Regions that are unreachable, or on which the index is over 2 s behind. Their latest sales are absent.
+	StaleRegions  []string `protobuf:"bytes,4,rep,name=stale_regions,json=staleRegions,proto3" json:"stale_regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PriceHistory) Reset() {
@@ -296,6 +298,13 @@ func (x *PriceHistory) GetConsistencyToken() string {
 		return x.ConsistencyToken
 	}
 	return ""
+}
+
+func (x *PriceHistory) GetStaleRegions() []string {
+	if x != nil {
+		return x.StaleRegions
+	}
+	return nil
 }
 
 // PricePoint summarizes the sales of one interval. Unit prices are rounded down.
@@ -768,11 +777,12 @@ const file_sunreach_v1_search_proto_rawDesc = "" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
 	"\x0einterval_hours\x18\x03 \x01(\rR\rintervalHours\x12+\n" +
-	"\x11consistency_token\x18\x04 \x01(\tR\x10consistencyToken\"\x95\x01\n" +
+	"\x11consistency_token\x18\x04 \x01(\tR\x10consistencyToken\"\xba\x01\n" +
 	"\fPriceHistory\x12/\n" +
 	"\x06points\x18\x01 \x03(\v2\x17.sunreach.v1.PricePointR\x06points\x12'\n" +
 	"\x0fmissing_regions\x18\x02 \x03(\tR\x0emissingRegions\x12+\n" +
-	"\x11consistency_token\x18\x03 \x01(\tR\x10consistencyToken\"\xfa\x01\n" +
+	"\x11consistency_token\x18\x03 \x01(\tR\x10consistencyToken\x12#\n" +
+	"\rstale_regions\x18\x04 \x03(\tR\fstaleRegions\"\xfa\x01\n" +
 	"\n" +
 	"PricePoint\x12\x1b\n" +
 	"\tstarts_at\x18\x01 \x01(\x03R\bstartsAt\x12\x1d\n" +

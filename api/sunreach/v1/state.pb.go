@@ -2050,7 +2050,10 @@ type ListingPage struct {
 	ConsistencyToken string   `protobuf:"bytes,4,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// In search results, by region ID: the time up to which the index has all of
 	// the region's changes, in microseconds since the Unix epoch.
-	Watermarks    []int64 `protobuf:"varint,5,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Watermarks []int64 `protobuf:"varint,5,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// In search results: the queried regions that are unreachable, or on which the
+	// index is over 2 s behind. Their listings are as last seen, and newer ones are absent.
+	StaleRegions  []string `protobuf:"bytes,6,rep,name=stale_regions,json=staleRegions,proto3" json:"stale_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2116,6 +2119,13 @@ func (x *ListingPage) GetConsistencyToken() string {
 func (x *ListingPage) GetWatermarks() []int64 {
 	if x != nil {
 		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *ListingPage) GetStaleRegions() []string {
+	if x != nil {
+		return x.StaleRegions
 	}
 	return nil
 }
@@ -2469,7 +2479,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xdd\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x82\x02\n" +
 	"\vListingPage\x120\n" +
 	"\blistings\x18\x01 \x03(\v2\x14.sunreach.v1.ListingR\blistings\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
@@ -2477,7 +2487,8 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x11consistency_token\x18\x04 \x01(\tR\x10consistencyToken\x12\x1e\n" +
 	"\n" +
 	"watermarks\x18\x05 \x03(\x03R\n" +
-	"watermarks\"k\n" +
+	"watermarks\x12#\n" +
+	"\rstale_regions\x18\x06 \x03(\tR\fstaleRegions\"k\n" +
 	"\x15ListPlayerBidsRequest\x12\x16\n" +
 	"\x06player\x18\x01 \x01(\tR\x06player\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +

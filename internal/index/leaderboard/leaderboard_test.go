@@ -90,7 +90,7 @@ func checkMergedSummaries(t *testing.T, regionShardCount int) (incompleteCount i
 				t.Fatal(err)
 			}
 			for _, shard := range shards {
-				summary, isComplete := shard.tracker.EncodeSummary(SummaryOptions{Floors: floors, RegionShardCount: regionShardCount, HasCutoffs: true})
+				summary, isComplete := shard.tracker.EncodeSummary(SummaryOptions{Floors: floors, RegionShardCount: regionShardCount})
 				if shard.published, err = DecodeSummary(summary, 0); err != nil || !isComplete {
 					t.Fatalf("round %d: is_complete=%v err=%v", round, isComplete, err)
 				}
@@ -114,7 +114,7 @@ func TestLeaderboardSurvivesLeadersSpendingEverything(t *testing.T) {
 		publish := func(floors Rankings) Rankings {
 			var parts []Rankings
 			for _, shard := range shards {
-				summary, _ := shard.tracker.EncodeSummary(SummaryOptions{Floors: floors, RegionShardCount: regionShardCount, HasCutoffs: true})
+				summary, _ := shard.tracker.EncodeSummary(SummaryOptions{Floors: floors, RegionShardCount: regionShardCount})
 				part, _ := DecodeSummary(summary, 0)
 				parts = append(parts, part)
 			}

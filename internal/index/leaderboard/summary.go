@@ -28,8 +28,6 @@ type SummaryOptions struct {
 	// Floors are the decoded floors of the shard's region.
 	Floors           Rankings
 	RegionShardCount int
-	// HasCutoffs is set from format.Version2 on.
-	HasCutoffs bool
 }
 
 // Rankings has the entries of each board, in rank order.
@@ -72,7 +70,7 @@ func (t *Tracker) EncodeSummary(options SummaryOptions) ([]byte, bool) {
 			}
 		}
 		summary = appendBoard(summary, set.board, entries[:count])
-		if options.HasCutoffs && count < min(len(entries), MaxEntryCount) {
+		if count < min(len(entries), MaxEntryCount) {
 			summary = appendBoard(summary, Board{set.board.Currency, set.board.Metric | cutoffFlag}, entries[count:count+1])
 		}
 	}

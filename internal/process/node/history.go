@@ -8,7 +8,7 @@ import (
 
 // registerHistory adds the history API to every interface of apiServer.
 func (n *Node) registerHistory(apiServer *server.Server) {
-	service := history.NewService(n, apiServer.Read)
+	service := history.NewService(n, n.derived, apiServer.Read)
 	sunreachv1.RegisterHistoryServiceServer(apiServer, service)
 	server.RegisterHTTPRoutes(apiServer, sunreachv1.RegisterHistoryServiceHandlerClient, sunreachv1.NewHistoryServiceClient)
 	apiServer.RegisterReadHandler((*sunreachv1.ReadRequest_GetItemHistory)(nil), server.ReadHandler{Read: service.ReadItemHistory})

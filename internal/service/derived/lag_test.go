@@ -18,14 +18,15 @@ import (
 	"github.com/sulvane/sunreach/internal/service/feed"
 )
 
-// catalogBackend has a catalog and reaches every region. Its other methods panic.
+// catalogBackend has a catalog. Its other methods panic.
 type catalogBackend struct {
 	Backend
-	assets *catalog.Catalog
+	assets      *catalog.Catalog
+	unreachable topology.RegionSet
 }
 
-func (b catalogBackend) GetCatalog() *catalog.Catalog            { return b.assets }
-func (catalogBackend) GetUnreachableRegions() topology.RegionSet { return 0 }
+func (b catalogBackend) GetCatalog() *catalog.Catalog              { return b.assets }
+func (b catalogBackend) GetUnreachableRegions() topology.RegionSet { return b.unreachable }
 
 func (catalogBackend) GetCellTime() time.Time { return time.Now() }
 

@@ -25,7 +25,7 @@ func TestIncompleteSummariesKeepPreviousLeaderboard(t *testing.T) {
 	checkRound := func(round, expectedRound uint64, expectedTopScore int64) {
 		t.Helper()
 		// The shard is as sparing as one of a large region.
-		summary, _ := tracker.EncodeSummary(leaderboard.SummaryOptions{Floors: service.getFloors(t.Context()), RegionShardCount: 400, HasCutoffs: true})
+		summary, _ := tracker.EncodeSummary(leaderboard.SummaryOptions{Floors: service.getFloors(t.Context()), RegionShardCount: 400})
 		position := feed.Position{Index: round, Timestamp: startedAt + hlc.Timestamp(round)}
 		if err := service.mirror.Receive(feed.Update{Kind: feed.KindSummary, Position: position, Data: summary}); err != nil {
 			t.Fatal(err)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
@@ -88,11 +87,7 @@ func getSummaryRound(timestamp hlc.Timestamp) hlc.Timestamp {
 }
 
 func (s *Service) getSummaryOptions(region topology.RegionID) leaderboard.SummaryOptions {
-	world := s.role.Load().world
-	return leaderboard.SummaryOptions{
-		Floors: *s.floors.Load(), RegionShardCount: s.layout[region].ShardCount,
-		HasCutoffs: world != nil && world.GetClusterVersion() >= format.Version2,
-	}
+	return leaderboard.SummaryOptions{Floors: *s.floors.Load(), RegionShardCount: s.layout[region].ShardCount}
 }
 
 // OnApply implements shard.Observer.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
@@ -50,8 +51,19 @@ func (s *Service) answerQuery(ctx context.Context, request *sunreachv1.ReadReque
 		// The peer's catalog may be behind, and the server confirms only this node's.
 		response = buildFailure(cmp.Or(s.validateQuery(request), errPeerCatalogDiffers))
 	}
+	s.addUnreachableRegions(response, required.regions)
 	response.Relayed = true
 	return response
+}
+
+// addUnreachableRegions names in a peer's response those of regions that this node cannot reach. A peer of cluster version 3 names none.
+func (s *Service) addUnreachableRegions(response *sunreachv1.ReadResponse, regions topology.RegionSet) {
+	unreachable := s.backend.GetUnreachableRegions() & regions
+	if page := response.GetListingPage(); page != nil {
+		page.StaleRegions = s.addRegionNames(page.GetStaleRegions(), unreachable)
+	} else if history := response.GetPriceHistory(); history != nil {
+		history.StaleRegions = s.addRegionNames(history.GetStaleRegions(), unreachable)
+	}
 }
 
 var errPeerCatalogDiffers = protocol.NewErrorf(command.CodeUnavailable, "the query is valid on this node, but not on its index node, whose catalog may be outdated")

@@ -14,6 +14,7 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
+	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -168,8 +169,22 @@ func (s *Service) getStaleRegions(now time.Time) topology.RegionSet {
 // A feed that has just advanced can have old data, as after a peer's snapshot or a cut.
 func (s *Service) isShardStale(shard topology.ShardID, staleRegions topology.RegionSet, cellTime time.Time) bool {
 	status := s.mirror.GetStatus(shard.Region())
-	return staleRegions.Contains(shard.Region()) ||
-		max(status.GetShardLag(shard.Index()), cellTime.Sub(status.Watermarks[shard.Index()].Time())) > silenceThreshold
+	return staleRegions.Contains(shard.Region()) || isWatermarkStale(status, status.Watermarks[shard.Index()], cellTime)
+}
+
+// listStaleRegionNames returns those of regions for which isShardStale holds for any shard.
+func (s *Service) listStaleRegionNames(regions, staleRegions topology.RegionSet, cellTime time.Time) (names []string) {
+	for region := range topology.RegionID(len(s.layout)) {
+		status := s.mirror.GetStatus(region)
+		if regions.Contains(region) && (staleRegions.Contains(region) || isWatermarkStale(status, status.Watermark, cellTime)) {
+			names = append(names, s.layout[region].Name)
+		}
+	}
+	return names
+}
+
+func isWatermarkStale(status *feed.RegionStatus, watermark hlc.Timestamp, cellTime time.Time) bool {
+	return max(status.GetLag(watermark), cellTime.Sub(watermark.Time())) > silenceThreshold
 }
 
 func buildFailure(failure *protocol.Error) *sunreachv1.ReadResponse {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
@@ -33,27 +32,24 @@ func TestRegionResumesAfterALongCutWithoutSnapshot(t *testing.T) {
 }
 
 func TestSubscribersOfAnImpairedSourceAddAnother(t *testing.T) {
-	for version, expected := range map[format.Version]bool{format.Version1: false, format.Version2: true} {
-		virtualtime.RunTest(t, func(t *testing.T) {
-			world := buildWorld(1, 1)
-			world.ClusterVersion = version
-			n := startNetwork(t, world, 0)
-			n.runAndCheck(5 * time.Second)
-			tree := listTreeNodes(world, 0, 1)
-			n.dialedPairs.Clear()
-			n.impairedNode.Store(uint32(tree[0]))
-			n.runAndCheck(time.Second)
-			for _, child := range tree[1:] {
-				hasDialed := false
-				for pair := range n.dialedPairs.Range {
-					hasDialed = hasDialed || pair.([2]topology.NodeID)[0] == child
-				}
-				if hasDialed != expected {
-					t.Errorf("at cluster version %d, node %d has_dialed=%t another source; expected %t", version, child, hasDialed, expected)
-				}
+	virtualtime.RunTest(t, func(t *testing.T) {
+		world := buildWorld(1, 1)
+		n := startNetwork(t, world, 0)
+		n.runAndCheck(5 * time.Second)
+		tree := listTreeNodes(world, 0, 1)
+		n.dialedPairs.Clear()
+		n.impairedNode.Store(uint32(tree[0]))
+		n.runAndCheck(time.Second)
+		for _, child := range tree[1:] {
+			hasDialed := false
+			for pair := range n.dialedPairs.Range {
+				hasDialed = hasDialed || pair.([2]topology.NodeID)[0] == child
 			}
-		})
-	}
+			if !hasDialed {
+				t.Errorf("node %d has dialed no other source", child)
+			}
+		}
+	})
 }
 
 func TestSnapshotsAreFasterOnlyWhileThereIsSpareCapacity(t *testing.T) {

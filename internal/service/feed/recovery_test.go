@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
@@ -91,7 +90,6 @@ func TestMirrorsReloadARewoundShard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				world := buildWorld(2, 1)
-				world.ClusterVersion = format.Version3
 				n := startNetwork(t, world, test.initialSizeBytes)
 				n.runAndCheck(12 * time.Second)
 				cell := world.FindShardCell(0)

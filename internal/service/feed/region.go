@@ -43,9 +43,9 @@ func (s *RegionStatus) ShouldWait(timestamp hlc.Timestamp, now time.Time) bool {
 	return !s.HasReached(timestamp) && s.HasReached(timestamp.Add(-maxAwaitedLag)) && now.Sub(s.AdvancedAt) < stallThreshold
 }
 
-// GetShardLag returns how far the shard with the given index is behind the region's cut.
-func (s *RegionStatus) GetShardLag(index int) time.Duration {
-	return s.cut.Time().Sub(s.Watermarks[index].Time())
+// GetLag returns how far watermark is behind the region's cut.
+func (s *RegionStatus) GetLag(watermark hlc.Timestamp) time.Duration {
+	return s.cut.Time().Sub(watermark.Time())
 }
 
 type regionFeed struct {

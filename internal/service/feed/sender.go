@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 )
 
@@ -155,7 +154,7 @@ func (s *sender) sendBatch() error {
 	if loadingAt := hlc.Timestamp(s.region.loadingAt.Load()); s.isLoadingCurrent(loadingAt) {
 		s.link.writeUpdate(&Update{Kind: kindLoading, Shard: s.cursors[0].Shard, Position: Position{Timestamp: loadingAt}})
 	}
-	if s.IsImpaired != nil && s.IsImpaired() && s.GetWorld().GetClusterVersion() >= format.Version2 {
+	if s.IsImpaired != nil && s.IsImpaired() {
 		s.link.writeUpdate(&Update{Kind: kindImpaired, Shard: s.cursors[0].Shard})
 	}
 	s.sentAt = time.Now()

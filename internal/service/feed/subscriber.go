@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 )
@@ -80,8 +79,7 @@ func (s *subscriber) sendCursors(link *connection) error {
 	for index, shard := range s.shards {
 		cursors[index] = s.service.mirror.GetCursor(shard)
 	}
-	hasTimestamps := s.service.GetWorld().GetClusterVersion() >= format.Version3
-	link.writeMessage(nil, subscription{s.service.getBatchInterval(s.source), cursors, hasTimestamps}.append(nil))
+	link.writeMessage(nil, subscription{s.service.getBatchInterval(s.source), cursors}.append(nil))
 	return link.writer.Flush()
 }
 

@@ -61,7 +61,7 @@ const (
 	// kindLoading says that the source, or one upstream of it, was receiving a
 	// snapshot of the shard's region at Timestamp.
 	kindLoading
-	// kindImpaired asks the subscriber to use another source too. It is sent from format.Version2.
+	// kindImpaired asks the subscriber to use another source too.
 	kindImpaired
 )
 
@@ -106,7 +106,7 @@ func readShard(decoder *wire.Decoder) topology.ShardID {
 // Cursor is a subscriber's progress in one shard's feed.
 type Cursor struct {
 	Shard topology.ShardID
-	// Position is the last that the subscriber has. A source knows its Timestamp only from format.Version3.
+	// Position is the last that the subscriber has.
 	Position
 	summary Position
 }
@@ -119,8 +119,6 @@ type subscription struct {
 	// batchInterval is the least time between two batches. It is below heartbeatInterval.
 	batchInterval time.Duration
 	cursors       []Cursor
-	// hasTimestamps adds the cursors' timestamps to the encoding, from format.Version3.
-	hasTimestamps bool
 }
 
 func (s subscription) append(buffer []byte) []byte {
@@ -130,9 +128,7 @@ func (s subscription) append(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(cursor.Shard)), cursor.Index)
 	}
 	for _, cursor := range s.cursors {
-		if s.hasTimestamps {
-			buffer = binary.AppendUvarint(buffer, uint64(cursor.Timestamp))
-		}
+		buffer = binary.AppendUvarint(buffer, uint64(cursor.Timestamp))
 	}
 	return buffer
 }
@@ -153,9 +149,8 @@ func decodeSubscription(encoded []byte, layout topology.Layout) (subscription, e
 	if len(cursors) == 0 {
 		decoder.Fail()
 	}
-	hasTimestamps := decoder.Len() > 0
-	for index := 0; hasTimestamps && index < len(cursors); index++ {
+	for index := range cursors {
 		cursors[index].Timestamp = hlc.Timestamp(decoder.ReadUvarint())
 	}
-	return subscription{batchInterval, cursors, hasTimestamps}, decoder.Err()
+	return subscription{batchInterval, cursors}, decoder.Err()
 }

@@ -28,7 +28,7 @@ func TestStreamFollowsABusyRemoteShard(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		t.Cleanup(waitForReads)
 		w := newTestWorld(t)
-		events := openStream(t, NewService(remoteBackend{w}, w.readQuery).StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
+		events := openStream(t, NewService(remoteBackend{w}, w, w.readQuery).StreamEvents, &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}})
 		for account := range 200 {
 			w.mintAsset(fmt.Sprint("oceania:", account+2), "sunblade", 1000)
 			events.receiveEntries(20 * time.Millisecond)
@@ -50,10 +50,10 @@ func TestResumedStreamsShareTheirReads(t *testing.T) {
 		for account := range 50 {
 			w.mintAsset(fmt.Sprint("oceania:", account+2), "sunblade", 1000)
 		}
-		service := NewService(remoteBackend{w}, w.readQuery)
+		service := NewService(remoteBackend{w}, w, w.readQuery)
 		countResumeReads := func(streamCount int) int {
 			for range streamCount {
-				request := &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}, Cursor: formatCursor(cursor{oceaniaShard: 1}, w.world)}
+				request := &sunreachv1.StreamEventsRequest{Players: []string{"oceania:1"}, Cursor: formatCursor(cursor{positions: shardPositions{oceaniaShard: 1}}, w.world)}
 				events := openStream(t, service.StreamEvents, request)
 				defer events.cancel()
 				go events.receiveEntries(time.Hour)

@@ -13,44 +13,106 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-const cursorFormatVersion = 1
+// A cursor is a format byte, the world's epoch, the player starts if the format has them, and pairs of
+// a shard and a number. A shard's last pair is its position, and an earlier one is its markEnds element.
+// Released nodes keep only the last pair, so they resume every cursor of formatPositions.
+const (
+	formatPositions    = 1
+	formatPlayerStarts = 2
+)
 
-// cursor has the sequence number of the next unread entry of each shard. It has
-// no element for a shard whose position is not yet known; see also startTimeFlag.
-type cursor map[topology.ShardID]uint64
+// shardPositions has the sequence number of the next unread entry of each shard. It has
+// no element for a shard whose position is not yet known; see also startTimeFlag and totalsFlag.
+type shardPositions map[topology.ShardID]uint64
+
+// cursor is the whole progress of a stream or a paged query.
+type cursor struct {
+	positions shardPositions
+	// markEnds has, for a shard that did not answer when the stream first opened, the
+	// end of its ledger in its first answer, or unknownMarkEnd. Earlier entries may precede the start.
+	markEnds shardPositions
+	// playerStarts has the accounts with an after_versions element, until the stream has caught up with their shard.
+	playerStarts map[topology.ShardID]map[uint64]playerStart
+}
+
+func (c *cursor) setPlayerStart(shard topology.ShardID, account uint64, start playerStart) {
+	if c.playerStarts[shard] == nil {
+		c.playerStarts[shard] = map[uint64]playerStart{}
+	}
+	c.playerStarts[shard][account] = start
+}
 
 // formatCursor includes the world's epoch, because a restore undoes entries that the cursor has passed.
-func formatCursor(positions cursor, world *topology.World) string {
-	data := binary.LittleEndian.AppendUint64([]byte{cursorFormatVersion}, uint64(world.Epoch))
-	for _, shard := range slices.Sorted(maps.Keys(positions)) {
-		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(shard)), positions[shard])
+func formatCursor(progress cursor, world *topology.World) string {
+	var starts []byte
+	startCount := 0
+	for _, shard := range slices.Sorted(maps.Keys(progress.playerStarts)) {
+		for _, account := range slices.Sorted(maps.Keys(progress.playerStarts[shard])) {
+			start := progress.playerStarts[shard][account]
+			starts, startCount = appendIntegers(starts, uint64(shard), account, start.afterVersion, start.firstSequence), startCount+1
+		}
+	}
+	data := binary.LittleEndian.AppendUint64([]byte{formatPositions}, uint64(world.Epoch))
+	if startCount > 0 {
+		data[0] = formatPlayerStarts
+		data = append(appendIntegers(data, uint64(startCount)), starts...)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(progress.positions)) {
+		if markEnd := progress.markEnds[shard]; markEnd != 0 {
+			data = appendIntegers(data, uint64(shard), markEnd)
+		}
+		data = appendIntegers(data, uint64(shard), progress.positions[shard])
 	}
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
+func appendIntegers(data []byte, values ...uint64) []byte {
+	for _, value := range values {
+		data = binary.AppendUvarint(data, value)
+	}
+	return data
+}
+
 // parseCursor parses the request field of the given name, which may be empty.
 func parseCursor(field, text string, world *topology.World) (cursor, error) {
-	positions := cursor{}
+	parsed := cursor{positions: shardPositions{}, markEnds: shardPositions{}, playerStarts: map[topology.ShardID]map[uint64]playerStart{}}
 	if text == "" {
-		return positions, nil
+		return parsed, nil
 	}
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	decoder := wire.NewDecoder(data)
-	if err != nil || decoder.ReadUint8() != cursorFormatVersion {
+	cursorFormat := decoder.ReadUint8()
+	if err != nil || cursorFormat != formatPositions && cursorFormat != formatPlayerStarts {
 		decoder.Fail()
 	}
 	if epoch := int64(decoder.ReadUint64()); decoder.Err() == nil && epoch != world.Epoch {
-		return nil, protocol.NewErrorf(command.CodeCursorExpired, "%s=%.64q is from another world, or from before a restore", field, text)
+		return cursor{}, protocol.NewErrorf(command.CodeCursorExpired, "%s=%.64q is from another world, or from before a restore", field, text)
 	}
-	for decoder.Len() > 0 {
-		shard, sequence := decoder.ReadUvarint(), decoder.ReadUvarint()
-		if shard > math.MaxUint16 || !world.Regions.HasShard(topology.ShardID(shard)) || sequence == 0 {
+	readShard := func() topology.ShardID {
+		shard := decoder.ReadUvarint()
+		if shard > math.MaxUint16 || !world.Regions.HasShard(topology.ShardID(shard)) {
 			decoder.Fail()
 		}
-		positions[topology.ShardID(shard)] = sequence
+		return topology.ShardID(shard)
+	}
+	if cursorFormat == formatPlayerStarts {
+		for range decoder.ReadCount() {
+			shard, account := readShard(), decoder.ReadUvarint()
+			parsed.setPlayerStart(shard, account, playerStart{afterVersion: decoder.ReadUvarint(), firstSequence: decoder.ReadUvarint()})
+		}
+	}
+	for decoder.Len() > 0 {
+		shard, sequence := readShard(), decoder.ReadUvarint()
+		if sequence == 0 {
+			decoder.Fail()
+		}
+		if markEnd := parsed.positions[shard]; markEnd != 0 {
+			parsed.markEnds[shard] = markEnd
+		}
+		parsed.positions[shard] = sequence
 	}
 	if decoder.Err() != nil {
-		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "%s=%.64q is not one that this API returned", field, text)
+		return cursor{}, protocol.NewErrorf(command.CodeInvalidArgument, "%s=%.64q is not one that this API returned", field, text)
 	}
-	return positions, nil
+	return parsed, nil
 }

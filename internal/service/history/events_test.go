@@ -40,6 +40,7 @@ func TestStreamThatOpensDuringACutDelaysOnlyTheRemotePlayer(t *testing.T) {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			w := newFinalizedWorld(t)
 			w.mintRepeatedly("oceania:1", counts[0])
+			w.advanceTime(time.Second)
 			w.setUnreachable(oceaniaOnly)
 			w.advanceTime(2 * time.Second)
 			request := &sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "oceania:1"}}

@@ -9,7 +9,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/api/token"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -18,7 +17,7 @@ import (
 )
 
 // omittedPosition is a page token's element for the first shard of a region that was missing on an earlier
-// page, from format.Version3. That region's older entries could only follow newer ones, so they are all left out.
+// page. That region's older entries could only follow newer ones, so they are all left out.
 const omittedPosition = math.MaxUint64
 
 // ReadItemHistory answers a validated get_item_history query. It asks every
@@ -30,10 +29,11 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 	}
 	defer s.itemQuerySlots.Release(1)
 	request, world := query.GetGetItemHistory(), s.reader.backend.GetWorld()
-	positions, err := parseCursor("page_token", request.GetPageToken(), world)
+	token, err := parseCursor("page_token", request.GetPageToken(), world)
 	if err != nil {
 		return nil, err
 	}
+	positions := token.positions
 	pageSize := cmp.Or(request.GetPageSize(), protocol.DefaultLedgerPageSize)
 	requests := map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest{}
 	var missingRegions, omittedRegions topology.RegionSet
@@ -64,11 +64,11 @@ func (s *Service) ReadItemHistory(ctx context.Context, query *sunreachv1.ReadReq
 			positions[topology.GetObjectCreator(entry.GetId())] = topology.GetObjectSequence(entry.GetId()) + 1
 		}
 		for index := range world.Regions {
-			if region := topology.RegionID(index); missingRegions.Contains(region) && world.GetClusterVersion() >= format.Version3 {
+			if region := topology.RegionID(index); missingRegions.Contains(region) {
 				positions[topology.NewShardID(region, 0)] = omittedPosition
 			}
 		}
-		history.NextPageToken = formatCursor(positions, world)
+		history.NextPageToken = formatCursor(token, world)
 	}
 	return &sunreachv1.ReadResponse{ConsistencyToken: formatItemToken(chunks), Result: &sunreachv1.ReadResponse_ItemHistory{ItemHistory: history}}, nil
 }

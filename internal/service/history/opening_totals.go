@@ -7,7 +7,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -15,7 +14,7 @@ import (
 )
 
 const (
-	// totalsFlag marks a cursor's element, from format.Version3, for a shard whose opening totals are not all sent.
+	// totalsFlag marks the position of a shard whose opening totals are not all sent.
 	// Its bits from totalsBatchShift on count the batches that are, and the lower ones are the first retained sequence number.
 	totalsFlag       = 1 << 62
 	totalsBatchShift = 48
@@ -31,7 +30,7 @@ func hasUnsentTotals(position uint64) bool {
 // startShardExport sends the sums of the entries that the shard has pruned, and moves its position to the first retained entry.
 // first is the shard's first chunk in an export for which hasUnsentTotals holds.
 //
-// From format.Version3 an empty batch first fixes that position. A consumer that has stored its cursor
+// An empty batch first fixes that position. A consumer that has stored its cursor
 // gets the same totals and entries again after a crash, or cursor_expired, but never totals that include them.
 func (s *stream) startShardExport(shard topology.ShardID, first *chunk) error {
 	position, firstRetained := s.positions[shard], first.GetFirstRetained()
@@ -43,12 +42,6 @@ func (s *stream) startShardExport(shard topology.ShardID, first *chunk) error {
 		return err
 	}
 	batches := slices.Collect(slices.Chunk(totals, maxBatchTotalsCount))
-	if position == 0 && s.world.GetClusterVersion() < format.Version3 {
-		if s.positions[shard], s.openingTotals = firstRetained, totals; len(totals) == 0 {
-			return nil
-		}
-		return s.sendBatch()
-	}
 	setSentCount := func(batchCount int) {
 		if s.positions[shard] = firstRetained; batchCount < len(batches) {
 			s.positions[shard] |= totalsFlag | uint64(batchCount)<<totalsBatchShift
@@ -73,9 +66,6 @@ func (s *stream) startShardExport(shard topology.ShardID, first *chunk) error {
 func (s *stream) buildOpeningTotals(shard topology.ShardID, first *chunk) (built []*sunreachv1.OpeningTotals, err error) {
 	if first.GetFirstRetained() == 1 {
 		return nil, nil
-	}
-	if len(first.GetPrunedTotals()) == 0 {
-		return nil, protocol.NewErrorf(command.CodeUpgradeNotFinalized, "the leader of shard %s cannot report its pruned entries until it is upgraded", shard)
 	}
 	assets, err := ledger.DecodeTotals(first.GetPrunedTotals())
 	if err != nil {

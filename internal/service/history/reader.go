@@ -13,6 +13,7 @@ import (
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
+	"github.com/sulvane/sunreach/internal/service/synchronous"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -89,11 +90,29 @@ func (r *shardReader) newChunk(call *rpc.Call) *chunk {
 	if result != nil {
 		return &chunk{ShardLedger: result}
 	}
+	return &chunk{err: r.buildFailure(call)}
+}
+
+// executeQuery returns the answer of a shard's leader.
+func (r *shardReader) executeQuery(ctx context.Context, id topology.ShardID, query *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, *protocol.Error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	call := &rpc.Call{Shard: id, Query: query}
+	if synchronous.ExecuteCall(ctx, r.backend, call) != nil {
+		return nil, protocol.NewErrorf(command.CodeUnavailable, "shard %s has not answered within %v", id, readTimeout)
+	}
+	if call.Response.GetResult() == nil {
+		return nil, r.buildFailure(call)
+	}
+	return call.Response, nil
+}
+
+func (r *shardReader) buildFailure(call *rpc.Call) *protocol.Error {
 	detail := call.Response.GetError()
 	if detail == nil {
 		detail = protocol.BuildResultError(&call.Result, r.backend.GetWorld().Regions, r.backend.GetCatalog())
 	}
-	return &chunk{err: &protocol.Error{Code: protocol.FindCode(detail.GetCode()), Message: detail.GetMessage()}}
+	return &protocol.Error{Code: protocol.FindCode(detail.GetCode()), Message: detail.GetMessage()}
 }
 
 func newPrunedCursorError(id topology.ShardID, position, firstRetained uint64) error {

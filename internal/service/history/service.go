@@ -48,15 +48,17 @@ type ReadFunc func(context.Context, *sunreachv1.ReadRequest) (*sunreachv1.ReadRe
 type Service struct {
 	sunreachv1.UnsafeHistoryServiceServer
 	read   ReadFunc
+	index  Index
 	reader *shardReader
 
 	exportSlots, itemQuerySlots *semaphore.Weighted
 }
 
 // NewService returns the history service of a node.
-func NewService(backend Backend, read ReadFunc) *Service {
+func NewService(backend Backend, index Index, read ReadFunc) *Service {
 	return &Service{
 		read:           read,
+		index:          index,
 		reader:         &shardReader{backend: backend, polls: map[topology.ShardID]*poll{}, dispatchers: map[topology.ShardID]*dispatcher{}},
 		exportSlots:    semaphore.NewWeighted(maxExportCount),
 		itemQuerySlots: semaphore.NewWeighted(maxItemQueryCount),
@@ -77,7 +79,7 @@ func (s *Service) GetItemHistory(ctx context.Context, request *sunreachv1.GetIte
 
 // StreamEvents streams the new entries of a set of players.
 func (s *Service) StreamEvents(request *sunreachv1.StreamEventsRequest, output grpc.ServerStreamingServer[sunreachv1.LedgerBatch]) error {
-	events, err := newEventStream(output.Context(), s.reader, request)
+	events, err := newEventStream(output.Context(), s.reader, s.index, request)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/economy/ledger"
@@ -39,11 +37,12 @@ type stream struct {
 	isComplete bool
 
 	send func(*sunreachv1.LedgerBatch) error
-	// positions follows the entries that were sent or are in entries.
-	positions     cursor
-	entries       []*sunreachv1.LedgerEntry
-	openingTotals []*sunreachv1.OpeningTotals
-	missingShards map[topology.ShardID]struct{}
+	// cursor follows the entries that were sent or are in entries.
+	cursor
+	afterVersionCount uint32
+	entries           []*sunreachv1.LedgerEntry
+	openingTotals     []*sunreachv1.OpeningTotals
+	missingShards     map[topology.ShardID]struct{}
 
 	// Each shard has either a goroutine that sends to updates, or a subscription that signals wake.
 	updates       chan update
@@ -55,10 +54,13 @@ type stream struct {
 type update struct {
 	shard topology.ShardID
 	*chunk
-	// startSequence replaces a position that has startTimeFlag.
-	startSequence, endSequence uint64
+	endSequence uint64
 	// isLast says that the shard's goroutine has ended.
 	isLast bool
+	// apply, if set, replaces the fields above. It runs on the stream's goroutine, and its error ends the stream.
+	apply func() error
+	// isBackfill lets the update's entries wait for a later batch, because the cursor is large while there are player starts.
+	isBackfill bool
 }
 
 func newStream(reader *shardReader, cursorText string) (*stream, error) {
@@ -66,16 +68,16 @@ func newStream(reader *shardReader, cursorText string) (*stream, error) {
 		return nil, protocol.NewErrorf(command.CodeUnavailable, "the node has not loaded the catalog yet")
 	}
 	world := reader.backend.GetWorld()
-	positions, err := parseCursor("cursor", cursorText, world)
+	progress, err := parseCursor("cursor", cursorText, world)
 	return &stream{
-		reader: reader, world: world, positions: positions,
+		reader: reader, world: world, cursor: progress,
 		accounts: map[topology.ShardID]map[uint64]struct{}{}, missingShards: map[topology.ShardID]struct{}{},
 		updates: make(chan update, 1), subscriptions: map[topology.ShardID]*subscription{}, wake: make(chan struct{}, 1),
 	}, err
 }
 
-// newEventStream starts each shard that the request's cursor lacks at its current end.
-func newEventStream(ctx context.Context, reader *shardReader, request *sunreachv1.StreamEventsRequest) (*stream, error) {
+// newEventStream starts each player after its element of after_versions, or else at the cursor, or else now.
+func newEventStream(ctx context.Context, reader *shardReader, index Index, request *sunreachv1.StreamEventsRequest) (*stream, error) {
 	if count := len(request.GetPlayers()); count == 0 || count > MaxPlayerCount {
 		return nil, protocol.NewErrorf(command.CodeInvalidArgument, "players has %d elements; expected 1 to %d", count, MaxPlayerCount)
 	}
@@ -84,37 +86,32 @@ func newEventStream(ctx context.Context, reader *shardReader, request *sunreachv
 		return nil, err
 	}
 	s.isEndless = true
-	endRequests := map[topology.ShardID]*sunreachv1.ReadShardLedgerRequest{}
-	for index, name := range request.GetPlayers() {
+	for playerIndex, name := range request.GetPlayers() {
 		player, err := s.world.Regions.ParsePlayer(name)
 		if err != nil {
-			return nil, protocol.NewErrorf(command.CodeInvalidArgument, "players[%d]=%.300s", index, err)
+			return nil, protocol.NewErrorf(command.CodeInvalidArgument, "players[%d]=%.300s", playerIndex, err)
 		}
 		shard := s.world.GetShardMap().GetPlayerShard(player)
 		if s.accounts[shard] == nil {
 			s.accounts[shard] = map[uint64]struct{}{}
-			if s.positions[shard] == 0 {
-				endRequests[shard] = &sunreachv1.ReadShardLedgerRequest{FirstSequence: math.MaxUint64}
-			}
 		}
 		s.accounts[shard][player.Account] = struct{}{}
 	}
-	isTimeConfirmed, openedAt := reader.backend.IsCellTimeConfirmed(), reader.backend.GetCellTime()
-	ends := reader.readShards(ctx, endRequests)
-	startPosition := getStartPosition(openedAt, ends)
-	for shard, end := range ends {
-		switch {
-		case end.err == nil:
-			s.positions[shard] = end.GetNextSequence()
-		case s.world.GetClusterVersion() < format.Version2:
-			return nil, end.err // A node of version 1 could not resume from the cursor.
-		case !isTimeConfirmed:
-			return nil, protocol.NewErrorf(command.CodeUnavailable, "shard %s does not answer, and the node has not confirmed its cell's time yet", shard)
-		default:
-			s.positions[shard] = startPosition
+	for shard := range s.accounts {
+		if position := s.positions[shard]; position != 0 && hasUnsentTotals(position) {
+			s.positions[shard] = topology.GetObjectSequence(position) // The cursor is an export's.
 		}
 	}
-	return s, nil
+	if err := s.selectPlayerStarts(request.GetAfterVersions()); err != nil {
+		return nil, err
+	}
+	return s, s.startShards(ctx, index)
+}
+
+// isSelected reports whether an event stream has the account.
+func (s *stream) isSelected(shard topology.ShardID, account uint64) bool {
+	_, isSelected := s.accounts[shard][account]
+	return isSelected
 }
 
 // newExportStream starts each shard that the request's cursor lacks at its first retained entry.
@@ -132,6 +129,7 @@ func newExportStream(reader *shardReader, request *sunreachv1.ExportLedgerReques
 		}
 		regions = regions.With(region)
 	}
+	clear(s.playerStarts) // The cursor may be an event stream's.
 	for _, shard := range s.world.Regions.ListShards() {
 		if regions == 0 || regions.Contains(shard.Region()) {
 			s.accounts[shard] = nil
@@ -158,24 +156,22 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 		if s.positions[shard]&startTimeFlag != 0 {
 			s.missingShards[shard] = struct{}{}
 		}
-		if s.positions[shard] != 0 && hasUnsentTotals(s.positions[shard]) && s.accounts[shard] != nil {
-			s.positions[shard] = topology.GetObjectSequence(s.positions[shard]) // The cursor is an export's.
-		}
-		go s.followShard(ctx, shard, s.positions[shard])
+		go s.startShard(ctx, shard, shardStart{s.positions[shard], s.markEnds[shard]}, maps.Clone(s.playerStarts[shard]))
 	}
 	heartbeat, collection := time.NewTicker(heartbeatInterval), time.NewTimer(math.MaxInt64)
 	defer heartbeat.Stop()
 	defer collection.Stop()
-	wake, err := s.wake, s.sendBatch()
+	wake, isBackfilling, err := s.wake, false, s.sendBatch()
 	for remainingCount := len(s.accounts); remainingCount > 0 && err == nil; {
 		// Waiting updates go first, so that the chunks of one poll share a batch.
-		if len(s.entries) > 0 && len(s.updates) == 0 {
+		if len(s.entries) > 0 && len(s.updates) == 0 && !isBackfilling {
 			err = s.sendBatch()
 			continue
 		}
+		isBackfilling = false
 		select {
 		case next := <-s.updates:
-			if err = s.applyUpdate(next); next.isLast && !s.isEndless {
+			if isBackfilling, err = next.isBackfill, s.applyUpdate(next); next.isLast && !s.isEndless {
 				remainingCount--
 			} else if next.isLast && err == nil {
 				s.subscribeShard(ctx, next.shard)
@@ -200,29 +196,52 @@ func (s *stream) run(ctx context.Context, send func(*sunreachv1.LedgerBatch) err
 	return s.sendBatch()
 }
 
+// sendUpdate reports whether the stream has accepted next and expects another update of its shard.
+func (s *stream) sendUpdate(ctx context.Context, next update) bool {
+	select {
+	case s.updates <- next:
+		return !next.isLast && ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// reportMissing is setMissing for a shard's goroutine.
+func (s *stream) reportMissing(ctx context.Context, shard topology.ShardID, isMissing bool) {
+	s.sendUpdate(ctx, update{apply: func() error {
+		s.setMissing(shard, isMissing)
+		return nil
+	}})
+}
+
+// startShard turns start into a sequence number, sends the entries that playerStarts select before it, and follows the shard from there.
+func (s *stream) startShard(ctx context.Context, shard topology.ShardID, start shardStart, playerStarts map[uint64]playerStart) {
+	// An export's position of zero is the oldest retained entry.
+	for start.needsAnswer() && (start.position != 0 || s.accounts[shard] != nil) && ctx.Err() == nil {
+		resolved, err := s.reader.resolveStart(ctx, shard, start)
+		if s.reportMissing(ctx, shard, err != nil); err == nil {
+			start = resolved
+			s.sendUpdate(ctx, update{apply: func() error {
+				s.positions[shard], s.markEnds[shard] = resolved.position, resolved.markEnd
+				return nil
+			}})
+		}
+	}
+	if err := s.backfillPlayers(ctx, shard, playerStarts, start.position); err != nil {
+		s.sendUpdate(ctx, update{apply: func() error { return err }})
+	} else if ctx.Err() == nil {
+		s.followShard(ctx, shard, start.position)
+	}
+}
+
 // followShard reads a shard's chunks from position on. It retries a failed read.
 func (s *stream) followShard(ctx context.Context, shard topology.ShardID, position uint64) {
-	sendUpdate := func(next update) bool {
-		select {
-		case s.updates <- next:
-			return !next.isLast && ctx.Err() == nil
-		case <-ctx.Done():
-			return false
-		}
-	}
-	for position&startTimeFlag != 0 {
-		if sequence, err := s.reader.findSequence(ctx, shard, hlc.Timestamp(position&^startTimeFlag)); err == nil {
-			position = sequence
-		} else if ctx.Err() != nil {
-			return
-		}
-	}
 	if hasUnsentTotals(position) {
 		position = 0 // Only such a read returns the totals.
 	}
 	limit, isEventStream := uint64(math.MaxUint64), s.accounts[shard] != nil
 	s.reader.followPages(ctx, shard, position, s.reader.readPages, func(result *chunk) bool {
-		next := update{shard: shard, chunk: result, startSequence: position}
+		next := update{shard: shard, chunk: result}
 		if next.err == nil {
 			if !s.isEndless {
 				limit = min(limit, next.GetNextSequence())
@@ -230,11 +249,15 @@ func (s *stream) followShard(ctx context.Context, shard topology.ShardID, positi
 			next.endSequence = min(next.GetEndSequence(), limit)
 			next.isLast = next.endSequence == limit || isEventStream && next.endSequence == next.GetNextSequence()
 		}
-		return sendUpdate(next)
+		return s.sendUpdate(ctx, next)
 	})
 }
 
+// subscribeShard hands a shard that the stream has caught up with to its dispatcher.
+// All later entries follow the shard's first answer and every player's start.
 func (s *stream) subscribeShard(ctx context.Context, shard topology.ShardID) {
+	delete(s.markEnds, shard)
+	delete(s.playerStarts, shard)
 	if subscribed := s.reader.subscribe(shard, s.accounts[shard], s.positions[shard], s.wake); subscribed != nil {
 		s.subscriptions[shard] = subscribed
 	} else {
@@ -270,14 +293,13 @@ func (s *stream) setMissing(shard topology.ShardID, isMissing bool) {
 }
 
 func (s *stream) applyUpdate(next update) error {
+	if next.apply != nil {
+		return next.apply()
+	}
 	if s.setMissing(next.shard, next.err != nil); next.err != nil {
 		return nil
 	}
-	position := s.positions[next.shard]
-	if position&startTimeFlag != 0 {
-		position = next.startSequence
-	}
-	accounts := s.accounts[next.shard]
+	position, accounts := s.positions[next.shard], s.accounts[next.shard]
 	if accounts == nil && hasUnsentTotals(position) {
 		if err := s.startShardExport(next.shard, next.chunk); err != nil {
 			return err
@@ -286,13 +308,8 @@ func (s *stream) applyUpdate(next update) error {
 	}
 	var addErr error
 	err := next.visitEntries(next.shard, position, func(entry *ledger.Entry) {
-		if _, isSelected := accounts[entry.Account]; !isSelected && accounts != nil || entry.Sequence >= next.endSequence || addErr != nil {
-			return
-		}
-		if built := s.reader.buildEntry(entry, next.shard, next.GetAssetCount()); built != nil {
-			addErr = s.addEntry(next.shard, built)
-		} else {
-			addErr = newOlderCatalogError(next.shard, entry.Asset)
+		if addErr == nil && entry.Sequence < next.endSequence && (accounts == nil || s.isSelected(next.shard, entry.Account)) {
+			addErr = s.addChunkEntry(next.shard, entry, next.GetAssetCount())
 		}
 	})
 	if err := cmp.Or(addErr, err); err != nil {
@@ -302,12 +319,30 @@ func (s *stream) applyUpdate(next update) error {
 	return nil
 }
 
+// addChunkEntry applies the start of the entry's player or shard, and then is addEntry.
+func (s *stream) addChunkEntry(shard topology.ShardID, entry *ledger.Entry, shardAssetCount uint32) error {
+	start, hasStart := s.playerStarts[shard][entry.Account]
+	if hasStart && !start.includes(entry.Version, entry.Sequence) {
+		return nil
+	}
+	built := s.reader.buildEntry(entry, shard, shardAssetCount)
+	switch {
+	case built == nil:
+		return newOlderCatalogError(shard, entry.Asset)
+	case hasStart:
+		s.advancePlayerStart(shard, entry.Account, entry.Sequence)
+	default:
+		built.MayPrecedeStart = entry.Sequence < s.markEnds[shard]
+	}
+	return s.addEntry(shard, built)
+}
+
 // addEntry adds the shard's next selected entry to the batch, and sends a full one.
 func (s *stream) addEntry(shard topology.ShardID, entry *sunreachv1.LedgerEntry) error {
 	if s.entries = append(s.entries, entry); len(s.entries) < maxBatchEntryCount {
 		return nil
 	}
-	s.positions[shard] = topology.GetObjectSequence(entry.GetId()) + 1
+	s.positions[shard] = getSequence(entry) + 1
 	return s.sendBatch()
 }
 
@@ -317,8 +352,8 @@ func (s *stream) sendBatch() error {
 		missingRegions = missingRegions.With(shard.Region())
 	}
 	batch := &sunreachv1.LedgerBatch{
-		Entries: s.entries, Cursor: formatCursor(s.positions, s.world), MissingRegions: listRegionNames(s.world.Regions, missingRegions),
-		IsLast: new(s.isComplete), OpeningTotals: s.openingTotals,
+		Entries: s.entries, Cursor: formatCursor(s.cursor, s.world), MissingRegions: listRegionNames(s.world.Regions, missingRegions),
+		IsLast: new(s.isComplete), OpeningTotals: s.openingTotals, AfterVersionCount: s.afterVersionCount,
 	}
 	s.entries, s.openingTotals = nil, nil
 	return s.send(batch)

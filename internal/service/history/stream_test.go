@@ -3,7 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
-	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -111,8 +111,6 @@ func TestUnreachableRegionDelaysOnlyItsOwnEvents(t *testing.T) {
 		if missing := events.last.GetMissingRegions(); !slices.Equal(missing, []string{"oceania"}) {
 			t.Errorf("missing_regions = %v, expected oceania", missing)
 		}
-		// The cluster has version 1, whose cursors need every shard's position.
-		checkErrorCode(t, openStream(t, w.service.StreamEvents, request).err, command.CodeRegionUnreachable, "oceania")
 		w.setUnreachable(0)
 		checkQuantities(t, events.receiveEntries(time.Second), 1)
 		if missing := events.last.GetMissingRegions(); missing != nil {
@@ -188,8 +186,8 @@ func TestExportResumesAfterEveryBatch(t *testing.T) {
 		for request := (&sunreachv1.ExportLedgerRequest{}); len(entries) < len(expected); {
 			export := openStream(t, w.service.ExportLedger, request)
 			batch := <-export.batches
-			if len(batch.GetEntries())+len(batch.GetOpeningTotals()) == 0 {
-				t.Fatalf("the export ended after %d entries with err=%v", len(entries), export.err)
+			if batch.GetCursor() == "" || batch.GetCursor() == request.GetCursor() {
+				t.Fatalf("the export made no progress after %d entries, with err=%v", len(entries), export.err)
 			}
 			entries, request = append(entries, batch.GetEntries()...), &sunreachv1.ExportLedgerRequest{Cursor: batch.GetCursor()}
 			openingTotals = append(openingTotals, batch.GetOpeningTotals()...)
@@ -226,8 +224,11 @@ func TestStreamsRejectBadInput(t *testing.T) {
 			{&sunreachv1.StreamEventsRequest{Players: slices.Repeat(players, MaxPlayerCount+1)}, command.CodeInvalidArgument, "players has 20001"},
 			{&sunreachv1.StreamEventsRequest{Players: []string{"europe:1", "mars:1"}}, command.CodeInvalidArgument, `players[1]="mars:1"`},
 			{&sunreachv1.StreamEventsRequest{Players: players, Cursor: "?"}, command.CodeInvalidArgument, `cursor="?"`},
-			{&sunreachv1.StreamEventsRequest{Players: players, Cursor: formatCursor(nil, restored)}, command.CodeCursorExpired, "restore"},
-			{&sunreachv1.StreamEventsRequest{Players: players, Cursor: formatCursor(cursor{1 << 12: 9}, w.world)}, command.CodeInvalidArgument, "sequence 9"},
+			{&sunreachv1.StreamEventsRequest{Players: players, Cursor: formatCursor(cursor{}, restored)}, command.CodeCursorExpired, "restore"},
+			{&sunreachv1.StreamEventsRequest{Players: players, Cursor: formatCursor(cursor{positions: shardPositions{1 << 12: 9}}, w.world)}, command.CodeInvalidArgument, "sequence 9"},
+			{&sunreachv1.StreamEventsRequest{Players: players, AfterVersions: map[string]uint64{"mars:1": 1}}, command.CodeInvalidArgument, `after_versions has key "mars:1"`},
+			{&sunreachv1.StreamEventsRequest{Players: players, AfterVersions: map[string]uint64{"oceania:2": 1}}, command.CodeInvalidArgument, "not in players"},
+			{&sunreachv1.StreamEventsRequest{Players: players, AfterVersions: map[string]uint64{"oceania:1": 1}}, command.CodeInvalidArgument, `after_versions["oceania:1"]=1 exceeds`},
 		} {
 			events := openStream(t, w.service.StreamEvents, test.request)
 			events.receiveEntries(time.Second)
@@ -282,14 +283,17 @@ assets = [{ id = 1, name = "gold", kind = "currency" }]`)); err != nil {
 
 func FuzzParseCursor(f *testing.F) {
 	world := &topology.World{Epoch: -3, Regions: topology.Layout{{Name: "europe", ShardCount: 200}}}
-	f.Add(formatCursor(cursor{0: 1, 199: 1 << 40}, world))
+	seed := cursor{positions: shardPositions{0: 1, 199: 1 << 40}, markEnds: shardPositions{199: unknownMarkEnd}}
+	f.Add(formatCursor(seed, world))
+	seed.playerStarts = map[topology.ShardID]map[uint64]playerStart{3: {7: {afterVersion: 2, firstSequence: 9}}}
+	f.Add(formatCursor(seed, world))
 	f.Fuzz(func(t *testing.T, text string) {
-		positions, err := parseCursor("cursor", text, world)
+		original, err := parseCursor("cursor", text, world)
 		if err != nil {
 			return
 		}
-		if parsed, err := parseCursor("cursor", formatCursor(positions, world), world); err != nil || !maps.Equal(parsed, positions) {
-			t.Fatalf("round trip of %v gave %v and err=%v", positions, parsed, err)
+		if parsed, err := parseCursor("cursor", formatCursor(original, world), world); err != nil || !reflect.DeepEqual(parsed, original) {
+			t.Fatalf("round trip of %v gave %v and err=%v", original, parsed, err)
 		}
 	})
 }

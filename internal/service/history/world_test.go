@@ -10,7 +10,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/kv"
 	"github.com/sulvane/sunreach/internal/base/routing"
@@ -39,10 +38,10 @@ type testWorld struct {
 	// clockLags has how far each region's clocks are behind now.
 	clockLags  [topology.MaxRegionCount]time.Duration
 	recentStep time.Duration
-	// entryVersion is zero for the latest.
-	entryVersion format.Version
-	writeCount   int
-	readCount    int
+	// watermarks has the timestamp of each unreachable shard as of its cut.
+	watermarks map[topology.ShardID]hlc.Timestamp
+	writeCount int
+	readCount  int
 
 	isTimeUnconfirmed atomic.Bool
 }
@@ -58,7 +57,7 @@ func newTestWorld(t testing.TB) *testWorld {
 		w.stores[id].Apply(economy.NewGenesis(id, w.world.Regions, w.catalog))
 		w.loadShard(id)
 	}
-	w.service = NewService(w, w.readQuery)
+	w.service = NewService(w, w, w.readQuery)
 	return w
 }
 
@@ -125,12 +124,27 @@ func (w *testWorld) readQuery(ctx context.Context, query *sunreachv1.ReadRequest
 func (w *testWorld) setUnreachable(regions topology.RegionSet) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.unreachable = regions
+	w.watermarks, w.unreachable = w.collectWatermarks(), regions
+}
+
+func (w *testWorld) collectWatermarks() map[topology.ShardID]hlc.Timestamp {
+	watermarks := map[topology.ShardID]hlc.Timestamp{}
+	for id, state := range w.states {
+		if watermarks[id] = max(1, state.GetTimestamp()); w.unreachable.Contains(id.Region()) {
+			watermarks[id] = w.watermarks[id]
+		}
+	}
+	return watermarks
+}
+
+func (w *testWorld) GetWatermarks(context.Context, []topology.ShardID) map[topology.ShardID]hlc.Timestamp {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.collectWatermarks()
 }
 
 func (w *testWorld) applyEntry(id topology.ShardID, builder *economy.EntryBuilder) (output economy.Output) {
 	w.now++
-	builder.Version = w.entryVersion
 	w.states[id].Apply(0, builder.Finish(w.now.Add(-w.clockLags[id.Region()]), 0), &output)
 	return output
 }

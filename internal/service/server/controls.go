@@ -9,8 +9,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -33,13 +31,10 @@ func (s *Server) registerControlReads() {
 		s.newWorldReadHandler(sunreachv1.EconomyService_ListOperatorActions_FullMethodName, mergeOperatorActions))
 }
 
-// newWorldReadHandler returns the handler of a query of format.Version2 that every shard answers a part of.
+// newWorldReadHandler returns the handler of a query that every shard answers a part of.
 func (s *Server) newWorldReadHandler(fullMethod string, merge func(*sunreachv1.ReadRequest, []regionAnswers) *sunreachv1.ReadResponse) ReadHandler {
 	return ReadHandler{FullMethod: fullMethod, Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		world := s.config.Backend.GetWorld()
-		if world.GetClusterVersion() < format.Version2 {
-			return nil, protocol.NewErrorf(command.CodeUpgradeNotFinalized, "%s needs cluster_version=%d", fullMethod, format.Version2)
-		}
 		shardContext, cancel := context.WithTimeout(ctx, shardAnswerTimeout)
 		defer cancel()
 		shards := world.Regions.ListShards()

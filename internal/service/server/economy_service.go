@@ -25,7 +25,7 @@ type economyService struct {
 func (e *economyService) Write(ctx context.Context, request *sunreachv1.WriteRequest) (*sunreachv1.WriteResponse, error) {
 	for _, header := range metadata.ValueFromIncomingContext(ctx, idempotencyKeyHeader) {
 		var failure *protocol.Error
-		if ctx, failure = e.server.applyKeyHeader(ctx, request, header); failure != nil {
+		if ctx, failure = applyKeyHeader(ctx, request, header); failure != nil {
 			return &sunreachv1.WriteResponse{Outcome: sunreachv1.Outcome(failure.Code.Outcome()), Error: failure.BuildDetail()}, nil
 		}
 	}

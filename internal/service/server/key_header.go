@@ -7,10 +7,7 @@ import (
 	"strings"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
-	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -26,8 +23,8 @@ var (
 
 // applyKeyHeader sets the key of request from an Idempotency-Key header, and returns the context of its write.
 // The header's specification makes it a quoted string; most clients omit the quotes.
-func (s *Server) applyKeyHeader(ctx context.Context, request *sunreachv1.WriteRequest, header string) (context.Context, *protocol.Error) {
-	// The first release removed only the quotes.
+func applyKeyHeader(ctx context.Context, request *sunreachv1.WriteRequest, header string) (context.Context, *protocol.Error) {
+	// The first release removed only the quotes. The shard looks for that spelling too; see command.NewVariantKeyID.
 	key, escapedKey := header, header
 	if len(header) >= 2 && strings.HasPrefix(header, `"`) && strings.HasSuffix(header, `"`) {
 		key, escapedKey = header[1:len(header)-1], header[1:len(header)-1]
@@ -38,11 +35,8 @@ func (s *Server) applyKeyHeader(ctx context.Context, request *sunreachv1.WriteRe
 	} else if strings.HasPrefix(header, `"`) {
 		problem = fmt.Sprintf(`the Idempotency-Key header %.128q is not one RFC 8941 string: it must end at its closing quote, and may escape only \" and \\`, header)
 	}
-	var failure *protocol.Error
-	switch bodyKey := request.GetIdempotencyKey(); {
-	case bodyKey == "" && key != escapedKey:
-		request.IdempotencyKey, failure = s.selectKeySpelling(ctx, request.GetPlayer(), key, escapedKey)
-	case bodyKey == "" || bodyKey == key:
+	switch bodyKey := request.GetIdempotencyKey(); bodyKey {
+	case "", key:
 		request.IdempotencyKey = key
 	default:
 		if problem == "" {
@@ -55,31 +49,5 @@ func (s *Server) applyKeyHeader(ctx context.Context, request *sunreachv1.WriteRe
 	if problem != "" {
 		ctx = withEnvelopeFailure(ctx, problem)
 	}
-	return ctx, failure
-}
-
-// selectKeySpelling returns the spelling of a header's key that already has a record, or else the one that
-// the binaries of the cluster version record. From format.Version3 the shard looks for both; see command.NewVariantKeyID.
-func (s *Server) selectKeySpelling(ctx context.Context, playerName, key, escapedKey string) (string, *protocol.Error) {
-	world := s.config.Backend.GetWorld()
-	player, err := topology.PlayerID{}, error(nil)
-	if playerName != "" {
-		player, err = world.Regions.ParsePlayer(playerName)
-	}
-	principal := auth.FromContext(ctx)
-	// The translator reports an invalid player or key.
-	if world.GetClusterVersion() >= format.Version3 || err != nil || len(escapedKey) > command.MaxKeySizeBytes || checkValidity(principal) != nil {
-		return key, nil
-	}
-	spellings := [...]string{key, escapedKey}
-	if world.GetClusterVersion() == format.Version1 {
-		spellings = [...]string{escapedKey, key}
-	}
-	for _, spelling := range spellings {
-		query := newStatusQuery(principal, world.Regions.FormatPlayer(player), spelling)
-		if isRecorded, refusal := s.isKeyRecorded(ctx, world.GetShardMap().GetPlayerShard(player), query); isRecorded || refusal != nil {
-			return spelling, refusal
-		}
-	}
-	return spellings[0], nil
+	return ctx, nil
 }

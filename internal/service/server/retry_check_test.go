@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
 	"github.com/sulvane/sunreach/internal/engine/rpc"
@@ -17,8 +16,8 @@ import (
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// startWithRecordedKeys starts a node of version whose shards have records of keys. It stores the key of each write in submitted.
-func startWithRecordedKeys(t *testing.T, version format.Version, submitted *atomic.Pointer[command.KeyID], keys ...string) *servertest.World {
+// startWithRecordedKeys starts a node whose shards have records of keys. It stores the key of each write in submitted.
+func startWithRecordedKeys(t *testing.T, submitted *atomic.Pointer[command.KeyID], keys ...string) *servertest.World {
 	world := servertest.Start(t, servertest.Options{NodeCount: 1, Script: func(node topology.NodeID, call *rpc.Call) bool {
 		switch query := call.Query.GetGetRequestStatus(); {
 		case query == nil:
@@ -33,28 +32,15 @@ func startWithRecordedKeys(t *testing.T, version format.Version, submitted *atom
 		}
 		return true
 	}})
-	current := world.Nodes[0].GetWorld()
-	if err := world.Nodes[0].UpdateWorld(&topology.World{Version: 1, ClusterVersion: version, Regions: current.Regions, Cells: current.Cells}); err != nil {
-		t.Fatal(err)
-	}
 	return world
 }
 
-func TestEscapedKeyHeaderHasTheSpellingThatOtherBinariesRecord(t *testing.T) {
+func TestEscapedKeyHeaderIsUnescaped(t *testing.T) {
 	const key, escapedKey = `{"order":1}`, `{\"order\":1}`
-	for _, testCase := range []struct {
-		version               format.Version
-		recordedKey, expected string
-	}{
-		{format.Version1, "", escapedKey}, {format.Version1, key, key},
-		{format.Version2, "", key}, {format.Version2, escapedKey, escapedKey},
-		{format.Version3, escapedKey, key},
-	} {
-		var submitted atomic.Pointer[command.KeyID]
-		result := sendHTTP(t, startWithRecordedKeys(t, testCase.version, &submitted, testCase.recordedKey), "/v1/write", transferJSON, "Idempotency-Key", `"`+escapedKey+`"`)
-		if result.status != http.StatusOK || *submitted.Load() != command.NewKeyID(topology.PlayerID{Account: 1}, testCase.expected) {
-			t.Errorf("%+v: the write has another key; response=%s", testCase, result.body)
-		}
+	var submitted atomic.Pointer[command.KeyID]
+	result := sendHTTP(t, startWithRecordedKeys(t, &submitted, escapedKey), "/v1/write", transferJSON, "Idempotency-Key", `"`+escapedKey+`"`)
+	if result.status != http.StatusOK || *submitted.Load() != command.NewKeyID(topology.PlayerID{Account: 1}, key) {
+		t.Errorf("the write has another key than %s; response=%s", key, result.body)
 	}
 }
 
@@ -62,17 +48,16 @@ func TestCheckThatAReleaseLacksSparesTheRetryOfARecordedWrite(t *testing.T) {
 	const dropFields = `"create_drop": {"item": "sunblade", "currency": "gold", "price": 1, "stock_count": 1, "region_weights": [{"region": "europe", "weight": 1}]}`
 	transferFields := transferJSON[1 : len(transferJSON)-1]
 	for _, testCase := range []struct {
-		version             format.Version
 		path, body, message string
 		headers             []string
 	}{
-		{format.OldestServing, "/v1/write", `{"idempotency_key": %q, ` + dropFields + `}`, "has no weight", nil},
-		{format.Latest, "/v1/batch", `{"write_ids": [1], "writes": [{"idempotency_key": %q, ` + dropFields + `}]}`, "has no weight", nil},
-		{format.Latest, "/v1/write?trace=1", `{"idempotency_key": %q, ` + transferFields + `}`, "is unknown", nil},
-		{format.Latest, "/v1/write", `{"idempotency_key": %q, ` + transferFields + `}`, "printable ASCII", []string{"Idempotency-Key", "cl\u00e9"}},
+		{"/v1/write", `{"idempotency_key": %q, ` + dropFields + `}`, "has no weight", nil},
+		{"/v1/batch", `{"write_ids": [1], "writes": [{"idempotency_key": %q, ` + dropFields + `}]}`, "has no weight", nil},
+		{"/v1/write?trace=1", `{"idempotency_key": %q, ` + transferFields + `}`, "is unknown", nil},
+		{"/v1/write", `{"idempotency_key": %q, ` + transferFields + `}`, "printable ASCII", []string{"Idempotency-Key", "cl\u00e9"}},
 	} {
 		var submitted atomic.Pointer[command.KeyID]
-		world := startWithRecordedKeys(t, testCase.version, &submitted, "recorded")
+		world := startWithRecordedKeys(t, &submitted, "recorded")
 		for key, expected := range map[string]string{"recorded": "OUTCOME_OK", "unused": testCase.message, "unanswered": "OUTCOME_REFUSED"} {
 			result := sendHTTP(t, world, testCase.path, fmt.Sprintf(testCase.body, key), testCase.headers...)
 			if isSubmitted := submitted.Swap(nil) != nil; !strings.Contains(result.body, expected) || isSubmitted != (key == "recorded") {
@@ -83,7 +68,7 @@ func TestCheckThatAReleaseLacksSparesTheRetryOfARecordedWrite(t *testing.T) {
 }
 
 func TestMalformedKeyHeaderFindsOnlyARecordedWrite(t *testing.T) {
-	world := startWithRecordedKeys(t, format.Latest, new(atomic.Pointer[command.KeyID]), `a"b`)
+	world := startWithRecordedKeys(t, new(atomic.Pointer[command.KeyID]), `a"b`)
 	for header, expectedStatus := range map[string]int{`"a"b"`: http.StatusOK, `"c"d"`: http.StatusBadRequest} {
 		if result := sendHTTP(t, world, "/v1/write", transferJSON, "Idempotency-Key", header); result.status != expectedStatus {
 			t.Errorf("header %s: status=%d response=%s, expected status=%d", header, result.status, result.body, expectedStatus)

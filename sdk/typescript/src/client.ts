@@ -29,8 +29,13 @@ export class Client extends Session {
     request: MessageInitShape<typeof StreamEventsRequestSchema>,
     options?: CallOptions,
   ): AsyncGenerator<LedgerBatch> {
-    return followLedger(this.caller.transport, options, true, (cursor = request.cursor ?? "") =>
-      buildCall("POST /v1/events", StreamEventsRequestSchema, { ...request, cursor }),
+    // A batch's cursor includes afterVersions, which would otherwise start those players again.
+    return followLedger(this.caller.transport, options, true, (cursor) =>
+      buildCall(
+        "POST /v1/events",
+        StreamEventsRequestSchema,
+        cursor === undefined ? request : { players: request.players ?? [], cursor },
+      ),
     );
   }
 

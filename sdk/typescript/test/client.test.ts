@@ -383,6 +383,18 @@ async function listCursors(batches: AsyncIterable<{ cursor: string }>, onBatch =
 
 const LAST_BATCH = createStreamReply({ result: { cursor: "last", is_last: true } });
 
+test("an event stream sends afterVersions only until its first batch", async () => {
+  const firstBatch = createStreamReply({ result: { cursor: "1", is_last: false, after_version_count: 1 } });
+  const { client, requests } = createClient([RESET, firstBatch, LAST_BATCH]);
+  const players = ["europe:1"];
+  await listCursors(client.streamEvents({ players, afterVersions: { "europe:1": 7n } }));
+  const opening = { players, after_versions: { "europe:1": "7" } };
+  assert.deepEqual(
+    requests.map((request) => request.body),
+    [opening, opening, { players, cursor: "1" }],
+  );
+});
+
 test("a stream asks a token function once more after unauthenticated", async () => {
   let tokenCount = 0;
   const token = () => `t${++tokenCount}`;

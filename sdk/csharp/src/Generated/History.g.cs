@@ -34,6 +34,8 @@ namespace Sunreach.V1
         public ulong ReferenceId { get; set; }
         /// <summary>The id of the entry that this one compensates.</summary>
         public ulong CorrectedEntryId { get; set; }
+        /// <summary>In an event stream: the entry may be from before the stream's start, because the player's shard did not answer then. Compare version with the player's last known one.</summary>
+        public bool MayPrecedeStart { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static LedgerEntry Parse(string json) => Codecs.LedgerEntry.Decode(JsonParser.ParseObject(json));
@@ -55,6 +57,7 @@ namespace Sunreach.V1
             json.Set("counterparty", Codecs.String, Counterparty);
             json.Set("reference_id", Codecs.UInt64, ReferenceId);
             json.Set("corrected_entry_id", Codecs.UInt64, CorrectedEntryId);
+            json.Set("may_precede_start", Codecs.Boolean, MayPrecedeStart);
         }
 
         internal override void ReadField(string name, object value)
@@ -76,6 +79,7 @@ namespace Sunreach.V1
                 case "counterparty": Counterparty = Codecs.String.Decode(value); break;
                 case "reference_id": ReferenceId = Codecs.UInt64.Decode(value); break;
                 case "corrected_entry_id": CorrectedEntryId = Codecs.UInt64.Decode(value); break;
+                case "may_precede_start": MayPrecedeStart = Codecs.Boolean.Decode(value); break;
             }
         }
     }
@@ -258,6 +262,8 @@ namespace Sunreach.V1
         public List<string> Players { get; set; } = new List<string>();
         /// <summary>The cursor of the last processed batch. Without it, the stream starts now.</summary>
         public string Cursor { get; set; } = "";
+        /// <summary>By player: start exactly after this version, whatever the cursor says. Each key must be in players. The returned cursors include these starts, so omit the field when you resume.</summary>
+        public Dictionary<string, ulong> AfterVersions { get; set; } = new Dictionary<string, ulong>();
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static StreamEventsRequest Parse(string json) => Codecs.StreamEventsRequest.Decode(JsonParser.ParseObject(json));
@@ -266,6 +272,7 @@ namespace Sunreach.V1
         {
             json.SetList("players", Codecs.String, Players);
             json.Set("cursor", Codecs.String, Cursor);
+            json.SetMap("after_versions", Codecs.UInt64, AfterVersions);
         }
 
         internal override void ReadField(string name, object value)
@@ -274,6 +281,7 @@ namespace Sunreach.V1
             {
                 case "players": Players = Codecs.String.DecodeList(value); break;
                 case "cursor": Cursor = Codecs.String.Decode(value); break;
+                case "after_versions": AfterVersions = Codecs.UInt64.DecodeMap(value); break;
             }
         }
     }
@@ -309,7 +317,7 @@ namespace Sunreach.V1
         }
     }
 
-    /// <summary>LedgerBatch is the next part of a stream. Each shard's entries, and so each player's, come in order. A stream sends a batch, possibly empty, when it opens and then at least once a second.</summary>
+    /// <summary>LedgerBatch is the next part of a stream. Each player's entries come in order, and in an export each shard's. A stream sends a batch, possibly empty, when it opens and then at least once a second.</summary>
     public sealed class LedgerBatch : Message
     {
         public List<LedgerEntry> Entries { get; set; } = new List<LedgerEntry>();
@@ -321,6 +329,8 @@ namespace Sunreach.V1
         public bool? IsLast { get; set; }
         /// <summary>In an export: for each shard that starts after pruned entries, their sums. They precede the shard's entries, in one batch or several, and a resumed export does not repeat them. An empty batch fixes where the shard starts before that, so store the cursor of an empty batch before you process the next batch.</summary>
         public List<OpeningTotals> OpeningTotals { get; set; } = new List<OpeningTotals>();
+        /// <summary>The size of the request's after_versions. A node of an earlier release ignores that field and omits this one: discard its batch, and use another node.</summary>
+        public uint AfterVersionCount { get; set; }
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static LedgerBatch Parse(string json) => Codecs.LedgerBatch.Decode(JsonParser.ParseObject(json));
@@ -332,6 +342,7 @@ namespace Sunreach.V1
             json.SetList("missing_regions", Codecs.String, MissingRegions);
             json.SetOptional("is_last", Codecs.Boolean, IsLast);
             json.SetList("opening_totals", Codecs.OpeningTotals, OpeningTotals);
+            json.Set("after_version_count", Codecs.UInt32, AfterVersionCount);
         }
 
         internal override void ReadField(string name, object value)
@@ -343,6 +354,7 @@ namespace Sunreach.V1
                 case "missing_regions": MissingRegions = Codecs.String.DecodeList(value); break;
                 case "is_last": IsLast = Codecs.Boolean.Decode(value); break;
                 case "opening_totals": OpeningTotals = Codecs.OpeningTotals.DecodeList(value); break;
+                case "after_version_count": AfterVersionCount = Codecs.UInt32.Decode(value); break;
             }
         }
     }

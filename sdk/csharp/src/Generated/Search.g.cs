@@ -110,6 +110,8 @@ namespace Sunreach.V1
         /// <summary>Regions whose sales may be incomplete because the index is behind the request's token.</summary>
         public List<string> MissingRegions { get; set; } = new List<string>();
         public string ConsistencyToken { get; set; } = "";
+        /// <summary>Regions that are unreachable, or on which the index is over 2 s behind. Their latest sales are absent.</summary>
+        public List<string> StaleRegions { get; set; } = new List<string>();
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static PriceHistory Parse(string json) => Codecs.PriceHistory.Decode(JsonParser.ParseObject(json));
@@ -119,6 +121,7 @@ namespace Sunreach.V1
             json.SetList("points", Codecs.PricePoint, Points);
             json.SetList("missing_regions", Codecs.String, MissingRegions);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
+            json.SetList("stale_regions", Codecs.String, StaleRegions);
         }
 
         internal override void ReadField(string name, object value)
@@ -128,6 +131,7 @@ namespace Sunreach.V1
                 case "points": Points = Codecs.PricePoint.DecodeList(value); break;
                 case "missing_regions": MissingRegions = Codecs.String.DecodeList(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
+                case "stale_regions": StaleRegions = Codecs.String.DecodeList(value); break;
             }
         }
     }

@@ -925,6 +925,8 @@ namespace Sunreach.V1
         public string ConsistencyToken { get; set; } = "";
         /// <summary>In search results, by region ID: the time up to which the index has all of the region's changes, in microseconds since the Unix epoch.</summary>
         public List<long> Watermarks { get; set; } = new List<long>();
+        /// <summary>In search results: the queried regions that are unreachable, or on which the index is over 2 s behind. Their listings are as last seen, and newer ones are absent.</summary>
+        public List<string> StaleRegions { get; set; } = new List<string>();
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static ListingPage Parse(string json) => Codecs.ListingPage.Decode(JsonParser.ParseObject(json));
@@ -936,6 +938,7 @@ namespace Sunreach.V1
             json.SetList("missing_regions", Codecs.String, MissingRegions);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
             json.SetList("watermarks", Codecs.Int64, Watermarks);
+            json.SetList("stale_regions", Codecs.String, StaleRegions);
         }
 
         internal override void ReadField(string name, object value)
@@ -947,6 +950,7 @@ namespace Sunreach.V1
                 case "missing_regions": MissingRegions = Codecs.String.DecodeList(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
                 case "watermarks": Watermarks = Codecs.Int64.DecodeList(value); break;
+                case "stale_regions": StaleRegions = Codecs.String.DecodeList(value); break;
             }
         }
     }
