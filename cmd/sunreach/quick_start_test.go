@@ -9,23 +9,41 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sulvane/sunreach/internal/clients/admin"
 )
 
 func removeWhitespace(text string) string { return strings.Join(strings.Fields(text), "") }
 
-// TestQuickStart runs the shell blocks of docs/quick-start.md in order. A text
-// block is the expected output, in which "..." matches anything. A block
-// without one must exit with status 0.
 func TestQuickStart(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"bash", "curl"} {
+	runShellPage(t, "quick-start.md", "", "curl")
+}
+
+func TestRecipes(t *testing.T) {
+	t.Parallel()
+	runShellPage(t, "recipes.md", "--region europe --region oceania", "curl", "jq")
+}
+
+// createScriptCommand returns a command that runs script with sunreach in its PATH.
+func (s *shell) createScriptCommand(ctx context.Context, script string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "bash", "-c", script)
+	command.Dir, command.WaitDelay = s.directory, time.Second
+	command.Env = append(os.Environ(), "PATH="+filepath.Dir(s.executable)+string(os.PathListSeparator)+os.Getenv("PATH"))
+	return command
+}
+
+// runShellPage runs the shell blocks of a page of docs in order. A text block
+// is the expected output, in which "..." matches anything. A block without one
+// must exit with status 0.
+func runShellPage(t *testing.T, page, devFlags string, programs ...string) {
+	for _, program := range append(programs, "bash") {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("the quick start needs %s", program)
+			t.Skipf("%s needs %s", page, program)
 		}
 	}
-	document, err := os.ReadFile("../../docs/quick-start.md")
+	document, err := os.ReadFile("../../docs/" + page)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +52,7 @@ func TestQuickStart(t *testing.T) {
 		t.Fatal("expected a block that ends with sunreach dev, and others after it")
 	}
 	sunreach := newShell(t)
-	_, banner := sunreach.startDev("")
+	_, banner := sunreach.startDev(devFlags)
 	address := regexp.MustCompile(`http://127\.0\.0\.1:\d+`)
 	for _, block := range blocks[1:] {
 		// The file carries variables and functions from one block to the next.
@@ -44,10 +62,7 @@ func TestQuickStart(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		// On a loaded machine a request can end pending or unknown. Every block is idempotent.
 		err := admin.PollUntil(ctx, func() error {
-			command := exec.CommandContext(ctx, "bash", "-c", script)
-			command.Dir = sunreach.directory
-			command.Env = append(os.Environ(), "PATH="+filepath.Dir(sunreach.executable)+string(os.PathListSeparator)+os.Getenv("PATH"))
-			output, err := command.CombinedOutput()
+			output, err := sunreach.createScriptCommand(ctx, script).CombinedOutput()
 			if block[2] == "" && err != nil || !expected.MatchString(removeWhitespace(string(output))) {
 				return fmt.Errorf("%s\nprinted:\n%s\nexpected:\n%s", block[1], output, block[2])
 			}
