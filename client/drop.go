@@ -48,11 +48,11 @@ func (s *Session) ListDrawEntries(ctx context.Context, dropID uint64) (entries [
 	}
 }
 
-// VerifyDraw fails unless the drop's seed has its published hash, and the copies went to the entries with the lowest tickets.
+// VerifyDraw fails unless the drop's seed follows from its published hash, and the copies went to the entries with the lowest tickets.
 func VerifyDraw(drop *sunreachv1.Drop, entries []*sunreachv1.DrawEntry) error {
 	seed := drop.GetDraw().GetSeed()
-	if hash := draw.HashSeed(seed); !bytes.Equal(hash[:], drop.GetDraw().GetSeedHash()) {
-		return fmt.Errorf("seed=%x does not have seed_hash=%x", seed, drop.GetDraw().GetSeedHash())
+	if err := verifySeed(drop.GetDraw()); err != nil {
+		return err
 	}
 	if uint64(len(entries)) != drop.GetDraw().GetEntryCount() {
 		return fmt.Errorf("%d entries are listed, expected entry_count=%d", len(entries), drop.GetDraw().GetEntryCount())
@@ -74,6 +74,21 @@ func VerifyDraw(drop *sunreachv1.Drop, entries []*sunreachv1.DrawEntry) error {
 		if entry.GetSerial() != expected || rank > 0 && entry.ticket == ranked[rank-1].ticket {
 			return fmt.Errorf("player=%s has rank=%d and serial=%d, expected one entry with serial=%d", entry.GetPlayer(), rank, entry.GetSerial(), expected)
 		}
+	}
+	return nil
+}
+
+// verifySeed accepts both kinds of draw. In one without a secret and entropy, seed_hash is that of the seed itself.
+func verifySeed(published *sunreachv1.Draw) error {
+	name, committed := "seed", published.GetSeed()
+	if secret, entropy := published.GetSecret(), published.GetEntropy(); len(secret)+len(entropy) > 0 {
+		if seed := draw.ComputeSeed(secret, entropy); !bytes.Equal(seed[:], published.GetSeed()) {
+			return fmt.Errorf("seed=%x is not the SHA-256 of secret=%x and entropy=%x", published.GetSeed(), secret, entropy)
+		}
+		name, committed = "secret", secret
+	}
+	if hash := draw.HashSecret(committed); !bytes.Equal(hash[:], published.GetSeedHash()) {
+		return fmt.Errorf("%s=%x does not have seed_hash=%x", name, committed, published.GetSeedHash())
 	}
 	return nil
 }

@@ -13,6 +13,11 @@ func (c *checker) checkDraw(terms *sunreachv1.CreateDrop, final *sunreachv1.Drop
 	seed, entries, entrants := final.Draw.GetSeed(), c.listAccepted(final.DropId), map[string]bool{}
 	c.expect("G2 a draw is decided, with exactly the accepted entries", len(seed) > 0 && final.Draw.EntryCount == uint64(len(entries)), final, len(entries))
 	seedHash := sha256.Sum256(seed)
+	if secret, entropy := final.Draw.GetSecret(), final.Draw.GetEntropy(); len(entropy) > 0 {
+		expectedSeed := sha256.Sum256(slices.Concat(secret, entropy))
+		c.expect("G2 a draw's seed follows from its secret and entropy", bytes.Equal(seed, expectedSeed[:]), final)
+		seedHash = sha256.Sum256(secret)
+	}
 	for _, current := range c.reads {
 		if shown := current.response.GetDrop(); shown.GetDropId() == final.DropId {
 			c.expect("G2 a draw's seed has the hash that was shown", bytes.Equal(shown.Draw.GetSeedHash(), seedHash[:]), current, shown)

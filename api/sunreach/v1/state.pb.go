@@ -813,7 +813,7 @@ type Drop struct {
 	// Auctions that have not been reported as ended.
 	OpenAuctionCount uint32 `protobuf:"varint,301,opt,name=open_auction_count,json=openAuctionCount,proto3" json:"open_auction_count,omitempty"`
 	// A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold.
-	// Or a region whose clocks are ahead may have announced or opened the drop. Or a control may be in force in only some regions.
+	// Or a control or the opening may be in force in only some regions, or a draw has closed its entries in only some.
 	Stale bool `protobuf:"varint,302,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Set for DROP_MODE_DRAW.
 	Draw *Draw `protobuf:"bytes,303,opt,name=draw,proto3" json:"draw,omitempty"`
@@ -825,6 +825,12 @@ type Drop struct {
 	ShardPhase uint32 `protobuf:"varint,306,opt,name=shard_phase,json=shardPhase,proto3" json:"shard_phase,omitempty"`
 	// Between nodes only, with shard_phase: the timestamp of the control that set it, or zero.
 	ShardPhaseChangedAt int64 `protobuf:"varint,307,opt,name=shard_phase_changed_at,json=shardPhaseChangedAt,proto3" json:"shard_phase_changed_at,omitempty"`
+	// The highest version of a pause, resumption, close, cancellation or reschedule that the answering shards know, or zero.
+	ControlVersion int64 `protobuf:"varint,308,opt,name=control_version,json=controlVersion,proto3" json:"control_version,omitempty"`
+	// From cluster version 4: the regions of which a shard has yet to confirm the latest control or the announcement. The drop is then stale.
+	UnconfirmedRegions []string `protobuf:"bytes,309,rep,name=unconfirmed_regions,json=unconfirmedRegions,proto3" json:"unconfirmed_regions,omitempty"`
+	// Between nodes only, from cluster version 4: the creator's view has unconfirmed_regions.
+	ShardTracksConfirmations bool `protobuf:"varint,310,opt,name=shard_tracks_confirmations,json=shardTracksConfirmations,proto3" json:"shard_tracks_confirmations,omitempty"`
 	// Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.
 	ConsistencyToken string `protobuf:"bytes,350,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -973,6 +979,27 @@ func (x *Drop) GetShardPhaseChangedAt() int64 {
 	return 0
 }
 
+func (x *Drop) GetControlVersion() int64 {
+	if x != nil {
+		return x.ControlVersion
+	}
+	return 0
+}
+
+func (x *Drop) GetUnconfirmedRegions() []string {
+	if x != nil {
+		return x.UnconfirmedRegions
+	}
+	return nil
+}
+
+func (x *Drop) GetShardTracksConfirmations() bool {
+	if x != nil {
+		return x.ShardTracksConfirmations
+	}
+	return false
+}
+
 func (x *Drop) GetConsistencyToken() string {
 	if x != nil {
 		return x.ConsistencyToken
@@ -984,18 +1011,22 @@ func (x *Drop) GetConsistencyToken() string {
 // followed by the player's ID, and the lowest stock_count tickets win.
 type Draw struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The SHA-256 of seed. A restore replaces both while a shard still takes entries.
+	// The SHA-256 of secret, or of seed if that has no secret. A restore replaces it while a shard still takes entries.
 	SeedHash []byte `protobuf:"bytes,1,opt,name=seed_hash,json=seedHash,proto3" json:"seed_hash,omitempty"`
 	// Empty until the winners are decided.
 	Seed []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
-	// When entries close, including the time for which they have been blocked.
+	// When the creator's shard closed its entries, or the earliest time at which it can.
 	ClosesAt int64 `protobuf:"varint,3,opt,name=closes_at,json=closesAt,proto3" json:"closes_at,omitempty"`
 	// The entries of the shards that have reported. It is final once seed is set.
 	EntryCount uint64 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	// While the state is "drawing": the regions that have yet to report their entries.
 	AwaitedRegions []string `protobuf:"bytes,5,rep,name=awaited_regions,json=awaitedRegions,proto3" json:"awaited_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set with seed, which is the SHA-256 of secret followed by entropy. secret is from the draw's creation, and entropy from
+	// after the close of its entries. Both are empty in a draw whose seed was fixed before cluster version 4.
+	Secret        []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
+	Entropy       []byte `protobuf:"bytes,7,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Draw) Reset() {
@@ -1059,6 +1090,20 @@ func (x *Draw) GetEntryCount() uint64 {
 func (x *Draw) GetAwaitedRegions() []string {
 	if x != nil {
 		return x.AwaitedRegions
+	}
+	return nil
+}
+
+func (x *Draw) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *Draw) GetEntropy() []byte {
+	if x != nil {
+		return x.Entropy
 	}
 	return nil
 }
@@ -2377,7 +2422,7 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\")\n" +
 	"\x0eGetDropRequest\x12\x17\n" +
-	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xa5\x05\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\"\xc0\x06\n" +
 	"\x04Drop\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2396,15 +2441,20 @@ const file_sunreach_v1_state_proto_rawDesc = "" +
 	"\x19shard_ended_auction_count\x18\xb1\x02 \x01(\rR\x16shardEndedAuctionCount\x12 \n" +
 	"\vshard_phase\x18\xb2\x02 \x01(\rR\n" +
 	"shardPhase\x124\n" +
-	"\x16shard_phase_changed_at\x18\xb3\x02 \x01(\x03R\x13shardPhaseChangedAt\x12,\n" +
-	"\x11consistency_token\x18\xde\x02 \x01(\tR\x10consistencyToken\"\x9e\x01\n" +
+	"\x16shard_phase_changed_at\x18\xb3\x02 \x01(\x03R\x13shardPhaseChangedAt\x12(\n" +
+	"\x0fcontrol_version\x18\xb4\x02 \x01(\x03R\x0econtrolVersion\x120\n" +
+	"\x13unconfirmed_regions\x18\xb5\x02 \x03(\tR\x12unconfirmedRegions\x12=\n" +
+	"\x1ashard_tracks_confirmations\x18\xb6\x02 \x01(\bR\x18shardTracksConfirmations\x12,\n" +
+	"\x11consistency_token\x18\xde\x02 \x01(\tR\x10consistencyToken\"\xd0\x01\n" +
 	"\x04Draw\x12\x1b\n" +
 	"\tseed_hash\x18\x01 \x01(\fR\bseedHash\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1b\n" +
 	"\tcloses_at\x18\x03 \x01(\x03R\bclosesAt\x12\x1f\n" +
 	"\ventry_count\x18\x04 \x01(\x04R\n" +
 	"entryCount\x12'\n" +
-	"\x0fawaited_regions\x18\x05 \x03(\tR\x0eawaitedRegions\"m\n" +
+	"\x0fawaited_regions\x18\x05 \x03(\tR\x0eawaitedRegions\x12\x16\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\x12\x18\n" +
+	"\aentropy\x18\a \x01(\fR\aentropy\"m\n" +
 	"\x16ListDrawEntriesRequest\x12\x17\n" +
 	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +

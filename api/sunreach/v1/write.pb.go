@@ -778,9 +778,12 @@ type WriteResponse struct {
 	// For an operator's action on the whole world: the regions that had not confirmed
 	// it when it was answered. Each applies it as soon as it is reachable, unless it is superseded there.
 	UnconfirmedRegions []string `protobuf:"bytes,200,rep,name=unconfirmed_regions,json=unconfirmedRegions,proto3" json:"unconfirmed_regions,omitempty"`
-	// For a control_drop that postpones a drop or ends it unannounced, from cluster
-	// version 3: the time at which a region without the action announces or opens it.
+	// For a control_drop that postpones a drop or ends it unannounced, in cluster
+	// version 3 only: the time at which a region without the action announces or opens it.
 	ConfirmationDeadline int64 `protobuf:"varint,201,opt,name=confirmation_deadline,json=confirmationDeadline,proto3" json:"confirmation_deadline,omitempty"`
+	// For a control_drop, from cluster version 4: the drop has been announced. False is final
+	// after a close or cancellation, unless unconfirmed_regions has the region that created the drop.
+	DropAnnounced bool `protobuf:"varint,300,opt,name=drop_announced,json=dropAnnounced,proto3" json:"drop_announced,omitempty"`
 	// For set_switch and control_drop, from cluster version 4: zero, or the highest version with another value
 	// that prevails over this control on some shard. Such a shard's region is in unconfirmed_regions.
 	SupersededBy  int64 `protobuf:"varint,202,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
@@ -921,6 +924,13 @@ func (x *WriteResponse) GetConfirmationDeadline() int64 {
 		return x.ConfirmationDeadline
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetDropAnnounced() bool {
+	if x != nil {
+		return x.DropAnnounced
+	}
+	return false
 }
 
 func (x *WriteResponse) GetSupersededBy() int64 {
@@ -2723,7 +2733,7 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\toperationB\x13\n" +
 	"\x11_expected_versionB\n" +
 	"\n" +
-	"\b_wait_ms\"\xcb\x04\n" +
+	"\b_wait_ms\"\xf3\x04\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.sunreach.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.sunreach.v1.ErrorR\x05error\x12\x18\n" +
@@ -2741,7 +2751,8 @@ const file_sunreach_v1_write_proto_rawDesc = "" +
 	"\adeposit\x18\v \x01(\x03R\adeposit\x12(\n" +
 	"\x10rejected_by_fact\x18\f \x01(\bR\x0erejectedByFact\x120\n" +
 	"\x13unconfirmed_regions\x18\xc8\x01 \x03(\tR\x12unconfirmedRegions\x124\n" +
-	"\x15confirmation_deadline\x18\xc9\x01 \x01(\x03R\x14confirmationDeadline\x12$\n" +
+	"\x15confirmation_deadline\x18\xc9\x01 \x01(\x03R\x14confirmationDeadline\x12&\n" +
+	"\x0edrop_announced\x18\xac\x02 \x01(\bR\rdropAnnounced\x12$\n" +
 	"\rsuperseded_by\x18\xca\x01 \x01(\x03R\fsupersededBy\"@\n" +
 	"\n" +
 	"AbandonKey\x122\n" +

@@ -824,6 +824,18 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropAnnounced {
+		i--
+		if m.DropAnnounced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SupersededBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededBy))
 		i--
@@ -3069,6 +3081,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 	}
 	if m.SupersededBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupersededBy))
+	}
+	if m.DropAnnounced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5353,6 +5368,26 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropAnnounced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropAnnounced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10553,6 +10588,26 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropAnnounced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropAnnounced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

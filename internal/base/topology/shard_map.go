@@ -31,3 +31,6 @@ func (m ShardMap) FindObjectShard(objectID uint64) (shard ShardID, exists bool) 
 	shard = m.GetObjectShard(objectID)
 	return shard, m.layout.HasShard(shard)
 }
+
+// GetControlShard returns the shard of account 0 of region, which decides the controls of drops there.
+func GetControlShard(region RegionID) ShardID { return NewShardID(region, 0) }

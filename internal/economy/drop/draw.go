@@ -85,7 +85,7 @@ func (d *Definition) isSealed() bool { return d.round != 0 }
 func (d *Drop) GetSeed() (hash, seed []byte) {
 	digest := d.seed
 	if !d.isSealed() {
-		digest = draw.HashSeed(d.seed[:])
+		digest = draw.HashSecret(d.seed[:])
 	}
 	if d.Draw.IsDecided {
 		seed = bytes.Clone(d.getTicketSeed())

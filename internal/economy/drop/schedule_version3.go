@@ -94,12 +94,6 @@ func (v *version3Rules) moveAnnouncement(target *Drop, opensAt hlc.Timestamp) hl
 	return max(moved, v.Clock.Now)
 }
 
-// IsAnnouncementUnderflow reports whether a reschedule to opensAt would give target a negative
-// announcement time, which the released binary of format.Version2 cannot decode.
-func (m *Module) IsAnnouncementUnderflow(target *Drop, opensAt hlc.Timestamp) bool {
-	return !m.IsAnnounced(target) && m.version3.moveAnnouncement(target, opensAt) < 0
-}
-
 func (v *version3Rules) isAbsenceUncertain(id uint64, latest hlc.Timestamp) bool {
 	return v.isAnnouncementOverdue(v.findByTarget(id)) || latest > v.Clock.Now && v.mayNameDueDrop(id, latest)
 }

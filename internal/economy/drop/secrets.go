@@ -22,7 +22,7 @@ func (p *DrawProtocol) hasSecretSeed(target *Drop) bool { return p.secretSeeds.F
 
 // sealDraw makes definition, of a draw that this shard created, the first or next round with seed.
 func (p *DrawProtocol) sealDraw(definition *Definition, seed command.DrawSeed) {
-	definition.seed = draw.HashSeed(seed[:])
+	definition.seed = draw.HashSecret(seed[:])
 	definition.round++
 	secret := p.secretSeeds.Find(definition.ID)
 	if secret == nil {

@@ -132,11 +132,6 @@ func (t *Table) SettleBroadcast(hold *Hold, settlement *message.Settlement) {
 	}
 }
 
-// IsSettlementAwaited reports whether the hold with id exists, or its broadcast lacks an acknowledgement.
-func (t *Table) IsSettlementAwaited(id uint64) bool {
-	return t.rows.Find(id) != nil || t.broadcasts.Find(id) != nil
-}
-
 // AcceptLateAcknowledgement reports whether settlement, whose hold has ended, acknowledges a broadcast after its timeout.
 func (t *Table) AcceptLateAcknowledgement(settlement *message.Settlement) bool {
 	_, isAwaited := t.countAcknowledgement(settlement)

@@ -53,8 +53,8 @@ func (c *checker) addEntryOrReversal(decided operation) {
 func (c *checker) settleDraw(id uint64, target *drop) (copies []soldCopy, isDetermined bool) {
 	record, final := &target.draw, target.final.GetDraw()
 	record.addView(final, history.Call{Invoked: unbounded, Completed: unbounded})
-	if hash := sha256.Sum256(final.GetSeed()); len(record.seedHashes) != 1 || len(final.GetSeed()) > 0 && !bytes.Equal(hash[:], record.seedHashes[0]) {
-		c.addViolation(Rules, "drop=%d published seed=%x and the hashes %x", id, final.GetSeed(), record.seedHashes)
+	if len(record.seedHashes) != 1 || len(final.GetSeed()) > 0 && !isSeedCommitted(final, record.seedHashes[0]) {
+		c.addViolation(Rules, "drop=%d published seed=%x, secret=%x, entropy=%x and the hashes %x", id, final.GetSeed(), final.GetSecret(), final.GetEntropy(), record.seedHashes)
 	}
 	if record.firstReveal.Completed != 0 && record.firstReveal.Completed != unbounded && c.isBefore(record.firstReveal, record.lastEntry) {
 		c.addViolation(Rules, "drop=%d accepted an entry after it had published its seed", id)
@@ -90,6 +90,18 @@ func (c *checker) settleDraw(id uint64, target *drop) (copies []soldCopy, isDete
 		c.deliverCopy(target.terms, sold)
 	}
 	return copies, true
+}
+
+// isSeedCommitted reports whether the seed of final follows from seedHash, directly or with its secret and entropy.
+func isSeedCommitted(final *sunreachv1.Draw, seedHash []byte) bool {
+	hasHash := func(value, expected []byte) bool {
+		hash := sha256.Sum256(value)
+		return bytes.Equal(hash[:], expected)
+	}
+	if len(final.GetEntropy()) == 0 {
+		return hasHash(final.GetSeed(), seedHash)
+	}
+	return hasHash(final.GetSecret(), seedHash) && hasHash(slices.Concat(final.GetSecret(), final.GetEntropy()), final.GetSeed())
 }
 
 func (c *checker) computeWinners(target *drop, seed []byte) (copies []soldCopy) {

@@ -10,6 +10,7 @@ import (
 	"github.com/sulvane/sunreach/internal/base/routing"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/engine/rpc"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
@@ -29,28 +30,7 @@ var tooManySharedCallsResponse = protocol.BuildReadError(command.CodeOverloaded,
 
 // registerSharedReads makes the load on the owner of a drop or a hot listing independent of its number of viewers.
 func (s *Server) registerSharedReads() {
-	getShardMap := func() topology.ShardMap { return s.config.Backend.GetWorld().GetShardMap() }
-	drops := &dropReader{readShard: s.readShard, getCellTime: s.getCellTime, getShardMap: getShardMap}
-	drops.getWorld = func() *topology.World { return s.config.Backend.GetWorld() }
-	drops.isTimeConfirmed = func() bool { return s.config.Verifier == nil || s.config.Verifier.IsTimeConfirmed() }
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_GetDrop)(nil), ReadHandler{
-		Start:         s.newSharedReader(dropRefreshInterval, drops.readDrop).startRead,
-		playerHandler: &ReadHandler{Start: s.newSharedReader(dropRefreshInterval, drops.readDropForPlayer).startRead},
-	})
-
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrops)(nil), ReadHandler{
-		Read: func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-			return s.readDropPage(ctx, drops, request)
-		},
-	})
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDrawEntries)(nil), ReadHandler{
-		Accepts: func(request *sunreachv1.ReadRequest) bool { return request.GetListDrawEntries().GetPageToken() == "" },
-		Read:    drops.readFirstEntryPageForService,
-
-		playerHandler: &ReadHandler{Read: drops.readFirstEntryPage},
-	})
-	s.RegisterReadHandler((*sunreachv1.ReadRequest_ListDropWinners)(nil), ReadHandler{Read: s.readWinnerPage})
-
+	s.registerDropReads()
 	counter := new(readCounter)
 	listings := s.newSharedReader(listingRefreshInterval, func(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		return s.readShard(ctx, s.config.Backend.GetWorld().GetShardMap().GetObjectShard(request.GetGetListing().GetListingId()), request)
@@ -159,4 +139,13 @@ func (c *readCounter) countRead(id, intervalIndex uint64) (isHot bool) {
 	}
 	element.Store(value + 1)
 	return false
+}
+
+func (s *Server) readShard(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	builder, call := callBuilder{server: s}, &rpc.Call{Shard: id, Query: request}
+	if err := s.executeCall(ctx, call); err != nil {
+		return nil, err
+	}
+	builder.loadConfiguration()
+	return builder.getReadResponse(call), nil
 }

@@ -165,3 +165,12 @@ func TestKnownDropAndColdListingsTakeOneRoundTrip(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
+	drop := &sunreachv1.Drop{Terms: &sunreachv1.CreateDrop{StockCount: 10}}
+	for index, soldCount := range soldCounts {
+		drop.SoldCount += soldCount
+		drop.Buckets = append(drop.Buckets, &sunreachv1.DropBucket{Shard: uint32(index + 1), SoldCount: soldCount})
+	}
+	return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: drop}}
+}

@@ -8,7 +8,6 @@ import (
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
 	"github.com/sulvane/sunreach/internal/base/catalog"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -20,16 +19,9 @@ const (
 	maxDropPageSize     = 100
 )
 
-// requireVersion2 fails a query that a node of format.Version1 cannot answer.
-func (t *Translator) requireVersion2(query string) {
-	if t.Version == format.Version1 {
-		t.failWithCode(command.CodeUpgradeNotFinalized, query, ": %s", command.CodeUpgradeNotFinalized.Message())
-	}
-}
-
 func (t *Translator) translateBuyDrop(purchase *sunreachv1.BuyDrop) {
 	c := t.beginTargetedOperation(command.OperationBuyDrop, "drop_id", purchase.GetDropId())
-	if t.GetCellTime != nil && t.Version >= format.Version2 {
+	if t.GetCellTime != nil {
 		c.ReceivedAt = hlc.FromTime(t.GetCellTime())
 	}
 }
@@ -127,7 +119,7 @@ func (t *Translator) translateRegionWeights(weights []*sunreachv1.RegionWeight) 
 			if t.command.Drop.RegionWeights[id] > 0 {
 				t.failField("region_weights", " gives a share to region=%q, which regions excludes", region.Name)
 			}
-		case len(weights) > 0 && !namedRegions.Contains(id) && t.Version >= format.Version2:
+		case len(weights) > 0 && !namedRegions.Contains(id):
 			t.failUnlessRecorded("region_weights", " has no weight for region=%q; name every region, with 0 for one that gets no share", region.Name)
 		}
 	}

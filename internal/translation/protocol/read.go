@@ -53,13 +53,10 @@ func (t *Translator) ValidateRead(request *sunreachv1.ReadRequest) (shard topolo
 	case *sunreachv1.ReadRequest_ReadCatalog:
 		t.failField("read_catalog", " is a query between nodes; use GetCatalog")
 	case *sunreachv1.ReadRequest_ListDrawEntries:
-		t.requireVersion2("list_draw_entries")
 		checkRange(t, "page_size", query.ListDrawEntries.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListDropWinners:
-		t.requireVersion2("list_drop_winners")
 		checkRange(t, "page_size", query.ListDropWinners.GetPageSize(), 0, MaxPageSize)
 	case *sunreachv1.ReadRequest_ListDrops:
-		t.requireVersion2("list_drops")
 		checkRange(t, "page_size", query.ListDrops.GetPageSize(), 0, maxDropPageSize)
 	case *sunreachv1.ReadRequest_ListPlayerBids:
 		checkRange(t, "page_size", query.ListPlayerBids.GetPageSize(), 0, MaxPageSize)

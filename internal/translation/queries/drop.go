@@ -6,7 +6,6 @@ import (
 	"time"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/hlc"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
@@ -31,8 +30,6 @@ const (
 type DropLookup struct {
 	Creator topology.ShardID
 	Query   *sunreachv1.ReadRequest
-	// hidesUnannounced says that an unannounced drop counts as absent.
-	hidesUnannounced bool
 	// hasDrop says that the drop has reached the asking shard.
 	hasDrop bool
 }
@@ -40,8 +37,7 @@ type DropLookup struct {
 // IsAbsent reports whether the creator's response, which is nil if it did not answer, shows that the ID names nothing for players.
 func (l *DropLookup) IsAbsent(response *sunreachv1.ReadResponse) bool {
 	code := protocol.FindCode(response.GetError().GetCode())
-	return code == command.CodeDropNotFound || code == command.CodeListingNotFound ||
-		l.hidesUnannounced && response.GetDrop().GetUnannounced()
+	return code == command.CodeDropNotFound || code == command.CodeListingNotFound || response.GetDrop().GetUnannounced()
 }
 
 // IsAnnounced reports whether the creator's response shows the announcement of a drop that the asking shard has.
@@ -63,7 +59,7 @@ func (r *Reader) PrepareDropLookup(id uint64) *DropLookup {
 	if objectid.IsDropAuction(id) {
 		query.Query = &sunreachv1.ReadRequest_GetListing{GetListing: &sunreachv1.GetListingRequest{ListingId: id}}
 	}
-	return &DropLookup{creator, query, r.Version >= format.Version3, dropID != 0}
+	return &DropLookup{creator, query, dropID != 0}
 }
 
 // checkVisibility refuses a read of a drop or its auction while the shard cannot tell whether players know of it. Otherwise it returns nil.
@@ -128,9 +124,7 @@ func (r *Reader) queryDrop(id uint64) *sunreachv1.ReadResponse {
 	}
 	view := r.buildDrop(source)
 	view.ShardEndedAuctionCount = r.Drops.CountEndedAuctions(source)
-	if r.Version >= format.Version3 {
-		view.ShardPhase, view.ShardPhaseChangedAt = 1+uint32(source.Phase), int64(source.GetPhaseTimestamp())
-	}
+	view.ShardPhase, view.ShardPhaseChangedAt = 1+uint32(source.Phase), int64(source.GetPhaseTimestamp())
 	return &sunreachv1.ReadResponse{ConsistencyToken: r.formatDropToken(source, view), Result: &sunreachv1.ReadResponse_Drop{Drop: view}}
 }
 
@@ -159,7 +153,7 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	if r.Clock.Now >= terms.OpensAt {
 		response.Version++
 	}
-	if r.Version >= format.Version3 && r.isCreator(source) {
+	if r.Drops.IsCreator(source) {
 		response.Version += r.GetNextVersion(0) - 1 // This skips the versions from before a restore.
 	}
 	isSoldOut := terms.StockCount > 0 && response.SoldCount == terms.StockCount
@@ -194,14 +188,10 @@ func (r *Reader) buildDrop(source *drop.Drop) *sunreachv1.Drop {
 	return response
 }
 
-func (r *Reader) isCreator(source *drop.Drop) bool {
-	return r.Shard == topology.GetObjectCreator(source.ID)
-}
-
 func (r *Reader) getDropState(source *drop.Drop, progress *sunreachv1.Drop) string {
 	terms := &source.Terms
 	isExhausted := progress.GetSoldCount() == terms.StockCount && progress.GetOpenAuctionCount() == 0 && (terms.StockCount > 0 || r.Drops.CountsAuctions(source))
-	lacksOutcome := progress.GetDraw().GetEntryCount() == 0 && !r.isCreator(source)
+	lacksOutcome := progress.GetDraw().GetEntryCount() == 0 && !r.Drops.IsCreator(source)
 	switch {
 	case source.Phase == drop.PhaseCancelled:
 		return "cancelled"

@@ -21,7 +21,7 @@ func (r *Reader) addDraw(source *drop.Drop, response *sunreachv1.Drop) {
 	}
 	if response.Version++; state.IsDecided {
 		response.Version++
-	} else if source.Phase != drop.PhaseCancelled && r.isCreator(source) {
+	} else if source.Phase != drop.PhaseCancelled && r.Drops.IsCreator(source) {
 		for _, region := range source.ListAwaitedRegions() {
 			response.Draw.AwaitedRegions = append(response.Draw.AwaitedRegions, r.Layout[region].Name)
 		}
@@ -40,7 +40,7 @@ func (r *Reader) queryDrawEntries(query *sunreachv1.ListDrawEntriesRequest) *sun
 	case failure != nil:
 		return failure
 	// Under format.Version2, a shard that hears of the close first never announces a draw that others have.
-	case source == nil || !r.Drops.IsAnnounced(source) && (source.Draw == nil || !source.Draw.IsDecided || r.isCreator(source)):
+	case source == nil || !r.Drops.IsAnnounced(source) && (source.Draw == nil || !source.Draw.IsDecided || r.Drops.IsCreator(source)):
 		return &sunreachv1.ReadResponse{Error: protocol.NewDropNotFoundError(query.GetDropId()).BuildDetail()}
 	case source.Draw == nil || !source.Draw.IsDecided && position == 0:
 		return protocol.BuildDrawNotDecidedError(source.ID)

@@ -360,7 +360,7 @@ namespace Sunreach.V1
         public bool Unannounced { get; set; }
         /// <summary>Auctions that have not been reported as ended.</summary>
         public uint OpenAuctionCount { get; set; }
-        /// <summary>A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold. Or a region whose clocks are ahead may have announced or opened the drop. Or a control may be in force in only some regions.</summary>
+        /// <summary>A bucket, an auction's shard or, in list_drops, the drop's creator did not answer, so more may be sold. Or a control or the opening may be in force in only some regions, or a draw has closed its entries in only some.</summary>
         public bool Stale { get; set; }
         /// <summary>Set for DROP_MODE_DRAW.</summary>
         public Draw? Draw { get; set; }
@@ -372,6 +372,12 @@ namespace Sunreach.V1
         public uint ShardPhase { get; set; }
         /// <summary>Between nodes only, with shard_phase: the timestamp of the control that set it, or zero.</summary>
         public long ShardPhaseChangedAt { get; set; }
+        /// <summary>The highest version of a pause, resumption, close, cancellation or reschedule that the answering shards know, or zero.</summary>
+        public long ControlVersion { get; set; }
+        /// <summary>From cluster version 4: the regions of which a shard has yet to confirm the latest control or the announcement. The drop is then stale.</summary>
+        public List<string> UnconfirmedRegions { get; set; } = new List<string>();
+        /// <summary>Between nodes only, from cluster version 4: the creator's view has unconfirmed_regions.</summary>
+        public bool ShardTracksConfirmations { get; set; }
         /// <summary>Covers the changes of listings that this shows. Pass it to later searches. In a batch, the ReadResponse has it.</summary>
         public string ConsistencyToken { get; set; } = "";
 
@@ -396,6 +402,9 @@ namespace Sunreach.V1
             json.Set("shard_ended_auction_count", Codecs.UInt32, ShardEndedAuctionCount);
             json.Set("shard_phase", Codecs.UInt32, ShardPhase);
             json.Set("shard_phase_changed_at", Codecs.Int64, ShardPhaseChangedAt);
+            json.Set("control_version", Codecs.Int64, ControlVersion);
+            json.SetList("unconfirmed_regions", Codecs.String, UnconfirmedRegions);
+            json.Set("shard_tracks_confirmations", Codecs.Boolean, ShardTracksConfirmations);
             json.Set("consistency_token", Codecs.String, ConsistencyToken);
         }
 
@@ -419,6 +428,9 @@ namespace Sunreach.V1
                 case "shard_ended_auction_count": ShardEndedAuctionCount = Codecs.UInt32.Decode(value); break;
                 case "shard_phase": ShardPhase = Codecs.UInt32.Decode(value); break;
                 case "shard_phase_changed_at": ShardPhaseChangedAt = Codecs.Int64.Decode(value); break;
+                case "control_version": ControlVersion = Codecs.Int64.Decode(value); break;
+                case "unconfirmed_regions": UnconfirmedRegions = Codecs.String.DecodeList(value); break;
+                case "shard_tracks_confirmations": ShardTracksConfirmations = Codecs.Boolean.Decode(value); break;
                 case "consistency_token": ConsistencyToken = Codecs.String.Decode(value); break;
             }
         }
@@ -427,16 +439,19 @@ namespace Sunreach.V1
     /// <summary>Draw is the progress of a draw. An entry's ticket is the SHA-256 of seed followed by the player's ID, and the lowest stock_count tickets win.</summary>
     public sealed class Draw : Message
     {
-        /// <summary>The SHA-256 of seed. A restore replaces both while a shard still takes entries.</summary>
+        /// <summary>The SHA-256 of secret, or of seed if that has no secret. A restore replaces it while a shard still takes entries.</summary>
         public byte[] SeedHash { get; set; } = System.Array.Empty<byte>();
         /// <summary>Empty until the winners are decided.</summary>
         public byte[] Seed { get; set; } = System.Array.Empty<byte>();
-        /// <summary>When entries close, including the time for which they have been blocked.</summary>
+        /// <summary>When the creator's shard closed its entries, or the earliest time at which it can.</summary>
         public long ClosesAt { get; set; }
         /// <summary>The entries of the shards that have reported. It is final once seed is set.</summary>
         public ulong EntryCount { get; set; }
         /// <summary>While the state is "drawing": the regions that have yet to report their entries.</summary>
         public List<string> AwaitedRegions { get; set; } = new List<string>();
+        /// <summary>Set with seed, which is the SHA-256 of secret followed by entropy. secret is from the draw's creation, and entropy from after the close of its entries. Both are empty in a draw whose seed was fixed before cluster version 4.</summary>
+        public byte[] Secret { get; set; } = System.Array.Empty<byte>();
+        public byte[] Entropy { get; set; } = System.Array.Empty<byte>();
 
         /// <summary>Parses the JSON that ToString returns.</summary>
         public static Draw Parse(string json) => Codecs.Draw.Decode(JsonParser.ParseObject(json));
@@ -448,6 +463,8 @@ namespace Sunreach.V1
             json.Set("closes_at", Codecs.Int64, ClosesAt);
             json.Set("entry_count", Codecs.UInt64, EntryCount);
             json.SetList("awaited_regions", Codecs.String, AwaitedRegions);
+            json.Set("secret", Codecs.Bytes, Secret);
+            json.Set("entropy", Codecs.Bytes, Entropy);
         }
 
         internal override void ReadField(string name, object value)
@@ -459,6 +476,8 @@ namespace Sunreach.V1
                 case "closes_at": ClosesAt = Codecs.Int64.Decode(value); break;
                 case "entry_count": EntryCount = Codecs.UInt64.Decode(value); break;
                 case "awaited_regions": AwaitedRegions = Codecs.String.DecodeList(value); break;
+                case "secret": Secret = Codecs.Bytes.Decode(value); break;
+                case "entropy": Entropy = Codecs.Bytes.Decode(value); break;
             }
         }
     }

@@ -197,8 +197,10 @@ namespace Sunreach.V1
         public bool RejectedByFact { get; set; }
         /// <summary>For an operator's action on the whole world: the regions that had not confirmed it when it was answered. Each applies it as soon as it is reachable, unless it is superseded there.</summary>
         public List<string> UnconfirmedRegions { get; set; } = new List<string>();
-        /// <summary>For a control_drop that postpones a drop or ends it unannounced, from cluster version 3: the time at which a region without the action announces or opens it.</summary>
+        /// <summary>For a control_drop that postpones a drop or ends it unannounced, in cluster version 3 only: the time at which a region without the action announces or opens it.</summary>
         public long ConfirmationDeadline { get; set; }
+        /// <summary>For a control_drop, from cluster version 4: the drop has been announced. False is final after a close or cancellation, unless unconfirmed_regions has the region that created the drop.</summary>
+        public bool DropAnnounced { get; set; }
         /// <summary>For set_switch and control_drop, from cluster version 4: zero, or the highest version with another value that prevails over this control on some shard. Such a shard's region is in unconfirmed_regions.</summary>
         public long SupersededBy { get; set; }
 
@@ -222,6 +224,7 @@ namespace Sunreach.V1
             json.Set("rejected_by_fact", Codecs.Boolean, RejectedByFact);
             json.SetList("unconfirmed_regions", Codecs.String, UnconfirmedRegions);
             json.Set("confirmation_deadline", Codecs.Int64, ConfirmationDeadline);
+            json.Set("drop_announced", Codecs.Boolean, DropAnnounced);
             json.Set("superseded_by", Codecs.Int64, SupersededBy);
         }
 
@@ -244,6 +247,7 @@ namespace Sunreach.V1
                 case "rejected_by_fact": RejectedByFact = Codecs.Boolean.Decode(value); break;
                 case "unconfirmed_regions": UnconfirmedRegions = Codecs.String.DecodeList(value); break;
                 case "confirmation_deadline": ConfirmationDeadline = Codecs.Int64.Decode(value); break;
+                case "drop_announced": DropAnnounced = Codecs.Boolean.Decode(value); break;
                 case "superseded_by": SupersededBy = Codecs.Int64.Decode(value); break;
             }
         }

@@ -1,4 +1,4 @@
-package server
+package dropquery
 
 import (
 	"cmp"
@@ -29,7 +29,7 @@ type dropProgress struct {
 }
 
 // recordProgress adds drop to what the node has shown, and returns the sum.
-func (r *dropReader) recordProgress(drop *sunreachv1.Drop) dropProgress {
+func (r *Reader) recordProgress(drop *sunreachv1.Drop) dropProgress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	known := r.progress[drop.GetDropId()]
@@ -49,20 +49,20 @@ func (r *dropReader) recordProgress(drop *sunreachv1.Drop) dropProgress {
 	return known
 }
 
-// readPage answers list_drops on a node of region. It asks every region, because a drop may not have reached this one.
-func (r *dropReader) readPage(ctx context.Context, layout topology.Layout, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+// ReadPage answers list_drops on a node of region. It asks every region, because a drop may not have reached this one.
+func (r *Reader) ReadPage(ctx context.Context, layout topology.Layout, region topology.RegionID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 	responses := make([]*sunreachv1.ReadResponse, len(layout))
 	var group sync.WaitGroup
 	var err error
 	for id := range topology.RegionID(len(layout)) {
 		group.Go(func() {
 			if id == region {
-				responses[id], err = r.readShard(ctx, topology.NewShardID(id, 0), request)
+				responses[id], err = r.ReadShard(ctx, topology.NewShardID(id, 0), request)
 				return
 			}
 			remoteContext, cancel := context.WithTimeout(ctx, bucketTimeout)
 			defer cancel()
-			responses[id], _ = r.readShard(remoteContext, topology.NewShardID(id, 0), request)
+			responses[id], _ = r.ReadShard(remoteContext, topology.NewShardID(id, 0), request)
 		})
 	}
 	group.Wait()
@@ -111,11 +111,11 @@ func mergeDropPage(page, other *sunreachv1.DropPage, pageSize int) {
 
 // readPageRow completes listed, the view of a region's first shard. If the creator does not
 // answer, it returns what the region's bucket knows, and at least what this node has shown before.
-func (r *dropReader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) (row *sunreachv1.Drop, consistencyToken string) {
-	request := &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: listed.GetDropId()}}}
+func (r *Reader) readPageRow(ctx context.Context, region topology.RegionID, listed *sunreachv1.Drop) (row *sunreachv1.Drop, consistencyToken string) {
+	request := buildGetDropRequest(listed.GetDropId())
 	creatorContext, cancel := context.WithTimeout(ctx, pageRowTimeout)
 	defer cancel()
-	response, _ := r.readDrop(creatorContext, request)
+	response, _ := r.ReadDrop(creatorContext, request)
 	if row = response.GetDrop(); row == nil {
 		row = r.readRegionView(ctx, region, request, listed)
 	}
@@ -130,12 +130,12 @@ func (r *dropReader) readPageRow(ctx context.Context, region topology.RegionID, 
 }
 
 // readRegionView returns the view of the region's bucket, which hears of every bucket's sales, or else listed. It is marked stale.
-func (r *dropReader) readRegionView(ctx context.Context, region topology.RegionID, request *sunreachv1.ReadRequest, listed *sunreachv1.Drop) *sunreachv1.Drop {
+func (r *Reader) readRegionView(ctx context.Context, region topology.RegionID, request *sunreachv1.ReadRequest, listed *sunreachv1.Drop) *sunreachv1.Drop {
 	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
 	for _, bucket := range listed.GetBuckets() {
 		if id := topology.ShardID(bucket.GetShard()); id.Region() == region {
-			if response, _ := r.readShard(ctx, id, request); response.GetDrop() != nil {
+			if response, _ := r.ReadShard(ctx, id, request); response.GetDrop() != nil {
 				listed = response.GetDrop()
 			}
 			break

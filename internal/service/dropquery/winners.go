@@ -1,4 +1,4 @@
-package server
+package dropquery
 
 import (
 	"cmp"
@@ -11,51 +11,17 @@ import (
 	"github.com/sulvane/sunreach/api/token"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/economy/command"
-	"github.com/sulvane/sunreach/internal/service/auth"
 	"github.com/sulvane/sunreach/internal/translation/protocol"
 )
 
-// readVisibleDrop executes a get_drop or watch_drop. For a player, an unannounced drop does not exist.
-func (s *Server) readVisibleDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.Drop, error) {
-	response, err := s.Read(ctx, request)
-	if drop := response.GetDrop(); drop.GetUnannounced() && auth.FromContext(ctx).Role == auth.RolePlayer {
-		return nil, newStatusError(protocol.NewDropNotFoundError(drop.GetDropId()).BuildDetail())
-	}
-	return response.GetDrop(), err
-}
-
-// watchVisibleDrop does not let a player's watch reach an unannounced drop, whose latency would show that it exists.
-func (s *Server) watchVisibleDrop(ctx context.Context, request *sunreachv1.WatchRequest) (*sunreachv1.Drop, error) {
-	if auth.FromContext(ctx).Role == auth.RolePlayer {
-		if _, isAnnounced := s.announcedDrops.Load(request.GetId()); !isAnnounced {
-			query := &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: request.GetId()}}
-			if _, err := s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: query}); err != nil {
-				return nil, err
-			}
-			s.announcedDrops.Store(request.GetId(), nil)
-		}
-	}
-	return s.readVisibleDrop(ctx, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_WatchDrop{WatchDrop: request}})
-}
-
-// readDropPage answers list_drops. The regions know which drops exist, and their creators know their progress.
-func (s *Server) readDropPage(ctx context.Context, drops *dropReader, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	world := s.config.Backend.GetWorld()
-	_, cell := world.FindNode(s.config.Node)
-	if cell == nil {
-		return protocol.BuildReadError(command.CodeUnavailable, "node=%d has been removed from the world", s.config.Node), nil
-	}
-	return drops.readPage(ctx, world.Regions, cell.Region, request)
-}
-
-// readWinnerPage answers list_drop_winners from every shard, because each has its own players' purchases.
-func (s *Server) readWinnerPage(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
-	query, layout := request.GetListDropWinners(), s.config.Backend.GetWorld().Regions
+// ReadWinnerPage answers list_drop_winners from every shard, because each has its own players' purchases.
+func (r *Reader) ReadWinnerPage(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	query, layout := request.GetListDropWinners(), r.GetWorld().Regions
 	shards := layout.ListShards()
 	responses := make([]*sunreachv1.ReadResponse, len(shards))
 	var group sync.WaitGroup
 	for index, id := range shards {
-		group.Go(func() { responses[index], _ = s.readShard(ctx, id, request) })
+		group.Go(func() { responses[index], _ = r.ReadShard(ctx, id, request) })
 	}
 	group.Wait()
 	merged, hasMore := &sunreachv1.DropWinnerPage{}, false

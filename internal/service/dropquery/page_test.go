@@ -1,4 +1,4 @@
-package server
+package dropquery
 
 import (
 	"context"
@@ -24,8 +24,8 @@ var (
 )
 
 // newDropReader returns a reader of drop 1, which shard 0 created. A shard whose view is nil does not answer.
-func newDropReader(getView func(topology.ShardID) *sunreachv1.Drop) *dropReader {
-	return &dropReader{getShardMap: dropTestLayout.GetShardMap, readShard: func(_ context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+func newDropReader(getView func(topology.ShardID) *sunreachv1.Drop) *Reader {
+	return newVersion3Reader(func(_ context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		switch view := proto.CloneOf(getView(id)); {
 		case view == nil:
 			return nil, errors.New("the shard is unreachable")
@@ -34,11 +34,12 @@ func newDropReader(getView func(topology.ShardID) *sunreachv1.Drop) *dropReader 
 		default:
 			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: view}}, nil
 		}
-	}}
+	})
 }
 
 // The creator has sold its own auction, and the west one that the creator hears of after laggingReadCount reads.
 func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		laggingReadCount int
 		isCut            bool
@@ -59,7 +60,7 @@ func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
 				}
 				return view
 			})
-			response, err := reader.readDrop(t.Context(), getDropRequest)
+			response, err := reader.ReadDrop(t.Context(), getDropRequest)
 			if actual := fmt.Sprint(response.GetDrop().GetSoldAuctionCount(), response.GetDrop().GetStale()); err != nil || actual != test.expected {
 				t.Errorf("sold_auction_count and stale = %q with error=%v, expected %q", actual, err, test.expected)
 			}
@@ -69,6 +70,7 @@ func TestGetDropWaitsForReportsOfAuctionedCopies(t *testing.T) {
 
 // The west's bucket shows laggingView for laggingReadCount reads. It then has heard of the end and sold one more copy, which the creator knows.
 func TestEndedDropWaitsForTheLastSaleOfEachBucket(t *testing.T) {
+	t.Parallel()
 	newView := func(state string, soldCount, waitingCount uint32) *sunreachv1.Drop {
 		return &sunreachv1.Drop{
 			DropId: 1, State: state, SoldCount: soldCount, Terms: &sunreachv1.CreateDrop{StockCount: 10},
@@ -89,7 +91,7 @@ func TestEndedDropWaitsForTheLastSaleOfEachBucket(t *testing.T) {
 						}
 						return newView(state, 2, 0)
 					})
-					response, err := reader.readDrop(t.Context(), getDropRequest)
+					response, err := reader.ReadDrop(t.Context(), getDropRequest)
 					drop := response.GetDrop()
 					if actual := fmt.Sprint(drop.GetSoldCount(), drop.GetStale(), drop.GetBuckets()[0].GetStale()); err != nil || actual != expected {
 						t.Errorf("state=%s, bucket %v: sold_count and stale flags = %q with error=%v, expected %q", state, laggingView, actual, err, expected)
@@ -102,6 +104,7 @@ func TestEndedDropWaitsForTheLastSaleOfEachBucket(t *testing.T) {
 
 // The west has missed a postponement, and may have sold its auction.
 func TestScheduledDropIsStaleIfShardOfAuctionDoesNotAnswer(t *testing.T) {
+	t.Parallel()
 	reader := newDropReader(func(id topology.ShardID) *sunreachv1.Drop {
 		if id != 0 {
 			return nil
@@ -111,13 +114,14 @@ func TestScheduledDropIsStaleIfShardOfAuctionDoesNotAnswer(t *testing.T) {
 			AuctionListingIds: []uint64{objectid.NewDropAuction(westShards[0], 0, 0)},
 		}
 	})
-	if response, err := reader.readDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
+	if response, err := reader.ReadDrop(t.Context(), getDropRequest); err != nil || !response.GetDrop().GetStale() {
 		t.Errorf("stale = %t with error=%v, expected true", response.GetDrop().GetStale(), err)
 	}
 }
 
 // The west's first shard has no bucket, and so no counts. Its bucket has heard of one of the two sales.
 func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
+	t.Parallel()
 	for isCutFromStart, expected := range map[bool]string{true: "open 1 true", false: "sold_out 2 true"} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			isCut := isCutFromStart
@@ -135,7 +139,7 @@ func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
 			})
 			var actual string
 			for range 2 {
-				response, _ := reader.readPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
+				response, _ := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: &sunreachv1.ListDropsRequest{}}})
 				row := response.GetDropPage().GetDrops()[0]
 				actual, isCut = fmt.Sprint(row.GetState(), " ", row.GetSoldCount(), row.GetStale()), true
 			}
@@ -148,8 +152,9 @@ func TestListOfDropsKeepsItsCountsWhileCreatorIsUnreachable(t *testing.T) {
 
 // The west has not heard of drops 5 and 2, nor the east of drop 4.
 func TestListOfDropsHasEveryRegionsDropsOrNamesRegion(t *testing.T) {
+	t.Parallel()
 	for isCut, expected := range map[bool]string{false: "[[5 4] [3 2] [1]] []", true: "[[4 3] [1]] [east]"} {
-		reader := &dropReader{readShard: func(_ context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		reader := newVersion3Reader(func(_ context.Context, shard topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 			if shard == 0 && isCut || request.GetListDrops() == nil {
 				return nil, errors.New("the shard is unreachable")
 			}
@@ -162,12 +167,12 @@ func TestListOfDropsHasEveryRegionsDropsOrNamesRegion(t *testing.T) {
 				page.NextPageToken = fmt.Sprint(ids[2])
 			}
 			return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_DropPage{DropPage: page}}, nil
-		}}
+		})
 		var pages [][]uint64
 		var page *sunreachv1.DropPage
 		for page == nil || page.GetNextPageToken() != "" {
 			query := &sunreachv1.ListDropsRequest{PageSize: 2, PageToken: page.GetNextPageToken()}
-			response, err := reader.readPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
+			response, err := reader.ReadPage(t.Context(), dropTestLayout, 1, &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_ListDrops{ListDrops: query}})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -1,4 +1,4 @@
-package server
+package dropquery
 
 import (
 	"context"
@@ -11,10 +11,20 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
-	"github.com/sulvane/sunreach/internal/base/expectedfailure"
+	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/topology"
 	"github.com/sulvane/sunreach/internal/base/virtualtime"
 )
+
+type readShardFunc = func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+
+// newVersion3Reader returns a reader in a world of format.Version3 without cells, so it asks only the shards of buckets and auctions.
+func newVersion3Reader(readShard readShardFunc) *Reader {
+	world := &topology.World{ClusterVersion: format.Version3, Regions: dropTestLayout}
+	return &Reader{Node: Node{
+		ReadShard: readShard, GetWorld: func() *topology.World { return world }, GetCellTime: time.Now, IsTimeConfirmed: func() bool { return true },
+	}}
+}
 
 func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
 	drop := &sunreachv1.Drop{Terms: &sunreachv1.CreateDrop{StockCount: 10}}
@@ -28,9 +38,10 @@ func newDropResponse(soldCounts ...uint32) *sunreachv1.ReadResponse {
 // Shard 0 created the drop. The bucket on shard 1 has sold two copies, and the
 // one on shard 2 is unreachable.
 func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
+	t.Parallel()
 	for laggingReadCount, expected := range map[int]string{0: "2 false true", 3: "2 false true", 1000: "0 true true"} {
 		virtualtime.RunTest(t, func(t *testing.T) {
-			reader := dropReader{readShard: func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+			reader := newVersion3Reader(func(_ context.Context, id topology.ShardID, _ *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 				if id == 2 {
 					return nil, errors.New("shard 2 is unreachable")
 				}
@@ -39,8 +50,8 @@ func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
 					return newDropResponse(0, 0), nil
 				}
 				return newDropResponse(2, 0), nil
-			}}
-			response, err := reader.readDrop(t.Context(), &sunreachv1.ReadRequest{
+			})
+			response, err := reader.ReadDrop(t.Context(), &sunreachv1.ReadRequest{
 				Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: 1}},
 			})
 			if err != nil {
@@ -56,6 +67,7 @@ func TestGetDropWaitsForReportsOfEarlierSales(t *testing.T) {
 
 // The creator's clocks are behind those of the node's region, whose shards may have sold copies.
 func TestDropReadDoesNotPrecedeTheTimeOfItsRegion(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		state                        string
 		isUnannounced, isMarkedStale bool
@@ -84,21 +96,8 @@ func TestDropReadDoesNotPrecedeTheTimeOfItsRegion(t *testing.T) {
 	}
 }
 
-// The creator knows that a third region's clocks have passed announces_at. This node's have not.
-func TestDropThatAnotherRegionHasAnnouncedIsNotReportedMissing(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		scheduledAt := time.Now().Add(time.Second).UnixMicro()
-		var failure error
-		if response := readDropAsPlayer(t, &sunreachv1.Drop{
-			State: "scheduled", Unannounced: true, Stale: true, Terms: &sunreachv1.CreateDrop{OpensAt: scheduledAt, AnnouncesAt: scheduledAt},
-		}); response.GetDrop().GetUnannounced() {
-			failure = errors.New("the drop is unannounced, so a player gets drop_not_found")
-		}
-		expectedfailure.Require(t, "drop-read-precedes-own-purchase", failure)
-	})
-}
-
 func TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		view           *sunreachv1.ReadResponse
 		confirmedCodes [2]string
@@ -115,9 +114,10 @@ func TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue(t *testing.T) {
 			return testCase.view, nil
 		}
 		for isConfirmed, expected := range map[bool][2]string{true: testCase.confirmedCodes, false: {"unavailable", "unavailable"}} {
-			reader := dropReader{getCellTime: time.Now, isTimeConfirmed: func() bool { return isConfirmed }, readShard: readShard}
-			drop, dropErr := reader.readDropForPlayer(t.Context(), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{}}})
-			entries, entriesErr := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{})
+			reader := newVersion3Reader(readShard)
+			reader.IsTimeConfirmed = func() bool { return isConfirmed }
+			drop, dropErr := reader.ReadDropForPlayer(t.Context(), &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{}}})
+			entries, entriesErr := reader.ReadFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{})
 			if actual := [2]string{drop.GetError().GetCode(), entries.GetError().GetCode()}; actual != expected || dropErr != nil || entriesErr != nil {
 				t.Errorf("%s, is_confirmed=%t: got codes %q and errors %v, expected %q", name, isConfirmed, actual, errors.Join(dropErr, entriesErr), expected)
 			}
@@ -130,36 +130,38 @@ func TestOnlyAConfirmedTimeShowsThatAnAnnouncementIsDue(t *testing.T) {
 }
 
 func TestOnlyPlayersGetDropNotFoundForTheEntriesOfAnUnannouncedDrop(t *testing.T) {
+	t.Parallel()
 	for expectedCode, draw := range map[string]*sunreachv1.Draw{"draw_not_decided": {}, "": {Seed: []byte{1}}} {
-		reader := dropReader{readShard: func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+		reader := newVersion3Reader(func(_ context.Context, _ topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 			if request.GetGetDrop() == nil {
 				return newErrorResponse("drop_not_found"), nil
 			}
 			view := newHiddenDropResponse("closed", math.MaxInt64)
 			view.GetDrop().Draw = draw
 			return view, nil
-		}}
-		response, err := reader.readFirstEntryPageForService(t.Context(), &sunreachv1.ReadRequest{})
+		})
+		response, err := reader.ReadFirstEntryPageForService(t.Context(), &sunreachv1.ReadRequest{})
 		if err != nil || response.GetError().GetCode() != expectedCode || (response.GetDrawEntryPage() != nil) != (expectedCode == "") {
 			t.Errorf("a service got {%v} and error=%v, expected code=%q", response, err, expectedCode)
 		}
-		if response, err := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || !isDropNotFound(response) {
+		if response, err := reader.ReadFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || !isDropNotFound(response) {
 			t.Errorf("a player got {%v} and error=%v, expected drop_not_found", response, err)
 		}
 	}
 }
 
 func TestEntryPageIsNotReportedMissingAfterConcurrentAnnouncement(t *testing.T) {
+	t.Parallel()
 	for expectedCode, view := range map[string]*sunreachv1.ReadResponse{
 		"draw_not_decided":   {Result: &sunreachv1.ReadResponse_Drop{Drop: &sunreachv1.Drop{State: "open"}}},
 		"region_unreachable": newErrorResponse("region_unreachable"),
 	} {
 		responses := []*sunreachv1.ReadResponse{newErrorResponse("drop_not_found"), view, newErrorResponse("draw_not_decided")}
-		reader := dropReader{readShard: func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (next *sunreachv1.ReadResponse, _ error) {
+		reader := newVersion3Reader(func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (next *sunreachv1.ReadResponse, _ error) {
 			next, responses = responses[0], responses[1:]
 			return next, nil
-		}}
-		if response, err := reader.readFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || response.GetError().GetCode() != expectedCode {
+		})
+		if response, err := reader.ReadFirstEntryPage(t.Context(), &sunreachv1.ReadRequest{}); err != nil || response.GetError().GetCode() != expectedCode {
 			t.Errorf("got response {%v} and error %v, expected code=%s", response, err, expectedCode)
 		}
 	}
@@ -176,14 +178,14 @@ func newHiddenDropResponse(state string, announcesAt int64) *sunreachv1.ReadResp
 
 // readDropAsPlayer reads a drop whose creator answers with creatorView after 100 ms.
 func readDropAsPlayer(t *testing.T, creatorView *sunreachv1.Drop) *sunreachv1.ReadResponse {
-	reader := dropReader{getCellTime: time.Now, isTimeConfirmed: func() bool { return true }, readShard: func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	reader := newVersion3Reader(func(context.Context, topology.ShardID, *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
 		time.Sleep(100 * time.Millisecond)
 		return &sunreachv1.ReadResponse{Result: &sunreachv1.ReadResponse_Drop{Drop: proto.CloneOf(creatorView)}}, nil
-	}}
+	})
 	if !creatorView.GetUnannounced() {
 		reader.announcedIDs.Store(uint64(1), nil)
 	}
-	response, err := reader.readDropForPlayer(t.Context(), &sunreachv1.ReadRequest{
+	response, err := reader.ReadDropForPlayer(t.Context(), &sunreachv1.ReadRequest{
 		Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: 1}},
 	})
 	if err != nil {

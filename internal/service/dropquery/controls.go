@@ -1,0 +1,52 @@
+package dropquery
+
+import (
+	"slices"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/internal/base/topology"
+)
+
+// listControlShards returns the further shards whose phase the read of drop, the creator's view, compares.
+// A control is in force on the control shard of its region before the creator hears of it. Nothing follows a cancellation.
+func (r *Reader) listControlShards(drop *sunreachv1.Drop, auctionShards []topology.ShardID, hasReadBuckets bool) (shards []topology.ShardID) {
+	if drop.GetState() == "cancelled" {
+		return nil
+	}
+	readShards := append([]topology.ShardID{topology.GetObjectCreator(drop.GetDropId())}, auctionShards...)
+	if hasReadBuckets {
+		for _, bucket := range drop.GetBuckets() {
+			readShards = append(readShards, topology.ShardID(bucket.GetShard()))
+		}
+	}
+	isRead := func(id topology.ShardID) bool { return slices.Contains(readShards, id) }
+	if !drop.GetShardTracksConfirmations() {
+		return slices.DeleteFunc(r.listVersion3ControlShards(drop, isRead), isRead)
+	}
+	for region := range topology.RegionID(len(r.GetWorld().Regions)) {
+		shards = append(shards, topology.GetControlShard(region))
+	}
+	return slices.DeleteFunc(shards, isRead)
+}
+
+// hasDifferentPhase reports whether one of responses has another prevailing control than drop, the creator's view.
+func hasDifferentPhase(drop *sunreachv1.Drop, responses []*sunreachv1.ReadResponse) bool {
+	return slices.ContainsFunc(responses, func(response *sunreachv1.ReadResponse) bool {
+		view := response.GetDrop()
+		return view != nil && (view.GetShardPhase() != drop.GetShardPhase() || view.GetShardPhaseChangedAt() != drop.GetShardPhaseChangedAt())
+	})
+}
+
+// isOpenElsewhere reports whether a shard whose time is ahead has opened drop, which its creator has not.
+func isOpenElsewhere(drop *sunreachv1.Drop, responses []*sunreachv1.ReadResponse) bool {
+	return drop.GetState() == "scheduled" && slices.ContainsFunc(responses, func(response *sunreachv1.ReadResponse) bool {
+		return response != nil && response.GetDrop().GetState() != "scheduled"
+	})
+}
+
+// mergeControlVersions raises the control_version of drop to that of each of responses, so that an operator's next control prevails.
+func mergeControlVersions(drop *sunreachv1.Drop, responses []*sunreachv1.ReadResponse) {
+	for _, response := range responses {
+		drop.ControlVersion = max(drop.GetControlVersion(), response.GetDrop().GetControlVersion())
+	}
+}

@@ -1,0 +1,136 @@
+// Package dropquery answers the reads of drops that need more than one shard.
+package dropquery
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	sunreachv1 "github.com/sulvane/sunreach/api/sunreach/v1"
+	"github.com/sulvane/sunreach/api/token"
+	"github.com/sulvane/sunreach/internal/base/topology"
+	"github.com/sulvane/sunreach/internal/economy/command"
+	"github.com/sulvane/sunreach/internal/translation/protocol"
+)
+
+const (
+	// bucketTimeout bounds the read of a bucket, and then the wait for its report.
+	bucketTimeout = 750 * time.Millisecond
+	// reportPollInterval separates the reads that wait for a report.
+	reportPollInterval = 20 * time.Millisecond
+	// maxConfirmationDelay exceeds the time from the creator's change of a drop to any shard's confirmation, which a control awaits for 5 s.
+	maxConfirmationDelay = 10 * time.Second
+	// maxKnownDropCount bounds Reader.bucketShards.
+	maxKnownDropCount = 1024
+)
+
+// Node is what a Reader needs from its node.
+type Node struct {
+	ReadShard   func(ctx context.Context, id topology.ShardID, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error)
+	GetWorld    func() *topology.World
+	GetCellTime func() time.Time
+	// IsTimeConfirmed reports whether a later GetCellTime is reliable.
+	IsTimeConfirmed func() bool
+}
+
+// Reader answers get_drop, and through it watch_drop and list_drops. It is safe for concurrent use.
+//
+// Sales are decided by the buckets and the auctions' shards, and reach the drop's creator
+// as reports. The answer is always the creator's view, so that it is monotonic, but from a
+// time when that view has every sale that they had made before the read. If that cannot
+// be confirmed, the drop is marked stale, and so is a bucket that is the cause.
+type Reader struct {
+	Node
+
+	// announcedIDs has the drops that players have read.
+	announcedIDs sync.Map
+
+	mutex sync.Mutex
+	// bucketShards has, by ID, the buckets of drops that were not sold out when last read. They
+	// never change, so they are read together with the creator, in one round trip.
+	bucketShards map[uint64][]topology.ShardID
+	// progress has, by ID, the most that this node has shown of each drop.
+	progress map[uint64]dropProgress
+}
+
+// ReadDrop answers get_drop for a token that may read an unannounced drop.
+func (r *Reader) ReadDrop(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	schedule := r.startScheduleCheck()
+	for deadline := time.Now().Add(bucketTimeout); ; time.Sleep(reportPollInterval) {
+		response, bucketResponses, err := r.readFixedPriceSales(ctx, request)
+		drop := response.GetDrop()
+		if drop == nil {
+			return response, err
+		}
+		auctionShards := r.listAuctionShards(drop)
+		shardResponses := r.startShardReads(ctx, request, slices.Concat(auctionShards, r.listControlShards(drop, auctionShards, bucketResponses != nil)))()
+		isBehind := r.checkAuctionEnds(response, auctionShards, shardResponses[:len(auctionShards)])
+		shardResponses = append(shardResponses, bucketResponses...)
+		isBehind = isBehind || hasDifferentPhase(drop, shardResponses) || isOpenElsewhere(drop, shardResponses)
+		lacksResponse, isUnconfirmed := slices.Contains(shardResponses, nil), len(drop.GetUnconfirmedRegions()) > 0
+		// A region that does not answer will not confirm in time either.
+		isSettled := !markSellingBuckets(drop, bucketResponses) && !isBehind && (!isUnconfirmed || lacksResponse)
+		if isSettled || time.Now().After(deadline) {
+			drop.Stale = drop.GetStale() || isBehind || lacksResponse || isUnconfirmed || schedule.isBehind(drop) ||
+				slices.ContainsFunc(drop.GetBuckets(), (*sunreachv1.DropBucket).GetStale)
+			mergeControlVersions(drop, shardResponses)
+			clearShardFields(drop)
+			r.recordProgress(drop)
+			return response, err
+		}
+	}
+}
+
+// ReadDropForPlayer reads only the creator of an unannounced drop, so that the answer takes as long as that for an unused ID.
+func (r *Reader) ReadDropForPlayer(ctx context.Context, request *sunreachv1.ReadRequest) (*sunreachv1.ReadResponse, error) {
+	id := request.GetGetDrop().GetDropId()
+	if _, isAnnounced := r.announcedIDs.Load(id); !isAnnounced {
+		schedule := r.startScheduleCheck()
+		response, err := r.ReadShard(ctx, topology.GetObjectCreator(id), request)
+		if drop := response.GetDrop(); drop == nil || drop.GetUnannounced() {
+			return cmp.Or(schedule.checkAbsence(id, response), response), err
+		}
+		r.announcedIDs.Store(id, nil)
+	}
+	return r.ReadDrop(ctx, request)
+}
+
+func isDropNotFound(response *sunreachv1.ReadResponse) bool {
+	return protocol.FindCode(response.GetError().GetCode()) == command.CodeDropNotFound
+}
+
+// parseShardToken returns the zero token for a nil response.
+func parseShardToken(response *sunreachv1.ReadResponse) token.Token {
+	parsed, _ := token.Parse(response.GetConsistencyToken()) // A shard has formatted it.
+	return parsed
+}
+
+// startShardReads reads each shard's view of a drop. The response of a shard that does not return one is nil.
+func (r *Reader) startShardReads(ctx context.Context, request *sunreachv1.ReadRequest, shards []topology.ShardID) (wait func() []*sunreachv1.ReadResponse) {
+	responses := make([]*sunreachv1.ReadResponse, len(shards))
+	var group sync.WaitGroup
+	for index, id := range shards {
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+			defer cancel()
+			if response, err := r.ReadShard(ctx, id, request); err == nil && response.GetDrop() != nil {
+				responses[index] = response
+			}
+		})
+	}
+	return func() []*sunreachv1.ReadResponse {
+		group.Wait()
+		return responses
+	}
+}
+
+// clearShardFields removes what only nodes exchange.
+func clearShardFields(drop *sunreachv1.Drop) {
+	drop.ShardEndedAuctionCount, drop.ShardPhase, drop.ShardPhaseChangedAt, drop.ShardTracksConfirmations = 0, 0, 0, false
+}
+
+func buildGetDropRequest(id uint64) *sunreachv1.ReadRequest {
+	return &sunreachv1.ReadRequest{Query: &sunreachv1.ReadRequest_GetDrop{GetDrop: &sunreachv1.GetDropRequest{DropId: id}}}
+}
