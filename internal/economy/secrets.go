@@ -1,9 +1,6 @@
 package economy
 
 import (
-	"encoding/binary"
-	"math/rand/v2"
-
 	"github.com/sulvane/sunreach/internal/base/draw"
 	"github.com/sulvane/sunreach/internal/base/format"
 	"github.com/sulvane/sunreach/internal/base/wire"
@@ -21,19 +18,17 @@ func RedactRecord(key, value []byte) []byte {
 	return value
 }
 
-// AddEntropy adds bytes from random if the entry may be the first of format.Version3 after a restore of state.
+// AddEntropy adds bytes from fill if the entry may be the first of format.Version3 after a restore of state.
 // It follows AddMessages, because a message can raise the version.
-func (b *EntryBuilder) AddEntropy(state *State, random *rand.Rand) {
+func (b *EntryBuilder) AddEntropy(state *State, fill func(buffer []byte)) {
 	if !state.isRestored && (state.context.Epoch == 0 || state.context.Version >= format.Version3) {
 		return
 	}
 	if checked, err := state.checkEntry(b.Finish(0, 0)); err != nil || checked.version < format.Version3 {
 		return
 	}
-	var entropy []byte
-	for len(entropy) < draw.SeedSizeBytes {
-		entropy = binary.LittleEndian.AppendUint64(entropy, random.Uint64())
-	}
+	entropy := make([]byte, draw.SeedSizeBytes)
+	fill(entropy)
 	b.parts = wire.AppendBytes(append(b.parts, partEntropy), entropy)
 }
 

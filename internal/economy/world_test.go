@@ -2,6 +2,7 @@ package economy_test
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -224,7 +225,7 @@ func (w *world) commitEntry(shard *testShard) {
 	if cellTime := w.getCellTime(shard.id); cellTime != timestamp {
 		shard.builder.AddCellTime(hlc.EntryTime{Timestamp: timestamp, CellTime: cellTime})
 	}
-	shard.builder.AddEntropy(shard.leader.state, w.random)
+	shard.builder.AddEntropy(shard.leader.state, func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, w.random.Uint64()) })
 	entry, output := shard.builder.Finish(timestamp, unreachable), &shard.leader.output
 	shard.builder.Reset()
 	if w.hasFollowers {

@@ -59,6 +59,8 @@ type Config struct {
 	// MaxDirectNodeCount is the size above which a region is reached through
 	// gateways. Zero means the default. All nodes of a world must use the same.
 	MaxDirectNodeCount int
+	// FillEntropy fills a buffer with bytes that no earlier state of the node determines. A draw's seed has them.
+	FillEntropy func(buffer []byte)
 	// Send takes ownership of frame and must not block. It may lose, delay and
 	// reorder frames, but must not duplicate one of transport.ClassLive.
 	Send func(to topology.NodeID, class transport.Class, frame []byte)

@@ -166,7 +166,7 @@ func (l *leader) propose(isTick bool) {
 			liveWorkCount += batch.Count
 		}
 	})
-	builder.AddEntropy(l.replica.State, engine.config.Replication.Random)
+	builder.AddEntropy(l.replica.State, engine.config.FillEntropy)
 	builder.AddCellTime(l.advanceTime())
 	l.lastProposedAt = engine.now
 	index, err := engine.host.Propose(l.replica.shard, builder.Finish(l.timestamp, engine.unreachable))

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -161,6 +162,7 @@ func (p *process) newConfig(log *wal.Log) shard.Config {
 			Random: rand.New(rand.NewPCG(p.random.Uint64(), 0)), Logger: p.logger.With("node", p.id), Tuning: p.tuning, Fatal: p.exitWithError,
 			IsDiskNearlyFull: func() bool { return p.isDiskNearlyFull },
 		},
+		FillEntropy:        func(buffer []byte) { binary.LittleEndian.PutUint64(buffer, p.random.Uint64()) },
 		MaxDirectNodeCount: p.maxDirectNodeCount,
 		Send: func(to topology.NodeID, class transport.Class, frame []byte) {
 			if p.isAlive() {

@@ -216,6 +216,7 @@ func (n *Node) newEngine(disk *storage.Disk, previousRun replication.RunSummary,
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	return shard.NewEngine(shard.Config{
+		FillEntropy: func(buffer []byte) { _, _ = cryptorand.Read(buffer) }, // It never fails.
 		Replication: replication.Config{
 			Node: n.config.NodeID, World: n.GetWorld(), Log: disk.Log, Store: disk.Store, Executor: n.workers,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: n.logger, Fatal: fail, PreviousRun: previousRun,
