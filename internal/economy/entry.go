@@ -16,7 +16,7 @@ import (
 )
 
 // An entry is a cluster version, a timestamp, the set of unreachable regions,
-// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag
+// and then any number of tagged parts, which apply in order. A partCellTime, a partClockStep, a partMaxTimeLag, a partGap
 // and the receipts apply first. Without a partCellTime, the cell time is the timestamp.
 const entryHeaderSizeBytes = 11
 
@@ -32,6 +32,7 @@ const (
 	partMark
 	partClockStep
 	partMaxTimeLag
+	partGap
 )
 
 // EntryBuilder encodes log entries. The zero value is ready to use.
@@ -74,8 +75,8 @@ func (b *EntryBuilder) AddAcknowledgement(destination topology.ShardID, lane out
 	b.parts = binary.AppendUvarint(b.parts, sequence)
 }
 
-// AddCellTime adds the cell time, continuity, step and lag of the entry whose timestamp
-// Finish gets next. An entry of format.Version1 has none, and one of format.Version2 no step or lag.
+// AddCellTime adds the cell time, continuity, step, lag and gap mark of the entry whose
+// timestamp Finish gets next. It omits those that the entry's version lacks.
 func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	if b.Version != format.Version1 && (entryTime.CellTime != entryTime.Timestamp || entryTime.Continuity != hlc.Continuous) {
 		b.parts = binary.AppendUvarint(append(b.parts, partCellTime, byte(entryTime.Continuity)), uint64(entryTime.CellTime))
@@ -85,6 +86,9 @@ func (b *EntryBuilder) AddCellTime(entryTime hlc.EntryTime) {
 	}
 	if cmp.Or(b.Version, format.Latest) >= format.Version3 && entryTime.MaxLag > 0 {
 		b.parts = binary.AppendUvarint(append(b.parts, partMaxTimeLag), uint64(entryTime.MaxLag))
+	}
+	if cmp.Or(b.Version, format.Latest) > format.Version3 && entryTime.FollowsGap {
+		b.parts = append(b.parts, partGap)
 	}
 }
 
@@ -119,7 +123,7 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 	previousTime := s.context.Clock.Now
 	transition := drop.Transition{PreviousVersion: s.context.Version, PreviousTime: previousTime, IsRestore: s.isRestored}
 	isUpgrade := s.raiseVersion(checked.version)
-	s.context.Clock.Advance(checked.time)
+	s.context.AdvanceClock(checked.time)
 	output.reset(s.context.Clock.Timestamp)
 	if s.applyReceipts(checked.receipts); s.IsHalted() {
 		refuseCommands(entry[entryHeaderSizeBytes:], output)
@@ -132,7 +136,6 @@ func (s *State) Apply(index uint64, entry []byte, output *Output) {
 		transition.Entropy = findEntropy(entry[entryHeaderSizeBytes:])
 	}
 	s.context.EpochClock.Advance(checked.time.CellTime)
-	s.context.LatestTime = max(s.context.Clock.Now, checked.time.CellTime.Add(checked.time.MaxLag))
 	s.output, s.context.Unreachable = output, topology.RegionSet(binary.LittleEndian.Uint16(entry[9:]))
 	s.holdings.BeginEntry(output.ScoreChanges)
 	s.holds.Completions, s.listings.Changes, s.listings.PriceChanges = output.Completions, output.ListingChanges, output.PriceChanges
@@ -216,6 +219,7 @@ func (p *entryPart) decode(decoder *wire.Decoder) {
 		p.clockStep = time.Duration(decoder.ReadUvarint())
 	case partMaxTimeLag:
 		p.maxTimeLag = time.Duration(decoder.ReadUvarint())
+	case partGap:
 	default:
 		decoder.Fail()
 	}

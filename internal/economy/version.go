@@ -57,6 +57,9 @@ func (s *State) checkEntry(entry []byte) (checked checkedEntry, err error) {
 		if part.tag == partMaxTimeLag {
 			checked.time.MaxLag = part.maxTimeLag
 		}
+		if part.tag == partGap {
+			checked.time.FollowsGap = true
+		}
 		if part.tag == partReceipt {
 			checked.receipts = append(checked.receipts, part.receipt)
 		}

@@ -1,11 +1,20 @@
 package hlc
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // MaxGap is the longest interval between two entries that counts towards
 // retention. A serving shard logs several entries a second, so a longer one is
 // either downtime or a wrong clock, and the shard cannot tell which.
 const MaxGap = 5 * time.Minute
+
+// MaxEntryInterval is the longest interval between two entries in which a shard counts as serving.
+const MaxEntryInterval = time.Second
+
+// UnboundedLag is the MaxLag of a leader that has no upper bound of its time.
+const UnboundedLag time.Duration = math.MaxInt64
 
 // Continuity says how an entry's cell time relates to the previous entry's.
 type Continuity uint8
@@ -28,8 +37,11 @@ type EntryTime struct {
 	Continuity Continuity
 	// Step is the part of the advance since the previous entry that is a step of the cell's clocks.
 	Step time.Duration
-	// MaxLag is how early CellTime may be. It is zero if the leader has measured its time.
+	// MaxLag is how early CellTime may be: the rest of the leader's interval, or UnboundedLag.
 	MaxLag time.Duration
+	// FollowsGap says that the previous entry is over MaxEntryInterval old by the leader's
+	// monotonic clock, or that the leader has received no entry since its start.
+	FollowsGap bool
 }
 
 // LogClock is a shard's replicated time: a function of the entries that it has applied.

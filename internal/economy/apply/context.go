@@ -62,8 +62,12 @@ type Context struct {
 	// The remaining fields do not outlive an entry.
 
 	Unreachable topology.RegionSet
-	// LatestTime is the upper bound of the cell's time. It exceeds Clock.Now only while the leader has not measured its time.
+	// PreviousTime is Clock.Now before the entry.
+	PreviousTime hlc.Timestamp
+	// LatestTime is the upper bound of the cell's time, as Clock.Now is the lower. A date between them may or may not have passed.
 	LatestTime hlc.Timestamp
+	// FollowsGap says that the shard did not serve since PreviousTime, by the cell's time or by its leader's monotonic clock.
+	FollowsGap bool
 	// Caller and Evidence are the current command's, and nil while a message is applied.
 	Caller, Evidence []byte
 	// SettingDecidedAt is the sender's cell time at which the current message.KindSetting was first sent, or zero if it has none.

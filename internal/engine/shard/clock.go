@@ -104,7 +104,7 @@ func (e *Engine) receiveTimestamp(decoder *wire.Decoder) {
 func (l *leader) advanceTime() hlc.EntryTime {
 	engine, previousCellTime := l.engine, l.cellTime
 	l.timestamp = max(l.timestamp+1, engine.hybridClock.Now())
-	next := hlc.EntryTime{Timestamp: l.timestamp, CellTime: engine.GetCellTime(), MaxLag: engine.host.GetMaxCellTimeLag()}
+	next := hlc.EntryTime{Timestamp: l.timestamp, CellTime: engine.GetCellTime(), MaxLag: engine.host.GetMaxCellTimeLag(), FollowsGap: l.isAfterGap()}
 	if next.Timestamp.Sub(next.CellTime) <= maxSharedLead {
 		next.CellTime = next.Timestamp
 	}

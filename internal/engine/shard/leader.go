@@ -188,6 +188,7 @@ func (l *leader) takeProposal(index, term uint64) (calls []*Call, isOwn bool) {
 		return nil, false
 	}
 	own := l.proposals.PopFront()
+	l.replica.lastEntry = lastEntry{l.replica.GetTimestamp(), own.proposedAt}
 	l.congestion.ObserveCommit(l.engine.now, l.engine.now-own.proposedAt, own.liveWorkCount)
 	l.receiver.SetCongestion(l.congestion.GetCongestion())
 	return own.calls, true

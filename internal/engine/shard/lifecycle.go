@@ -41,6 +41,7 @@ func (e *Engine) collectOutputs(replica *replica) {
 	}
 	status := e.host.GetGroupStatus(replica.shard)
 	e.observeService(replica, status)
+	e.observeReceivedEntry(replica, status)
 	replica.needsNearlyFullFollower = status.NeedsNearlyFullFollower
 	if replica.leader != nil && (status.Leader != e.self || status.Term != replica.leader.term) {
 		e.resign(replica)

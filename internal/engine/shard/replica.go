@@ -58,6 +58,7 @@ type replica struct {
 	leaderLostAt time.Duration
 	receipts     receiptCheck
 	drain        drainPeriod
+	lastEntry    lastEntry
 
 	// Every replica applies completions, so waiters outlive a loss of leadership.
 	waitersByKey map[command.KeyID]*waiter
